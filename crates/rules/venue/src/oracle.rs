@@ -155,6 +155,9 @@ impl Venue {
             let low = asset.pricing.low();
             if asset.pricing.assess(now, age_max, MarketStatus::Open, pause) {
                 announce(Priced::Asset { asset: asset.terms.id }, &asset.pricing);
+                if !asset.pricing.in_doubt() {
+                    asset.supply.before_fall.clear();
+                }
                 let step = gap(low, asset.pricing.low());
                 self.fund.survey.drift(worth_floor(asset.claimed, step, Rate::ZERO));
             }

@@ -53,6 +53,9 @@ impl Venue {
         );
         self.check_stage_and_credit(claim, out);
         self.watch.announce(before, claim, change);
+        if change == ClaimChange::Locked && amount > Amount::ZERO {
+            self.note_lock_in_doubt(account, claim.asset);
+        }
         let book = self.accounts.entry(account).or_default();
         book.set_claim(claim.into());
         self.stocks.of_mut(claim.asset).claimed +=

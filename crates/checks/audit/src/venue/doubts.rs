@@ -40,6 +40,9 @@ pub struct Doubts {
     /// When each doubt began, if the audit saw that.
     #[borsh(skip)]
     began: BTreeMap<Priced, Stamp>,
+    /// During such a doubt: the most units that have the old price, for each owner who has locked more.
+    #[borsh(skip)]
+    pub held_before: BTreeMap<(AssetId, Key), Amount>,
 }
 
 /// The lowest and highest prices that were taken in one minute, and in the minute before.
@@ -98,6 +101,10 @@ impl Doubts {
         self.declared.get(&priced).map(|(doubt, _)| *doubt)
     }
 
+    pub fn was_seen_to_begin(&self, priced: Priced) -> bool {
+        self.of(priced).is_some() && self.began.contains_key(&priced)
+    }
+
     /// The lowest that a price may have been reported at, if it was in doubt at `then` and still is.
     pub fn lowest_since(&self, priced: Priced, then: Stamp) -> Option<Price> {
         self.of(priced).filter(|_| self.began.get(&priced).is_none_or(|began| *began <= then))?;
@@ -121,6 +128,7 @@ impl Venue {
         }
         if doubt.is_none() {
             self.doubts.reported.remove(&of);
+            self.doubts.held_before.retain(|&(asset, _), _| of != Priced::Asset { asset });
         } else if self.doubts.of(of).is_none() && !self.lacks_reports() {
             self.doubts.reported.extend(self.reports.range(of).map(|range| (of, range)));
         }

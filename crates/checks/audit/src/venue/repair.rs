@@ -1,7 +1,7 @@
 //! The end of a link's repair. The audit compares the statement with its own books, requires that
 //! the venue lists and corrects the same differences, and reports them as losses.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
@@ -91,6 +91,8 @@ impl Venue {
         }
         self.block.due.retain(|(destination, _)| *destination != ledger);
         self.block.restated.insert(ledger, stated.is_some());
+        let reseized = differences.iter().filter(|it| it.subject == Subject::Seized);
+        let reseized = BTreeSet::from_iter(reseized.map(|it| it.account));
         for difference in differences {
             out.lose(ledger, difference);
             self.book_difference(&difference);
@@ -98,6 +100,7 @@ impl Venue {
         self.expect_seizures_restated(ledger, statement.agreed);
         if let Some(stated) = stated {
             self.take_pools(ledger, &stated, later, out);
+            self.note_replaced_liens(ledger, statement.height, &stated, &reseized);
             self.expect_claims_restated(ledger, statement, stated);
         }
         behind.iter().for_each(|message| self.expect_message(ledger, message, out));
@@ -310,6 +313,34 @@ impl Venue {
                 -left
             );
             self.deposits.insert((ledger, asset), left.max(ZERO));
+        }
+    }
+
+    /// Units that move from an expired lien to a stated one free no margin when it is written off.
+    /// Those of an owner with seizures to account for may have gone elsewhere.
+    fn note_replaced_liens(
+        &mut self,
+        ledger: LedgerId,
+        height: Height,
+        stated: &Stated,
+        reseized: &BTreeSet<Key>,
+    ) {
+        let mut gained = BTreeMap::<(Key, AssetId), Wide>::new();
+        for (id, (owner, lien)) in stated.liens.iter().filter(|_| self.is_v3()) {
+            *gained.entry((*owner, lien.asset)).or_default() +=
+                (wide(lien.amount) - self.claimed(*owner, *id)).max(ZERO);
+        }
+        for ((owner, asset), gained) in gained {
+            let book = self.book(owner);
+            let expired = book.claims.iter().filter(|it| {
+                (it.lien.ledger, it.asset) == (ledger, asset)
+                    && it.expiry <= height
+                    && !stated.liens.contains_key(&it.lien)
+            });
+            let moved = gained.min(expired.map(|it| wide(it.amount)).sum());
+            if moved > ZERO && book.seizures.is_empty() && !reseized.contains(&owner) {
+                self.add_unused(owner, asset, Amount(moved.0 as u64));
+            }
         }
     }
 

@@ -29,6 +29,7 @@ impl Venue {
             );
         };
         self.check_amount_seized(account, &claim, &seizure, out);
+        self.check_price_seized(account, &seizure, out);
         self.check_lien_seized(account, &claim, seizure.reason, out);
         self.check_reason(account, &seizure, out);
         self.note_cause(account, &seizure);

@@ -229,3 +229,29 @@ fn a_payout_ignores_what_a_price_in_doubt_may_cost_the_pool() {
     let report = world.tape.audit();
     assert_eq!(Vec::from_iter(report.counts.keys()), [&Check::UnbackedPayout], "{report}");
 }
+
+#[test]
+fn a_debt_is_paid_at_the_old_price_with_what_was_locked_after_a_fall() {
+    version_2_is_caught(Check::NotConserved, "locked after a fall", |world| {
+        world.coin_price = Price(500_000);
+        world.pass(2);
+        buy_on(world, COINS, 5_000, BRIEF);
+        move_to(world, 95);
+        world.trade(&trader("short"), &trader("long"), 100);
+        world.pass(50);
+    });
+}
+
+#[test]
+fn a_repair_closes_a_position_for_a_lien_that_was_replaced() {
+    version_2_is_caught(Check::FalseBreach, "lapsed credit", |world| {
+        buy_on(world, DOLLARS, 1_050, BRIEF);
+        move_to(world, 130);
+        let backup = world.back_up(VENUE);
+        world.lock(&trader("long"), DOLLARS, 1_050, HOUR);
+        world.pass(80);
+        world.restore(&backup);
+        [FIRST, SECOND].into_iter().for_each(|ledger| world.repair(ledger, Usd::ZERO));
+        world.pass(30);
+    });
+}

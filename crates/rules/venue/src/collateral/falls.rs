@@ -66,11 +66,7 @@ impl Venue {
         let before = Vec::from_iter(fallen.map(|it| (it.terms.id, it.pricing.reported_low())));
         update(self);
         for (id, old) in before {
-            let (asset, mut moves) = (&mut self.listings[id], Moves::default());
-            let new = asset.pricing.reported_low();
-            if !asset.pricing.in_doubt() {
-                asset.supply.before_fall.clear();
-            }
+            let (new, mut moves) = (self.listings[id].pricing.reported_low(), Moves::default());
             if new < old {
                 moves.asset(old, new);
                 self.watch.charge(&moves, &mut self.listings);
