@@ -236,8 +236,11 @@ impl Venue {
             let overdue = now.doubtful_cash(book, Counting::Credit);
             self.outlook_with(book, Lean::Maybe, counted).equity() + overdue
         };
+        // A claim in doubt pays no margin unless it was used, which the audit can never be sure of.
+        let must_pay =
+            |it: &Held| !self.is_in_doubt(Priced::Asset { asset: it.asset }, Lean::Maybe);
         book.has_positions()
-            && self.ending_claims(book).next().is_some()
+            && self.ending_claims(book).any(must_pay)
             && !self.follows_outage(Lean::Maybe)
             && lasting() + book.rounding() < outlook.standing.deep_margin()
     }

@@ -18,6 +18,8 @@ pub struct Backing {
     protocol: Protocol,
     /// For each account, the chances that the venue has let pass to do something.
     missed: BTreeMap<(Key, &'static str), u32>,
+    /// The liens that their owners took risk or withdrew with, while their prices were not in doubt.
+    relied_on: BTreeSet<LienId>,
 }
 
 /// What the judge knows beyond the books.
@@ -89,7 +91,7 @@ fn unconfirmed(books: &Books, account: &Account) -> f64 {
 
 impl Backing {
     pub fn new(protocol: Protocol) -> Self {
-        Self { protocol, missed: BTreeMap::new() }
+        Self { protocol, missed: BTreeMap::new(), relied_on: BTreeSet::new() }
     }
 
     pub fn judge(&mut self, scene: &Scene, key: Key, counts: &mut Counts) -> Verdict {
@@ -175,7 +177,11 @@ impl Backing {
         let stays =
             |it: &Claim| !ending.contains(&it) && books.heights_left(it) > 0 || is_excused(it);
         let left = credit(books, account, stays) + exposure.balance;
-        let rests_on_it = !ending.is_empty() && left + CENT < exposure.maintenance * 2.0 / 3.0;
+        let backing = account.claims.iter().filter(|it| it.stage == Stage::Backing && is_sure(it));
+        self.relied_on.extend(backing.filter(|_| scene.change.uses_credit(key)).map(|it| it.lien));
+        // A claim in doubt that never backed anything is not bought at its old price.
+        let can_pay = ending.iter().any(|it| is_sure(it) || self.relied_on.contains(&it.lien));
+        let rests_on_it = can_pay && left + CENT < exposure.maintenance * 2.0 / 3.0;
         require(self.wait(scene, key, "gap", rests_on_it && exposure.maintenance > 0.0), || {
             let needed = exposure.maintenance;
             format!("expiry past a position: {key} has {left} for {needed} without {:?}", ending[0])
