@@ -123,3 +123,20 @@ async fn a_deadline_counts_from_the_start_of_a_command_that_reads_first() {
     assert_eq!(alice.account().await.unwrap().orders, []);
     rig.finish().await;
 }
+
+#[tokio::test]
+async fn an_order_that_could_not_look_first_does_not_say_that_nothing_changed() {
+    let rig = Rig::with(|plan| plan.protocol.stale_after = Span::seconds(60)).await;
+    let (shell, _) = trader(&rig).await;
+    let replicas = rig.leader_first(VENUE).await;
+    // A starved machine may start the command after the outage, or let its deadline pass.
+    let status_through_an_outage = async || {
+        replicas.iter().for_each(|it| rig.cluster.pause(*it));
+        let mut order = shell.command("order buy BTC 1000 --ioc --price 100");
+        let mut order = order.stderr(Stdio::null()).spawn().unwrap();
+        tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+        replicas.iter().for_each(|it| rig.cluster.resume(*it));
+        order.wait().await.unwrap().code()
+    };
+    becomes(Some(4), status_through_an_outage).await;
+}

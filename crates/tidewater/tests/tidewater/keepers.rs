@@ -112,10 +112,14 @@ async fn a_keeper_does_not_take_a_release_for_a_returned_top_up() {
 #[tokio::test]
 async fn a_keeper_says_when_the_venue_has_not_heard_of_a_renewal() {
     let kept = Kept::start(1_000, |_| {}).await;
+    kept.owner.lock(SALT, Amount::whole(1), Span::hours(2)).await.unwrap();
+    becomes(Amount::whole(1_001), || claimed(&kept.owner)).await;
     kept.rig.cluster.kill(RELAY);
     kept.rig.link_becomes_fresh(false).await;
-    kept.owner.extend(kept.lien, Span::hours(25)).await.unwrap();
-    kept.shell.fails(&kept.once(), 1, "renewal_unproven").await;
+    // The first run renews, and the second finds that renewal still on its way.
+    for _ in 0..2 {
+        kept.shell.fails(&kept.once(), 1, "renewal_unproven").await;
+    }
 }
 
 #[tokio::test]

@@ -1,5 +1,7 @@
 //! The oracle reports what its source says now, and nothing older.
 
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -87,11 +89,17 @@ async fn lines_from_before_the_venue_or_the_oracle_was_up_are_not_reported() {
     majority.iter().for_each(|it| rig.cluster.resume(*it));
     assert_eq!(btc_once_eth_is(101, &rig, &mut waiting).await, OPENING);
 
-    let (reader, mut writer) = std::io::pipe().unwrap();
-    std::io::Write::write_all(&mut writer, b"BTC 95\n").unwrap();
-    drop(writer);
+    let (pipe, socket) = (std::io::pipe().unwrap(), UnixStream::pair().unwrap());
+    let ends: [(OwnedFd, OwnedFd); 2] =
+        [(pipe.0.into(), pipe.1.into()), (socket.0.into(), socket.1.into())];
+    let readers = ends.map(|(reader, writer)| {
+        std::io::Write::write_all(&mut std::fs::File::from(writer), b"BTC 95\n").unwrap();
+        reader
+    });
     sleep(OUTAGE).await;
-    assert_eq!(oracle(&rig, "--stdin", reader).wait().await.unwrap().code(), Some(2));
+    for reader in readers {
+        assert_eq!(oracle(&rig, "--stdin", reader).wait().await.unwrap().code(), Some(2));
+    }
     assert_eq!(marks(&rig).await[0], OPENING);
 }
 

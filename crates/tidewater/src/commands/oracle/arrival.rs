@@ -5,7 +5,6 @@
 
 use std::fs::File;
 use std::io::{self, Read};
-use std::os::unix::fs::FileTypeExt;
 use std::time::Duration;
 
 use host::Host;
@@ -48,8 +47,9 @@ pub struct Arrivals {
 impl Arrivals {
     pub fn new(pipe: File) -> io::Result<Self> {
         let (mut looked, about) = (Moment::now(), pipe.metadata()?);
-        if about.file_type().is_fifo() && ioctl_fionread(&pipe)? > 0 {
-            // A pipe may outlive its reader, so these date from when it was made or last read.
+        if !about.is_file() && ioctl_fionread(&pipe).is_ok_and(|bytes| bytes > 0) {
+            // A pipe may outlive its reader, so these date from when it was made or last read. A
+            // socket keeps no such time, and gives 1970.
             looked.0 = looked.0.saturating_sub(about.accessed()?.elapsed().unwrap_or_default());
         }
         Ok(Self { pipe, found: 0, written: looked, looked, resumed: None })

@@ -73,7 +73,9 @@ impl Agent {
         owner.approve_agent(agent, life).await?;
         let owner = owner.key();
         if is_stranger {
-            let cause = format!("{agent} is no agent of {owner}; revoke with the owner's key");
+            let cause = format!(
+                "{agent} is no agent of {owner}: it has expired, or another account approved it and the owner's key is needed"
+            );
             return Err(Refusal::invalid(cause).into());
         }
         let text = match life {

@@ -123,7 +123,8 @@ async fn meeting_own_orders(
         sent => return Ok(sent?),
     };
     let may_have_cancelled = match before {
-        None => refusal == Refusal::NoLiquidity,
+        // Almost any refusal can come in the middle of matching.
+        None => !matches!(refusal, Refusal::DeadlinePassed | Refusal::Overloaded),
         Some(mut met) => {
             let facing = taker(&met).map(|it| (it.market, it.side.opposite()));
             met.retain(|it| Some((it.order.market, it.order.side)) == facing);

@@ -65,10 +65,10 @@ pub fn find_table(text: &str) -> Option<(usize, u8)> {
         offset -= line.len();
         Some((offset, split(line, separator).filter(is_row)?))
     });
-    // Rows with no price may come between.
-    let headings = above.find(|(_, cells)| !is_timed(cells)).filter(|(_, cells)| {
+    // Rows with no price, or a line of units, may come between.
+    let headings = above.find(|(_, cells)| {
         let is_as_wide = cells.len() >= filled_width(&first) && filled_width(cells) > 1;
-        is_as_wide || find(cells, &PRICE_HEADINGS).is_some()
+        !is_timed(cells) && (is_as_wide || find(cells, &PRICE_HEADINGS).is_some())
     });
     Some((headings.map_or(start, |it| it.0), separator))
 }

@@ -144,13 +144,10 @@ fn parse(text: &str, format: &Format) -> Result<Table, String> {
         let record = record?;
         let offset = offset_of(&record);
         layout.require_fit(&record).map_err(|why| at((offset, why)))?;
-        if let Some(symbols) = &mut symbols {
-            symbols.require_one(&record).map_err(|why| at((offset, why)))?;
-        }
         let time = |reader: &mut TimeReader, before: &[u64]| {
             require_in_order(before, layout.time(&record, reader)?)
         };
-        times.push(offset, &layout.time_text(&record), time).map_err(at)?;
+        let timed = times.push(offset, &layout.time_text(&record), time).map_err(at);
         for (column, name) in &layout.prices {
             let cell = record.get(*column).unwrap_or_default();
             // Among commas, a number whose only mark is a point has one meaning.
@@ -164,8 +161,16 @@ fn parse(text: &str, format: &Format) -> Result<Table, String> {
                 mark => (layout.price(&record, cell, mark))
                     .map_err(|why| format!("{why}, in the column for {name:?}")),
             };
-            prices.push(offset, cell, price).map_err(at)?;
+            // A time that cannot be read is the likelier cause.
+            prices
+                .push(offset, cell, price)
+                .map_err(|fault| timed.clone().err().unwrap_or(at(fault)))?;
         }
+        // Two markets' rows may also repeat a time.
+        if let Some((symbols, price)) = symbols.as_mut().zip(prices.last()) {
+            symbols.require_one(&record, *price).map_err(|why| at((offset, why)))?;
+        }
+        timed?;
     }
     let times = times.finish("--dates day-first, month-first or year-first").map_err(at)?;
     let prices = prices.finish("--decimal point or --decimal comma").map_err(at)?;
@@ -243,6 +248,11 @@ impl<Convention, T: PartialEq> Readings<Convention, T> {
             }
         }
         Ok(())
+    }
+
+    /// The last cell, under one of the conventions that fit.
+    fn last(&self) -> Option<&T> {
+        self.each.first()?.values.last()
     }
 
     fn finish(mut self, options: &str) -> Result<Vec<T>, Fault> {

@@ -80,6 +80,7 @@ fn headings_count_whatever_the_time_is_called() {
         "Datum;Zeit;Close\n13.10.2025;20:30;116955\n13.10.2025;20:31;116896,5\n",
         "Datum;Kurs\n13.10.2025 20:30;116955\n13.10.2025 20:31;116896,5\n",
         "Bitstamp, October\n1760128200,116000,117000,115000,116955\n1760128260,116955,116955,116800,116896.5\n",
+        "time,market_cap,price\n1760128200,7,116955\n1760128260,8,116896.5\n",
         "time,side,price\n1760128200,buy,116955\n1760128260,sell,116896.5\n\"Prices are\nindicative\"\n",
     ] {
         assert_eq!(read(text, &btc()).as_deref(), Ok(CLEAN), "{text:?}");
@@ -92,6 +93,10 @@ fn a_file_that_would_be_misread_is_refused() {
         ("Datum;Schluss;Hoch;Tief;Start\n13.10.2025;5;9;1;6\n", "line 1: say which column"),
         ("ts,ETH\n1760128200,4010\n", "line 1: say which column"),
         ("time,symbol,price\n1,XBT,5\n1,ETH,6\n", r#"line 3: there are rows for both "XBT" and"#),
+        ("time,instrument_name,price\n1,XBTUSD,5\n2,ETHUSD,6\n", "line 3: there are rows for both"),
+        ("time,id,price\n1,tBTCUSD,5\n2,tETHUSD,6\n", "line 3: there are rows for both"),
+        ("time,wer,price\n1,Bitcoin,90\n2,Ether,4\n", "line 3: there are rows for both"),
+        ("ts,close,high,low,open\nunits,,,,\n1760128200,5,9,1,6\n", "line 2: \"units\" is not a"),
         ("time,what,price\n1,ETH-USD,5\n2,BTC-USD,6\n", "line 3: there are rows for both"),
         ("1760128200,5,9,1,6,BTC\n1760128260,5,9,1,6,ETH\n", "line 2: there are rows for both"),
         ("time,price\n1,5\n\"Feed restarted\n2,6\n3,7\n", "line 3: a quotation mark"),

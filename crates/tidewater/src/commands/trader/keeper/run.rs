@@ -1,6 +1,6 @@
 //! `tidewater keeper run`. It keeps no state that matters, so it may be stopped at any time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use client::{LienWhereabouts, Trader, Whereabouts};
@@ -116,12 +116,13 @@ impl Keeping {
         let (assets, fresh) = (&listings.value.assets, fresh.map(|it| it.peer).collect());
         let situation = Situation { all: &all, margin, assets, fresh, protocol };
         let topped_up = self.top_up(&situation, &labels).await;
+        let mut renewed = BTreeSet::new();
         for keeper in &all.keepers {
             let mut due = situation.due_for_renewal(keeper);
             due.retain(|lien| !topped_up.contains(lien));
-            self.renew(keeper, &due, &labels).await;
+            renewed.extend(self.renew(keeper, &due, &labels).await);
         }
-        self.check_renewals(&all);
+        self.check_renewals(&all, &renewed);
     }
 
     fn check_approvals(&mut self, all: &Whereabouts, labels: &Labels) {
@@ -145,10 +146,11 @@ impl Keeping {
         }
     }
 
-    /// A renewal counts only once it is proven to the venue.
-    fn check_renewals(&mut self, all: &Whereabouts) {
+    /// A renewal counts only once it is proven to the venue. `all` is from before those just `renewed`.
+    fn check_renewals(&mut self, all: &Whereabouts, renewed: &BTreeSet<LienId>) {
         let is_stuck = |it: &&LienWhereabouts| {
-            it.link_fresh == Some(false) && it.in_flight.is_some_and(|it| it.extension)
+            it.link_fresh == Some(false)
+                && (renewed.contains(&it.id) || it.in_flight.is_some_and(|it| it.extension))
         };
         if let Some(lien) = all.liens.iter().filter(is_stuck).min_by_key(|it| it.renew_within) {
             let why = format!(
@@ -215,7 +217,7 @@ impl Keeping {
         room.map_or(Amount(u64::MAX), |it| it.value)
     }
 
-    async fn renew(&mut self, keeper: &Keeper, due: &[LienId], labels: &Labels) {
+    async fn renew(&mut self, keeper: &Keeper, due: &[LienId], labels: &Labels) -> Vec<LienId> {
         let (life, mut renewed, mut failure) = (keeper.lien_life_max, vec![], None);
         for (lien, result) in self.trader.extend_each(due, life).await {
             match result {
@@ -225,11 +227,12 @@ impl Keeping {
         }
         self.troubles.extend(failure.map(Failure::from));
         if renewed.is_empty() {
-            return;
+            return renewed;
         }
         let (count, asset) = (show::liens(renewed.len()), labels.asset_name(keeper.asset));
         let data = json!({ "renewed": renewed, "life": life });
         self.printer.note(&data, format!("Renewed {count} on {asset} to {life}."));
+        renewed
     }
 }
 
