@@ -148,10 +148,9 @@ impl Fault {
                 "this gateway keeps no history; ask one that runs with --history",
             ),
             Fault::HistoryDamaged => (StatusCode::INTERNAL_SERVER_ERROR, "ask another gateway"),
-            Fault::NotRecorded => (
-                StatusCode::UNPROCESSABLE_ENTITY,
-                "end the range at another time, or ask another gateway",
-            ),
+            Fault::NotRecorded => {
+                (StatusCode::UNPROCESSABLE_ENTITY, "give another range, or ask another gateway")
+            }
             Fault::RiskOff => (
                 StatusCode::NOT_FOUND,
                 "this gateway loads no copy of the venue; ask one that runs with --risk",

@@ -176,6 +176,7 @@ impl Book for Collateral {
         for asset in Vec::from_iter(self.totals.keys().copied()) {
             let Home { end, ref holdings, .. } = self.homes[&self.totals[&asset].ledger];
             let (to, is_known) = (self.period.to.filter(|to| *to <= end.1), holdings.is_some());
+            self.homes[&self.totals[&asset].ledger].require_checked(self.period)?;
             self.pass_to(asset, end)?;
             self.open(asset, end.1);
             let totals = self.totals_of(asset);
@@ -236,14 +237,28 @@ impl Collateral {
                 return Err(gap.not_recorded());
             }
             if !period.starts_after(gap.next.1) {
-                self.open(asset, gap.start);
+                self.open_before(asset, gap)?;
             }
             self.totals_of(asset).now = gap.next;
             self.write(asset, of_kind("not_recorded"), Some((free, locked)));
         }
         if !period.starts_after(at.1) {
-            self.open(asset, at.1);
+            // What showed only after several gaps may have moved in one that has passed.
+            match self.totals[&asset].missed.front().filter(|_| !is_first_pass) {
+                Some(next) => self.open_before(asset, next.gap)?,
+                None => self.open(asset, at.1),
+            }
         }
+        Ok(())
+    }
+
+    /// Opens the range no later than where `gap` starts, which takes the totals of that time.
+    fn open_before(&mut self, asset: AssetId, gap: Gap) -> Result<(), Error> {
+        let totals = &self.totals[&asset];
+        if !totals.is_open && totals.now.0 > gap.blocks.after {
+            return Err(gap.not_recorded());
+        }
+        self.open(asset, gap.start);
         Ok(())
     }
 
@@ -315,6 +330,19 @@ impl Collateral {
                 locked,
                 ..line
             });
+        }
+    }
+}
+
+impl Home {
+    /// Only the holdings show what moved in a gap, so without them no range starts or ends after one.
+    fn require_checked(&self, Period { from, to }: Period) -> Result<(), Error> {
+        let last_bound = from.max(to.filter(|to| *to <= self.end.1));
+        match self.progress.gaps_between(0, self.end.0) {
+            Some(gap) if self.holdings.is_none() && last_bound > Some(gap.start) => {
+                Err(gap.not_recorded())
+            }
+            _ => Ok(()),
         }
     }
 }

@@ -31,7 +31,7 @@ pub enum Error {
     Unbalanced { block: u64, lines: Usd, venue: Usd },
     #[error(
         "this history lacks blocks from between {start} and {end}, so it cannot tell what the account \
-         held when the range ends"
+         held where the range starts or ends"
     )]
     NotRecorded { start: Stamp, end: Stamp },
     #[error("`before` is not the `next` of a page of this list")]

@@ -73,8 +73,8 @@ impl Writer {
             FORMAT => require_deployment(&database, deployment)?,
             other => return Err(Error::OtherFormat(other)),
         }
-        let extent = add_ledgers(&mut database, deployment)?;
-        let (index, log) = recover(&database, deployment, extent)?;
+        add_ledgers(&mut database, deployment)?;
+        let (index, log) = recover(&*database.unchecked_transaction()?)?;
         let traded_ids = TradedIds::recover(&database, &index)?;
         let checkpointer = Checkpointer::new(path.clone(), WAITING_PAGES);
         let (history, saving) = (History::new(path, deployment, index), None);
@@ -242,8 +242,8 @@ impl Writer {
     }
 }
 
-/// Starts to follow the ledgers that are new in `deployment`, and returns the extent with them.
-fn add_ledgers(database: &mut Connection, deployment: &Deployment) -> Result<Extent, Error> {
+/// Starts to follow the ledgers that are new in `deployment`.
+fn add_ledgers(database: &mut Connection, deployment: &Deployment) -> Result<(), Error> {
     let batch = database.transaction()?;
     let mut extent = Extent::load(&batch)?;
     if usize::from(extent.ledgers) > deployment.ledgers.len() {
@@ -254,27 +254,22 @@ fn add_ledgers(database: &mut Connection, deployment: &Deployment) -> Result<Ext
         extent.ledgers += 1;
         extent.save(&batch)?;
     }
-    batch.commit()?;
-    Ok(extent)
+    Ok(batch.commit()?)
 }
 
 /// Rebuilds what is kept in memory.
-fn recover(
-    database: &Connection,
-    deployment: &Deployment,
-    extent: Extent,
-) -> Result<(Index, Log), Error> {
-    let snapshot = database.unchecked_transaction()?;
-    let ledgers = deployment.ledger_ids().map(|ledger| Progress::read(&snapshot, ledger));
+pub(crate) fn recover(snapshot: &Connection) -> Result<(Index, Log), Error> {
+    let extent = Extent::load(snapshot)?;
+    let ledgers = (0..extent.ledgers).map(|id| Progress::read(snapshot, LedgerId(id)));
     let (ledgers, mut order_names) = (ledgers.collect::<Result<_, _>>()?, OrderNames::default());
-    let named_through = OrderNames::saved_through(&snapshot)?;
-    let heads = Heads::recover(&snapshot, &extent, |row| {
+    let named_through = OrderNames::saved_through(snapshot)?;
+    let heads = Heads::recover(snapshot, &extent, |row| {
         if row.id > named_through {
             order_names.extend(names_in(row)?);
         }
         Ok(())
     })?;
-    let (log, orders) = Log::recover(&snapshot)?;
+    let (log, orders) = Log::recover(snapshot)?;
     if log.next() != extent.order_log_end {
         return Err(Error::Damaged("the end of the log of orders is missing".into()));
     }

@@ -29,6 +29,10 @@ pub(crate) struct TradedIds(Option<HashSet<u64>>);
 pub(crate) type Retired = HashSet<u64>;
 
 impl TradedIds {
+    pub fn any() -> Self {
+        Self(None)
+    }
+
     pub fn recover(database: &Connection, index: &Index) -> Result<Self, Error> {
         let mut ids = Self(Some(HashSet::default()));
         let traded = index.orders.slots().iter().flatten().filter(|kept| kept.order.has_traded());

@@ -113,6 +113,7 @@ impl History {
         name: OrderRef,
         recent: Option<OrderReport>,
     ) -> Result<Option<OrderReport>, Error> {
+        let mut newest = recent;
         for row in self.filed_under(database, venue, account, name) {
             let Row { label, body, .. } = row?;
             let filed: OrderReport = match label.subject {
@@ -120,7 +121,7 @@ impl History {
                     let is_older = |it: &OrderReport| {
                         it.status == OrderStatus::Unknown && it.block < label.block
                     };
-                    return Ok(recent.filter(|order| !is_older(order)));
+                    return Ok(newest.filter(|order| !is_older(order)));
                 }
                 Subject::Orders(owner) if owner == account => decode(&body)?,
                 Subject::StrayFills(owner) if owner == account => {
@@ -128,11 +129,22 @@ impl History {
                 }
                 _ => continue,
             };
-            if filed.terms().is_named(name) {
-                return Ok(Some(recent.filter(|it| it.id >= filed.id).unwrap_or(filed)));
+            if !filed.terms().is_named(name) {
+                continue;
+            }
+            // An upgrade files stray fills after the reports of their own and of later orders.
+            let is_report = label.subject == Subject::Orders(account);
+            let is_newer = |it: OrderReport| {
+                it.id < filed.id || (it.id == filed.id && is_report && it.block < filed.block)
+            };
+            if newest.is_none_or(is_newer) {
+                newest = Some(filed);
+            }
+            if is_report {
+                break;
             }
         }
-        Ok(recent)
+        Ok(newest)
     }
 
     /// Counts the fills that an order had before the history saw its terms.

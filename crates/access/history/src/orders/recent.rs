@@ -47,7 +47,7 @@ pub(crate) struct Kept {
 }
 
 impl Kept {
-    fn name(&self) -> Option<(Key, ClientOrderId)> {
+    pub fn name(&self) -> Option<(Key, ClientOrderId)> {
         Some((self.account, self.order.order.client_id?))
     }
 }

@@ -38,7 +38,7 @@ pub(crate) fn from_format_1(
     copy_proofs(&old, &mut new)?;
     let extent = copy_entries(&old, &mut new)?;
     let batch = new.transaction()?;
-    complete(&batch, ledgers, extent)?;
+    complete(&batch, ledgers, extent, |_| Ok(()))?;
     batch.commit()?;
     new.close().map_err(|(_, error)| error)?;
     File::open(&draft)?.sync_all()?;

@@ -5,6 +5,7 @@
 use rusqlite::{Connection, params};
 use wire::*;
 
+use super::orders::Survey;
 use super::{complete, undated};
 use crate::candles::{CANDLES, Place};
 use crate::extent::Extent;
@@ -38,17 +39,21 @@ pub(crate) fn from_format_2(
     let mut extent = Extent::default();
     extent.add(1..=number("SELECT coalesce(max(id), 0) FROM entries")?.max(saved_through));
     extent.order_log_end = number("SELECT coalesce(max(id) + 1, 0) FROM order_log")?;
-    let ledgers = (0..number("SELECT count(*) FROM ledgers")? as u16).map(LedgerId);
-    let ledgers = ledgers.map(|ledger| progress(&batch, ledger)).collect::<Result<_, _>>()?;
-    complete(&batch, ledgers, extent)?;
+    let ledgers = (0..number("SELECT count(*) FROM ledgers")?.max(1) as u16).map(LedgerId);
+    let ledgers: Vec<_> =
+        ledgers.map(|ledger| progress(&batch, ledger)).collect::<Result<_, _>>()?;
+    let mut orders = Survey::new(&batch, ledgers.first().and_then(|venue| venue.orders_missed))?;
+    complete(&batch, ledgers, extent, |row| orders.add(row))?;
+    orders.file(&batch)?;
     Ok(batch.commit()?)
 }
 
 fn progress(batch: &Connection, ledger: LedgerId) -> Result<Progress, Error> {
     type Stored = (u64, Stamp, Vec<Blocks>, Stamp, Vec<Restore>, Vec<Undone>, Option<Stamp>);
-    let (through, stamp, gaps, _, restores, undone, orders_missed): Stored =
+    let (through, stamp, gaps, gaps_end, restores, undone, orders_missed): Stored =
         Progress::read(batch, ledger)?;
-    let gaps = gaps.into_iter().map(|blocks| undated(blocks, (through, stamp))).collect();
+    let end = (through, stamp.min(Stamp(gaps_end.0.saturating_sub(1))));
+    let gaps = gaps.into_iter().map(|blocks| undated(blocks, end)).collect();
     Ok(Progress { through, stamp, gaps, restores, undone, orders_missed, ..Progress::default() })
 }
 

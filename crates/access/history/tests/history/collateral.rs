@@ -93,6 +93,22 @@ fn a_range_has_what_moved_in_a_gap_however_late_that_shows() {
 }
 
 #[test]
+fn no_range_opens_with_a_figure_that_a_gap_may_have_changed() {
+    let (_folder, mut writer) = open();
+    for (number, free) in [(1, 100), (5, 71), (6, 72), (9, 73)] {
+        store(&mut writer, number, vec![received(if number == 1 { 100 } else { 1 }, free)]);
+    }
+    // The lock of 30 shows only in the holdings, so it may be of either gap.
+    assert!(matches!(stated(&writer, seconds(6, 99), 73, 30), Err(Error::NotRecorded { .. })));
+    let without_holdings = |period| {
+        let pieces = writer.history().collateral_statement(ADA, period, vec![None]).unwrap();
+        pieces.collect::<Result<Vec<_>, _>>()
+    };
+    assert!(matches!(without_holdings(seconds(5, 6)), Err(Error::NotRecorded { .. })));
+    assert!(without_holdings(seconds(0, 1)).is_ok() && without_holdings(Period::default()).is_ok());
+}
+
+#[test]
 fn runs_of_the_venue_and_runs_after_the_period_are_not_read() {
     let (folder, mut writer) = open();
     store(&mut writer, 1, vec![received(100, 100)]);

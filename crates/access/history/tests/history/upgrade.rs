@@ -112,28 +112,74 @@ fn every_batch_is_on_the_disk_before_it_is_served() {
     assert!(syncs.count() >= 6, "that test stores six batches");
 }
 
-#[test]
-fn a_history_of_format_2_keeps_its_orders_candles_and_receipts_and_gains_the_funds_fees() {
+/// A released history, its deployment, and the trader in it.
+fn of_format_2() -> (tempfile::TempDir, Deployment, Key) {
     let folder = tempfile::tempdir().unwrap();
     let packed = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/708256d.tar.xz");
     assert!(
         Command::new("tar").args(["-xf", packed]).current_dir(&folder).status().unwrap().success()
     );
-    let trader: Key =
-        std::fs::read_to_string(folder.path().join("account")).unwrap().trim().parse().unwrap();
+    let trader = std::fs::read_to_string(folder.path().join("account")).unwrap();
     let old = Connection::open(folder.path().join("history.sqlite")).unwrap();
     let id =
         DeploymentId(old.query_row("SELECT deployment FROM about", [], |it| it.get(0)).unwrap());
+    (folder, Deployment { id, ..deployment(1) }, trader.trim().parse().unwrap())
+}
+
+fn client_id(name: u128) -> OrderRef {
+    OrderRef::ClientId(ClientOrderId(name.to_be_bytes()))
+}
+
+#[test]
+fn a_client_id_that_was_reused_under_format_2_does_not_go_back() {
+    let (folder, deployment, trader) = of_format_2();
+    let mut writer = Writer::open(folder.path(), &deployment).unwrap();
+    let status =
+        |writer: &Writer| writer.history().order(trader, client_id(3)).unwrap().map(|it| it.status);
+    assert_eq!(status(&writer), Some(OrderStatus::Cancelled));
+    let flood = (1_000..2_000).map(|id| TestOrder::new(trader, id, 1).is_cancelled());
+    let next = writer.history().coverage(LedgerId::VENUE).through + 1;
+    writer.store(&[flood.reduce(Activity::and).unwrap().in_block(next)]).unwrap();
+    assert_eq!(status(&writer), None);
+}
+
+#[test]
+fn an_order_that_format_2_saw_only_in_summaries_is_found_by_its_fills() {
+    let (folder, deployment, trader) = of_format_2();
+    // This is what summaries leave: fills, no orders, and the stamp up to which orders were missed.
+    let old = Connection::open(folder.path().join("history.sqlite")).unwrap();
+    old.execute_batch("DELETE FROM order_log").unwrap();
+    let select = "SELECT sealed_progress FROM ledgers WHERE ledger = 0";
+    let mut progress: Vec<u8> = old.query_row(select, [], |it| it.get(0)).unwrap();
+    progress.truncate(progress.len() - 5);
+    progress.extend(encode(&Some(Stamp(u64::MAX))));
+    progress.extend(crc32fast::hash(&[&[0, 0], &progress[..]].concat()).to_le_bytes());
+    old.execute("UPDATE ledgers SET sealed_progress = ? WHERE ledger = 0", [progress]).unwrap();
     drop(old);
 
+    // The maker's order had its report in that log, and the trader's are entries.
+    let history = Writer::open(folder.path(), &deployment).unwrap().history();
+    let fills = history.account(trader, Filter::of_kind(Kind::Fill), Paging::default()).unwrap();
+    let old = Connection::open(folder.path().join("history.sqlite")).unwrap();
+    let select = "SELECT body FROM entries WHERE id = ?";
+    let body: Vec<u8> = old.query_row(select, [fills.items[0].id + 1], |it| it.get(0)).unwrap();
+    let Ok(Event::Fill { account: maker, fill }) = decode(&body) else { panic!() };
+    let made = history.order(maker, OrderRef::Id(fill.order.unwrap())).unwrap().unwrap();
+    assert_eq!((made.status, made.filled), (OrderStatus::Unknown, "0.03".parse().unwrap()));
+    let taken = history.order(trader, client_id(1)).unwrap().unwrap();
+    assert_eq!((taken.status, taken.filled), (OrderStatus::Filled, "0.01".parse().unwrap()));
+    assert_eq!(fills.coverage[0].summarised.len(), 1);
+}
+
+#[test]
+fn a_history_of_format_2_keeps_its_orders_candles_and_receipts_and_gains_the_funds_fees() {
+    let (folder, deployment, trader) = of_format_2();
     for _ in 0..2 {
-        let history =
-            Writer::open(folder.path(), &Deployment { id, ..deployment(1) }).unwrap().history();
+        let history = Writer::open(folder.path(), &deployment).unwrap().history();
         let (all, page) = (Period::default(), Paging::default());
-        let orders = [1, 2, 3].map(|name| {
-            let name = OrderRef::ClientId(ClientOrderId(u128::to_be_bytes(name)));
-            history.order(trader, name).unwrap().unwrap()
-        });
+        let first = history.order(trader, client_id(1)).unwrap().unwrap().id.0;
+        let orders = [0, 1, 2]
+            .map(|it| history.order(trader, OrderRef::Id(OrderId(first + it))).unwrap().unwrap());
         assert!(orders.iter().all(|order| order.status == OrderStatus::Filled));
         let interval = Interval::new(Span::hours(24)).unwrap();
         assert_eq!(history.candles(MarketId(0), interval, all, page).unwrap().items[0].trades, 3);
