@@ -50,7 +50,11 @@ pub(super) fn check(
             ),
         );
     }
-    if ledger.view.as_ref().is_some_and(|view| view.replicas != listed.replicas) {
+    // A machine that is seated again after a restore has a new generation, and is still where it was.
+    let has_moved = |(held, listed): (&ReplicaInfo, &ReplicaInfo)| {
+        *held != ReplicaInfo { generation: held.generation, ..listed.clone() }
+    };
+    if ledger.view.iter().flat_map(|view| &view.replicas).zip(&listed.replicas).any(has_moved) {
         findings.push(Finding::warning(
             "deployment_outdated",
             format!("a replica of {name} has been replaced since this deployment file was written"),

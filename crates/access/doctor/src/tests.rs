@@ -126,7 +126,8 @@ fn a_replica_that_answers_may_still_be_in_trouble() {
     check(|facts| replica(facts, 2).role = Role::Candidate, &["replica_cut_off"]);
     check(|facts| replica(facts, 2).executed.stamp = Stamp(57_000_000), &["replica_lagging"]);
     check(|facts| facts.ledgers[HOME].clock_error = Some(Span::seconds(4)), &["clock_skew"]);
-    check(|facts| view(facts, HOME).replicas[0].generation = 1, &["deployment_outdated"]);
+    check(|facts| view(facts, HOME).replicas[0].identity = Key::FUND, &["deployment_outdated"]);
+    check(|facts| view(facts, HOME).replicas[0].generation = 1, &[]);
 }
 
 #[test]

@@ -111,7 +111,7 @@ pub async fn restore<R: Rules>(
             return Err(Error::BadBackup { path: backup.to_owned(), cause });
         }
         require_stopped(ledger).await?;
-        require_same_history(ledger, copy.state.restores(), backup).await?;
+        require_same_history(ledger, (copy.state.last(), copy.state.restores()), backup).await?;
         let skipped = consensus::skip_terms(&host, staged).await;
         drop(host.disk.remove_witness_folder(staged));
         skipped?;
@@ -166,11 +166,21 @@ async fn require_stopped(ledger: &client::Ledger) -> Result<()> {
     Ok(())
 }
 
-/// Refuses a backup that has been through one of `restores`, if a survivor's history went on past
-/// that moment without it. The backup is then of a rehearsal, or of a history that was given up.
+/// A state's last block, and the restores that it has been through.
+type Lineage<'a> = (&'a BlockInfo, &'a [wire::Restore]);
+
+/// A restore of the backup's that the survivor's history went on past, without it. The backup is then
+/// of a history that was given up. That does no harm if the survivor has been through a later restore,
+/// since its log is then the best.
+fn stray_restore((last, restores): Lineage, (at, survived): Lineage) -> Option<wire::Restore> {
+    let stray = restores.iter().find(|it| it.stamp < at.stamp && !survived.contains(it));
+    stray.copied().filter(|_| !consensus::has_skipped(last.term, at.term))
+}
+
+/// Refuses a backup that would overwrite the survivors with another history.
 async fn require_same_history(
     ledger: &client::Ledger,
-    restores: &[wire::Restore],
+    own @ (_, restores): Lineage<'_>,
     backup: &Path,
 ) -> Result<()> {
     if restores.is_empty() {
@@ -184,7 +194,7 @@ async fn require_same_history(
     else {
         return Ok(());
     };
-    match restores.iter().find(|it| it.stamp < at.stamp && !survivor.restores.contains(it)) {
+    match stray_restore(own, (&at, &survivor.restores)) {
         None => Ok(()),
         Some(restore) => Err(Error::BadBackup {
             path: backup.to_owned(),
@@ -312,6 +322,15 @@ fn open_all(folder: &Path, wanted: impl Fn(&str) -> bool) -> io::Result<Vec<(OsS
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_backup_from_another_restore_is_refused_unless_the_survivors_terms_are_past_it() {
+        let restore = wire::Restore { kept: 1, stamp: wire::Stamp(5) };
+        let at = |term| BlockInfo { term, stamp: wire::Stamp(9), ..BlockInfo::default() };
+        let skipped = consensus::TERMS_SKIPPED;
+        let stray = |term| stray_restore((&at(skipped), &[restore]), (&at(term), &[]));
+        assert_eq!([1, skipped + 1, 2 * skipped].map(stray), [Some(restore), Some(restore), None]);
+    }
 
     #[test]
     fn a_copy_holds_the_ledger_as_it_was_read_and_nothing_else() {

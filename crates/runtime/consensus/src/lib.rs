@@ -45,7 +45,7 @@ pub use machine::{
 pub use memo::{FILE as ROSTER_FILE, RETIRED};
 pub use net::protocol::VERSION;
 pub use ownership::{REHEARSAL, mark_rehearsal, require_own_folder};
-pub use skip::TERMS_SKIPPED;
+pub use skip::{TERMS_SKIPPED, has_skipped};
 pub use status::{Progress, Readiness, Status};
 pub use store::{FileKind, Packed, Packer};
 pub use watchdog::Vitals;

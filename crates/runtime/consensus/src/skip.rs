@@ -22,6 +22,6 @@ pub(crate) fn next_term(host: &Host, highest: u64) -> u64 {
 
 /// Whether a restore or an override lies between the terms `from` and `to`. Earlier releases skipped
 /// about a million, and the history that was given up may have gone on for some terms of its own.
-pub(crate) fn has_skipped(from: u64, to: u64) -> bool {
+pub fn has_skipped(from: u64, to: u64) -> bool {
     to.saturating_sub(from) > TERMS_SKIPPED / 4
 }

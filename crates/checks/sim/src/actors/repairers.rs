@@ -15,9 +15,9 @@ use crate::setup::{REPAIRS_MAX, repair_keys};
 const EPOCHS_AHEAD: u32 = 4;
 
 pub(crate) async fn repairers(host: Host, stage: Stage) {
-    let user = User::new(host, stage.clone());
+    let user = User::new(host.clone(), stage.clone());
     let homes = Vec::from_iter(stage.deployment.peers_of(LedgerId::VENUE));
-    let watches = join_all(homes.iter().map(|home| keep_repaired(&user, *home)));
+    let watches = join_all(homes.iter().map(|home| keep_repaired(&host, &user, *home)));
     tokio::join!(suspend(&user, &homes), watches);
 }
 
@@ -33,17 +33,23 @@ async fn suspend(user: &User, homes: &[LedgerId]) {
     }
 }
 
-async fn keep_repaired(user: &User, home: LedgerId) {
+async fn keep_repaired(host: &Host, first: &User, home: LedgerId) {
+    let mut user = first.clone();
     for attempt in 0..REPAIRS_MAX {
         let mut halves = loop {
             dawdle(&user.random, 1_000).await;
-            if let Some(halves) = plan(user, home, attempt).await {
+            // Between two halves no notice is accepted, so operators keep their file up to date.
+            let deployment = first.stage.logbook.updated(&first.stage.deployment);
+            if deployment != user.stage.deployment {
+                user = User::new(host.clone(), Stage { deployment, ..first.stage.clone() });
+            }
+            if let Some(halves) = plan(&user, home, attempt).await {
                 break halves;
             }
         };
         halves.rotate_left(user.random.range(0..2) as usize);
         for (ledger, action) in halves {
-            sign_and_send(user, ledger, action).await;
+            sign_and_send(&user, ledger, action).await;
             if user.stage.is_open() && user.random.one_in(8) {
                 break;
             }

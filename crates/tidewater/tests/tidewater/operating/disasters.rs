@@ -246,7 +246,7 @@ async fn two_survivors_go_on_as_restored_from_a_backup_of_an_earlier_term() {
 }
 
 #[tokio::test]
-async fn a_backup_of_a_history_that_the_survivors_gave_up_is_refused() {
+async fn a_backup_of_a_history_that_the_survivors_gave_up_yields_to_them() {
     let rig = Rig::start().await;
     back_up(&rig, SALTMARSH).await;
     for name in ["given-up", "kept"] {
@@ -261,12 +261,22 @@ async fn a_backup_of_a_history_that_the_survivors_gave_up_is_refused() {
             format!("operator backup --ledger saltmarsh --data {} --out {name}", data.display());
         rig.shell.text(&words).await;
     }
+    let restores =
+        async || rig.ledger(SALTMARSH).separate().overview().await.unwrap().value.restores;
+    let kept = restores().await;
     rig.cluster.kill_all((0..3).map(|seat| replica(SALTMARSH, seat)));
     tokio::time::sleep(std::time::Duration::from_secs(3)).await;
-    rig.shell
-        .fails("operator restore given-up --ledger saltmarsh --data new", 1, "bad_backup")
-        .await;
     rig.shell.text("operator restore kept --ledger saltmarsh --data new").await;
+    for seat in 0..3 {
+        let data = rig.site().data(replica(SALTMARSH, seat));
+        fs::remove_dir_all(&data).unwrap();
+        let words = format!("operator restore given-up --ledger saltmarsh --data {}", text(&data));
+        rig.shell.text(&words).await;
+    }
+    (0..3).for_each(|seat| rig.cluster.start(replica(SALTMARSH, seat)).unwrap());
+    rig.shell.text("operator may-stop --ledger saltmarsh --replica 4").await;
+    let after = restores().await;
+    assert_eq!((&after[..1], after.len()), (&kept[..], 2));
 }
 
 #[tokio::test]
