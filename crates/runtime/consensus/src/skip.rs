@@ -25,3 +25,11 @@ pub(crate) fn next_term(host: &Host, highest: u64) -> u64 {
 pub fn has_skipped(from: u64, to: u64) -> bool {
     to.saturating_sub(from) > TERMS_SKIPPED / 4
 }
+
+/// Whether `term` follows a restore by an earlier release. Those skipped a fixed million, so two
+/// restores of one backup gave different histories the same terms.
+pub(crate) fn may_be_shared(term: u64) -> bool {
+    /// Far above any sum of such skips, and far below the time in microseconds.
+    const FIXED_SKIPS_MAX: u64 = 1 << 40;
+    has_skipped(0, term) && term < FIXED_SKIPS_MAX
+}

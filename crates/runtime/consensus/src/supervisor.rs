@@ -197,6 +197,15 @@ impl Supervisor {
         if node.roster.is_superseded() {
             return Ok(End::Superseded);
         }
+        // Raft could take this backup for the start of a better log that is of another history.
+        if let Some(own) = folder::last(store)
+            && was_in_doubt
+            && node.is_restored.load(std::sync::atomic::Ordering::Relaxed)
+            && crate::skip::may_be_shared(own.term)
+            && floor.is_some_and(|floor| floor.last > Some(own))
+        {
+            return Ok(End::GivenUp);
+        }
         // Only with a floor: until then, an empty disk must be seen to be empty.
         shortcut::take(node, store, &mut state, was_in_doubt).await?;
         state.restore().await?;

@@ -1,7 +1,9 @@
 //! Founding, and coming back with a disk that is old, empty, damaged or failing.
 
 use host::simulated::{DiskFault, DiskImage};
-use tidewater_consensus::{Consensus, Readiness, Tuning, found, override_doubt, skip_terms};
+use tidewater_consensus::{
+    Consensus, Readiness, TERMS_SKIPPED, Tuning, found, override_doubt, skip_terms,
+};
 use tokio::time::sleep;
 
 use crate::group::{ALL, FOLDER, Group, fill, holder, ms, others, short_log};
@@ -194,11 +196,14 @@ async fn a_restore_skips_terms_from_the_survivors_however_old_its_backup_is() {
             group.machine(seat).restore_disk(&backup);
             skip_terms(&group.machine(seat).start(), FOLDER.as_ref()).await.unwrap();
         }
+        // One skip goes at most this far, and a second would go further.
+        let now = group.world.machine("clock").start().clock.wall_micros();
+        let once_max = now.max(term + TERMS_SKIPPED) + TERMS_SKIPPED / 2 + 10;
         for seat in ALL {
             group.start(seat).await;
         }
         group.settle(&["first", "second"]).await;
-        assert!(group.status(2).term > term + SKIP);
+        assert!((term + SKIP..once_max).contains(&(group.status(2).term - 1)));
         let resumed = group.status(2).term;
         sleep(ms(2_000)).await;
         assert_eq!(ALL.map(|seat| group.status(seat).term), [resumed; 5], "it skipped twice");

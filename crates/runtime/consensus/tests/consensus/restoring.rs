@@ -159,6 +159,39 @@ async fn a_backup_of_a_history_that_was_given_up_yields_to_the_survivors() {
     }
 }
 
+/// Restores all five as version 2 did, always to the same term, and commits `blocks`.
+async fn branch_as_released(group: &mut Group, backup: &DiskImage, blocks: &[&str]) -> u64 {
+    ALL.into_iter().for_each(|seat| group.power_off(seat));
+    for seat in ALL {
+        group.machine(seat).restore_disk(backup);
+        let host = group.machine(seat).start();
+        let opened = store::Store::open(&host, FOLDER.as_ref(), Default::default()).await;
+        let (store, vote) = (opened.unwrap().0, (NOTICED, u64::from(seat), false));
+        store.save_vote(borsh::to_vec(&vote).unwrap()).await.unwrap();
+        store.close().await.unwrap();
+        group.start(seat).await;
+    }
+    for block in blocks {
+        group.commit(block).await;
+    }
+    group.settle(&[&["first"], blocks].concat()).await;
+    group.status(0).term
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_whose_terms_an_earlier_release_gave_out_twice_yields_to_the_survivors() {
+    let mut group = Group::new(9).await;
+    let first = group.machine(0).disk_image();
+    let term = branch_as_released(&mut group, &first, &["given up"]).await;
+    let newest = group.machine(0).disk_image();
+    assert_eq!(branch_as_released(&mut group, &first, &["kept", "later"]).await, term);
+    [3, 4].into_iter().for_each(|seat| group.power_off(seat));
+    restore(&mut group, &[0, 1, 2], &newest).await;
+    group.start(3).await;
+    group.start(4).await;
+    group.settle(&["first", "kept", "later"]).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_backup_of_a_rehearsal_does_not_overwrite_the_survivors() {
     let (mut group, mut rehearsal) = (Group::new(7).await, Group::new(7).await);
