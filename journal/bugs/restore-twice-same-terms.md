@@ -13,6 +13,7 @@ restores with a survivor's, which covers two histories to which an earlier relea
 **Cost.** Terms after a restore or an override have sixteen digits. Survivors that missed an earlier restore must be emptied by hand.
 
 **What failed on the way.** Replicas cannot tell apart two histories to which an earlier release gave the same terms. Only the command can, and only while a survivor answers reads.
+So such a backup now [yields to any better log](released-restores-share-terms.md).
 
 **Test.** `a_backup_of_a_history_that_was_given_up_yields_to_the_survivors` and `a_backup_of_a_rehearsal_does_not_overwrite_the_survivors`,
 in `crates/runtime/consensus/tests/consensus/restoring.rs`.

@@ -6,7 +6,7 @@ use tidewater_sim::{REPEATABLE, command_to_repeat, run, run_many};
 const ONCE_FAILED: &[u64] = &[
     25, 45, 47, 52, 69, 87, 92, 96, 236, 46, 98, 174, 175, 190, 212, 215, 228, 258, 263, 275, 3842,
     257, 4519, 5035, 5816, 5857, 8393, 3939, 6844, 7250, 1839, 2532, 8428, 7337, 3, 5957, 6493,
-    4954, 148, 249, 331, 157, 266, 561,
+    4954, 148, 249, 331, 157, 266,
 ];
 
 #[test]
@@ -54,8 +54,9 @@ fn a_seed_repeats_byte_for_byte() {
 
 #[test]
 fn a_ledger_is_added_and_retired_amid_faults() {
+    // Seed 561 once failed.
     let cores = host::Host::real().threads.parallelism();
-    let summary = run_many([17, 49, 81, 113].into_iter(), cores, |_| true);
+    let summary = run_many([17, 49, 81, 113, 561].into_iter(), cores, |_| true);
     assert_eq!(summary.failures.first_key_value(), None);
-    assert_eq!(summary.counts["operation RetireLedger"], 4);
+    assert_eq!(summary.counts["operation RetireLedger"], 5);
 }
