@@ -214,6 +214,10 @@ async fn replicas_that_were_slow_to_load_elect_at_once_but_depose_nobody() {
         group.start(seat).await;
         group.replica(seat).list.0.lock().load_time = ms(1_000);
     };
+    // A follower may have executed a block that its disk still lacks, and would then lose its turn.
+    let is_synced = |it: &Group, seat| it.consensus(seat).progress().disk_wait.is_zero();
+    tokio::time::sleep(ms(1)).await;
+    group.until("all have synced", |it| ALL.into_iter().all(|seat| is_synced(it, seat))).await;
     ALL.into_iter().for_each(|seat| group.kill(seat));
     let began = Instant::now();
     for seat in ALL {
