@@ -142,7 +142,9 @@ impl Venue {
             if self.links.awaited.has_prices() {
                 return Err(Refusal::PricesStale);
             }
-            if self.fund.survey.is_blind() && self.version.has(Change::AwaitedLinks) {
+            let cash = self.accounts[self.orders[slot].account].cash;
+            let may_get_cash = self.fund.survey.is_blind() && self.cash_share().of(cash) < cash;
+            if may_get_cash && self.version.has(Change::AwaitedLinks) {
                 let stale = self.stale_link_in_fund().map(|ledger| Refusal::LinkStale { ledger });
                 return Err(stale.unwrap_or_else(|| self.doubt_in_fund()));
             }

@@ -2,10 +2,14 @@
 //! the book or is cancelled, or its position is gone.
 
 use ledger::Context;
-use wire::{MarketId, NewOrder, OrderChange, OrderKind, Refusal, Size, Span, Stamp, Trigger};
+use wire::{
+    MarketId, NewOrder, OrderChange, OrderKind, Price, Rate, Refusal, Side, Size, Span, Stamp,
+    Trigger, Usd,
+};
 
 use super::matching::change_for;
 use crate::budget::Budget;
+use crate::math::{clamp_unsigned, share_floor};
 use crate::state::account::AccountId;
 use crate::state::listings::MarketState;
 use crate::state::orders::{Slot, Ticket};
@@ -70,7 +74,10 @@ impl Venue {
         // A take-profit that the mark has left would no longer take one.
         let (rested, refusal) = match trigger {
             Some(it @ Trigger::TakeProfit { .. }) if !due.reaches(side, it) => (None, None),
-            _ => self.send_to_book(context, id, &mut rest, budget),
+            Some(it @ Trigger::Stop { mark }) if !held.fired && !due.reaches(side, it) => {
+                self.send_to_book(context, id, &mut rest, Some(mark), budget)
+            }
+            _ => self.send_to_book(context, id, &mut rest, None, budget),
         };
         let only_closes = size <= position;
         let (after, change) = match (rested, refusal) {
@@ -91,15 +98,21 @@ impl Venue {
     }
 
     /// Sends a fired order to the book, and takes what fills off `rest`. Returns the order if it now
-    /// rests there, and whatever stopped it.
+    /// rests there, and whatever stopped it. If the mark has `left` its level while it waited for its
+    /// turn, its slippage counts from that level, as it would have without the wait.
     fn send_to_book(
         &mut self,
         context: &mut Context,
         id: AccountId,
         rest: &mut Ticket,
+        left: Option<Price>,
         budget: &mut Budget,
     ) -> (Option<Ticket>, Option<Refusal>) {
         let mut order = NewOrder { trigger: None, ..rest.order };
+        if let (OrderKind::Market { slippage }, Some(level)) = (order.kind, left) {
+            order.kind =
+                OrderKind::ImmediateOrCancel { price: slipped(level, order.side, slippage) };
+        }
         // A stop is most needed when the mark has jumped, so the band trims it and never refuses it.
         let market = &self.listings[order.market];
         if let OrderKind::Limit { price } | OrderKind::ImmediateOrCancel { price } = order.kind
@@ -126,6 +139,13 @@ impl Venue {
         let last = self.listings[market].book.stops.last_retry(id).unwrap_or_default();
         self.now.after(RETRY_AFTER).max(last.after(RETRY_GAP))
     }
+}
+
+/// The worst price for `side` within `slippage` of `level`.
+fn slipped(level: Price, side: Side, slippage: Rate) -> Price {
+    let room = share_floor(Usd(level.wide()), slippage).0;
+    let price = if side == Side::Buy { level.wide() + room } else { level.wide() - room };
+    Price(clamp_unsigned(price)).clamp(Price(1), Price::MAX)
 }
 
 /// What its owner is told of a try that did not cancel a held order, if it changed anything.

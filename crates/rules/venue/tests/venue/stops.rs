@@ -180,3 +180,20 @@ fn every_stop_that_a_short_dip_reached_fires_and_no_other() {
     assert_eq!(['A', 'B', 'C'].map(|name| desk.position(name)), ["-40", "-40", "-1"].map(n));
     assert_eq!(['A', 'B', 'C'].map(|name| desk.account(name).orders.len()), [2, 0, 1]);
 }
+
+#[test]
+fn a_stop_whose_turn_comes_after_the_dip_may_slip_from_its_level() {
+    let mut desk = Desk::new();
+    "AM".chars().for_each(|name| _ = desk.lock(name, USD, "1000000"));
+    desk.place('M', limit(Buy, "30", "98.5")).unwrap();
+    desk.place('M', limit(Buy, "30", "97.5")).unwrap();
+    let (kind, trigger) =
+        (OrderKind::Market { slippage: n("0.01") }, Some(Trigger::Stop { mark: n("99") }));
+    let order = NewOrder { kind, trigger, ..market_order(Sell, "1") };
+    desk.run('A', trade([Instruction::Place { order }; 40])).unwrap();
+    desk.allowance = 1;
+    desk.mark("98.5");
+    desk.allowance = 1_024;
+    desk.mark("100");
+    assert_eq!((desk.position('A'), desk.account('A').orders.len()), (n("-30"), 10));
+}
