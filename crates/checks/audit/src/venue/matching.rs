@@ -190,6 +190,13 @@ impl Venue {
         }
     }
 
+    /// From version 3, a stop's first try may count its slippage from its level.
+    fn level_of_first_try(&self, fill: &Fill) -> Option<Price> {
+        let order = self.orders.get(fill.order?).filter(|it| self.is_v3() && !it.fired)?;
+        let Trigger::Stop { mark } = order.trigger? else { return None };
+        Some(mark)
+    }
+
     /// Whether an incoming order allows a fill.
     fn allows(&self, order: &NewOrder, fill: &Fill) -> bool {
         let worse = |than: Price| match order.side {
@@ -201,7 +208,10 @@ impl Venue {
             OrderKind::Limit { price } | OrderKind::ImmediateOrCancel { price } => {
                 worse(price) <= ZERO
             }
-            OrderKind::Market { slippage } => worse(mark) <= wide(mark).times(slippage) + Wide(1),
+            OrderKind::Market { slippage } => {
+                let mut bases = [Some(mark), self.level_of_first_try(fill)].into_iter().flatten();
+                bases.any(|base| worse(base) <= wide(base).times(slippage) + Wide(1))
+            }
             // One that was held runs as a market order if the mark has jumped past its price.
             OrderKind::PostOnly { price } => worse(price) <= ZERO && order.trigger.is_some(),
         };

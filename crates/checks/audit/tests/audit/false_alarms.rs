@@ -220,3 +220,21 @@ fn locks_before_a_first_price_are_kept_as_far_as_they_fit_its_cap() {
     assert_eq!(world.tape.audit().violations, []);
     assert_eq!(world.tape.audit_from(&states).violations, []);
 }
+
+#[test]
+fn a_stop_whose_turn_comes_after_the_dip_slips_from_its_level() {
+    let mut world = long_and_short(World::found(Span::hours(1)));
+    let bid = OrderKind::Limit { price: Price::whole(98) };
+    world.place(&trader("short"), NewOrder::new(MARKET, Side::Buy, Size::whole(40), bid)).unwrap();
+    let kind = OrderKind::Market { slippage: Rate(10_000) };
+    let trigger = Some(Trigger::Stop { mark: Price(98_500_000) });
+    let stop = NewOrder { trigger, ..NewOrder::new(MARKET, Side::Sell, Size::whole(1), kind) };
+    (0..40).for_each(|_| _ = world.place(&trader("long"), stop).unwrap());
+    (world.allowance, world.marks[0]) = (1, Price::whole(98));
+    world.pass(1);
+    (world.allowance, world.marks[0]) = (Block::ALLOWANCE_USUAL, Price::whole(100));
+    world.pass(2);
+    let is_sale = |it: &&mut Event| matches!(it, Event::Trade { side: Side::Sell, .. });
+    assert_eq!(world.tape.events(VENUE).filter(is_sale).count(), 40);
+    assert_eq!(world.tape.audit().violations, []);
+}
