@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from conftest import ROOT
-from stand_in import BOB, FILE, KEY
+from stand_in import BOB, FILE, ID, KEY
 from tidewater import Client, FalseAnswer, clocks
 
 VECTORS = json.loads((ROOT / "docs/proof-vectors.json").read_text())
@@ -30,14 +30,14 @@ def transfer(gateway, file):
     keys = json.dumps(VECTORS["ledgers"][1]["link_keys"])
     file.write_text(FILE.replace('name = "saltmarsh"', f"link_keys = {keys}"))
 
-    def transfer(proof, beyond=0, handovers=TRUE):
+    def transfer(proof, beyond=0, handovers=TRUE, deployment=file):
         chain = [it["certificate"] for it in handovers if checkpoint(it)["next_keys"]]
         gateway.answers |= {
             "/v1/ledgers/1/clock": {"now": checkpoint(proof)["stamp"] + beyond},
             "/v1/lanes/1/0/0/proofs": {"proofs": [proof]},
             "/v1/ledgers/1/links/0/handovers": {"value": chain},
         }
-        with Client(gateway.url, KEY, deployment=file, deadline="60s") as client:
+        with Client(gateway.url, KEY, deployment=deployment, deadline="60s") as client:
             client.transfer("SALT", BOB, 7)
 
     return transfer
@@ -58,3 +58,13 @@ def test_a_forged_or_old_checkpoint_proves_no_clock(gateway, transfer):
         with pytest.raises(FalseAnswer, match="no checkpoint proves it"):
             transfer(*arguments)
     assert gateway.commands == []
+
+
+@pytest.mark.xfail(strict=True, raises=FalseAnswer, reason="only the file has keys to check with")
+def test_a_true_lead_is_believed_with_only_the_deployments_id(gateway, transfer):
+    transfer(TRUE[0], deployment=ID)
+
+
+@pytest.mark.xfail(strict=True, raises=FalseAnswer, reason="no handover leads to a repair's keys")
+def test_a_true_lead_is_believed_once_every_link_has_been_repaired(gateway, transfer):
+    transfer(TRUE[-1], handovers=[])

@@ -4,10 +4,24 @@ import json
 import socket
 import threading
 import time
+from contextlib import suppress
 
 import pytest
 
-from stand_in import ACCOUNT, BOB, FILE, ID, KEY, after, asset, clock, collateral, lien, page
+from stand_in import (
+    ACCOUNT,
+    BOB,
+    FILE,
+    ID,
+    KEY,
+    after,
+    asset,
+    clock,
+    collateral,
+    lien,
+    page,
+    with_a_market,
+)
 from tidewater import (
     Client,
     FalseAnswer,
@@ -32,6 +46,7 @@ def test_with_the_file_false_listings_change_nothing_that_is_signed(gateway, fil
 
 
 def test_a_later_listing_counts_once_it_is_in_the_file(gateway, file):
+    gateway.answers["/v1/ledgers/1/supply"] = {"value": [{"asset": asset(2, "LEAD")}]}
     with Client(gateway.url, KEY, deployment=str(file)) as client:
         with pytest.raises(Refused, match="operator refresh"):
             client.transfer("LEAD", BOB, 7)
@@ -239,6 +254,16 @@ def test_a_lone_gateways_false_refusal_is_not_believed(gateway):
     gateway.answers["/v1/commands"] = refused("funds_short", block=7)
     with Client(gateway.url, KEY) as client, pytest.raises(OutcomeUnknown):
         client.transfer("SALT", BOB, 7)
+
+
+@pytest.mark.xfail(strict=True, reason="only the refusal of a payment is checked elsewhere")
+def test_a_false_refusal_of_an_order_is_not_believed(start_gateway):
+    liar, honest = start_gateway(), start_gateway()
+    with_a_market(honest)
+    liar.answers["/v1/commands"] = refused("deadline_passed", block=7)
+    with Client([liar.url, honest.url], KEY) as client, suppress(Refused):
+        client.order(orders.place(0, "buy", 1, 1))
+    assert honest.commands == liar.commands
 
 
 def test_a_hung_gateway_is_left_within_the_patience_even_for_a_statement(gateway):

@@ -33,6 +33,7 @@ from .values import (
     decimal_text,
     duration_text,
     microseconds,
+    named_id,
 )
 
 VENUE = 0
@@ -190,7 +191,8 @@ class AsyncClient:
         """Takes cash out as `asset`, accepting a cut of at most the fraction `cut_max`."""
         called = time.monotonic()
         terms = {"value": decimal_text(dollars), "cut_max": decimal_text(cut_max)}
-        action = {"type": "payout", "asset": (await self.asset(asset)).id, **terms}
+        found = await self.asset(asset)
+        action = {"type": "payout", "asset": named_id(found.id, found.name), **terms}
         done = await self.execute(VENUE, action, called=called)
         return models.Payout.model_validate(done["payout"])
 
@@ -257,11 +259,11 @@ class AsyncClient:
         return await self._directory.listings()
 
     async def market(self, name: str | int) -> models.Market:
-        """A market's terms, by name or id, as of the last call of `listings`."""
+        """A market's terms, by name or id. They may be as old as the last call of `listings`."""
         return await self._directory.market(name)
 
     async def asset(self, name: str | int) -> models.Asset:
-        """An asset's terms, by name or id, as of the last call of `listings`."""
+        """An asset's terms, by name or id. They may be as old as the last call of `listings`."""
         return await self._directory.asset(name)
 
     async def book(self, market: str | int, depth: int = 50) -> models.Book:
@@ -519,7 +521,12 @@ class AsyncClient:
 
     async def _move(self, asset: str | int, kind: str, amount: Number, **fields: str) -> Json:
         called, found = time.monotonic(), await self._directory.held_asset(asset)
-        action = {"type": kind, "asset": found.id, "amount": decimal_text(amount), **fields}
+        action = {
+            "type": kind,
+            "asset": named_id(found.id, found.name),
+            "amount": decimal_text(amount),
+            **fields,
+        }
         action = self._kept(action) if kind == "lock" else action
         return await self.execute(found.ledger, action, called=called)
 
@@ -568,7 +575,7 @@ class AsyncClient:
 
     async def _set_keeper(self, asset: str | int, terms: Json | None) -> None:
         called, found = time.monotonic(), await self._directory.held_asset(asset)
-        action = {"type": "approve_keeper", "asset": found.id, "terms": terms}
+        action = {"type": "approve_keeper", "asset": named_id(found.id, found.name), "terms": terms}
         await self.execute(found.ledger, action, called=called)
 
     async def _preview(self, action: Json) -> models.Preview:

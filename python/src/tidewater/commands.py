@@ -41,7 +41,7 @@ class Commands:
         if self._key is None:
             raise ValueError("this client has no key, so it can only read")
         self._check_account(action)
-        self._directory.check_action(action)
+        await self._directory.check_action(ledger, action)
         deployment, clock = await self._directory.deployment_id(), await self._clocks.of(ledger)
         command = {
             "deployment": deployment,

@@ -49,6 +49,9 @@ class Deployment(Names):
     def names(self, kind: Kind) -> list[Name]:
         return [*getattr(self, kind), *getattr(self.later, kind)]
 
+    def is_founding(self, kind: Kind, id: int) -> bool:
+        return any(it.id == id for it in getattr(self, kind))
+
     def find(self, kind: Kind, name: str | int) -> Name | None:
         return next((it for it in self.names(kind) if is_called(it.id, it.name, name)), None)
 
@@ -60,17 +63,14 @@ def is_called(id: int, name: str, wanted: str | int) -> bool:
 class DeploymentFile:
     def __init__(self, path: str | os.PathLike[str]) -> None:
         self._path = Path(path).absolute()
-        self._deployment = self._read()
-        self.id = self._deployment.id
+        self.deployment = self._read()
+        self.id = self.deployment.id
 
     def require(self, kind: Kind, name: str | int) -> Name:
         """Reads the file again before it gives up, in case it has been refreshed."""
-        if found := self._deployment.find(kind, name):
+        if found := self.deployment.find(kind, name):
             return found
-        if (newer := self._read()).id != self.id:
-            raise ValueError(f"{self._path} now describes another deployment")
-        self._deployment = newer
-        if found := newer.find(kind, name):
+        if found := (newer := self._read_again()).find(kind, name):
             return found
         known = ", ".join(it.name for it in newer.names(kind))
         advice = "If it was listed later, add it with `tidewater operator refresh`"
@@ -78,27 +78,40 @@ class DeploymentFile:
         raise Refused({"code": f"unknown_{kind}", "message": message})
 
     def links_from(self, source: int) -> dict[int, list[str]]:
-        return self._deployment.links_from(source)
+        return self.deployment.links_from(source)
 
     def check_listings(self, listings: Listings) -> None:
         """Raises if a gateway gives a name or an id of this file another meaning."""
+        if self._conflict_with(listings):
+            self._read_again()
+        if claim := self._conflict_with(listings):
+            advice = "After a restore, run `tidewater operator refresh`"
+            raise FalseAnswer(f"the gateway lists {claim}, and {self._path} does not. {advice}")
+
+    def _conflict_with(self, listings: Listings) -> str | None:
         listed: dict[Kind, list[tuple[int, str, int]]] = {
             "market": [(it.market.id, it.market.name, 0) for it in listings.markets],
             "asset": [(it.asset.id, it.asset.name, it.asset.ledger) for it in listings.assets],
         }
         for kind, claims in listed.items():
-            by_id = {it.id: it for it in self._deployment.names(kind)}
+            by_id = {it.id: it for it in self.deployment.names(kind)}
             by_name = {it.name.lower(): it for it in by_id.values()}
             for id, name, ledger in claims:
                 known = by_id.get(id) or by_name.get(name.lower())
                 if known and (known.id, known.name, known.ledger) != (id, name, ledger):
-                    claim = f"{name} as {kind} {id} of ledger {ledger}"
-                    raise FalseAnswer(f"the gateway lists {claim}, and {self._path} does not")
+                    return f"{name} as {kind} {id} of ledger {ledger}"
+        return None
 
     def check_action(self, action: Json) -> None:
         """Refuses an id that the file lacks, since only a gateway can have supplied it."""
-        for kind, id in _listed_ids(action):
+        for kind, id in listed_ids(action):
             self.require(kind, id)
+
+    def _read_again(self) -> Deployment:
+        if (newer := self._read()).id != self.id:
+            raise ValueError(f"{self._path} now describes another deployment")
+        self.deployment = newer
+        return newer
 
     def _read(self) -> Deployment:
         try:
@@ -107,13 +120,13 @@ class DeploymentFile:
             raise ValueError(f"{self._path} is not a deployment file: {error}") from None
 
 
-def _listed_ids(value: Any) -> Iterator[tuple[Kind, int]]:
+def listed_ids(value: Any) -> Iterator[tuple[Kind, int]]:
     if isinstance(value, list | tuple):
         for item in value:
-            yield from _listed_ids(item)
+            yield from listed_ids(item)
     elif isinstance(value, dict):
         for field, item in value.items():
             if field in ("market", "asset") and item is not None:
-                yield field, int(item)
+                yield field, item if isinstance(item, int) else int(item)
             else:
-                yield from _listed_ids(item)
+                yield from listed_ids(item)

@@ -3,18 +3,21 @@
 import asyncio
 import os
 import re
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from typing import TypeVar
 
-from .deployment import Deployment, DeploymentFile, Kind, Name, is_called
+from .deployment import Deployment, DeploymentFile, Kind, Name, is_called, listed_ids
 from .errors import Refused, Unreachable
 from .models import Asset, Listings, Market
 from .transport import Transport
-from .values import Json
+from .values import Json, NamedId, named_id
 
 ANSWER_SECONDS = 3.0
 """How long to wait for a ledger when another can answer in its place."""
+KEPT_SECONDS = 1.0
+"""How long an id from after the founding is believed. A restore and a new listing take longer."""
 
 Listed = TypeVar("Listed", Market, Asset)
 
@@ -32,6 +35,9 @@ class Directory:
             self._id = self._file.id
         self._gateways_copy: Deployment | None = None
         self._listings = Listings(markets=[], assets=[])
+        self._listed_at = 0.0
+        self._names: dict[int, tuple[float, dict[tuple[Kind, int], str]]] = {}
+        """When each ledger was last asked what its ids are called, and what it said."""
 
     async def deployment_id(self) -> str:
         return self._id or (await self._deployment()).id
@@ -40,16 +46,31 @@ class Directory:
         """Keys are believed only from the file."""
         return self._file.links_from(source) if self._file else {}
 
-    def check_action(self, action: Json) -> None:
+    async def check_action(self, ledger: int, action: Json) -> None:
+        """Refuses an id that the file lacks, or that `ledger` has given to another name."""
         if self._file:
             self._file.check_action(action)
+        for kind, id in listed_ids(action):
+            if isinstance(id, NamedId) and not await self._is_founding(kind, id):
+                name = (await self._names_at(ledger)).get((kind, id))
+                if name is None or name.lower() != id.name.lower():
+                    message = f"{kind} {id} is now {name or 'unlisted'}, and no longer {id.name}"
+                    if ledger and name is None:
+                        message = f"ledger {ledger} does not hold {id.name}"
+                    raise Refused({"code": f"unknown_{kind}", "message": message})
 
     async def listings(self) -> Listings:
+        asked = time.monotonic()
         answer = await self._transport.json("/v1/listings", "value")
         listings = Listings.model_validate(answer["value"])
         if self._file:
             self._file.check_listings(listings)
-        self._listings = listings
+        self._listings, self._listed_at = listings, asked
+        markets, assets = (
+            [it.market for it in listings.markets],
+            [it.asset for it in listings.assets],
+        )
+        self._names[0] = asked, _by_id(markets, assets)
         return listings
 
     async def market(self, name: str | int) -> Market:
@@ -70,10 +91,10 @@ class Directory:
 
         # If it is neither, looking for the market says so.
         kinds = search(self._listings) or search(await self.listings()) or ["market"]
-        return [
-            (kind, (await self.market(name) if kind == "market" else await self.asset(name)).id)
-            for kind in kinds
+        found = [
+            await self.market(name) if it == "market" else await self.asset(name) for it in kinds
         ]
+        return [(kind, named_id(it.id, it.name)) for kind, it in zip(kinds, found, strict=True)]
 
     async def held_asset(self, name: str | int) -> Name | Asset:
         """An asset, for a command on its own ledger. The venue need not be up."""
@@ -95,10 +116,34 @@ class Directory:
 
     async def _assets_of(self, ledger: int) -> list[Asset]:
         with suppress(TimeoutError, Unreachable):
-            asked = self._transport.json(f"/v1/ledgers/{ledger}/supply", "value")
-            supplies = (await asyncio.wait_for(asked, ANSWER_SECONDS))["value"]
-            return [Asset.model_validate(it["asset"]) for it in supplies]
+            return await asyncio.wait_for(self._supplied(ledger), ANSWER_SECONDS)
         return []
+
+    async def _supplied(self, ledger: int) -> list[Asset]:
+        asked = time.monotonic()
+        supplies = (await self._transport.json(f"/v1/ledgers/{ledger}/supply", "value"))["value"]
+        assets = [Asset.model_validate(it["asset"]) for it in supplies]
+        self._names[ledger] = asked, _by_id([], assets)
+        return assets
+
+    async def _names_at(self, ledger: int) -> dict[tuple[Kind, int], str]:
+        if ledger not in self._names or _is_old(self._names[ledger][0]):
+            await (self._supplied(ledger) if ledger else self.listings())
+        return self._names[ledger][1]
+
+    async def _is_founding(self, kind: Kind, id: int) -> bool:
+        deployment = self._file.deployment if self._file else await self._deployment()
+        return deployment.is_founding(kind, id)
+
+    async def _renew(self, kind: Kind, id: int) -> None:
+        """Reads the listings again if `id` may have changed. History outlasts a silent venue."""
+        if _is_old(self._listed_at):
+            try:
+                async with asyncio.timeout(ANSWER_SECONDS):
+                    if not await self._is_founding(kind, id):
+                        await self.listings()
+            except (TimeoutError, Unreachable):
+                self._listed_at = time.monotonic()
 
     async def _deployment(self) -> Deployment:
         if self._gateways_copy is None:
@@ -109,14 +154,24 @@ class Directory:
     async def _find(
         self, kind: Kind, name: str | int, among: Callable[[Listings], list[Listed]]
     ) -> Listed:
-        # The id comes from the file, and only the terms from the gateway.
-        wanted = self._file.require(kind, name).id if self._file else name
-
         def search(listings: Listings) -> Listed | None:
+            # The id comes from the file, and only the terms from the gateway.
+            wanted = self._file.require(kind, name).id if self._file else name
             return next((it for it in among(listings) if is_called(it.id, it.name, wanted)), None)
 
+        if found := search(self._listings):
+            await self._renew(kind, found.id)
         if found := search(self._listings) or search(await self.listings()):
             return found
         known = ", ".join(it.name for it in among(self._listings))
         message = f"there is no {kind} {name!r}; there are {known}"
         raise Refused({"code": f"unknown_{kind}", "message": message})
+
+
+def _is_old(asked: float) -> bool:
+    return time.monotonic() - asked >= KEPT_SECONDS
+
+
+def _by_id(markets: list[Market], assets: list[Asset]) -> dict[tuple[Kind, int], str]:
+    names: dict[tuple[Kind, int], str] = {("market", it.id): it.name for it in markets}
+    return names | {("asset", it.id): it.name for it in assets}

@@ -83,3 +83,18 @@ def stamp(at: Time) -> int:
     if moment.tzinfo is None:
         raise ValueError(f"{at!r} has no time zone")
     return microseconds(moment - datetime.fromtimestamp(0, UTC))
+
+
+class NamedId(int):
+    """A market's or asset's id, with the name that it was meant for.
+
+    A restore can give the id to another, so the name is checked before the id is signed.
+    """
+
+    name: str
+
+
+def named_id(id: int, name: str) -> NamedId:
+    named = NamedId(id)
+    named.name = name
+    return named

@@ -1,6 +1,7 @@
 """The exchange's description, its connection, and the calls that need no account."""
 
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from datetime import timedelta
 from functools import partial
 from itertools import islice, takewhile
@@ -11,7 +12,8 @@ import ccxt
 
 from .. import models
 from ..blocking import Client
-from ..values import Json
+from ..errors import Refused
+from ..values import Json, named_id
 from . import params as given
 from . import structures
 from .connection import Connection
@@ -148,7 +150,7 @@ class MarketData(ccxt.Exchange):  # type: ignore[misc]
         listings, tickers = self.client.listings(), {}
         since = (self.milliseconds() - 86_400_000) * 1_000
         for market in map(self.market, symbols or self.symbols):
-            id = int(market["id"])
+            id = self._market_id(market["symbol"])
             day = list(self.client.candles(id, "15m", since=since, on_gap=self._warn_of))
             fields = structures.ticker(listings.markets[id], self.client.book(id, 1), day)
             now = self._now(market["symbol"])
@@ -226,15 +228,24 @@ class MarketData(ccxt.Exchange):  # type: ignore[misc]
         ]
 
     def _market_id(self, symbol: str) -> int:
+        """It goes by the name, since a restore can change the id that was loaded."""
         self.load_markets()
-        return int(self.market(symbol)["id"])
+        name = self.market(symbol)["base"]
+        with suppress(Refused):  # It has gone, or the deployment file lacks it.
+            return named_id(self.client.market(name).id, name)
+        self.load_markets(reload=True)
+        return named_id(int(self.market(symbol)["id"]), name)
 
     def _optional_id(self, symbol: str | None) -> int | None:
         return None if symbol is None else self._market_id(symbol)
 
     def _in(self, market: int, fields: Json) -> Json:
-        """Adds the symbol. Markets are loaded again if this one was listed since."""
-        self.load_markets(reload=str(market) not in (self.markets_by_id or {}))
+        """Adds the symbol. Markets are loaded again if this one was listed or renumbered since."""
+        [loaded, *_] = (self.markets_by_id or {}).get(str(market)) or [None]
+        is_current = loaded is not None
+        with suppress(Refused):  # The deployment file may lack it.
+            is_current = is_current and loaded["base"] == self.client.market(market).name
+        self.load_markets(reload=not is_current)
         return {**fields, "symbol": self.safe_symbol(str(market))}
 
     def _now(self, symbol: str) -> Json:

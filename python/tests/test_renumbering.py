@@ -1,0 +1,97 @@
+"""A restore gives out again the ids of what was listed after its backup."""
+
+import copy
+
+import ccxt
+import pytest
+
+from stand_in import BOB, FILE, KEY, asset, with_a_market
+from tidewater import Client, FalseAnswer, Refused, directory, orders
+from tidewater.ccxt import Tidewater
+
+LATER = 'later = {{ market = [{{ id = 1, name = "{}" }}] }}'
+
+
+@pytest.fixture(autouse=True)
+def no_waiting(monkeypatch):
+    monkeypatch.setattr(directory, "KEPT_SECONDS", 0, raising=False)
+
+
+@pytest.fixture
+def settings(gateway):
+    gateway.answers["/v1/deployment"]["market"] = [{"id": 0, "name": "BTC"}]
+    return with_a_market(gateway)
+
+
+def list_later(gateway, *names):
+    markets = gateway.answers["/v1/listings"]["value"]["markets"]
+    markets[1:] = [copy.deepcopy(markets[0]) for _ in names]
+    for id, name in enumerate(names, 1):
+        markets[id]["market"] |= {"id": id, "name": name}
+
+
+def ordered(gateway):
+    return [it["action"]["instructions"][0]["order"]["market"] for it in gateway.commands]
+
+
+def test_a_market_that_a_program_has_kept_is_not_signed_as_another(gateway, settings):
+    list_later(gateway, "DOGE")
+    with Client(gateway.url, KEY) as client:
+        client.order(orders.place(doge := client.market("DOGE"), "buy", 1, 1))
+        list_later(gateway, "PEPE", "DOGE")
+        for instruction in (orders.place(doge, "buy", 1, 1), orders.cancel_all(doge)):
+            with pytest.raises(Refused, match="market 1 is now PEPE, and no longer DOGE"):
+                client.order(copy.deepcopy(instruction))
+        client.order(orders.place(client.market("DOGE"), "buy", 1, 1))
+    assert ordered(gateway) == [1, 2]
+
+
+def test_a_founding_market_costs_no_further_read(gateway, settings):
+    with Client(gateway.url, KEY) as client:
+        for _ in range(3):
+            client.order(orders.place(client.market("BTC"), "buy", 1, 1))
+    assert gateway.asked.count("/v1/listings") == 1
+
+
+def test_an_outdated_file_signs_nothing_until_it_is_refreshed(gateway, settings, file):
+    list_later(gateway, "DOGE")
+    file.write_text(FILE + LATER.format("DOGE"))
+    gateway.answers["/v1/listings"]["value"]["assets"] = []
+    with Client(gateway.url, KEY, deployment=file) as client:
+        client.market("DOGE")
+        list_later(gateway, "PEPE")
+        with pytest.raises(FalseAnswer, match="PEPE as market 1"):
+            client.order(orders.place(client.market("DOGE"), "buy", 1, 1))
+        file.write_text(FILE + LATER.format("PEPE"))
+        with pytest.raises(Refused, match="has no market 'DOGE'"):
+            client.market("DOGE")
+        client.order(orders.place(client.market("PEPE"), "buy", 1, 1))
+    assert ordered(gateway) == [1]
+
+
+def test_an_asset_is_not_moved_as_another_and_the_venue_is_not_asked(gateway, file):
+    file.write_text(FILE + 'later = { asset = [{ id = 2, name = "IRON", ledger = 1 }] }')
+    with Client(gateway.url, KEY, deployment=file) as client:
+        gateway.answers["/v1/ledgers/1/supply"] = {"value": [{"asset": asset(2, "IRON")}]}
+        client.transfer("IRON", BOB, 7)
+        gateway.answers["/v1/ledgers/1/supply"] = {"value": [{"asset": asset(2, "TIN")}]}
+        with pytest.raises(Refused, match="asset 2 is now TIN, and no longer IRON"):
+            client.transfer("IRON", BOB, 7)
+    assert len(gateway.commands) == 1 and "/v1/listings" not in gateway.asked
+
+
+def test_ccxt_trades_and_reports_a_symbol_by_its_present_id(gateway, settings):
+    list_later(gateway, "DOGE")
+    exchange = Tidewater(settings)
+    exchange.load_markets()
+    list_later(gateway, "PEPE", "DOGE")
+    trade = {"price": "1", "size": "1", "side": "buy", "stamp": 1, "kind": "order"}
+    gateway.answers["/v1/markets/2/trades"] = {"value": [trade]}
+    assert [it["symbol"] for it in exchange.fetch_trades("DOGE/USD:USD")] == ["DOGE/USD:USD"]
+    list_later(gateway, "WIF", "PEPE", "DOGE")
+    assert exchange.create_order("DOGE/USD:USD", "limit", "buy", 1, 1)["symbol"] == "DOGE/USD:USD"
+    list_later(gateway, "WIF", "PEPE", "BONK")
+    with pytest.raises(ccxt.BadSymbol):
+        exchange.create_order("DOGE/USD:USD", "limit", "buy", 1, 1)
+    exchange.close()
+    assert ordered(gateway) == [3]
