@@ -1,10 +1,11 @@
 //! Reads a request's parts, and refuses a bad one with a [`Problem`] that names the cause.
 
-use axum::body::to_bytes;
 use axum::extract::{self, FromRequest, FromRequestParts, Request};
 use axum::http::header::CONTENT_LENGTH;
 use axum::http::request::Parts;
-use gateway::limits::GREETING_TIME_MAX;
+use futures::TryStreamExt;
+use gateway::Permit;
+use gateway::limits::{GREETING_TIME_MAX, UNSENT_BYTES_PAUSE};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
@@ -29,15 +30,26 @@ impl<S: Sync, T: DeserializeOwned + Serialize> FromRequest<S> for Body<T> {
         if announced.is_some_and(|length| length > CALL_BYTES_MAX) {
             return Err(Fault::BodyTooLarge.into());
         }
-        let read = timeout(GREETING_TIME_MAX, to_bytes(request.into_body(), CALL_BYTES_MAX)).await;
-        let bytes = read.map_err(|_| Fault::TooSlow)?.map_err(|error| {
-            match error.into_inner().downcast::<http_body_util::LengthLimitError>() {
-                Ok(_) => Fault::BodyTooLarge.into(),
-                Err(broken) => Problem::malformed(broken),
-            }
-        })?;
+        let read = receive(request, announced.unwrap_or(CALL_BYTES_MAX));
+        let bytes = timeout(GREETING_TIME_MAX, read).await.map_err(|_| Fault::TooSlow)??;
         Ok(Self(parse(&bytes)?, bytes.len()))
     }
+}
+
+/// Reads a body of at most `length`. A large one counts toward the gateway's bound until it is whole.
+async fn receive(request: Request, length: usize) -> Result<Vec<u8>, Problem> {
+    let permit: Permit = request.extensions().get().cloned().expect("every connection has one");
+    let (mut pieces, mut bytes, mut room) = (request.into_body().into_data_stream(), vec![], None);
+    while let Some(piece) = pieces.try_next().await.map_err(Problem::malformed)? {
+        bytes.extend_from_slice(&piece);
+        if bytes.len() > CALL_BYTES_MAX {
+            return Err(Fault::BodyTooLarge.into());
+        }
+        if room.is_none() && (UNSENT_BYTES_PAUSE + 1..length).contains(&bytes.len()) {
+            room = permit.room_to_receive(length).await;
+        }
+    }
+    Ok(bytes)
 }
 
 impl<S: Send + Sync, T: DeserializeOwned + Send> FromRequestParts<S> for Path<T> {

@@ -10,6 +10,7 @@ mod explanation;
 mod extract;
 mod feeds;
 mod guards;
+mod half_close;
 mod issuers;
 mod json;
 mod ledger_path;

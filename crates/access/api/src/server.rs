@@ -19,6 +19,7 @@ use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ServerConfig, crypto};
 
+use crate::half_close::HalfClosable;
 use crate::relaying::Couriers;
 
 /// The most that a request's line and headers may take.
@@ -91,7 +92,7 @@ async fn converse(
     });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIME_MAX).max_buf_size(HEAD_BYTES_MAX);
-    http.serve_connection(TokioIo::new(stream), service)
+    http.serve_connection(TokioIo::new(HalfClosable::new(stream)), service)
         .with_upgrades()
         .await
         .map_err(io::Error::other)

@@ -4,6 +4,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use host::frame::FrameReader;
 use host::{Listener, Stream, Throttle};
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::OwnedSemaphorePermit;
@@ -11,11 +13,13 @@ use tokio_util::sync::CancellationToken;
 use wire::{ProofFault, Refusal};
 
 use crate::Gateway;
-use crate::limits::JUNK_COST;
+use crate::limits::{JUNK_COST, UNSENT_BYTES_PAUSE};
 use crate::unsent::{Room, Unsent};
 
 /// The pause after failing to accept, which is usually for want of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+/// How often a large request that found no room looks again.
+const ROOM_PAUSE: Duration = Duration::from_millis(50);
 
 /// One connection's place under the limit. It is free again when the last clone is dropped.
 #[derive(Clone)]
@@ -25,6 +29,7 @@ pub struct Permit {
     pub throttle: Arc<Throttle>,
     junk: Counter,
     unsent: Unsent,
+    unfinished: Unsent,
     cut_off: CancellationToken,
 }
 
@@ -42,7 +47,33 @@ impl Permit {
         self.unsent.reserve(bytes, &self.cut_off)
     }
 
-    /// Runs `serving`, unless the connection is first cut off to make room for others' answers.
+    /// Waits for room for a request of `bytes` to arrive.
+    pub async fn room_to_receive(&self, bytes: usize) -> Option<Room> {
+        loop {
+            match self.unfinished.reserve(bytes, &self.cut_off) {
+                Ok(room) => return room,
+                Err(_) => tokio::time::sleep(ROOM_PAUSE).await,
+            }
+        }
+    }
+
+    /// The next frame. A large one holds `room` until it is whole. Cancel-safe.
+    pub(crate) async fn receive(
+        &self,
+        reader: &mut FrameReader,
+        room: &mut Option<Room>,
+    ) -> io::Result<Option<Bytes>> {
+        if room.is_none()
+            && let Some(bytes) = reader.unfinished_at(UNSENT_BYTES_PAUSE).await?
+        {
+            *room = self.room_to_receive(bytes).await;
+        }
+        let frame = reader.next().await;
+        *room = None;
+        frame
+    }
+
+    /// Runs `serving`, unless the connection is first cut off to make room for others.
     pub async fn serve<T>(self, serving: impl Future<Output = T>) -> Option<T> {
         self.cut_off.run_until_cancelled(serving).await
     }
@@ -67,6 +98,7 @@ impl Gateway {
                         throttle: Arc::new(self.0.throttle.sibling()),
                         junk: self.0.metrics.junk.clone(),
                         unsent: self.0.unsent.clone(),
+                        unfinished: self.0.unfinished.clone(),
                         cut_off: CancellationToken::new(),
                     };
                     let serving = permit.clone().serve(Box::pin(serve(stream, permit)));

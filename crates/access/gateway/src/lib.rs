@@ -57,6 +57,7 @@ struct Inner {
     /// Every connection's is a sibling of this one.
     throttle: Throttle,
     unsent: Unsent,
+    unfinished: Unsent,
     /// Turns to ask every ledger about one trader. They are no one ledger's, which may be down.
     whereabouts_turns: Arc<Semaphore>,
     whereabouts: Batched<Key, Result<Arc<Whereabouts>, Refusal>>,
@@ -85,7 +86,7 @@ impl Gateway {
             .collect();
         let (surveys, permits) =
             (Recent::new(SURVEY_KEPT), Arc::new(Semaphore::new(connections_max)));
-        let (unsent, history) = Default::default();
+        let (unsent, unfinished, history) = Default::default();
         Self(Arc::new(Inner {
             throttle: Throttle::new(CREDIT),
             host,
@@ -96,6 +97,7 @@ impl Gateway {
             findings: Recent::new(SURVEY_KEPT),
             permits,
             unsent,
+            unfinished,
             whereabouts_turns: Arc::new(Semaphore::new(QUERIES_MAX)),
             whereabouts: Batched::new(),
             connections_max,

@@ -14,7 +14,8 @@ pub const GREETING_TIME_MAX: Duration = Duration::from_secs(10);
 pub const IDLE_TIME_MAX: Duration = Duration::from_secs(60);
 /// With this much unsent, a connection's calls and feeds wait for it to read.
 pub const UNSENT_BYTES_PAUSE: usize = 64 << 10;
-/// Answers larger than that which wait for their readers, over all connections.
+/// Answers larger than that which wait for their readers, over all connections. Requests of which
+/// more than that has arrived, but not all, may take as much again.
 pub const LARGE_ANSWERS_BYTES_MAX: usize = 128 << 20;
 /// How long a reader has for one of them, before it may be cut off to make room for another.
 pub const LARGE_ANSWER_GRACE: Duration = Duration::from_secs(5);

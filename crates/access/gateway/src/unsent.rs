@@ -1,4 +1,5 @@
-//! One bound on the large answers that wait for their readers, over all connections.
+//! One bound on the large answers that wait for their readers, over all connections. Large requests
+//! that are still arriving have another of the same kind.
 //!
 //! When there is no room, readers who have been at their answer for a while lose their connections,
 //! oldest first. If all have only just begun, the newcomer is refused as `overloaded`.

@@ -55,20 +55,48 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             if let Some(frame) = self.buffered()? {
                 return Ok(Some(frame));
             }
-            self.buffer.reserve(self.read_bytes);
-            match self.source.read_buf(&mut self.buffer).await? {
-                0 if self.buffer.is_empty() => return Ok(None),
-                0 => {
-                    let why = "the connection closed in the middle of a frame";
-                    return Err(io::Error::new(io::ErrorKind::UnexpectedEof, why));
-                }
-                read => self.read_bytes = (2 * read).clamp(READ_BYTES_MIN, READ_BYTES_MAX),
+            if !self.read_more().await? {
+                return Ok(None);
             }
         }
     }
 
+    /// Reads until the next frame is whole or `bytes` of it have come, and gives its length if it is
+    /// still unfinished. Cancel-safe.
+    pub async fn unfinished_at(&mut self, bytes: usize) -> io::Result<Option<usize>> {
+        loop {
+            match self.length()? {
+                Some(length) if self.buffer.len() >= LENGTH_BYTES + length => return Ok(None),
+                Some(length) if self.buffer.len() > bytes => return Ok(Some(length)),
+                _ if !self.read_more().await? => return Ok(None),
+                _ => {}
+            }
+        }
+    }
+
+    /// Gives `false` if the peer closed between frames.
+    async fn read_more(&mut self) -> io::Result<bool> {
+        self.buffer.reserve(self.read_bytes);
+        let read = self.source.read_buf(&mut self.buffer).await?;
+        if read == 0 && !self.buffer.is_empty() {
+            let why = "the connection closed in the middle of a frame";
+            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, why));
+        }
+        self.read_bytes = (2 * read).clamp(READ_BYTES_MIN, READ_BYTES_MAX);
+        Ok(read > 0)
+    }
+
     /// The next frame if it has already arrived in full, for handling frames in batches.
     pub fn buffered(&mut self) -> io::Result<Option<Bytes>> {
+        let Some(length) = self.length()? else { return Ok(None) };
+        if self.buffer.len() < LENGTH_BYTES + length {
+            return Ok(None);
+        }
+        self.buffer.advance(LENGTH_BYTES);
+        Ok(Some(self.buffer.split_to(length).freeze()))
+    }
+
+    fn length(&self) -> io::Result<Option<usize>> {
         let Some(length) = self.buffer.first_chunk() else { return Ok(None) };
         let length = u32::from_le_bytes(*length) as usize;
         if length > self.frame_bytes_max {
@@ -76,11 +104,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
                 format!("a frame of {length} bytes is over the limit of {}", self.frame_bytes_max);
             return Err(io::Error::new(io::ErrorKind::InvalidData, why));
         }
-        if self.buffer.len() < LENGTH_BYTES + length {
-            return Ok(None);
-        }
-        self.buffer.advance(LENGTH_BYTES);
-        Ok(Some(self.buffer.split_to(length).freeze()))
+        Ok(Some(length))
     }
 }
 

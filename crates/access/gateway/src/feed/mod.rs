@@ -34,7 +34,7 @@ use crate::sharing::{Held, Live, Recent};
 const PROGRESS_GAP: Duration = Duration::from_secs(1);
 
 /// How long a topic may go unheard. However long `stale_after` is, its readers must reach another
-/// gateway within the 10 s that replicas replay.
+/// gateway within the 10 s, or 20 paces, that replicas replay.
 pub(crate) fn silence_max(protocol: &Protocol) -> Duration {
     let usual = (4 * Duration::from(protocol.pace)).max(Duration::from_secs(2));
     usual.min(protocol.stale_after.into()) + SILENCE_GRACE

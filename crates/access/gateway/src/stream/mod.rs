@@ -34,7 +34,7 @@ async fn converse(
     identity: Option<Identity>,
     permit: Permit,
 ) -> io::Result<()> {
-    let greeting = Box::pin(timeout(GREETING_TIME_MAX, greet(&gateway, stream, identity)));
+    let greeting = Box::pin(timeout(GREETING_TIME_MAX, greet(&gateway, stream, identity, &permit)));
     let (upstream, dialect, reader, writer) = greeting.await??;
     Session::new(gateway.0.host.clone(), upstream, dialect, reader, writer, permit).run().await
 }
@@ -43,12 +43,14 @@ async fn greet(
     gateway: &Gateway,
     mut stream: Stream,
     identity: Option<Identity>,
+    permit: &Permit,
 ) -> io::Result<(Arc<Upstream>, Dialect, FrameReader, FrameWriter)> {
     if let Some(identity) = &identity {
         (stream, _) = gateway.0.host.tls.accept(stream, identity).await?;
     }
     let (mut reader, mut writer) = frame::split(stream, CALL_BYTES_MAX);
-    let frame = reader.next().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
+    let frame =
+        permit.receive(&mut reader, &mut None).await?.ok_or(io::ErrorKind::UnexpectedEof)?;
     let welcomed = welcome(gateway, &frame).await;
     let response = welcomed
         .as_ref()

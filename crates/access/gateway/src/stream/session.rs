@@ -99,6 +99,7 @@ impl Session {
     pub async fn run(&mut self) -> io::Result<()> {
         let mut idle = std::pin::pin!(sleep(IDLE_TIME_MAX));
         let (mut active, mut unflushed) = (Instant::now(), false);
+        let mut arriving = None;
         loop {
             unflushed |= self.writer.queued_bytes() > 0;
             let waits_until = self.backlog.waits_until();
@@ -110,7 +111,10 @@ impl Session {
                     self.rooms.clear();
                     (active, unflushed) = (Instant::now(), false);
                 }
-                frame = async { self.permit.throttle.restored().await; self.reader.next().await }, if may_read => {
+                frame = async {
+                    self.permit.throttle.restored().await;
+                    self.permit.receive(&mut self.reader, &mut arriving).await
+                }, if may_read => {
                     let Some(frame) = frame? else { return Ok(()) };
                     active = Instant::now();
                     self.read_ready(frame)?;

@@ -1,9 +1,11 @@
 //! What holds of every route.
 
 use futures::StreamExt;
-use gateway::limits::LARGE_ANSWERS_BYTES_MAX;
+use gateway::limits::{IDLE_TIME_MAX, LARGE_ANSWER_GRACE, LARGE_ANSWERS_BYTES_MAX};
 use http_body_util::BodyExt;
 use hyper::Request;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 
@@ -91,4 +93,46 @@ async fn unread_large_answers_share_one_bound_and_arrive_whole_when_read() {
         whole += usize::from(answer.collect().await.is_ok());
     }
     assert!((1..=fitting).contains(&whole), "{whole} answers of {bytes} bytes were held");
+}
+
+#[tokio::test]
+async fn unfinished_requests_share_one_bound_and_the_oldest_make_way() {
+    let (rig, mut web) = open().await;
+    let length = wire::stream::CALL_BYTES_MAX;
+    let head = format!("POST /v1/commands HTTP/1.1\r\ncontent-length: {length}\r\n\r\n");
+    let stream = rig.cluster.gateway(0).unwrap().stream.to_string();
+    let (deployment, version) = (rig.site().deployment().id, wire::stream::VERSION);
+    let request = wire::stream::Request::Hello { version, deployment, ledger: VENUE };
+    let mut greeting = vec![];
+    host::frame::append(&mut greeting, |it| append(&wire::stream::Call { id: 0, request }, it));
+    greeting.extend((length as u32).to_le_bytes());
+
+    for (address, start) in [(web.address.clone(), head.into_bytes()), (stream, greeting)] {
+        let began = std::time::Instant::now();
+        let senders = (0..LARGE_ANSWERS_BYTES_MAX / length + 1).map(async |_| {
+            let mut socket = TcpStream::connect(&address).await.unwrap();
+            _ = socket.write_all(&[&start[..], &[b' '; 100_000]].concat()).await;
+            let mut answer = vec![];
+            _ = socket.read_to_end(&mut answer).await;
+            answer
+        });
+        let (answer, ..) = futures::future::select_all(senders.map(Box::pin)).await;
+        assert!(!answer.starts_with(b"HTTP"), "it was held until it timed out");
+        assert!((LARGE_ANSWER_GRACE..IDLE_TIME_MAX).contains(&began.elapsed()));
+    }
+    let (status, body) = web.json("POST", "/v1/commands", " ".repeat(length)).await;
+    assert_eq!((status, &body["error"]["code"]), (400, &json!("malformed")));
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_request_is_answered_though_its_sender_has_closed_its_own_half() {
+    let (rig, web) = open().await;
+    let mut socket = TcpStream::connect(&web.address).await.unwrap();
+    socket.write_all(b"GET /v1/listings?consistency=committed HTTP/1.1\r\n\r\n").await.unwrap();
+    socket.shutdown().await.unwrap();
+    let mut answer = String::new();
+    socket.read_to_string(&mut answer).await.unwrap();
+    assert!(answer.starts_with("HTTP/1.1 200") && answer.ends_with('}'), "{answer:?}");
+    rig.finish().await;
 }
