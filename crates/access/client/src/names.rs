@@ -57,7 +57,10 @@ impl Client {
             known.listed.assets.iter().chain(&known.held).find(|it| wanted(it)).cloned()
         };
         if let Some(asset) = search() {
-            return Ok(Some(asset));
+            if !self.is_renumbered(&asset).await {
+                return Ok(Some(asset));
+            }
+            self.known.lock().held.retain(|it| *it != asset);
         }
         if let Ok(Ok(_)) = timeout(ANSWER_WAIT, self.confirm_names()).await {
             return Ok(search());
@@ -71,6 +74,15 @@ impl Client {
         };
         self.known.lock().held.push(asset.clone());
         Ok(Some(asset))
+    }
+
+    /// Whether its ledger now has another name for its id, or another id for its name, as it may
+    /// after a restore. The founding assets keep theirs.
+    async fn is_renumbered(&self, asset: &AssetName) -> bool {
+        let is_later = asset.id.index() >= self.deployment().assets.len();
+        let Some(home) = self.ledger(asset.ledger).ok().filter(|_| is_later) else { return false };
+        let Ok(Ok(supply)) = timeout(ANSWER_WAIT, home.supply()).await else { return false };
+        supply.value.iter().any(|it| (it.asset.id == asset.id) != (it.asset.name == asset.name))
     }
 
     /// The ledger that holds `asset`.

@@ -87,9 +87,14 @@ impl Summaries {
 }
 
 impl Ledger {
-    /// The records of all blocks numbered above `after`.
+    /// The records of all blocks numbered above `after`, whichever block has that number now.
     pub fn records(&self, after: u64) -> Records {
         self.reader(after, Source::Records)
+    }
+
+    /// Carries on from an earlier reader's last record, and fails if a restore has undone it.
+    pub fn resume_records(&self, number: u64, term: u64) -> Records {
+        Records { term, ..self.records(number) }
     }
 
     /// The same for a history, which knows of the ledger's restores up to `last_restore`.
@@ -166,9 +171,11 @@ impl Records {
                     let record: Record =
                         decode(&bytes).map_err(|_| Error::Protocol { expected: "a record" })?;
                     let has_restore = |it: &Event| matches!(it, Event::Restored { .. });
+                    let is_kept = record.effects.previous == self.after
+                        && record.effects.events.iter().any(has_restore);
                     if self.is_restored_by(record.term)
                         && record.effects.previous <= self.after
-                        && !record.effects.events.iter().any(has_restore)
+                        && !is_kept
                     {
                         return Err(self.undone());
                     }

@@ -50,6 +50,8 @@ pub struct Script {
     pub lags: [Span; KEYS],
     /// The terms that restores have skipped.
     pub skipped_terms: u64,
+    /// The block that a restore kept, and the restore's own, which follows it.
+    pub restore: Option<(u64, u64)>,
     pub unacknowledged: Vec<Queued>,
     pub status_questions: usize,
     /// The newest block. Each has one record and one feed update, whose sequence is its number.
@@ -241,11 +243,15 @@ impl Scripted {
         if !is_feed && !blocks.is_empty() {
             script.record_sender = seat;
         }
-        let term = 1 + script.skipped_terms;
+        let (term, restore) = (1 + script.skipped_terms, script.restore);
         let tell = |number| match is_feed {
             true => Response::Update { sequence: number, at: BlockInfo::default(), events: vec![] },
             false => {
-                let effects = Effects { previous: number - 1, ..Effects::default() };
+                let mut effects = Effects { previous: number - 1, ..Effects::default() };
+                if let Some((kept, _)) = restore.filter(|(_, own)| *own == number) {
+                    effects.previous = kept;
+                    effects.events.push(Event::Restored { last_kept: kept });
+                }
                 Response::Record(
                     encode(&Record { number, term, block: Block::default(), effects }).into(),
                 )

@@ -192,3 +192,18 @@ async fn a_stream_leaves_a_follower_that_falls_behind_without_falling_silent() {
     replicas.script().lags[seat] = Span::seconds(1);
     assert!(!is_served_for(12).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_resumed_reader_of_records_passes_a_restore_only_from_a_block_that_was_kept() {
+    let replicas = Scripted::start().await;
+    let venue = replicas.connect(Options::default());
+    replicas.script().block = 40;
+    replicas.script().skipped_terms = 1_000_000;
+    for (restore, is_kept) in [((20, 21), false), ((20, 31), false), ((30, 31), true)] {
+        replicas.script().restore = Some(restore);
+        match venue.resume_records(30, 1).next().await {
+            Ok(record) => assert!(is_kept && record.number == 31, "{restore:?}"),
+            Err(error) => assert!(!is_kept && error.to_string().contains("undid block 30")),
+        }
+    }
+}

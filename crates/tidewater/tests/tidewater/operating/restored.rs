@@ -46,6 +46,34 @@ async fn a_name_is_never_signed_as_another_markets_number() {
 }
 
 #[tokio::test]
+async fn a_running_client_does_not_find_an_asset_by_a_number_that_has_gone_to_another() {
+    let rig = Rig::start().await;
+    let issuer = SecretKey::from_phrase("issuer").public();
+    let list = async |name| {
+        let listing = format!("list-asset {name} --issuer {issuer}");
+        change(&rig, VENUE, &format!("{listing} --home saltmarsh")).await;
+        change(&rig, SALTMARSH, &listing).await;
+    };
+    let find = async |name| rig.client.find_asset(|it| it.name == name).await.unwrap();
+    let [backup, aside] = ["backup", "aside"].map(|name| rig.shell.path().join(name));
+    fs::create_dir(&aside).unwrap();
+    for ledger in [VENUE, SALTMARSH] {
+        back_up(&rig, ledger).await;
+        fs::rename(&backup, aside.join(ledger.to_string())).unwrap();
+    }
+    list("GOLD").await;
+    let id = find("GOLD").await.unwrap().id;
+    for ledger in [VENUE, SALTMARSH] {
+        fs::rename(aside.join(ledger.to_string()), &backup).unwrap();
+        restore(&rig, ledger).await;
+        fs::remove_dir_all(&backup).unwrap();
+    }
+    list("SILVER").await;
+    assert_eq!(find("GOLD").await, None);
+    assert_eq!(find("SILVER").await.unwrap().id, id);
+}
+
+#[tokio::test]
 async fn a_forgotten_assets_number_is_kept_for_it_on_every_ledger() {
     let rig = Rig::with(|plan| plan.collateral_ledgers = 2).await;
     let issuer = SecretKey::from_phrase("issuer").public();
