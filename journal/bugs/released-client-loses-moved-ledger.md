@@ -8,6 +8,7 @@ also refused a refreshed deployment file that had `later`.
 **Cause:** It follows a moved ledger by handovers of version 1, which are no longer signed, and it refuses any field that it does not know.
 
 **Fix:** None in the servers. Such a trader must upgrade its program. The same script passes both cases with the command line of 708256d.
+Until it does, a refreshed file with its `[[later.*]]` tables deleted lets that program reach the moved ledger.
 
 **Cost:** An upgrade step for those traders.
 
