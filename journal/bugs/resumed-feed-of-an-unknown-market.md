@@ -6,11 +6,11 @@
 
 **Cause:** Only a snapshot checks the market, and a resumed feed needs none.
 
-**Fix:** A gateway asks for one when a resumed reader opens a market's topic. A client that resumes straight at a replica still gets
-silence.
+**Fix:** A gateway asks for one when a resumed reader opens a market's topic. A replica checks the market of each feed that it
+resumes.
 
 **Cost:** One query for each such topic.
 
 **What failed on the way:** Nothing.
 
-**Test:** `a_bad_message_gets_an_error_and_the_socket_carries_on`.
+**Test:** `a_bad_message_gets_an_error_and_the_socket_carries_on` and `a_resumed_feed_of_a_market_that_the_ledger_lacks_is_refused`.

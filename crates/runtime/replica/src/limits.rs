@@ -59,6 +59,8 @@ pub const STREAMS_ASSURED: usize = 1;
 pub const REPLAY_EVENTS_MAX: usize = 1 << 18;
 /// How far back a feed may resume, not counting any time for which its ledger stood still.
 pub const REPLAY_TIME_MAX: Duration = Duration::from_secs(10);
+/// It may always go back this many paces, since a silent server takes several to notice.
+pub const REPLAY_PACES_MIN: u64 = 20;
 
 /// Open connections to the metrics port. A new one displaces the oldest.
 pub const MONITORS_MAX: usize = 64;

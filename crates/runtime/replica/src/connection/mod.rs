@@ -3,7 +3,8 @@
 mod outbox;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use host::Throttle;
@@ -23,6 +24,8 @@ pub struct Connection {
     pub feeds: Share,
     pub streams: Share,
     pub heard_at: AtomicU64,
+    /// Whether one of its commands has been sent away to another leader.
+    pub is_redirected: AtomicBool,
     pub junk: Throttle,
     pub metrics: Arc<Metrics>,
 }
@@ -53,6 +56,12 @@ impl Reply {
     pub fn refuse(&self, refusal: Refusal) {
         self.connection.metrics.refused(&refusal);
         self.send(Response::Refused(refusal));
+    }
+
+    /// Refuses a command because this replica does not lead.
+    pub fn redirect(&self, refusal: Refusal) {
+        self.connection.is_redirected.store(true, Relaxed);
+        self.refuse(refusal);
     }
 
     pub fn answer(&self, answer: Result<Response, Refusal>) {

@@ -138,7 +138,7 @@ async fn lead_when_elected<R: Rules>(node: Arc<Node>, rechecks: Arc<Rechecks>, m
                 _ = call.verdict.send(Verdict { cursor: Err(node.not_leader()), is_news: false });
             }
             Some(calls) = inputs.commands.recv(), if !elected => {
-                calls.iter().for_each(|call| call.reply.refuse(node.not_leader()));
+                calls.iter().for_each(|call| call.reply.redirect(node.not_leader()));
             }
         }
     }

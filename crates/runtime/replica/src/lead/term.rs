@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use consensus::Seat;
@@ -156,12 +157,18 @@ impl Term {
         let proposed = self.flights.into_iter().flat_map(|flight| flight.replies);
         let refusal = self.node.not_leader();
         self.proof_checks.refuse_all(&refusal);
-        proposed.chain(self.intake.into_replies()).for_each(|it| it.refuse(refusal.clone()));
+        proposed.chain(self.intake.into_replies()).for_each(|it| it.redirect(refusal.clone()));
     }
 
     fn admit(&mut self, calls: Vec<Submission>) {
         let stamp = self.pacing.stamp(self.node.now());
-        calls.into_iter().for_each(|call| self.intake.admit(call, &self.head, stamp));
+        for call in calls {
+            // It would overtake one that was sent away. On a new connection both come again, in order.
+            match call.reply.connection.is_redirected.load(Relaxed) {
+                true => call.reply.connection.outbox.cut_off(),
+                false => self.intake.admit(call, &self.head, stamp),
+            }
+        }
     }
 
     /// Whether traders' commands must wait for the links that a new leader has yet to hear from.

@@ -17,7 +17,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 use wire::stream::{FeedMark, Response, Resume};
-use wire::{Refusal, Stamp, Topic};
+use wire::{Query, Refusal, Stamp, Topic};
 
 use super::Reply;
 use super::catch_up::{self, CaughtUp};
@@ -267,6 +267,10 @@ impl Feeds {
         let replayable = self.recent.replayable_after..=last;
         match opening.resume {
             Some(from) if replayable.contains(&from.block) && !from.is_before(restored) => {
+                if let Topic::Book { market } | Topic::Trades { market } = opening.topic {
+                    let query = Query::Book { market, depth: 1 };
+                    self.reads.check(opening.reply.clone(), query, opening.turn);
+                }
                 let Resume { sequence, block: seen, .. } = from;
                 let subscriber = Subscriber { reply: opening.reply, sequence, seen };
                 self.resuming.push((opening.topic, subscriber));

@@ -45,6 +45,7 @@ pub async fn listen(mut listener: Box<dyn Listener>, services: Arc<Services>) {
                         feeds: feeds.sibling(),
                         streams: streams.sibling(),
                         heard_at: node.now().into(),
+                        is_redirected: false.into(),
                         junk: junk.sibling(),
                         metrics: node.metrics.clone(),
                     });

@@ -36,9 +36,17 @@ type Waiting = Turns<u64, Fifo<Read>>;
 struct Read {
     reply: Reply,
     query: Query,
-    /// The topic and the snapshot's sequence number, if this starts a feed.
-    feed: Option<(Topic, u64)>,
+    purpose: Purpose,
     _turn: OwnedSemaphorePermit,
+}
+
+#[derive(Clone, Copy)]
+enum Purpose {
+    Query,
+    /// It starts a feed of this topic, with this sequence number.
+    Snapshot(Topic, u64),
+    /// It ends a resumed feed if it is refused, and otherwise sends nothing.
+    Check,
 }
 
 /// The way in. Its queues are bounded by the questions that each connection may have outstanding.
@@ -54,7 +62,7 @@ impl Reads {
             Consistency::Linearizable => &self.linearizable,
             Consistency::Committed => &self.committed,
         };
-        _ = queue.send(Read { reply, query, feed: None, _turn: turn });
+        _ = queue.send(Read { reply, query, purpose: Purpose::Query, _turn: turn });
     }
 
     /// Sends a feed's snapshot, and then reports to the feeds' task.
@@ -62,10 +70,16 @@ impl Reads {
         &self,
         reply: Reply,
         query: Query,
-        feed: (Topic, u64),
+        (topic, sequence): (Topic, u64),
         turn: OwnedSemaphorePermit,
     ) {
-        _ = self.linearizable.send(Read { reply, query, feed: Some(feed), _turn: turn });
+        let purpose = Purpose::Snapshot(topic, sequence);
+        _ = self.linearizable.send(Read { reply, query, purpose, _turn: turn });
+    }
+
+    /// Ends a resumed feed if `query` is refused, as its snapshot would have been.
+    pub fn check(&self, reply: Reply, query: Query, turn: OwnedSemaphorePermit) {
+        _ = self.committed.send(Read { reply, query, purpose: Purpose::Check, _turn: turn });
     }
 }
 
@@ -201,10 +215,11 @@ impl Desk {
 fn send(answered: impl Iterator<Item = Ready>, feeds: &UnboundedSender<FeedNews>) {
     let mut started = vec![];
     for (read, answer) in answered.filter(|(read, _)| read.reply.connection.outbox.is_open()) {
-        match (answer.and_then(|(at, answer)| Ok((at, answer()?))), read.feed) {
+        match (answer.and_then(|(at, answer)| Ok((at, answer()?))), read.purpose) {
             (Err(refusal), _) => read.refuse(refusal, feeds),
-            (Ok((at, view)), None) => read.reply.send(Response::View { at, view }),
-            (Ok((at, view)), Some((topic, sequence))) => {
+            (Ok(_), Purpose::Check) => {}
+            (Ok((at, view)), Purpose::Query) => read.reply.send(Response::View { at, view }),
+            (Ok((at, view)), Purpose::Snapshot(topic, sequence)) => {
                 read.reply.send(Response::Snapshot { sequence, at, view });
                 started.push((topic, Subscriber { reply: read.reply, sequence, seen: at.number }));
             }
@@ -217,9 +232,9 @@ fn send(answered: impl Iterator<Item = Ready>, feeds: &UnboundedSender<FeedNews>
 
 impl Read {
     fn refuse(self, refusal: Refusal, feeds: &UnboundedSender<FeedNews>) {
-        match self.feed {
-            Some(_) => _ = feeds.send(FeedNews::Refused(self.reply, refusal)),
-            None => self.reply.refuse(refusal),
+        match self.purpose {
+            Purpose::Query => self.reply.refuse(refusal),
+            _ => _ = feeds.send(FeedNews::Refused(self.reply, refusal)),
         }
     }
 }

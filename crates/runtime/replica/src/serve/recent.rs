@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use wire::{BlockInfo, Effects, Height, Protocol, Span};
 
-use crate::limits::{REPLAY_EVENTS_MAX, REPLAY_TIME_MAX};
+use crate::limits::{REPLAY_EVENTS_MAX, REPLAY_PACES_MIN, REPLAY_TIME_MAX};
 
 /// This many times the usual events are kept while feeds are resuming, batch by batch, from one block.
 const HOLD_FACTOR: usize = 4;
@@ -34,7 +34,8 @@ impl Recent {
 
     pub fn push(&mut self, at: BlockInfo, effects: Arc<Effects>, protocol: &Protocol, hold: bool) {
         let age = |height: Height| protocol.span_of(height.until(at.height));
-        let is_old = |height| age(height) > Span::from(REPLAY_TIME_MAX);
+        let age_max = Span::from(REPLAY_TIME_MAX).max(protocol.span_of(REPLAY_PACES_MIN));
+        let is_old = |height| age(height) > age_max;
         while let Some((oldest, effects)) = self.blocks.pop_front_if(|(oldest, _)| {
             let factor = if hold || age(oldest.height) < HOLD_TIME { HOLD_FACTOR } else { 1 };
             self.weight > factor * REPLAY_EVENTS_MAX || is_old(oldest.height)
@@ -70,4 +71,17 @@ impl Recent {
 
 fn weight(effects: &Effects) -> usize {
     1 + effects.events.len() + effects.receipts.len() + effects.sent.len()
+}
+
+#[test]
+fn at_a_slow_pace_a_reader_can_resume_after_a_gateway_has_noticed_its_silence() {
+    for (pace, kept) in [(100, 100), (2_000, 20), (10_000, 20)] {
+        let protocol = Protocol { pace: Span::millis(pace), ..Protocol::default() };
+        let mut recent = Recent::default();
+        for number in 1..=1_000 {
+            let at = BlockInfo { number, height: Height(number), ..BlockInfo::default() };
+            recent.push(at, Arc::default(), &protocol, false);
+        }
+        assert_eq!(recent.replayable_after, 999 - kept, "at {pace} ms");
+    }
 }

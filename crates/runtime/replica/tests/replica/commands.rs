@@ -7,7 +7,7 @@ use wire::*;
 
 use crate::group::Group;
 use crate::notebook::{add, counter};
-use crate::{HOME, VENUE, alice, pass};
+use crate::{HOME, VENUE, alice, pass, until};
 
 #[tokio::test(start_paused = true)]
 async fn every_replica_reads_what_was_acknowledged() {
@@ -150,4 +150,35 @@ async fn malformed_calls_are_refused_and_an_oversized_frame_ends_the_connection(
     assert_eq!(raw.ask(&vec![0; CALL_BYTES_MAX + 1]).await, Some((0, "malformed")));
     assert_eq!(raw.ask(&hello(VERSION, HOME)).await, None);
     assert_eq!(group.run(&alice(), add(alice().public(), 1)).await.outcome, Ok(Done::Accepted));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_re_elected_leader_runs_no_command_ahead_of_one_that_it_sent_away() {
+    let (group, me) = (Group::home().await, alice().public());
+    let leader = group.leader().await;
+    let connection = group.connect(leader).await;
+    let submit = async |amount| {
+        let signed = group.sign(&alice(), add(me, amount)).await;
+        connection.call(&Request::Submit(signed)).await
+    };
+    group.isolate(leader);
+    until("it steps down", async || {
+        group.status(leader).await.filter(|it| it.role != Role::Leader)
+    })
+    .await;
+    assert_eq!(submit(1).await, Some(Response::Refused(Refusal::NotLeader { leader: None })));
+
+    for _ in 0..100 {
+        group.world.heal();
+        pass(1_500).await;
+        match group.leader().await {
+            elected if elected == leader => break,
+            other => group.isolate(other),
+        }
+        pass(1_500).await;
+    }
+    assert_eq!((group.leader().await, connection.is_closed()), (leader, false));
+    assert_eq!(submit(2).await, None);
+    group.run(&alice(), add(me, 4)).await;
+    assert_eq!(group.read(leader, me, Consistency::Linearizable).await, Ok(counter(4)));
 }

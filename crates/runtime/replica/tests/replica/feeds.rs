@@ -322,3 +322,15 @@ async fn a_replica_that_an_override_went_without_replays_and_reads_none_of_the_l
     }
     assert!(answers > 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_resumed_feed_of_a_market_that_the_ledger_lacks_is_refused() {
+    let (group, market) = (Group::home().await, wire::MarketId(9));
+    let block = group.run(&alice(), add(alice().public(), 1)).await.block;
+    for topic in [Topic::Book { market }, Topic::Trades { market }] {
+        let resume = Some(FeedPosition { sequence: 1, block });
+        let mut feed = group.subscribe(2, Request::Subscribe { topic, resume }).await;
+        let answer = tokio::time::timeout(Duration::from_secs(5), next(&mut feed)).await;
+        assert_eq!(answer, Ok(Response::Refused(wire::Refusal::WrongLedger)));
+    }
+}
