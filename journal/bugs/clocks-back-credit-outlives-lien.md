@@ -7,7 +7,7 @@
 **Cause.** Only wall clocks measured the time between two processes.
 
 **Fix.** The leader sends its clock to every replica, which notes it on disk with its boot time and the kernel's boot id. A new leader
-starts no earlier than its own note, or those of two followers, allow. The note is on disk and not beside the witness, so it also
+starts no earlier than two replicas' notes allow. The note is on disk and not beside the witness, so it also
 covers containers, which lose the witness at each restart.
 
 After a reboot it counts the machine's uptime, if the machine's id is the same and a second replica counts as much.

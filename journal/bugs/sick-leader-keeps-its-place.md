@@ -17,4 +17,4 @@ its followers four times a second. Anyone can move the leadership of a ledger th
 **What failed on the way.** A deadline for commits, scaled by the measured sync, was dropped on paper: disks that become slow all at once have not been measured yet. Asking whether
 a follower has the entry and is waiting for its disk needs no measure. Counting status questions at followers as clients would have deposed an idle leader whose followers are monitored.
 
-**Test.** `crates/runtime/replica/tests/replica/sick.rs`: six tests of leaders that go or stop taking turns, and three of leaders that stay.
+**Test.** `crates/runtime/replica/tests/replica/sick.rs`, which has leaders that must go and leaders that must stay.

@@ -140,6 +140,7 @@ pub(crate) async fn find_floor(service: &Service) -> io::Result<Option<Floor>> {
     let under_a_leader = async {
         incarnation::begin(service).await?;
         has_begun.send_replace(true);
+        let _waiting = node.signs.awaiting_floor();
         tokio::select! {
             biased;
             () = node.roster.superseded() => Ok(None),

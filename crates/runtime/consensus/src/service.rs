@@ -114,8 +114,13 @@ impl Service {
             (Request::Piece { last, number }, _) => {
                 shortcut::piece(self, caller.seat, last, number).await
             }
+            (Request::Health, raft) if raft.is_some() || self.node.signs.awaits_floor() => {
+                self.node.peers.tell(caller.seat, Traffic::Control, Request::Echo);
+                Some(Response::Health(Health::read(&self.node, &self.store)))
+            }
+            (Request::Probe(bytes), _) => Some(Response::Piece(bytes)),
             (Request::Note(_) | Request::Cut { .. } | Request::Pulse { .. }, _)
-            | (Request::Hello(_) | Request::Echo, _)
+            | (Request::Hello(_) | Request::Echo | Request::Health, _)
             | (_, None) => None,
             (request, Some(raft)) if self.shows_given_up(raft, &request) => {
                 self.given_up.notify_one();
@@ -136,10 +141,6 @@ impl Service {
             }
             (Request::Floor, Some(raft)) => {
                 timeout(rejoin::PATIENCE, self.commit_floor(raft, caller)).await.ok().flatten()
-            }
-            (Request::Health, Some(_)) => {
-                self.node.peers.tell(caller.seat, Traffic::Control, Request::Echo);
-                Some(Response::Health(Health::read(&self.node, &self.store)))
             }
             (Request::ReadIndex, Some(raft)) => reads::confirm(raft).await.map(Response::ReadIndex),
         };

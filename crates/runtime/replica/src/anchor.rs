@@ -1,4 +1,4 @@
-//! Ties the ledger's clock to this machine's boot-time clock, which nobody can set.
+//! Ties the ledger's clock to this machine's boot-time clock, which setting the time does not move.
 //!
 //! The leader tells every replica its clock once a `pace`. Each keeps a recent reading in its folder,
 //! so it can tell how long an outage has lasted whatever the wall clocks say. Across a reboot it misses
@@ -31,8 +31,9 @@ struct Reading {
     term: u64,
     stamp: Stamp,
     at: u64,
-    /// Whether it is from an earlier boot. It is then wrong if two machines have the same id.
-    is_carried_over: bool,
+    /// Whether this process heard it. One from the file is wrong if the ids of its boot mislead.
+    #[borsh(skip)]
+    is_heard: bool,
 }
 
 impl Reading {
@@ -55,11 +56,7 @@ impl Boot {
             return Some(reading);
         }
         // On the same machine, it was made before this boot began.
-        (of.machine? == *self.machine.as_ref()?).then_some(Reading {
-            at: 0,
-            is_carried_over: true,
-            ..reading
-        })
+        (of.machine? == *self.machine.as_ref()?).then_some(Reading { at: 0, ..reading })
     }
 }
 
@@ -92,18 +89,17 @@ impl Anchor {
 
     /// The same, if that needs no other replica to confirm it.
     pub fn certain_stamp(&self) -> Option<Stamp> {
-        let is_certain = self.latest.borrow().is_some_and(|it| !it.is_carried_over);
+        let is_certain = self.latest.borrow().is_some_and(|it| it.is_heard);
         self.earliest_stamp().filter(|_| is_certain)
     }
 
     /// The clock of `term` has reached `stamp`. That may have been long ago, if this process has slept.
     pub fn hear(&self, term: u64, stamp: Stamp) {
         let at = self.host.clock.boot_micros();
-        let is_better = |old: Reading| {
-            old.is_carried_over || old.term != term || old.earliest_stamp(at) < stamp
-        };
+        let is_better =
+            |old: Reading| !old.is_heard || old.term != term || old.earliest_stamp(at) < stamp;
         if self.latest.borrow().is_none_or(is_better) {
-            self.latest.send_replace(Some(Reading { term, stamp, at, is_carried_over: false }));
+            self.latest.send_replace(Some(Reading { term, stamp, at, is_heard: true }));
         }
     }
 

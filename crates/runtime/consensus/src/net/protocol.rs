@@ -115,6 +115,8 @@ pub(crate) enum Request {
     Health,
     /// Shows that its sender can reach the leader. Gets no answer.
     Echo,
+    /// For the same bytes in a [`Response::Piece`].
+    Probe(Bytes),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

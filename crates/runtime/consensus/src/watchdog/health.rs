@@ -40,6 +40,8 @@ pub(crate) struct Health {
     /// Whether it has yet to answer an append, and so waits for its own disk.
     pub is_appending: bool,
     pub sits_out: bool,
+    /// Whether it is rejoining, and lacks only the floor that a leader gives.
+    pub awaits_floor: bool,
     pub vitals: Option<Vitals>,
 }
 
@@ -52,6 +54,7 @@ impl Health {
             last: folder::last(store),
             applied_term: node.role.applied_term(),
             is_appending: node.signs.appends.load(Relaxed) > 0,
+            awaits_floor: node.signs.awaits_floor(),
             sits_out: node.detector.sits_out(),
             vitals: node.signs.vitals(),
         }
@@ -85,6 +88,7 @@ pub(crate) struct Signs {
     /// A bit for each seat that has been heard on a connection that it dialled.
     heard: AtomicU8,
     appends: AtomicUsize,
+    floor_waits: AtomicUsize,
 }
 
 impl Signs {
@@ -110,16 +114,31 @@ impl Signs {
     }
 
     /// Counts an append as unanswered until the result is dropped.
-    pub fn appending(&self) -> Appending<'_> {
-        self.appends.fetch_add(1, Relaxed);
-        Appending(self)
+    pub fn appending(&self) -> Counted<'_> {
+        Counted::new(&self.appends)
+    }
+
+    /// Counts this replica as waiting for a floor until the result is dropped.
+    pub fn awaiting_floor(&self) -> Counted<'_> {
+        Counted::new(&self.floor_waits)
+    }
+
+    pub fn awaits_floor(&self) -> bool {
+        self.floor_waits.load(Relaxed) > 0
     }
 }
 
-pub(crate) struct Appending<'a>(&'a Signs);
+pub(crate) struct Counted<'a>(&'a AtomicUsize);
 
-impl Drop for Appending<'_> {
+impl<'a> Counted<'a> {
+    fn new(count: &'a AtomicUsize) -> Self {
+        count.fetch_add(1, Relaxed);
+        Self(count)
+    }
+}
+
+impl Drop for Counted<'_> {
     fn drop(&mut self) {
-        self.0.appends.fetch_sub(1, Relaxed);
+        self.0.fetch_sub(1, Relaxed);
     }
 }

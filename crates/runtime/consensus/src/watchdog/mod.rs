@@ -2,9 +2,10 @@
 //!
 //! Whenever some of that work stands still, the leader asks its followers how they are. It steps down
 //! only if their answers put the fault on its own side, round after round, and one of them is fit to
-//! take over. So disks that are slow, or a fault that all five share, depose nobody.
+//! take over. So slow disks depose nobody, and nor does a hang that all five share.
 
 mod health;
+mod probes;
 mod symptoms;
 
 use std::time::Duration;
@@ -13,6 +14,7 @@ use tokio::time::{Instant, sleep};
 
 pub use health::Vitals;
 pub(crate) use health::{Health, Signs, ask_all};
+use probes::Probes;
 use symptoms::{Own, Round, Symptom};
 
 use crate::Seat;
@@ -42,10 +44,12 @@ pub(crate) async fn run(node: &Node, raft: &Raft) {
             continue;
         };
         let factor = || if Instant::now() < forgotten_at { 1 << doublings } else { 1 };
+        let probes = Probes::default();
         let (symptom, successor) = tokio::select! {
             biased;
             _ = status.wait_for(|status| status.term != term) => continue,
-            verdict = watch(node, term, factor) => match verdict {
+            () = probes.run(node) => unreachable!("probing never ends"),
+            verdict = watch(node, term, &probes, factor) => match verdict {
                 Some(verdict) => verdict,
                 None => continue,
             },
@@ -60,14 +64,19 @@ pub(crate) async fn run(node: &Node, raft: &Raft) {
 }
 
 /// Waits until this replica should give `term` up, and says why and to whom. `None` if it already has.
-async fn watch(node: &Node, term: u64, factor: impl Fn() -> u32) -> Option<(Symptom, Seat)> {
-    let mut before = Own::read(node, term);
+async fn watch(
+    node: &Node,
+    term: u64,
+    probes: &Probes,
+    factor: impl Fn() -> u32,
+) -> Option<(Symptom, Seat)> {
+    let mut before = Own::read(node, term, probes);
     // Each symptom of the last round, with when it was first seen and how often.
     let mut streaks: Vec<(Symptom, Instant, u32)> = vec![];
     loop {
         sleep(ROUND_GAP).await;
         node.role.won().filter(|won| *won == term)?;
-        let now = Own::read(node, term);
+        let now = Own::read(node, term, probes);
         let mut round = Round { before, now: now.clone(), followers: vec![] };
         if round.is_suspect() {
             round.followers = ask_all(node, node.peers.seats()).await;
@@ -96,6 +105,8 @@ fn patience(node: &Node, symptom: Symptom, factor: u32) -> Duration {
         // A large block on a slow link looks like one that is lost, and must get through in the end.
         Symptom::Undelivered if node.role.status().leading.is_some() => usual * factor,
         Symptom::Undelivered => usual.max(node.detector.first_answer_time()) * factor,
+        // Either may wait for a connection to be dialled afresh, and a floor for a few syncs too.
+        Symptom::NoFloor | Symptom::Narrow => (usual + node.detector.first_answer_time()) * factor,
         Symptom::NoBlocks => usual + node.signs.pace().unwrap_or_default(),
         _ => usual,
     }

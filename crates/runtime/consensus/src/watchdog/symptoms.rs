@@ -1,6 +1,6 @@
 //! What one round of the watchdog shows to be wrong on the leader's own side, and who could do better.
 
-use super::{Health, Vitals};
+use super::{Health, Probes, Vitals};
 use crate::node::Node;
 use crate::{Position, Progress, SEATS, Seat};
 
@@ -20,11 +20,15 @@ pub(super) enum Symptom {
     Unheard,
     #[error("clients reach its followers, and do not reach it")]
     Unreached,
+    #[error("a replica that is rejoining gets no floor from it")]
+    NoFloor,
+    #[error("it loses large packets")]
+    Narrow,
 }
 
-const SYMPTOMS: [Symptom; 6] = {
+const SYMPTOMS: [Symptom; 8] = {
     use Symptom::*;
-    [Undelivered, Unexecuted, Clogged, NoBlocks, Unheard, Unreached]
+    [Undelivered, Unexecuted, Clogged, NoBlocks, Unheard, Unreached, NoFloor, Narrow]
 };
 
 /// What a leader sees of itself at one moment.
@@ -36,12 +40,14 @@ pub(super) struct Own {
     vitals: Option<Vitals>,
     /// How many followers it has heard since the last reading, on connections that they dialled.
     heard: usize,
+    unanswered_probes: [bool; SEATS],
 }
 
 impl Own {
-    pub fn read(node: &Node, term: u64) -> Self {
+    pub fn read(node: &Node, term: u64, probes: &Probes) -> Self {
         let (vitals, heard) = (node.signs.vitals(), node.signs.take_heard());
-        Self { seat: node.config.seat, term, progress: node.progress(), vitals, heard }
+        let (progress, unanswered_probes) = (node.progress(), probes.unanswered());
+        Self { seat: node.config.seat, term, progress, vitals, heard, unanswered_probes }
     }
 }
 
@@ -69,7 +75,7 @@ impl Round {
     }
 
     fn followers(&self) -> impl Iterator<Item = &(Seat, Health)> {
-        self.followers.iter().filter(|(_, it)| it.term == self.now.term)
+        self.followers.iter().filter(|(_, it)| it.term == self.now.term && !it.awaits_floor)
     }
 
     fn stands_still(&self, symptom: Symptom) -> bool {
@@ -87,6 +93,11 @@ impl Round {
             Symptom::NoBlocks => idle.is_some_and(|it| it.executed >= now.last_index),
             Symptom::Unheard => self.now.heard < MAJORITY - 1,
             Symptom::Unreached => self.now.vitals.is_some_and(|it| !it.has_relay_calls),
+            Symptom::NoFloor => (before.matched.iter().zip(&now.matched))
+                .any(|(before, matched)| matched == before && *matched < Some(now.committed_index)),
+            Symptom::Narrow => {
+                self.now.unanswered_probes.iter().filter(|it| **it).count() >= MAJORITY
+            }
         }
     }
 
@@ -95,6 +106,14 @@ impl Round {
             // Fewer could not elect one of themselves against a longer log.
             Symptom::Undelivered => self.followers().count() >= MAJORITY && self.starves_a_commit(),
             Symptom::Unheard => self.followers().count() >= MAJORITY - 1,
+            Symptom::NoFloor => {
+                self.followers().count() >= MAJORITY - 1
+                    && self.followers.iter().any(|(_, it)| it.awaits_floor)
+            }
+            Symptom::Narrow => {
+                let is_out = |seat: Seat| self.now.unanswered_probes[usize::from(seat)];
+                self.followers().filter(|(seat, _)| is_out(*seat)).count() >= MAJORITY
+            }
             _ => self.followers().any(|(_, it)| self.does_better(it, symptom)),
         }
     }
@@ -117,7 +136,7 @@ impl Round {
 
     fn does_better(&self, follower: &Health, symptom: Symptom) -> bool {
         let (Some(own), Some(theirs)) = (self.now.vitals, follower.vitals) else {
-            return matches!(symptom, Symptom::Undelivered | Symptom::Unheard);
+            return self.now.vitals.is_none();
         };
         theirs.executed >= self.before.progress.committed_index
             && match symptom {
@@ -125,7 +144,7 @@ impl Round {
                 Symptom::Unreached => {
                     theirs.has_relay_calls || (theirs.has_commands && !own.has_commands)
                 }
-                Symptom::Undelivered | Symptom::NoBlocks | Symptom::Unheard => true,
+                _ => true,
             }
     }
 }

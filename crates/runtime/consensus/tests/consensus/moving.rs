@@ -94,6 +94,24 @@ async fn an_old_leader_does_not_count_beside_the_new_process() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_old_process_that_hears_no_news_is_fenced_all_the_same() {
+    let mut group = Group::new(1).await;
+    let [a, b, c, d, e] = group.cast().await;
+    // Its acknowledgement is on its way while the new process rejoins.
+    group.cut(c, &[a]);
+    group.cut(a, &[b, d, e]);
+    group.propose(a, "second");
+    sleep(ms(20)).await;
+    [a, b, d, e].into_iter().for_each(|seat| group.cut(seat, &[c]));
+    [b, d, e].into_iter().for_each(|seat| group.mend(a, seat));
+    let old = start_elsewhere(&mut group, c).await;
+    group.settle(&["first", "second"]).await;
+    assert_eq!(old.readiness(), Readiness::Sound);
+    group.heal();
+    split_and_heal(&group, old, [a, b], [c, d, e]).await;
+}
+
 /// A network on which a process can take connections, but make none.
 struct AcceptsOnly(Arc<dyn Net>);
 

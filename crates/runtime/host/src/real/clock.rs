@@ -23,17 +23,22 @@ impl Clock for SystemClock {
     }
 
     fn boot_id(&self) -> io::Result<String> {
-        std::fs::read_to_string(BOOT_ID).map_err(|error| {
-            io::Error::new(error.kind(), format!("cannot read {BOOT_ID}: {error}"))
-        })
+        let id = std::fs::read_to_string(BOOT_ID).map(|id| id + &offsets().unwrap_or_default());
+        id.map_err(|error| io::Error::new(error.kind(), format!("cannot read {BOOT_ID}: {error}")))
     }
 
     fn machine_id(&self) -> Option<String> {
         // Some containers get a boot id of their own mounted there, and keep the host's boot time.
-        statfs(BOOT_ID).ok().filter(|it| it.f_type == PROC_SUPER_MAGIC)?;
+        statfs(BOOT_ID).ok().filter(|it| it.f_type == PROC_SUPER_MAGIC && offsets().is_none())?;
         let ids = MACHINE_IDS.map(|path| std::fs::read_to_string(path).unwrap_or_default());
         Some(ids.concat()).filter(|it| !it.trim().is_empty())
     }
+}
+
+/// How this process's time namespace shifts the boot time, if it does.
+fn offsets() -> Option<String> {
+    let text = std::fs::read_to_string("/proc/self/timens_offsets").ok()?;
+    text.contains(|it| matches!(it, '1'..='9')).then_some(text)
 }
 
 fn micros(clock: ClockId) -> u64 {

@@ -179,7 +179,7 @@ async fn lead<R: Rules>(
 }
 
 /// The wall clocks of at least three replicas, this one among them. Also the least that the ledger's
-/// clock can read, by the boot-time clocks of any two, or by this machine's if it has not rebooted.
+/// clock can read, by the boot-time clocks of any two, or by this machine's if this process has heard a leader.
 async fn read_clocks(
     node: &Node,
     number: u64,

@@ -289,3 +289,44 @@ async fn folders_that_move_to_machines_with_a_long_uptime_do_not_move_the_ledger
     }
     assert_eq!(seconds_ahead(&group).await, 0);
 }
+
+/// A boot time that is a day ahead of the machine's, under the same boot id.
+struct Shifted(Arc<dyn Clock>);
+
+impl Clock for Shifted {
+    fn wall_micros(&self) -> u64 {
+        self.0.wall_micros()
+    }
+
+    fn boot_micros(&self) -> u64 {
+        self.0.boot_micros() + Span::hours(24).0
+    }
+
+    fn boot_id(&self) -> std::io::Result<String> {
+        self.0.boot_id()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_boot_time_that_leaps_at_a_restart_does_not_move_the_ledgers_clock() {
+    for hears_a_leader in [true, false] {
+        let mut group = Group::home().await;
+        pass(1_000).await;
+        let [leader, next, ..] = group.ranks().await;
+        let (shifted, restarted) =
+            if hears_a_leader { (next, next..next + 1) } else { (0, 0..KEYS) };
+        group.seats[restarted.clone()].iter_mut().for_each(Seat::kill);
+        for number in restarted {
+            let mut host = group.seats[number].machine.start();
+            if number == shifted {
+                host.clock = Arc::new(Shifted(host.clock));
+            }
+            group.seats[number].start_on(host);
+        }
+        pass(1_000).await;
+        if hears_a_leader {
+            group.seats[leader].kill();
+        }
+        assert_eq!((group.leader().await, seconds_ahead(&group).await), (shifted, 0));
+    }
+}

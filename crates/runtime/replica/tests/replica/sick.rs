@@ -97,7 +97,7 @@ async fn a_leader_whose_execution_hangs_is_replaced_within_three_seconds() {
     assert!(began.elapsed() < Duration::from_secs(3), "{:?}", began.elapsed());
 }
 
-/// A network on which each connection that is dialled gets stuck at its first large write.
+/// A network on which each connection that is dialled gets stuck at its first write of more than 3 kB.
 struct Narrow(Arc<dyn Net>);
 
 struct NarrowStream(Stream);
@@ -124,7 +124,7 @@ impl AsyncRead for NarrowStream {
 
 impl AsyncWrite for NarrowStream {
     fn poll_write(mut self: Pin<&mut Self>, task: &mut Context, bytes: &[u8]) -> Polled<usize> {
-        if bytes.len() > 9_000 {
+        if bytes.len() > 3_000 {
             Poll::Pending
         } else {
             Pin::new(&mut self.0).poll_write(task, bytes)
@@ -231,4 +231,58 @@ async fn calls_at_a_follower_depose_no_leader_that_has_callers_or_is_merely_idle
         pass(100).await;
     }
     assert_eq!(terms(&group).await, before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_loses_large_packets_is_replaced_although_its_blocks_are_small() {
+    let mut group = Group::home().await;
+    let [_, sick, ..] = group.ranks().await;
+    lose_large_packets(&mut group, sick).await;
+    hand_over(&group, sick).await;
+    pass(10_000).await;
+    assert_ne!(group.leader().await, sick);
+}
+
+async fn assert_rejoins(group: &Group, seat: usize) {
+    let rejoined = timeout(Duration::from_secs(10), group.serving(seat)).await;
+    assert!(rejoined.is_ok(), "the sick leader kept its place");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_disk_hangs_makes_way_when_a_follower_must_rejoin() {
+    let mut group = Group::home().await;
+    let [_, sick, rebooted, ..] = group.ranks().await;
+    // This thread writes down the rejoining replica's incarnation.
+    let disk = Held::restart(&mut group.seats[sick], "transfer");
+    group.serving(sick).await;
+    hand_over(&group, sick).await;
+    disk.hold();
+    group.seats[rebooted].power_off();
+    group.seats[rebooted].start();
+    assert_rejoins(&group, rebooted).await;
+}
+
+/// A network on which no new connection reaches this address.
+struct Firewalled(Arc<dyn Net>, String);
+
+impl Net for Firewalled {
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
+        if address == self.1 { Box::pin(std::future::pending()) } else { self.0.connect(address) }
+    }
+
+    fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
+        self.0.listen(address)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_takes_no_new_connections_makes_way_when_a_follower_must_rejoin() {
+    let mut group = Group::home().await;
+    let [sick, rebooted, ..] = group.ranks().await;
+    let address = group.seats[sick].config.for_consensus().unwrap().listen;
+    group.seats[rebooted].power_off();
+    let host = group.seats[rebooted].machine.start();
+    let net = Arc::new(Firewalled(host.net, address));
+    group.seats[rebooted].start_on(Host { net, ..host });
+    assert_rejoins(&group, rebooted).await;
 }
