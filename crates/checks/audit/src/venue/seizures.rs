@@ -2,7 +2,7 @@
 
 use wire::*;
 
-use super::account::Held;
+use super::account::{Book, Held};
 use super::links::Lean;
 use super::margin::Counting;
 use super::{Venue, Verdict, take_first};
@@ -61,13 +61,30 @@ impl Venue {
                 true => ZERO,
                 false => self.unconfirmed_in_the_dark(book, Lean::Maybe),
             };
-            owed.max(gap.unwrap_or(owed)) + unconfirmed
+            owed.max(gap.unwrap_or(owed)) + unconfirmed - self.paid_before(book, claim)
         } else if self.is_v3() && reason != SeizureReason::Chosen && self.has_price_in_doubt(book) {
             self.outlook(book, Lean::Surely).sure_debt()
         } else {
             owed
         };
         most - self.cash_due(account)
+    }
+
+    /// A claim in doubt pays only what the lapsed claims that are sure to arrive could not.
+    fn paid_before(&self, book: &Book, claim: &Held) -> Wide {
+        let in_doubt = |it: &Held, lean| self.is_in_doubt(Priced::Asset { asset: it.asset }, lean);
+        let comes_first = |it: &&Held| {
+            in_doubt(claim, Lean::Surely)
+                && !in_doubt(it, Lean::Maybe)
+                && !self.is_dark(it.lien.ledger, Lean::Maybe)
+                && self.world.now().stage(it.lien, it.expiry) == Stage::Lapsed
+                && self.is_seizable(it)
+        };
+        book.claims
+            .iter()
+            .filter(comes_first)
+            .map(|it| self.world.fetches(it.asset, it.amount))
+            .sum()
     }
 
     fn check_amount_seized(

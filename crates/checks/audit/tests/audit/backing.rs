@@ -255,3 +255,24 @@ fn a_repair_closes_a_position_for_a_lien_that_was_replaced() {
         world.pass(30);
     });
 }
+
+#[test]
+fn a_claim_in_doubt_pays_margin_that_a_sure_one_could() {
+    let mut world = World::found(HOUR);
+    world.lock(&trader("short"), DOLLARS, 1_000_000, HOUR);
+    world.lock(&trader("long"), COINS, 500, BRIEF);
+    buy_on(&mut world, DOLLARS, 2_000, BRIEF);
+    halt(&mut world, MARKET);
+    world.pass(60);
+    assert_eq!(world.tape.audit().violations, []);
+    let is_seizure = |event: &Event| matches!(event, Event::Seizure { .. });
+    let mut blocks = world.tape.of(VENUE).map(|record| &mut record.effects.events);
+    let events = blocks.find(|events| events.iter().any(is_seizure)).unwrap();
+    let Some(&Event::Seizure { seizure, .. }) = events.iter().find(|it| is_seizure(it)) else {
+        unreachable!()
+    };
+    let doubt = Some(Doubt::Suspect { reported: Price::whole(100) });
+    events.insert(0, Event::Doubt { of: Priced::Asset { asset: seizure.asset }, doubt });
+    drop(blocks);
+    assert!(world.tape.audit().violations.iter().any(|it| it.check == Check::SeizedTooMuch));
+}
