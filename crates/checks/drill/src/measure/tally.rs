@@ -37,6 +37,10 @@ pub enum Count {
     /// Due, but no trader had anything sensible to send.
     Unsent,
     BacklogAccepted,
+    /// Market orders that were not told to try again, or left unanswered.
+    MarketOrdersServed,
+    /// Lien operations that were refused for good.
+    LienOpsRefused,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,5 +1,6 @@
 //! A drill's result: its figures, and its verdict on the expectations and the promises.
 
+mod acceptance;
 mod chart;
 mod plot;
 mod progress;
@@ -16,10 +17,7 @@ use crate::scenario::{Scenario, Timing};
 
 pub(crate) use progress::Progress;
 
-/// With no stale link or price, less than this accepted or filled is not the traffic asked for.
-const ACCEPTED_MIN: f64 = 0.75;
-const FILLED_MIN: f64 = 0.5;
-/// Nor is it if over one operation in a hundred is unsent, or signed this long after it was due.
+/// The traffic is not as asked if over one operation in a hundred is unsent, or signed this late.
 const UNSENT_MAX: f64 = 0.01;
 const LATE: Duration = Duration::from_secs(1);
 
@@ -210,17 +208,7 @@ impl Report {
         if !self.untimed && self.measured.sending_p99_ms > Some(millis(LATE)) {
             troubles.push("the senders fell behind; give them more cores, or use --scale".into());
         }
-        let stale = seen.stale
-            || ["link_stale", "prices_stale", "price_in_doubt"]
-                .iter()
-                .any(|it| self.refusals.contains_key(*it));
-        let Measured { accepted, market_orders_filled: filled, .. } = self.measured;
-        if !stale && accepted.is_some_and(|it| it < ACCEPTED_MIN) {
-            troubles.push(format!("only {} of the traffic was accepted", text::percent(accepted)));
-        }
-        if !stale && filled.is_some_and(|it| it < FILLED_MIN) {
-            troubles.push(format!("only {} of market orders filled", text::percent(filled)));
-        }
+        troubles.extend(acceptance::troubles(tally, seen.stale));
         troubles
     }
 }

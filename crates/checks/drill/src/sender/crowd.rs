@@ -13,7 +13,7 @@ use super::own_lien::Now;
 use super::pace::Popularity;
 use super::spread::Spread;
 use super::trader::{Funds, Quotes, Standing, Trader};
-use crate::measure::{NEVER, Tally, Wait};
+use crate::measure::{Count, NEVER, Tally, Wait};
 
 /// How many traders are drawn by their busyness, and then evenly, for one who can do something.
 const DRAWS: [usize; 2] = [8, 24];
@@ -153,6 +153,7 @@ impl Crowd {
     /// A release that is refused on its merits is no sample. One that is put off never finished.
     fn refused(&mut self, trader: usize, lien: wire::LienId, refusal: &Refusal) {
         self.tally.refused(refusal.code(), 1);
+        self.tally.count(Count::LienOpsRefused, (!refusal.is_retryable()).into());
         let due = self.traders[trader].known_stake(lien).and_then(|it| it.forget_release(None));
         if let Some(due) = due.filter(|_| refusal.is_retryable()) {
             self.tally.waited(Wait::Release, due, NEVER, 1);

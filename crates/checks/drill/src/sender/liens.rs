@@ -145,6 +145,7 @@ impl Liens {
             Err(error) => (error.code(), true),
         };
         tally.refused(code, 1);
+        tally.count(Count::LienOpsRefused, (!unfinished).into());
         let wait = match *sent {
             Action::Lock { .. } => {
                 own.locks_left += 1;

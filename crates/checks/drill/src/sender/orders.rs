@@ -331,6 +331,17 @@ fn afford(
 
 fn count_result(crowd: &mut Crowd, sent: &Instruction, result: Option<&InstructionResult>) {
     let tally = &mut crowd.tally;
+    let (is_served, is_accepted) = match result {
+        Some(InstructionResult::Refused { refusal }) => {
+            tally.refused(refusal.code(), 1);
+            // Whatever says "try again" was not judged on its merits.
+            (!refusal.is_retryable(), false)
+        }
+        Some(_) => (true, true),
+        None => (false, false),
+    };
+    tally.count(Count::OrdersServed, is_served.into());
+    tally.count(Count::OrdersAccepted, is_accepted.into());
     if let Instruction::Place { order } = sent
         && matches!(order.kind, OrderKind::Market { .. })
         && !order.reduce_only
@@ -338,19 +349,8 @@ fn count_result(crowd: &mut Crowd, sent: &Instruction, result: Option<&Instructi
         let filled =
             matches!(result, Some(InstructionResult::Placed { filled, .. }) if filled.0 > 0);
         tally.count(Count::MarketOrders, 1);
+        tally.count(Count::MarketOrdersServed, is_served.into());
         tally.count(Count::MarketOrdersFilled, filled.into());
-    }
-    match result {
-        Some(InstructionResult::Refused { refusal }) => {
-            tally.refused(refusal.code(), 1);
-            // Whatever says "try again" was not judged on its merits.
-            tally.count(Count::OrdersServed, (!refusal.is_retryable()).into());
-        }
-        Some(_) => {
-            tally.count(Count::OrdersServed, 1);
-            tally.count(Count::OrdersAccepted, 1);
-        }
-        None => {}
     }
 }
 
