@@ -29,7 +29,7 @@ def main() -> int:
     add("--program", type=Path, default=Path("target/release/tidewater"), help="what to check")
     add("--seed", type=int, default=1, help="draws the faults and the traders' choices")
     add("--scale", type=float, default=1.0, help="1 is 180,000 traders and 40,000 orders/s")
-    add("--untimed", action="store_true", help="skip P5's two seconds, on a slow machine")
+    add("--untimed", action="store_true", help="skip P5's time limits, on a slow machine")
     add("--save", type=Path, metavar="FILE", help="keep the record here")
     add("--judge", type=Path, metavar="FILE", help="only judge this saved record")
     options = parser.parse_args()

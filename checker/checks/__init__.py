@@ -49,7 +49,7 @@ OF_HISTORIES: list[Check] = [
     links.seized_only_what_is_owed,
     links.payouts_arrive_once,
 ]
-TIMED: list[Check] = [timing.proofs_land_in_time]
+TIMED: list[Check] = [timing.proofs_land_in_time, timing.ledgers_commit_again_in_time]
 
 #: A run in which one of these never happened has not shown what it set out to.
 MUST_HAPPEN = (
@@ -102,6 +102,6 @@ def judge(record: Record, timed: bool) -> Verdict:
     for check in OF_ANSWERS + OF_HISTORIES * whole + TIMED * timed:
         findings[check.__name__] = list(check(facts))
     shortfalls += facts.undecided
-    required = MUST_HAPPEN + ("timed locks", "timed releases") * timed
+    required = MUST_HAPPEN + ("timed locks", "timed releases", "timed recoveries") * timed
     shortfalls += [f"there were no {what}" for what in required if not facts.judged[what]]
     return Verdict(findings, shortfalls, facts.judged)

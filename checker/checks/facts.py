@@ -1,6 +1,6 @@
 """A record, indexed for the checks. It also counts what each check had to judge."""
 
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
@@ -153,6 +153,20 @@ class Facts:
                     at = {"number": send.body["block"], "stamp": send.body["stamp"]}
                     seen[command.command["ledger"]].append(Sighting(send.received, at))
         return seen
+
+    def next_receipt(self, ledger: int, time: int) -> int:
+        """When a receipt of `ledger` next came. Only a leader with a majority gives one."""
+        times = self._receipt_times[ledger]
+        place = bisect_left(times, time)
+        return times[place] if place < len(times) else FOREVER
+
+    @cached_property
+    def _receipt_times(self) -> dict[int, list[int]]:
+        times = defaultdict(list)
+        for command in self.record.commands:
+            receipts = (send.received for send in command.sends if send.status in (200, 409))
+            times[command.command["ledger"]].extend(receipts)
+        return {ledger: sorted(times[ledger]) for ledger in self.ledgers}
 
     def highest_seen(self, field: str) -> dict[int, Steps[int]]:
         """For each ledger, the highest block number, stamp or height seen by any given time."""

@@ -300,6 +300,14 @@ def releases_take_three_seconds(facts: Facts) -> None:
     delay_feeds(facts, at_venue=False)
 
 
+@caught_by(timing.ledgers_commit_again_in_time)
+def a_restart_takes_four_seconds(facts: Facts) -> None:
+    restart = next(fault for fault in facts.record.faults if fault.what == "kill all tidewater")
+    for command in facts.record.commands:
+        for send in command.sends:
+            send.received += 4 * SECOND * (send.received >= restart.end)
+
+
 @caught_by(links.released_only_when_dropped)
 def collateral_returns_without_a_drop(facts: Facts) -> None:
     repeat(facts, "lien", "released")
