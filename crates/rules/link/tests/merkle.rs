@@ -157,11 +157,10 @@ fn consistent(case: &Value) -> Option<()> {
 }
 
 #[test]
+#[ignore = "needs ../shared/data/rfc6962-proofs.json"]
 fn verdicts_agree_with_the_published_rfc_6962_cases() {
     let file = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../../shared/data/rfc6962-proofs.json");
-    let Ok(text) = std::fs::read_to_string(file) else {
-        return eprintln!("skipped: ../shared/data/rfc6962-proofs.json is absent");
-    };
+    let text = std::fs::read_to_string(file).expect(file);
     let cases: Value = serde_json::from_str(&text).unwrap();
     let mut checked = 0;
     for (kind, verify) in [("inclusion", included as fn(&Value) -> _), ("consistency", consistent)]

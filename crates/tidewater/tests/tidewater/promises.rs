@@ -209,12 +209,11 @@ async fn p6_when_everyone_has_left_only_the_fees_remain_in_the_pool() {
 }
 
 #[tokio::test]
+#[ignore = "needs ../shared/data/btcusd-2025-10-10-1m.csv"]
 async fn the_crash_of_october_2025_replays_with_a_clean_audit() {
     let prices =
         concat!(env!("CARGO_MANIFEST_DIR"), "/../../../shared/data/btcusd-2025-10-10-1m.csv");
-    if !std::path::Path::new(prices).exists() {
-        return eprintln!("skipped: {prices} is absent");
-    }
+    assert!(std::path::Path::new(prices).exists(), "{prices} is absent");
     let rig = Rig::start().await;
     rig.move_price(Price::whole(116_955)).await;
     let (maker, _) = rig.margined("maker", 1_000_000).await;
