@@ -20,6 +20,8 @@ from pathlib import Path
 from tidewater import AsyncClient, SecretKey, orders
 
 BATCH = 100
+#: Orders that are told to try again are repeated at once, so a short stall takes many retries.
+RETRIES_PER_FILL_MAX = 10
 IN_FLIGHT = 64
 ORDER_VALUE_MIN = 10
 
@@ -47,6 +49,7 @@ async def fill_history(url: str, folder: Path, liens: int, fills: int) -> str:
         lot, tick = market.market.lot, market.market.tick
         price = market.mark // tick * tick
         size = lot * (ORDER_VALUE_MIN // (lot * price) + 1)
+        retries = 0
         for turn in range(fills // BATCH):
             await other.order(orders.place(0, "buy" if turn % 2 else "sell", size * BATCH, price))
             take = orders.place(0, "sell" if turn % 2 else "buy", size, price)
@@ -55,6 +58,8 @@ async def fill_history(url: str, folder: Path, liens: int, fills: int) -> str:
                 refusals = [it.refusal for it in await owner.trade(*[take] * left) if it.refusal]
                 assert all(it.retryable for it in refusals), refusals[0]
                 left = len(refusals)
+                retries += left
+                assert retries <= RETRIES_PER_FILL_MAX * fills, refusals[0]
         return str(last.id)
 
 

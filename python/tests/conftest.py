@@ -1,5 +1,6 @@
 """A real cluster for the whole test run, whose prices the tests set."""
 
+import collections
 import json
 import os
 import re
@@ -19,6 +20,10 @@ from tidewater import Client, Refused, SecretKey, TidewaterError
 ROOT = Path(__file__).parents[2]
 PROGRAM = os.environ.get("TIDEWATER_PROGRAM", ROOT / "target/debug/tidewater")
 STALE = re.compile("link_stale|prices_stale")
+#: How often one test may repeat calls that were refused as stale. With their gaps, that is as long
+#: as one call may take.
+STALE_RETRIES_MAX = 2_400
+stale_retries = collections.Counter()
 
 
 def eventually(probe, seconds=120):
@@ -36,12 +41,22 @@ def patiently(call, *arguments):
         try:
             answer = call(*arguments)
         except Refused as refusal:
-            if STALE.fullmatch(refusal.code):
-                return None
-            raise
-        return None if STALE.search(repr(answer)) else [answer]
+            if not STALE.fullmatch(refusal.code):
+                raise
+        else:
+            if not STALE.search(repr(answer)):
+                return [answer]
+        test = os.environ["PYTEST_CURRENT_TEST"]
+        stale_retries[test] += 1
+        assert stale_retries[test] <= STALE_RETRIES_MAX, "too much was refused as stale"
+        return None
 
     return eventually(attempt)[0]
+
+
+def pytest_terminal_summary(terminalreporter):
+    for test, retries in stale_retries.items():
+        terminalreporter.write_line(f"{retries} retries of stale refusals in {test}")
 
 
 class Cluster:

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::process::{Output, Stdio};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use cluster::Site;
@@ -13,6 +14,9 @@ use tokio::process::{Child, Command};
 use crate::harness::PATIENCE;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
+/// How often one test may repeat commands that were refused as stale. With their gaps, that is as
+/// long as one command may take.
+const STALE_RETRIES_MAX: u32 = 900;
 
 pub fn signal(child: &Child, signal: Signal) {
     kill_process(Pid::from_raw(child.id().unwrap() as i32).unwrap(), signal).unwrap();
@@ -22,11 +26,13 @@ pub struct Shell {
     folder: TempDir,
     deployment: Option<PathBuf>,
     patience: Duration,
+    stale_retries: AtomicU32,
 }
 
 impl Shell {
     pub fn new() -> Self {
-        Self { folder: TempDir::new().unwrap(), deployment: None, patience: Duration::ZERO }
+        let (folder, stale_retries) = (TempDir::new().unwrap(), AtomicU32::new(0));
+        Self { folder, deployment: None, patience: Duration::ZERO, stale_retries }
     }
 
     pub fn for_site(site: &Site) -> Self {
@@ -69,6 +75,9 @@ impl Shell {
             if output.status.success() || !stale || Instant::now() >= deadline {
                 return output;
             }
+            let retries = self.stale_retries.fetch_add(1, Relaxed) + 1;
+            eprintln!("retry {retries} of a stale refusal: `{line}`");
+            assert!(retries <= STALE_RETRIES_MAX, "too much was refused as stale: {stderr}");
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
     }

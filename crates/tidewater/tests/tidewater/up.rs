@@ -45,7 +45,7 @@ impl Up {
 }
 
 /// On a busy machine a link or the prices may be stale for a moment. Such a refusal changes nothing
-/// and says to try again, so this does, as a user would. It also waits for credit before an order,
+/// and says to try again, so this does, 120 times in all. It also waits for credit before an order,
 /// and for history to show the seizure before reading it.
 const PATIENT_USER: &str = r#"
 trap 'jobs -pr | xargs -r kill 2>/dev/null || true' EXIT
@@ -66,6 +66,10 @@ tidewater() {
         command tidewater "$@" 2>refusal && return
         cat refusal >&2
         grep -qE '^error \[(link_stale|prices_stale|pool_short|unhealthy)\]' refusal || return 1
+        if grep -qE '^error \[(link|prices)_stale\]' refusal; then
+            echo >>stale-retries
+            [ "$(wc -l <stale-retries)" -le 120 ] || return 1
+        fi
         sleep 0.5
     done
     return 1
