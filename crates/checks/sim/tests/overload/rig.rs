@@ -32,7 +32,7 @@ pub const STEP: Duration = Duration::from_micros(10);
 pub struct Rig {
     pub deployment: Arc<Deployment>,
     pub venue: client::Ledger,
-    home: client::Ledger,
+    pub home: client::Ledger,
     pub mark: watch::Sender<Price>,
     host: Host,
     leader: usize,
