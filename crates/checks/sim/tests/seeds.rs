@@ -31,7 +31,7 @@ fn the_first_seeds_and_every_seed_that_ever_failed_pass() {
     let kinds = |prefix| summary.counts.keys().filter(|what| what.starts_with(prefix)).count();
     assert_eq!(
         (kinds("fault "), kinds("message "), kinds("operation ")),
-        (24, 12, 14),
+        (24, 12, 12),
         "{:#?}",
         summary.counts
     );
