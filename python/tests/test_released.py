@@ -8,7 +8,9 @@ import subprocess
 import sys
 from pathlib import Path
 
-from conftest import patiently
+import pytest
+
+from conftest import patiently, running_cluster
 from tidewater import orders
 
 RELEASED = Path(__file__).parent / "fixtures/client-708256d.zip"
@@ -37,6 +39,13 @@ with Client(url, SecretKey.read(key), deployment=deployment, patience=120) as cl
     eventually(lambda: [it.free for it in client.collateral().free] == [released])
     print(released, len(list(client.fills())), client.statement().splitlines()[-1].split(",")[2])
 """
+
+
+@pytest.fixture
+def cluster(tmp_path_factory):
+    """One of its own, since other tests move the shared one's marks."""
+    with running_cluster(tmp_path_factory) as cluster:
+        yield cluster
 
 
 def test_the_released_client_locks_trades_releases_and_follows_feeds(cluster, tmp_path):
