@@ -41,14 +41,14 @@ impl Ledger {
         asked.into_iter().zip(statuses).collect()
     }
 
-    /// Whether each replica runs version 2, if it answers within that time. That version hangs up on
-    /// a query that it does not know.
+    /// Whether each replica runs version 2, if it answers within that time. That version cannot
+    /// decode the query.
     pub async fn runs_version_2(&self, within: Duration) -> Vec<Option<bool>> {
         let request =
             Request::Query { query: Query::LinkKeys, consistency: Consistency::Committed };
         let ask = async |at: Endpoint| {
             let answer = self.redialer().dialer().open(&at).await.ok()?.call(&request).await;
-            Some(matches!(answer, None | Some(Response::Refused(Refusal::Invalid { .. }))))
+            Some(matches!(answer, None | Some(Response::Refused(Refusal::Malformed { .. }))))
         };
         let answers = join_all(self.endpoints().into_iter().map(|at| timeout(within, ask(at))));
         answers.await.into_iter().map(|answer| answer.ok().flatten()).collect()

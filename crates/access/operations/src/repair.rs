@@ -13,6 +13,9 @@ use crate::{Card, Error, Result, files};
 
 /// How long a ledger has to say which keys are retired. One of version 2 never does.
 const KEYS_WAIT: Duration = Duration::from_secs(3);
+/// A repair of another link may rotate this one before the venue runs its half. That must not use up
+/// this repair's epoch, or the peer would take the old lanes for the new.
+const EPOCHS_AHEAD: u32 = 100;
 /// The field of a half's file that names its ledger. Every collateral ledger's half has the same peer.
 const LEDGER: &str = "ledger";
 
@@ -90,7 +93,7 @@ pub async fn plan(ends: &[End; 2], cards: &[Card], cash_max: Usd) -> Result<[Rep
     } else {
         venue.require_new(&venue_keys)?;
         home.require_new(&home_keys)?;
-        venue.last_epoch().max(home.last_epoch()).saturating_add(1)
+        venue.last_epoch().max(home.last_epoch()).saturating_add(EPOCHS_AHEAD)
     };
     let half = |end: &End, own_keys, peer_keys| Repair {
         peer: end.link.peer,

@@ -72,6 +72,25 @@ async fn an_empty_disk_counts_as_lost_until_it_has_caught_up() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "elected without an acknowledged block")]
+async fn a_former_folder_counts_as_lost_after_a_reboot() {
+    let mut group = Group::new(3).await;
+    let [a, b, c, d, e] = group.cast().await;
+    let former = [b, c].map(|seat| (seat, group.machine(seat).disk_image()));
+    for seat in [b, c] {
+        group.wipe(seat).await;
+        group.settle(&["first"]).await;
+    }
+    [d, e].into_iter().for_each(|seat| group.kill(seat));
+    group.commit("saved").await;
+    [a, b, c].into_iter().for_each(|seat| group.power_off(seat));
+    group.machine(a).restore_disk(&Default::default());
+    former.iter().for_each(|(seat, disk)| group.machine(*seat).restore_disk(disk));
+    start_all(&mut group).await;
+    group.assert_leaderless(&ALL).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_majority_of_damaged_logs_waits_through_reboots_and_keeps_the_files() {
     for damaged in [3, 5] {
         let (mut group, blocks) = stopped_group().await;

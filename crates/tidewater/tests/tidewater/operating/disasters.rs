@@ -385,7 +385,7 @@ async fn a_receipt_from_after_a_repair_is_checked_with_the_deployment_file_alone
         file["repair"].is_array()
     };
     becomes(true, is_exported).await;
-    assert_eq!(rig.shell.json("proof verify lock.json").await["lane_epoch"], 1);
+    assert_eq!(rig.shell.json("proof verify lock.json").await["lane_epoch"], 100);
     rig.finish().await;
 }
 

@@ -1,0 +1,15 @@
+# An empty replica cannot check mandates if the operators changed under version 2 (open)
+
+**Found by** an independent tester of the core's fixes, script `operators-replaced-before-upgrade`.
+
+**How it showed.** With three seats replaced since its file and no linked ledger up, an empty replica refused every snapshot until it got a newer file.
+
+**Cause.** It checks replacements from the founding operators, and version 2 kept no signed change of operators.
+
+**Fix.** None: those signatures are gone. The replica logs that it needs the newest file, and notices work when a linked ledger is up.
+
+**Cost.** None.
+
+**What failed on the way.** Nothing was tried.
+
+**Test.** `an_empty_replica_takes_no_peers_word_for_who_signed_a_snapshot` in the replica crate shows the wait.
