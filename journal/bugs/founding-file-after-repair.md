@@ -17,3 +17,4 @@ Once the simulator replaced any seat, seed 257 hung with three founders gone. Th
 not finish a repair from the founding file. They now keep their file up to date, as the runbook says.
 
 **Test.** `a_client_with_the_founding_file_finds_a_ledger_that_has_moved_since_a_repair` in the replica crate.
+`it_does_so_even_if_all_five_have_moved` is expected to fail.

@@ -14,3 +14,4 @@ stopped, and a confirmed lien was lost.
 **What failed on the way.** Nothing.
 
 **Test.** `a_backup_whose_terms_an_earlier_release_gave_out_twice_yields_to_the_survivors` in the consensus crate.
+`so_does_one_that_is_longer_than_their_log` is expected to fail.

@@ -14,3 +14,4 @@ took the old lanes for the new, and froze.
 **What failed on the way.** Nothing.
 
 **Test.** The repairs in crates/tidewater/tests/tidewater/operating check the epoch. None runs two at once.
+`two_open_links_are_repaired_with_the_same_cards` in the ledger crate is expected to fail.

@@ -209,3 +209,11 @@ fn an_identity_that_was_replaced_is_not_seated_again() {
         assert!(refusal.to_string().contains("was replaced"), "{refusal}");
     }
 }
+
+#[test]
+#[should_panic(expected = "both directions need new keys")]
+fn two_open_links_are_repaired_with_the_same_cards() {
+    let (mut venue, _) = pair();
+    repair(&mut venue, OTHER, 100);
+    repair(&mut venue, HOME, 100);
+}

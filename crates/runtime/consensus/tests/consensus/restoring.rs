@@ -180,9 +180,19 @@ async fn branch_as_released(group: &mut Group, backup: &DiskImage, blocks: &[&st
 
 #[tokio::test(start_paused = true)]
 async fn a_backup_whose_terms_an_earlier_release_gave_out_twice_yields_to_the_survivors() {
+    restore_a_twin_history(&["given up"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "gave up waiting until every replica holds the blocks")]
+async fn so_does_one_that_is_longer_than_their_log() {
+    restore_a_twin_history(&["given up", "and", "longer"]).await;
+}
+
+async fn restore_a_twin_history(given_up: &[&str]) {
     let mut group = Group::new(9).await;
     let first = group.machine(0).disk_image();
-    let term = branch_as_released(&mut group, &first, &["given up"]).await;
+    let term = branch_as_released(&mut group, &first, given_up).await;
     let newest = group.machine(0).disk_image();
     assert_eq!(branch_as_released(&mut group, &first, &["kept", "later"]).await, term);
     [3, 4].into_iter().for_each(|seat| group.power_off(seat));

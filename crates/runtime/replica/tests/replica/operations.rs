@@ -169,6 +169,16 @@ async fn wipe_a_founder_after_three_replacements(file: Deployment) -> Group {
 
 #[tokio::test(start_paused = true)]
 async fn a_client_with_the_founding_file_finds_a_ledger_that_has_moved_since_a_repair() {
+    find_after_a_repair_and_replacements(KEYS - 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the ledger was not found")]
+async fn it_does_so_even_if_all_five_have_moved() {
+    find_after_a_repair_and_replacements(KEYS).await;
+}
+
+async fn find_after_a_repair_and_replacements(replaced: usize) {
     let (mut home, me) = (Group::home().await, alice().public());
     let venue = Group::start(&home.world, VENUE, Options::default()).await;
     for (group, own, peer) in [(&home, HOME, VENUE), (&venue, VENUE, HOME)] {
@@ -179,13 +189,13 @@ async fn a_client_with_the_founding_file_finds_a_ledger_that_has_moved_since_a_r
         assert_eq!(group.operate(Operation::RepairLink { repair }).await, Ok(Done::Accepted));
     }
     home.run(&alice(), add(me, 3)).await;
-    for seat in 0..KEYS - 1 {
+    for seat in 0..replaced {
         replace(&mut home, seat).await;
     }
     let latecomer = Client::new(home.world.machine("latecomer").start(), deployment(1));
     let query = Query::Holdings { owner: me };
     let read = latecomer.ledger(HOME).unwrap().query(query, Consistency::Linearizable).await;
-    assert_eq!(read.unwrap().value, counter(3));
+    assert_eq!(read.expect("the ledger was not found").value, counter(3));
 }
 
 /// Has the founding keys of `HOME` tell the `venue` that a stranger holds the seat `place`.
