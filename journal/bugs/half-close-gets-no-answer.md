@@ -14,3 +14,5 @@
 that takes over 2 s to begin is still dropped.
 
 **Test:** `a_request_is_answered_though_its_sender_has_closed_its_own_half`.
+
+**Still open:** `a_slow_answer_reaches_a_client_that_has_closed_its_own_half` in `api` is expected to fail.

@@ -14,3 +14,6 @@ not seen.
 **What failed on the way.** Nothing.
 
 **Test.** `a_refused_order_that_cancelled_its_owners_does_not_say_that_nothing_changed`.
+
+**Still open.** Other clients get a plain refusal until the rule of the venue changes.
+`an_order_that_is_refused_leaves_its_accounts_resting_order_open` in `venue` is expected to fail.

@@ -15,3 +15,5 @@ looked for further up.
 **What failed on the way.** Nothing.
 
 **Test.** `a_file_that_would_be_misread_is_refused`.
+
+**Still open.** `a_file_that_mixes_two_markets_of_much_the_same_price_is_refused` is expected to fail.

@@ -16,3 +16,6 @@ another term. Where a term is not known, as in summaries and released files, it 
 **What failed on the way:** Comparing only the first block of each of the history's terms misses a survivor whose own term began in the middle of one.
 
 **Test:** `blocks_that_a_restore_kept_by_their_numbers_alone_are_undone` in `history`.
+
+**Still open:** A lost entry in blocks that could not be compared is neither undone nor in the gap.
+`a_lost_block_that_could_not_be_compared_is_undone_or_in_a_gap` in `history` is expected to fail.

@@ -13,3 +13,5 @@
 **What failed on the way:** An order that the old release had already forgotten left no trace, so its reuse cannot be found.
 
 **Test:** `a_client_id_that_was_reused_under_format_2_does_not_go_back` in `history`.
+
+**Still open:** `a_client_id_whose_newer_order_format_2_had_forgotten_does_not_go_back` in `history` is expected to fail.

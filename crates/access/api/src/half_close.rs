@@ -69,3 +69,38 @@ impl AsyncWrite for HalfClosable {
         Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hyper::Response;
+    use hyper::server::conn::http1;
+    use hyper::service::service_fn;
+    use hyper_util::rt::TokioIo;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
+
+    use super::*;
+
+    /// Whether a client that closes its own half gets an answer that takes `delay` to begin.
+    async fn is_answered_after(delay: Duration) -> bool {
+        let (mut client, server) = duplex(1_024);
+        let service = service_fn(move |_| async move {
+            sleep(delay).await;
+            io::Result::Ok(Response::new(String::new()))
+        });
+        let stream = TokioIo::new(HalfClosable::new(Box::new(server)));
+        tokio::spawn(http1::Builder::new().serve_connection(stream, service));
+        client.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+        client.shutdown().await.unwrap();
+        let mut answer = String::new();
+        client.read_to_string(&mut answer).await.unwrap();
+        answer.starts_with("HTTP/1.1 200")
+    }
+
+    /// A known issue: such a client cannot be told from one that has gone.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the slow answer was dropped")]
+    async fn a_slow_answer_reaches_a_client_that_has_closed_its_own_half() {
+        assert!(is_answered_after(Duration::from_secs(1)).await);
+        assert!(is_answered_after(Duration::from_secs(3)).await, "the slow answer was dropped");
+    }
+}

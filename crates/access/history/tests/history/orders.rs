@@ -305,6 +305,21 @@ fn an_order_that_was_placed_in_summaries_is_found_by_its_fills() {
     assert_eq!(found(&writer), [Some(whole(2, Filled, 9, 9)); 2]);
 }
 
+/// A known issue: summaries have an order's fills, but not its terms or its end.
+#[test]
+#[should_panic(expected = "the finished order is not listed")]
+fn an_order_that_was_placed_and_ended_in_summaries_is_listed() {
+    let (_folder, mut writer) = open();
+    writer.store(&[summary(TestOrder::new(ADA, 1, 5).takes(5).in_block(1))]).unwrap();
+    let history = writer.history();
+    assert_eq!(history.order(ADA, by_id(1)).unwrap().unwrap().filled, Size::whole(5));
+
+    let ended_unseen = history.unsettled_orders(ADA).into_iter().map(OrderReport::ended).collect();
+    let wanted = Finished { ended_unseen, ..Finished::default() };
+    let listed = history.finished_orders(ADA, wanted, Paging::default()).unwrap().items;
+    assert!(listed.iter().any(|it| it.id == OrderId(1)), "the finished order is not listed");
+}
+
 #[test]
 fn a_client_id_does_not_go_back_to_an_older_order_when_the_newer_is_forgotten() {
     let (folder, mut writer) = open();

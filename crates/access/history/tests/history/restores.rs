@@ -110,3 +110,19 @@ fn blocks_that_a_restore_kept_by_their_numbers_alone_are_undone() {
         }
     }
 }
+
+/// A known issue: once the replicas have dropped the last kept blocks, nothing can be compared.
+#[test]
+#[should_panic(expected = "the lost entry stands outside every gap")]
+fn a_lost_block_that_could_not_be_compared_is_undone_or_in_a_gap() {
+    let trade = || vec![fill(ADA, "0", "1", "-1")];
+    let (_folder, mut writer) = open();
+    // Only the lost replicas had this block 4. The survivors' own was empty.
+    writer.store(&[in_term(1, 0, 1, trade()), in_term(2, 1, 4, trade())]).unwrap();
+    writer.rewind(LedgerId::VENUE, &[restore(4, 50)], &[]).unwrap();
+    writer.store(&[in_term(3, 59, 60, vec![])]).unwrap();
+    let gaps = writer.history().coverage(LedgerId::VENUE).gaps;
+    assert_eq!(Vec::from_iter(gaps.iter().map(|gap| gap.through)), [59]);
+    let stands = entries(&writer).contains(&(4, false));
+    assert!(!stands || gaps[0].after < 4, "the lost entry stands outside every gap");
+}

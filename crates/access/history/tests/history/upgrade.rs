@@ -28,16 +28,20 @@ fn fill_of_version_1(cash: &str) -> Vec<u8> {
     encode(&(13u8, ADA, order, size, money, size, usd(cash)))
 }
 
-#[test]
-fn a_history_of_format_1_opens_whole_after_a_crash_and_an_interrupted_upgrade() {
-    let [running, crashed] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let old = Connection::open(running.path().join("history.sqlite")).unwrap();
-    old.execute_batch(FORMAT_1).unwrap();
+fn add_fills_around_the_gap(old: &Connection) {
     for (id, block, cash) in [(1, 1, "-1"), (2, 5, "-9")] {
         let body = fill_of_version_1(cash);
         let row = params![id, encode(&(0u8, ADA)), id - 1, block, block * 1_000_000, body];
         old.execute("INSERT INTO entries VALUES (?1, ?2, 0, ?3, ?3, 0, ?4, ?5, ?6)", row).unwrap();
     }
+}
+
+#[test]
+fn a_history_of_format_1_opens_whole_after_a_crash_and_an_interrupted_upgrade() {
+    let [running, crashed] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let old = Connection::open(running.path().join("history.sqlite")).unwrap();
+    old.execute_batch(FORMAT_1).unwrap();
+    add_fills_around_the_gap(&old);
     for name in ["history.sqlite", "history.sqlite-wal"] {
         std::fs::copy(running.path().join(name), crashed.path().join(name)).unwrap();
     }
@@ -77,6 +81,30 @@ fn a_history_of_format_1_opens_once_a_ledger_has_been_added() {
     deployment.added_links.push(deployment.ledgers[0].link_keys);
     let history = Writer::open(folder.path(), &deployment).unwrap().history();
     assert_eq!([0, 1, 2].map(|id| history.coverage(LedgerId(id)).through), [7, 3, 0]);
+}
+
+/// A known issue: earlier formats did not store when a gap began.
+#[test]
+#[should_panic(expected = "a range before the gap was refused")]
+fn a_converted_history_states_a_range_that_ended_before_its_gap() {
+    let is_stated =
+        |writer: &Writer| match text(writer.history().statement(ADA, seconds(1, 2), None)) {
+            Err(Error::NotRecorded { .. }) => false,
+            other => other.unwrap().contains(",fill,"),
+        };
+    // Both histories lack only block 4, and have no entry in blocks 2 and 3.
+    let (_folder, mut fresh) = crate::open();
+    let [first, last] = ["-1", "-9"].map(|cash| vec![fill(ADA, "0", "1", cash)]);
+    fresh.store(&[block(1, first), block(2, vec![]), block(3, vec![]), block(5, last)]).unwrap();
+    assert!(is_stated(&fresh));
+
+    let folder = empty_of_format_1();
+    let old = Connection::open(folder.path().join("history.sqlite")).unwrap();
+    old.execute_batch("UPDATE gaps SET after = 3").unwrap();
+    add_fills_around_the_gap(&old);
+    drop(old);
+    let converted = Writer::open(folder.path(), &deployment(1)).unwrap();
+    assert!(is_stated(&converted), "a range before the gap was refused");
 }
 
 /// The calls that name or sync a file while one of these tests runs, if `strace` can show them.
@@ -141,6 +169,20 @@ fn a_client_id_that_was_reused_under_format_2_does_not_go_back() {
     let next = writer.history().coverage(LedgerId::VENUE).through + 1;
     writer.store(&[flood.reduce(Activity::and).unwrap().in_block(next)]).unwrap();
     assert_eq!(status(&writer), None);
+}
+
+/// A known issue: format 2 kept no trace of an unfilled order that it had forgotten.
+#[test]
+#[should_panic(expected = "the client id names the older order")]
+fn a_client_id_whose_newer_order_format_2_had_forgotten_does_not_go_back() {
+    let (folder, deployment, trader) = of_format_2();
+    // The newer order was cancelled unfilled, so only this log has it.
+    let old = Connection::open(folder.path().join("history.sqlite")).unwrap();
+    old.execute_batch("DELETE FROM order_log").unwrap();
+    drop(old);
+    let history = Writer::open(folder.path(), &deployment).unwrap().history();
+    let status = history.order(trader, client_id(3)).unwrap().map(|it| it.status);
+    assert_ne!(status, Some(OrderStatus::Filled), "the client id names the older order");
 }
 
 #[test]

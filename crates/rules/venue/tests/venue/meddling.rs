@@ -171,3 +171,15 @@ fn a_preview_leaves_out_the_lists_of_a_large_account() {
     assert_eq!(before, Account { orders: vec![], claims: vec![], ..listed.after });
     assert_eq!((after.orders, after.margin.initial - before.margin.initial), (vec![], n("1")));
 }
+
+/// A known issue: nothing in a preview says that its lists were left out.
+#[test]
+#[should_panic(expected = "the account seems to have no orders")]
+fn a_large_accounts_preview_does_not_show_it_without_orders() {
+    let mut desk = Desk::new();
+    desk.lock('W', USD, "100000");
+    desk.block_after(PACE, bids(PREVIEW_LISTED_MAX));
+    assert_eq!(desk.account('W').orders.len(), 1_000);
+    let shown = preview(&desk, 'W', bids(1).remove(0).1).unwrap().before.orders;
+    assert!(!shown.is_empty(), "the account seems to have no orders");
+}

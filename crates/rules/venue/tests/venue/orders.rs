@@ -43,6 +43,19 @@ fn each_kind_meets_the_book_in_its_own_way() {
     assert_eq!(attempt(OrderKind::Market { slippage: n("1") }), Ok((n("3"), n("0"))));
 }
 
+/// A known issue: a self-trade is cancelled before it is known that nothing will fill.
+#[test]
+#[should_panic(expected = "the refused order cancelled another")]
+fn an_order_that_is_refused_leaves_its_accounts_resting_order_open() {
+    let mut desk = traders();
+    desk.place('A', limit(Sell, "1", "101")).unwrap();
+    let before = desk.account('A').orders;
+    let kind = OrderKind::ImmediateOrCancel { price: n("101") };
+    let is_refused = desk.place('A', of_kind(Buy, "1", kind)) == Err(Refusal::NoLiquidity);
+    let is_unchanged = desk.account('A').orders == before;
+    assert!(!is_refused || is_unchanged, "the refused order cancelled another");
+}
+
 #[test]
 fn a_batch_gives_each_item_its_own_result() {
     let mut desk = traders();

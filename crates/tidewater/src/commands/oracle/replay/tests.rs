@@ -112,6 +112,16 @@ fn a_file_that_would_be_misread_is_refused() {
     assert_eq!(rows.as_deref(), Ok(r#"0s {"BTC": 5}, 1day {"BTC": 6}"#));
 }
 
+/// A known issue: nothing tells this column from one such as `side`, whose words change too.
+#[test]
+#[should_panic(expected = "two markets were read as one")]
+fn a_file_that_mixes_two_markets_of_much_the_same_price_is_refused() {
+    let read_under =
+        |heading| read(&format!("time,{heading},price\n1,Bitcoin,90\n2,Ether,80\n"), &btc());
+    assert!(read_under("symbol").unwrap_err().contains("there are rows for both"));
+    assert!(read_under("wer").is_err(), "two markets were read as one");
+}
+
 #[test]
 fn what_has_two_meanings_needs_the_option_that_the_message_names() {
     let dates = Format { dates: Some(DateOrder::DayFirst), ..btc() };

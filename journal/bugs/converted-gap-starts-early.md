@@ -1,0 +1,11 @@
+# In a converted history, a gap counts from the last entry before it
+
+**Found by:** a lead of the independent check of the fixes to clients and the history.
+
+**How it showed:** A statement for a range that ended shortly before a gap is refused with `not_recorded`, though all its blocks are stored.
+
+**Cause:** Earlier formats stored the block numbers of a gap, but not the time at which it began.
+
+**Fix:** None. The file does not have that time, and a later guess could hide what moved in the gap.
+
+**Test:** `a_converted_history_states_a_range_that_ended_before_its_gap` in `history`, which is expected to fail.
