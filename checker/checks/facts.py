@@ -162,7 +162,7 @@ class Facts:
 
     @cached_property
     def _receipt_times(self) -> dict[int, list[int]]:
-        times = defaultdict(list)
+        times: defaultdict[int, list[int]] = defaultdict(list)
         for command in self.record.commands:
             receipts = (send.received for send in command.sends if send.status in (200, 409))
             times[command.command["ledger"]].extend(receipts)
