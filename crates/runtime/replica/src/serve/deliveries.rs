@@ -26,6 +26,8 @@ use crate::limits::JUNK_COST;
 const ANSWER_GAP: Duration = Duration::from_millis(15);
 /// ...or once there are this many, which is a quarter of a relay's narrowest window.
 const UNSENT_MAX: usize = 8;
+/// No more is read for a join of this many proofs, which is about a relay's widest window.
+const PARTS_MAX: usize = 256;
 
 pub struct Deliveries {
     services: Arc<Services>,
@@ -59,6 +61,11 @@ impl Deliveries {
         self.parts.push((reply, proof));
         self.decoding += decoding;
         self.may_wait &= may_wait;
+    }
+
+    /// Whether proofs are being joined, so that any more that have arrived should be read first.
+    pub fn may_join_more(&self) -> bool {
+        (2..PARTS_MAX).contains(&self.parts.len())
     }
 
     /// Judges every proof so far. If they are refused as one, each is judged alone.

@@ -7,6 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures::FutureExt;
 use host::Stream;
 use host::frame::FrameReader;
 use host::tls::Identity;
@@ -124,7 +125,11 @@ impl Session {
                 self.connection.junk.restored().await;
                 self.handle(&frame, arrived_at).await;
                 tokio::task::coop::consume_budget().await;
-                let following = frames.buffered();
+                let following = match self.deliveries.may_join_more() {
+                    // One read gives one TLS record at most, which holds only a few proofs.
+                    true => frames.next().now_or_never().unwrap_or(Ok(None)),
+                    false => frames.buffered(),
+                };
                 if self.commands.len() == SUBMISSIONS_MAX || !matches!(following, Ok(Some(_))) {
                     self.submit().await;
                 }
