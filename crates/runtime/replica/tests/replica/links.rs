@@ -184,7 +184,7 @@ async fn proofs_that_arrive_together_are_logged_under_few_certificates() {
     }
     has_received(&venue, 300).await;
     let logged = venue.records().await.into_iter().flat_map(|record| record.block.proofs).count();
-    assert!(logged <= 20, "{logged} certificates");
+    assert!(logged <= 4, "{logged} certificates");
 }
 
 #[tokio::test(start_paused = true)]
@@ -284,6 +284,31 @@ async fn no_order_waits_long_while_a_backlog_drains_at_nearly_full_speed() {
     let stamps = records.iter().filter(|it| !it.block.proofs.is_empty()).map(|it| it.block.stamp);
     let drain = stamps.clone().max().unwrap().since(stamps.min().unwrap());
     assert!(drain < Span::seconds(5), "4 s of work took {drain}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the backlog took")]
+async fn a_large_backlog_lands_within_two_seconds_beside_a_flood_of_orders() {
+    // The backlog is 1.5 s of work, and the orders are as much again.
+    let (venue, _home, leader, backlog) = slow_venue_and_backlog(50_000).await;
+    venue.seats[leader].machine.set_step_time(Span(30).into());
+    let mut calls = vec![];
+    for _ in 0..20 {
+        let connection = venue.connect(leader).await;
+        for _ in 0..2_500 {
+            let order = Request::Submit(venue.sign(&alice(), add(alice().public(), 1)).await);
+            calls.push((connection.clone(), order));
+        }
+    }
+    let orders = join_all(calls.iter().map(|(connection, order)| connection.call(order)));
+    let (_, answers) = tokio::join!(deliver_at_once(&venue, &backlog), orders);
+    assert!(answers.iter().all(|answer| matches!(answer, Some(Response::Receipt(_)))));
+    has_received(&venue, 50_000).await;
+
+    let records = venue.records().await;
+    let stamps = records.iter().filter(|it| !it.block.proofs.is_empty()).map(|it| it.block.stamp);
+    let drain = stamps.clone().max().unwrap().since(stamps.min().unwrap());
+    assert!(drain < Span::seconds(2), "the backlog took {drain}");
 }
 
 #[tokio::test(start_paused = true)]
