@@ -16,3 +16,5 @@ that replicas sign.
 
 **Test:** `test_a_payment_counts_as_refused_only_if_a_second_gateway_agrees`. `test_a_lone_gateways_false_refusal_is_not_believed` is
 expected to fail.
+
+**Still open:** A false refusal of an order is believed. `test_a_false_refusal_of_an_order_is_not_believed` is expected to fail.

@@ -15,3 +15,6 @@ that stamp. This does not help a client that has only the deployment's id, or a 
 **What failed on the way:** Python cannot ask the replicas, as the Rust client does.
 
 **Test:** `test_a_clock_that_a_checkpoint_proves_is_believed_across_a_change_of_keys` and `test_a_forged_or_old_checkpoint_proves_no_clock`.
+
+**Still open:** With only the deployment's id, or once every link of the ledger has been repaired, no checkpoint can be checked.
+`test_a_true_lead_is_believed_with_only_the_deployments_id` and `test_a_true_lead_is_believed_once_every_link_has_been_repaired` are expected to fail.
