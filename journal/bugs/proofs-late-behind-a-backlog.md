@@ -10,6 +10,6 @@
 
 **Cost.** None was measured.
 
-**What failed on the way.** Larger weights for a backlog gave 2.23 s. Larger ones still, with the earliest arrival first, gave 2.82 and 2.39 s, and an `order_p99` of 2.9 and 1.7 s.
+**What failed on the way.** Larger weights for a backlog gave 2.23 s. Larger ones still, with the earliest arrival first, gave 2.82 and 2.39 s, and an `order_p99` of 2.9 and 1.7 s. [The traces](../draining-a-backlog.md) have the rest.
 
 **Test.** `proofs_that_arrive_together_are_logged_under_few_certificates` for the joins. `a_large_backlog_lands_within_two_seconds_beside_a_flood_of_orders` is expected to fail.

@@ -1,0 +1,71 @@
+# Draining a backlog within two seconds
+
+**Problem.** `lagging-relays` misses its `proof_p99` of 2 s on a slow host. It still does. No schedule that was tried is enough, because
+the drain is about 2.5 s of work for the venue's one thread, and all of it arrives in the first second or so.
+
+Every run below is the scenario as written, at full size, with a clean audit, on a 32-thread AMD EPYC without IFMA that ran nothing else.
+The three groups ran on different machines. Leaders wrote a line for each block and proof. Runs of one build differ by up to 0.7 s, so only large differences count.
+
+| Build | `proof_p99`, s | `drain_max`, s | `order_p99`, s |
+| --- | --- | --- | --- |
+| `708256d` | 3.47 | 3.42 | 0.14 |
+| `f5a42bfb` | 4.15 | 3.68 | 0.19 |
+| Longer joins (**kept**, and in every row below) | 2.72 | 2.47 | 0.07 |
+| A backlog's weight at 24, and prices' and proofs' at 32 | 2.23 | 2.16 | 0.54 |
+| | | | |
+| A rush, earliest arrival first | 2.82, 2.39 | 2.90, 2.49 | 2.90, 1.66 |
+| | | | |
+| A rush, oldest echo first | 2.92, 2.18 | 2.39, 1.82 | 2.16, 1.11 |
+| The same, with a queue of 80 ms | 2.57, 2.67, 3.03 | 2.24, 1.96, 2.10 | 1.61, 1.93, 1.96 |
+| A rush, links in turn, with a queue of 80 ms | 2.31 | 2.26 | 1.35 |
+
+`short-stall` passed once with the first kind of rush: `proof_p99` 1.42 s, `order_p99` 0.54 s, 95% served. It was not run with the longer joins alone.
+`ten-minute-stall` and `ebb9798` were not run, so why that release was quicker is still unknown.
+
+## The two attempts
+
+**Longer joins.** A receiver joined only the proofs of one read, and a read gives one TLS record. It now reads all that has arrived first.
+
+**A rush.** Once 32,768 steps of proofs wait, the weights of prices, proofs and backlogs are ten times as large for 4 s, and that of orders is 1.
+Rushes start at least 20 s apart, so that no ledger can starve orders. It passes the replica's and the overload tests unchanged, and also
+`a_large_backlog_lands_within_two_seconds_beside_a_flood_of_orders`. It was **not kept**: the scenario still fails, and orders wait fifteen to forty times as long.
+
+## Where the drain waits
+
+The venue's leader in the best run, a rush with the oldest echo first, from the end of the lag. Counts are thousands, and messages are by link.
+
+| From, s | Thread busy, % | Messages admitted | Messages cut | Steps of commands and matching | Most steps waiting | Cores of the collateral ledgers |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.0 | 78 | 30, 54, 13 | 28, 14, 11 | 11 | 55 | 15 |
+| 0.4 | 78 | 37, 93, 17 | 12, 6, 4 | 79 | 171 | 14 |
+| 0.8 | 84 | 178, 34, 92 | 31, 17, 12 | 186 | 426 | 6 |
+| 1.2 | 93 | 0, 0, 0 | 37, 25, 17 | 138 | 417 | 7 |
+| 1.6 | 80 | 0, 0, 0 | 40, 32, 20 | 17 | 340 | 5 |
+| 2.0 | 98 | 0, 0, 0 | 68, 63, 42 | 8 | 249 | 4 |
+| 2.4 | 72 | 5, 3, 2 | 35, 27, 17 | 23 | 76 | 5 |
+
+And `708256d`, with the usual weights:
+
+| From, s | 0.0 | 0.4 | 0.8 | 1.2 | 1.6 | 2.0 | 2.4 | 2.8 | 3.2 | 3.6 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Thread busy, % | 72 | 50 | 83 | 55 | 92 | 84 | 85 | 98 | 68 | 89 |
+| Messages cut | 42 | 10 | 28 | 10 | 47 | 41 | 57 | 96 | 52 | 141 |
+| Most steps waiting | 105 | 224 | 328 | 506 | 556 | 523 | 484 | 429 | 333 | 284 |
+
+- **Relays are not the limit.** Proofs wait at the leader from the first 0.4 s on.
+- **What the lag held is dear.** It is about 260,000 messages, at about 6 µs each. With them come some 400,000 steps of matching, even while orders are held back.
+  These are probably the claims that home releases seize. That was not profiled.
+- **The timed proofs are mostly the results of seizures.** There are 330,000 to 520,000 timed proofs, at about 2.3 µs each. They leave within about a second, and wait in the same lane.
+  Runs with more of them tend to be slower, and `f5a42bfb` had the most. So its 4.15 s does not show that it is slower than `708256d`.
+- **The first second is half lost.** The collateral ledgers drain too, and take 13 to 17 cores. The venue's blocks then take up to 57 ms from cut to execution, and it often cuts under half as many messages as later.
+  Its `cuts` thread takes another quarter to half of a core.
+- **Arrival is not age.** One link's new results arrive before another's old locks, so the largest link was served last. The echo orders them properly, and all three
+  links then finish together. That shortens `drain_max`, but not `proof_p99`, since the results all wait for it.
+- **A deeper queue gains nothing.** The quorum's lag grows to 50 to 70 ms and takes the room back, so followers are as slow as the leader.
+
+## What is left to try
+
+1. Profile the first 1.6 s, and make those messages and their matching cheaper. With the weights of 24 and 32, a fifth off the whole drain might be enough.
+2. Send fewer seizures for one breach or release, which shortens both halves and the collateral ledgers' burst. It needs a versioned rule.
+3. Put off the venue's cut during a rush.
+4. Then keep the mildest rush that passes. The weights of 24 and 32, with links in turn, cost orders least, but had one run only.
