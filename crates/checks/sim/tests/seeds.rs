@@ -60,3 +60,24 @@ fn a_ledger_is_added_and_retired_amid_faults() {
     assert_eq!(summary.failures.first_key_value(), None);
     assert_eq!(summary.counts["operation RetireLedger"], 5);
 }
+
+/// A change to the code can change what a seed does. If one of these stops failing for that reason
+/// alone, its bug is still open: see `journal/bugs/seed-*.md`.
+fn assert_passes(seed: u64) {
+    let summary = run_many([seed].into_iter(), 1, |_| true);
+    assert_eq!(summary.failures.first_key_value(), None);
+}
+
+#[test]
+#[cfg_attr(not(tokio_unstable), ignore = "this build does not repeat a seed")]
+#[should_panic(expected = "acknowledgement_lost")]
+fn seed_20420_loses_no_acknowledged_command() {
+    assert_passes(20420);
+}
+
+#[test]
+#[cfg_attr(not(tokio_unstable), ignore = "this build does not repeat a seed")]
+#[should_panic(expected = "30s after the faults healed")]
+fn seed_20366_recovers_once_its_faults_have_healed() {
+    assert_passes(20366);
+}
