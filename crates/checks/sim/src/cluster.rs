@@ -108,7 +108,9 @@ impl Cluster {
     /// Stops the traffic, and starts the checks that end the run.
     pub(crate) fn examine(&mut self) {
         self.stage.close();
-        self.add_actor("examiner", Job::Referee, actors::examiner);
+        let has_crash = self.setup.has_last_crash;
+        let examiner = move |host, stage| actors::examiner(host, stage, has_crash);
+        self.add_actor("examiner", Job::Referee, examiner);
     }
 
     /// Gives every process one tick.

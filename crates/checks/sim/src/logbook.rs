@@ -27,6 +27,8 @@ struct Pages {
     auditor: Option<Auditor>,
     /// The newest block that any replica of each ledger has served.
     heads: BTreeMap<LedgerId, u64>,
+    /// The newest block of each ledger that a receipt has named.
+    acknowledged: BTreeMap<LedgerId, u64>,
     /// What each replica last said of itself, and when it was asked.
     statuses: BTreeMap<Seat, (Duration, ReplicaStatus)>,
     /// Who holds each seat, by the newest block.
@@ -85,6 +87,17 @@ impl Logbook {
             auditor.observe(observation);
             self.judge(auditor.report());
         }
+    }
+
+    /// A client was given this receipt.
+    pub(crate) fn acknowledge(&self, command: &Command, sent: Duration, receipt: &Receipt) {
+        if !self.will_survive(command.ledger, sent) {
+            return;
+        }
+        self.observe(Observation::acknowledged(command, Moment::from(sent), receipt));
+        let mut pages = self.pages.lock();
+        let newest = pages.acknowledged.entry(command.ledger).or_default();
+        *newest = receipt.block.max(*newest);
     }
 
     fn judge(&self, report: &Report) {
@@ -219,9 +232,13 @@ impl Logbook {
         self.fail(why);
     }
 
-    /// Ends a run whose records have been read past its last acknowledgement.
-    pub(crate) fn finish(&self) {
+    /// Ends the run, unless a receipt names a block whose record is yet to be read. The audit would
+    /// take that command for lost.
+    pub(crate) fn try_finish(&self) -> bool {
         let mut pages = self.pages.lock();
+        if pages.acknowledged.iter().any(|(ledger, block)| pages.heads.get(ledger) < Some(block)) {
+            return false;
+        }
         let report = pages.auditor.take().expect("a run finishes once").finish();
         self.judge(&report);
         if let Some(request) = pages.ran.intersection(&pages.said_not_to_have_run).next() {
@@ -230,6 +247,7 @@ impl Logbook {
             ));
         }
         pages.finished = true;
+        true
     }
 
     pub(crate) fn is_finished(&self) -> bool {
@@ -245,4 +263,28 @@ impl Logbook {
 pub(crate) fn variant_name(kind: &str, value: &impl std::fmt::Debug) -> String {
     let written = format!("{value:?}");
     format!("{kind} {}", written.split([' ', '(']).next().unwrap_or_default())
+}
+
+#[test]
+fn a_run_ends_only_once_the_block_of_its_last_receipt_has_been_read() {
+    for is_committed in [true, false] {
+        let deployment = fixtures::deployment(1);
+        let logbook = Logbook::new(&World::stepped(0), &deployment);
+        let mut home = fixtures::Solo::<collateral::Collateral>::found(&deployment, LedgerId(1));
+        let signed = home.sign_operation(Operation::HandOver { to: ReplicaId(1) });
+        let block = home.block(vec![], Vec::from_iter(is_committed.then(|| signed.clone())));
+        let receipt = Receipt { block: 1, stamp: block.stamp, outcome: Ok(Done::Accepted) };
+
+        logbook.acknowledge(&signed.command, Duration::ZERO, &receipt);
+        assert!(!logbook.try_finish() && logbook.is_clean());
+
+        let effects = home.commit_block(block.clone());
+        let record = Record { number: 1, term: home.now.term, block, effects };
+        logbook.record(home.id(), &record, encode(&record).into());
+        assert!(logbook.try_finish());
+        match logbook.close().0 {
+            Some(why) => assert!(!is_committed && why.contains("acknowledgement_lost"), "{why}"),
+            None => assert!(is_committed),
+        }
+    }
 }

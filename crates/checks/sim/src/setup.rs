@@ -32,6 +32,8 @@ pub(crate) struct Setup {
     pub(crate) has_restores: bool,
     /// Whether [`LATECOMER`] is added during the run, and then retired.
     pub(crate) has_latecomer: bool,
+    /// Whether a price crashes once the faults have healed, so far that the operators must confirm it.
+    pub(crate) has_last_crash: bool,
 }
 
 impl Setup {
@@ -61,6 +63,7 @@ impl Setup {
         Self {
             seed,
             has_latecomer,
+            has_last_crash: seed % 16 == 5,
             has_repairs: disasters < 3 && !has_latecomer,
             has_restores: disasters < 2 && !has_latecomer,
             deployment: Arc::new(deployment),

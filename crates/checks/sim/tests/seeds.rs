@@ -6,24 +6,13 @@ use tidewater_sim::{REPEATABLE, command_to_repeat, run, run_many};
 const ONCE_FAILED: &[u64] = &[
     25, 45, 47, 52, 69, 87, 92, 96, 236, 46, 98, 174, 175, 190, 212, 215, 228, 258, 263, 275, 3842,
     257, 4519, 5035, 5816, 5857, 8393, 3939, 6844, 7250, 1839, 2532, 8428, 7337, 3, 5957, 6493,
-    4954, 148, 249, 331, 157, 266,
+    4954, 148, 249, 331, 157, 266, 20366, 20420, 30052, 30098,
 ];
 
 #[test]
 fn the_first_seeds_and_every_seed_that_ever_failed_pass() {
     let cores = host::Host::real().threads.parallelism();
-    let mut summary = run_many((0..12).chain(ONCE_FAILED.iter().copied()), cores, |_| true);
-    // One seed in twenty confirms a price, and any change to the code changes which. So more are run
-    // until one does, and they must pass too.
-    const RARE: &str = "operation ConfirmPrice";
-    for first in (12..400).step_by(4) {
-        if summary.counts.contains_key(RARE) {
-            break;
-        }
-        let mut more = run_many(first..first + 4, cores, |_| true);
-        summary.failures.append(&mut more.failures);
-        summary.counts.extend(more.counts.remove_entry(RARE));
-    }
+    let summary = run_many((0..12).chain(ONCE_FAILED.iter().copied()), cores, |_| true);
     if let Some((seed, why)) = summary.failures.first_key_value() {
         panic!("seed {seed} failed {why}\nrepeat it with `{}`", command_to_repeat(*seed));
     }
@@ -59,25 +48,4 @@ fn a_ledger_is_added_and_retired_amid_faults() {
     let summary = run_many([17, 49, 81, 113, 561].into_iter(), cores, |_| true);
     assert_eq!(summary.failures.first_key_value(), None);
     assert_eq!(summary.counts["operation RetireLedger"], 5);
-}
-
-/// A change to the code can change what a seed does. If one of these stops failing for that reason
-/// alone, its bug is still open: see `journal/bugs/seed-*.md`.
-fn assert_passes(seed: u64) {
-    let summary = run_many([seed].into_iter(), 1, |_| true);
-    assert_eq!(summary.failures.first_key_value(), None);
-}
-
-#[test]
-#[cfg_attr(not(tokio_unstable), ignore = "this build does not repeat a seed")]
-#[should_panic(expected = "acknowledgement_lost")]
-fn seed_20420_loses_no_acknowledged_command() {
-    assert_passes(20420);
-}
-
-#[test]
-#[cfg_attr(not(tokio_unstable), ignore = "this build does not repeat a seed")]
-#[should_panic(expected = "30s after the faults healed")]
-fn seed_20366_recovers_once_its_faults_have_healed() {
-    assert_passes(20366);
 }

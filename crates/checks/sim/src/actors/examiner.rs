@@ -14,9 +14,17 @@ use super::user::User;
 
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
-pub(crate) async fn examiner(host: Host, stage: Stage) {
+pub(crate) async fn examiner(host: Host, stage: Stage, has_crash: bool) {
     let user = User::new(host, stage.clone());
     let logbook = &stage.logbook;
+
+    if has_crash {
+        logbook.awaiting("the first market's price");
+        until(|| has_true_price(&user)).await;
+        stage.marks.lock()[0].0 /= 3;
+        logbook.awaiting("the operators to confirm its crash");
+        until(|| has_true_price(&user)).await;
+    }
 
     logbook.awaiting("a new trader's lock, order and release on every collateral ledger");
     join_all(stage.deployment.assets.iter().map(|asset| lock_trade_and_leave(&user, asset))).await;
@@ -46,7 +54,9 @@ pub(crate) async fn examiner(host: Host, stage: Stage) {
         logbook.awaiting(format_args!("ledger{ledger}'s records up to block {last}"));
         until(|| async { (logbook.head(ledger) >= last).then_some(()) }).await;
     }
-    logbook.finish();
+    // The operators confirm suspect prices to the very end.
+    logbook.awaiting("the record of every block that a receipt has named");
+    until(|| async { logbook.try_finish().then_some(()) }).await;
 }
 
 pub(super) async fn until<T, F: Future<Output = Option<T>>>(attempt: impl Fn() -> F) -> T {
@@ -56,6 +66,11 @@ pub(super) async fn until<T, F: Future<Output = Option<T>>>(attempt: impl Fn() -
         }
         tokio::time::sleep(RETRY_AFTER).await;
     }
+}
+
+async fn has_true_price(user: &User) -> Option<()> {
+    let listed = user.ledger(LedgerId::VENUE).listings().await.ok()?.value.markets.remove(0);
+    (listed.doubt.is_none() && listed.mark == Some(user.stage.marks.lock()[0])).then_some(())
 }
 
 async fn lock_trade_and_leave(user: &User, asset: &Asset) {

@@ -6,7 +6,7 @@ use audit::{Moment, Observation, Reading};
 use client::{At, Client, Error, Ledger};
 use host::{Host, Random};
 use wire::stream::Consistency;
-use wire::{Action, Done, InstructionResult, LedgerId, Query, Receipt, SecretKey, Signed, View};
+use wire::{Action, Done, InstructionResult, LedgerId, Query, SecretKey, Signed, View};
 
 use super::Stage;
 
@@ -50,11 +50,6 @@ impl User {
     pub(super) async fn submit(&self, signed: Signed) -> Option<Done> {
         let (logbook, command) = (&self.stage.logbook, signed.command.clone());
         let (ledger, sent) = (self.ledger(command.ledger), logbook.now());
-        let acknowledge = |receipt: &Receipt| {
-            if logbook.will_survive(command.ledger, sent) {
-                logbook.observe(Observation::acknowledged(&command, Moment::from(sent), receipt));
-            }
-        };
         let receipt = match ledger.submit(signed.clone()).await {
             Ok(receipt) => receipt,
             Err(error) => {
@@ -69,12 +64,12 @@ impl User {
                 return None;
             }
         };
-        acknowledge(&receipt);
+        logbook.acknowledge(&command, sent, &receipt);
         if self.random.one_in(20)
             && let Ok(again) = ledger.submit(signed).await
         {
             logbook.count("resends");
-            acknowledge(&again);
+            logbook.acknowledge(&command, sent, &again);
         }
         match &receipt.outcome {
             Ok(_) => logbook.count("commands accepted"),

@@ -223,6 +223,8 @@ fn a_retired_ledgers_positions_are_closed_on_a_share() {
         let crowd = keys("crowd", 2_000);
         rig.fund(&crowd, 250).await;
         go_short(rig, &crowd, 10).await;
+        // Until their fees are settled, which brings long proofs that a block takes whole.
+        sleep(millis(1_500)).await;
         rig.flood(batches(traders, 400, LOW_BID)).await;
         rig.operate(Operation::RetireLedger { ledger: LedgerId(1) }).await;
         let watched = watch(rig, 300).await;
