@@ -8,7 +8,7 @@ the mints, and noticed nothing.
 **Cause.** An empty disk counted as lost only while it held nothing. It got no note of loss, so its first snapshot made it look whole.
 
 **Fix.** An empty disk writes `lost-data` when it takes a floor in a ledger that has run. So does a folder that starts sound and is then fenced as old.
-One that starts in doubt [does not](fenced-old-folder-counts-as-intact.md).
+One that starts in doubt [needed a fix of its own](fenced-old-folder-counts-as-intact.md).
 
 **Cost.** One synced file at a rejoin. Three such replicas now wait for an operator, as three empty ones do.
 

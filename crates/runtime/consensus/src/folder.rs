@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
 
 use host::Host;
 use openraft::EntryPayload;
@@ -16,6 +17,8 @@ use crate::{Config, Member, Position, Saved, StartError};
 
 /// The file whose presence is an operator's override.
 const OVERRIDE: &str = "override";
+/// Present from a backup's first start until it has caught up. Its vote is marked only until it has a floor.
+const RESTORED: &str = "restored";
 /// How much of the log is searched at a time.
 const SEARCH_BYTES: u64 = 8 << 20;
 
@@ -117,7 +120,7 @@ async fn mark(host: &Host, path: &Path, term_after: impl Fn(u64) -> u64) -> Resu
 }
 
 /// Whether this folder has the mark of a backup, and its replica has not entered a term since.
-pub(crate) fn is_restored(store: &Store) -> io::Result<bool> {
+fn is_marked(store: &Store) -> io::Result<bool> {
     Ok(ballot(store)?.is_some_and(|ballot| ballot.seat == NOBODY))
 }
 
@@ -128,15 +131,35 @@ pub(crate) struct Opened {
     damage: Option<String>,
     /// The latest holders of the seats in its snapshot and log.
     pub holders: BTreeMap<u64, Member>,
+    /// Whether it is a backup that has yet to catch up, or has been set aside for the survivors' state.
+    pub is_restored: bool,
 }
 
 /// Opens a replica's own folder, in order to run.
 pub(crate) async fn open_own(host: &Host, config: &Config) -> Result<Opened, store::Error> {
-    let opened = open(host, &config.folder, Some(owner(config))).await?;
+    let mut opened = open(host, &config.folder, Some(owner(config))).await?;
     if config.is_rehearsal {
         crate::mark_rehearsal(host, &config.folder).await?;
     }
+    let (disk, path, is_marked) = (host.disk.clone(), config.folder.clone(), opened.is_restored);
+    let noted = host.compute(move || {
+        let folder = disk.folder(&path)?;
+        if is_marked {
+            folder.replace(RESTORED, b"")?;
+        }
+        io::Result::Ok(folder.list()?.iter().any(|name| name == RESTORED))
+    });
+    opened.is_restored = noted.await?;
     Ok(opened)
+}
+
+/// Declares that this replica no longer depends on a backup, if it ever did.
+pub(crate) async fn end_restore(node: &Node) -> io::Result<()> {
+    if node.is_restored.load(Relaxed) {
+        node.in_folder(|folder| folder.remove(RESTORED).and_then(|()| folder.sync())).await?;
+        node.is_restored.store(false, Relaxed);
+    }
+    Ok(())
 }
 
 fn owner(config: &Config) -> Vec<u8> {
@@ -154,8 +177,7 @@ pub(crate) async fn open(
         tracing::warn!(damage, ?set_aside, "the disk is damaged, and must be healed from peers");
     }
     // A restored folder is older than its witness because an operator chose that.
-    if is_restored(&store)?
-        && recovery.condition == store::Condition::InDoubt(store::Doubt::OldDisk)
+    if is_marked(&store)? && recovery.condition == store::Condition::InDoubt(store::Doubt::OldDisk)
     {
         store.clear_loss().await?;
     }
@@ -168,6 +190,7 @@ pub(crate) async fn open(
     drop_superseded_log(&store).await?;
     Ok(Opened {
         holders: holders(&store).await?,
+        is_restored: is_marked(&store)?,
         condition: recovery.condition,
         damage: recovery.damage,
         store,

@@ -60,6 +60,7 @@ pub fn examples() -> Vec<Vec<u8>> {
             claim: Some(Default::default()),
             members,
             incarnations: Default::default(),
+            admitted: Default::default(),
         }),
     ];
     requests.iter().map(|request| encode(&(1u64, request))).chain(others).collect()

@@ -88,7 +88,7 @@ impl Consensus {
     /// Present while this replica has yet to make good a folder that it found empty, damaged or old.
     /// It lists the files that were set aside.
     pub fn loss(&self) -> Option<Vec<String>> {
-        self.node.loss.lock().clone()
+        self.node.loss.lock().clone().or(self.node.has_former_folder().then(Vec::new))
     }
 
     /// The current holder of each seat.

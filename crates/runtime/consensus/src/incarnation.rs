@@ -11,6 +11,9 @@
 //!   leader hears of the news before it counts that replica.
 //! - A candidate's [`Tally`] is void once it holds the vote of a fenced process.
 //!
+//! Once it has a floor, three peers also record that it is [admitted](admit). A folder of any earlier
+//! incarnation is then known to lack writes.
+//!
 //! What a leader counted before it heard lies below the new floor. `tests/consensus/model.rs` checks
 //! the rule, and that it needs each of its parts.
 
@@ -25,10 +28,10 @@ use tokio::time::{sleep, timeout};
 use crate::net::Traffic;
 use crate::net::protocol::{Request, Response};
 use crate::node::Node;
-use crate::rejoin::RETRY;
+use crate::rejoin::{self, RETRY};
 use crate::roster::Roster;
 use crate::service::Service;
-use crate::{SEATS, Seat, folder};
+use crate::{Readiness, SEATS, Seat, folder};
 
 /// Any two of a replica's four peers include one of these.
 const RECORDERS: usize = 3;
@@ -39,9 +42,12 @@ const DIALLERS: usize = 2;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Incarnation {
-    number: u64,
+    /// That of the seat's holder, so that one which has yet to hear that it is replaced cannot
+    /// fence its successor.
+    pub generation: u64,
+    pub number: u64,
     /// Random, so that two rejoins which know nothing of each other still differ.
-    nonce: u64,
+    pub nonce: u64,
 }
 
 /// The latest that is known of each seat.
@@ -59,11 +65,18 @@ pub(crate) async fn begin(service: &Service) -> io::Result<()> {
         tracing::info!("waiting for peers to dial this process, in case another holds its seat");
         service.dialled_by(DIALLERS).await;
     }
+    // A stray process must not fence the seat's own while too few peers are up to let it take over.
+    tokio::select! {
+        biased;
+        () = service.dialled_by(1) => {}
+        () = roster.greeted_by(RECORDERS) => {}
+    }
     loop {
+        let generation = roster.own_generation().await;
         // The clock puts it above an earlier attempt that only an absent peer has recorded.
         let after_latest = roster.incarnation(seat).number.saturating_add(1);
         let number = after_latest.max(node.host.clock.wall_micros());
-        let new = Incarnation { number, nonce: node.host.random.u64() };
+        let new = Incarnation { generation, number, nonce: node.host.random.u64() };
         roster.learn_incarnation(seat, new);
         roster.claim(Some(new));
         // A peer may be replaced by a process that rejoins before the other two have heard. One that
@@ -82,7 +95,30 @@ pub(crate) async fn begin(service: &Service) -> io::Result<()> {
     }
 }
 
-/// Waits until enough peers have recorded this replica's claim. An override makes do with one fewer.
+/// Has this replica's disk and three others record that its incarnation may acknowledge entries.
+pub(crate) async fn admit(service: &Service) -> io::Result<()> {
+    let node = &*service.node;
+    if node.has_former_folder() {
+        service.store.note_loss().await?;
+        *node.loss.lock() = service.store.loss();
+    }
+    node.roster.admit().await;
+    let show_absent = async {
+        loop {
+            sleep(RETRY).await;
+            let present = rejoin::round(node).await;
+            let waiting_for = node.peers.seats().filter(|it| !present.contains_key(it)).collect();
+            node.role.stand(Readiness::InDoubt { waiting_for });
+        }
+    };
+    tokio::select! {
+        biased;
+        recorded = round(node) => recorded,
+        never = show_absent => never,
+    }
+}
+
+/// Waits until enough peers have recorded this replica's greeting. An override makes do with one fewer.
 async fn round(node: &Node) -> io::Result<()> {
     let mut asking: FuturesUnordered<_> =
         node.peers.seats().map(|seat| have_recorded(node, seat)).collect();

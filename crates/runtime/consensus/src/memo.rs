@@ -54,7 +54,7 @@ impl Stored {
         let Ok((version, group)) = <(u32, String)>::deserialize(&mut rest) else { return Ok(None) };
         let contents = match version {
             1 => decode(rest).map(|members| (Memo::first_incarnation(members), None)),
-            2 => decode(rest).map(|memo| (memo, None)),
+            2 => decode(rest).map(|memo: MemoV2| (memo.into(), None)),
             VERSION => decode(rest).map(|(memo, owner)| (memo, Some(owner))),
             found => return Err(store::Error::UnknownVersion { file: FILE.into(), found }),
         };
@@ -83,6 +83,27 @@ pub(crate) struct Memo {
     pub incarnations: Incarnations,
     /// The incarnation that this folder belongs to, unless damage has made it forget.
     pub own: Option<Incarnation>,
+    /// Each seat's latest incarnation to have had a floor, and so perhaps to have acknowledged entries.
+    pub admitted: Incarnations,
+    /// The last that had its floor in this folder.
+    pub own_admitted: Incarnation,
+}
+
+/// Its incarnations are a number and a nonce.
+#[derive(BorshDeserialize)]
+struct MemoV2 {
+    members: [Member; SEATS],
+    incarnations: [(u64, u64); SEATS],
+    own: Option<(u64, u64)>,
+}
+
+impl From<MemoV2> for Memo {
+    /// Peers must agree on each incarnation whatever they knew of its holder, so all are of generation 0.
+    fn from(MemoV2 { members, incarnations, own }: MemoV2) -> Self {
+        let convert = |(number, nonce)| Incarnation { generation: 0, number, nonce };
+        let (incarnations, own) = (incarnations.map(convert), own.map(convert));
+        Self { members, incarnations, own, ..Self::default() }
+    }
 }
 
 impl Memo {
@@ -94,6 +115,7 @@ impl Memo {
     /// Forgets a seat. Its replica then rejoins, and so learns that seat again from its peers.
     fn forget(&mut self, seat: usize) {
         (self.members[seat], self.incarnations[seat], self.own) = Default::default();
+        (self.admitted[seat], self.own_admitted) = Default::default();
     }
 
     /// Whether it holds all that `other` does about the seats, or later news.
@@ -101,6 +123,7 @@ impl Memo {
         let covers = |seat: usize| {
             self.members[seat].generation >= other.members[seat].generation
                 && self.incarnations[seat] >= other.incarnations[seat]
+                && self.admitted[seat] >= other.admitted[seat]
         };
         (0..SEATS).all(covers)
     }

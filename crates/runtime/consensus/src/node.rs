@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use host::{Folder, Host, Worker};
 use parking_lot::Mutex;
@@ -46,7 +46,7 @@ pub(crate) struct Node {
     pub rebuild: Arc<Notify>,
     /// See [`Consensus::rebuild`](crate::Consensus::rebuild).
     pub outvoted: Notify,
-    /// Whether it started from a backup, and has not caught up since. It outlasts setting that aside.
+    /// Whether it started from a backup, and has not caught up since.
     pub is_restored: AtomicBool,
     pub has_warned_of_backup: AtomicBool,
 }
@@ -90,6 +90,11 @@ impl Node {
 
     pub fn progress(&self) -> Progress {
         self.progress.lock().as_ref().map(|read| read()).unwrap_or_default()
+    }
+
+    /// Whether its folder lacks what it acknowledged from a later one, and no operator chose that.
+    pub fn has_former_folder(&self) -> bool {
+        self.roster.is_admitted_elsewhere() && !self.is_restored.load(Relaxed)
     }
 
     /// Runs `work`, which may block, on the data folder.

@@ -51,7 +51,7 @@ pub(crate) async fn ask(node: &Node, seat: Seat) -> Option<PeerState> {
     }
 }
 
-async fn round(node: &Node) -> Reports {
+pub(crate) async fn round(node: &Node) -> Reports {
     let ask = async |seat| Some((seat, ask(node, seat).await?));
     let mut reports =
         Reports::from_iter(join_all(node.peers.seats().map(ask)).await.into_iter().flatten());
@@ -81,7 +81,7 @@ async fn from_leader(node: &Node) -> Floor {
 ///
 /// One round is not enough: a report may be overtaken by a commit that counts this replica's
 /// forgotten acknowledgement, and the committer then be wiped before it reports.
-async fn from_reports(node: &Node, own: PeerState) -> Result<Floor, Vec<Seat>> {
+async fn from_reports(node: &Node, mut own: PeerState) -> Result<Floor, Vec<Seat>> {
     let require = |held: &dyn Fn(&Seat) -> bool| {
         let missing: Vec<_> = node.peers.seats().filter(|seat| !held(seat)).collect();
         if missing.is_empty() { Ok(()) } else { Err(missing) }
@@ -91,6 +91,9 @@ async fn from_reports(node: &Node, own: PeerState) -> Result<Floor, Vec<Seat>> {
     let first = round(node).await;
     require(&|seat| first.get(seat).is_some_and(|it| it.knows_asker))?;
     require(&|seat| first[seat].incarnations == known)?;
+    // Any one peer may know that another's folder is a former one. The next greeting tells that other.
+    node.roster.all_recorded().await;
+    own.has_lost_writes |= node.has_former_folder();
     let second = round(node).await;
     require(&|seat| second.get(seat).is_some_and(|report| report.start == first[seat].start))?;
     require(&|seat| node.roster.is_latest(*seat, Some(known[usize::from(*seat)])))?;
@@ -144,7 +147,7 @@ pub(crate) async fn find_floor(service: &Service) -> io::Result<Option<Floor>> {
         tokio::select! {
             biased;
             () = node.roster.superseded() => Ok(None),
-            floor = from_leader(node) => Ok(Some(floor)),
+            floor = from_leader(node) => io::Result::Ok(Some(floor)),
         }
     };
     // Until the incarnation has begun, this only keeps the status true.
@@ -164,16 +167,21 @@ pub(crate) async fn find_floor(service: &Service) -> io::Result<Option<Floor>> {
                 Ok(floor) if floor.last.or(own.last).is_none() => {
                     node.role.stand(Readiness::Unfounded)
                 }
-                Ok(floor) if counts => return Ok(Some(floor)),
+                Ok(floor) if counts => return io::Result::Ok(Some(floor)),
                 Ok(_) => {}
                 Err(waiting_for) => node.role.stand(Readiness::InDoubt { waiting_for }),
             }
             drop(timeout(RETRY, begun.changed()).await);
         }
     };
+    let floor = tokio::select! {
+        floor = under_a_leader => floor?,
+        floor = cold_start => floor?,
+    };
     tokio::select! {
-        floor = under_a_leader => floor,
-        floor = cold_start => floor,
+        biased;
+        () = node.roster.superseded() => Ok(None),
+        admitted = incarnation::admit(service) => admitted.map(|()| floor),
     }
 }
 
@@ -227,7 +235,7 @@ pub(crate) async fn catch_up(service: &Service, floor: Option<Floor>) -> io::Res
     }
     service.store.clear_loss().await?;
     *service.node.loss.lock() = None;
-    service.node.is_restored.store(false, Relaxed);
+    folder::end_restore(&service.node).await?;
     service.node.role.stand(Readiness::Sound);
     Ok(None)
 }

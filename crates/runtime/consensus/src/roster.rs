@@ -4,15 +4,17 @@
 //! configuration, the ledger, the log or a peer. A replaced holder is never listened to again.
 //! Peers are told only what a restart would not forget.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
 use host::tls::{Identity, PublicKey};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::incarnation::{Claim, Incarnation, Incarnations};
 use crate::memo::Memo;
+use crate::net::KEEPALIVE;
 use crate::net::protocol::{Hello, SameVersion};
 use crate::{Config, Member, SEATS, Seat};
 
@@ -26,6 +28,8 @@ pub(crate) struct Roster {
     greeting: watch::Sender<Hello>,
     /// The seats that have said that this replica's own belongs to another.
     aware: watch::Sender<BTreeSet<Seat>>,
+    /// When each peer last greeted this replica.
+    greeted_at: watch::Sender<BTreeMap<Seat, Instant>>,
 }
 
 impl Roster {
@@ -43,8 +47,10 @@ impl Roster {
             claim: None,
             members: recalled.members,
             incarnations: recalled.incarnations,
+            admitted: recalled.admitted,
         });
-        Self { known, recorded, greeting, aware: watch::Sender::default(), config }
+        let (aware, greeted_at) = Default::default();
+        Self { known, recorded, greeting, aware, greeted_at, config }
     }
 
     pub fn seat(&self) -> Seat {
@@ -74,6 +80,7 @@ impl Roster {
     pub fn set_recorded(&self, memo: Memo) {
         self.greeting.send_modify(|hello| {
             (hello.members, hello.incarnations) = (memo.members.clone(), memo.incarnations);
+            hello.admitted = memo.admitted;
         });
         self.recorded.send_replace(memo);
     }
@@ -110,6 +117,15 @@ impl Roster {
     pub async fn unseated(&self) {
         let (seat, key) = (usize::from(self.seat()), self.identity().public_key());
         drop(self.watch().wait_for(|known| known.members[seat].key != key).await);
+    }
+
+    /// This replica's generation. It never answers once the seat belongs to another key.
+    pub async fn own_generation(&self) -> u64 {
+        let holder = self.holder(self.seat());
+        if holder.key != self.identity().public_key() {
+            std::future::pending().await
+        }
+        holder.generation
     }
 
     /// The latest incarnation of `seat`.
@@ -150,6 +166,22 @@ impl Roster {
         drop(self.recorded.subscribe().wait_for(|memo| memo.own == Some(incarnation)).await);
     }
 
+    /// Notes that this folder's incarnation has a floor, and waits until that is recorded.
+    pub async fn admit(&self) {
+        self.known.send_modify(|known| {
+            known.own_admitted = known.own.expect("a floor follows an incarnation");
+            let latest = &mut known.admitted[usize::from(self.seat())];
+            *latest = known.own_admitted.max(*latest);
+        });
+        self.all_recorded().await;
+    }
+
+    /// Whether this replica has had a floor in another folder since it last had one in this.
+    pub fn is_admitted_elsewhere(&self) -> bool {
+        let known = self.known.borrow();
+        known.admitted[usize::from(self.seat())] > known.own_admitted
+    }
+
     /// Whether this replica has rejoined with another folder since it last did with this one.
     pub fn is_superseded(&self) -> bool {
         self.known.borrow().is_superseded(self.seat())
@@ -171,6 +203,13 @@ impl Roster {
         Greetings(self.greeting.subscribe())
     }
 
+    /// Waits until this many peers are in touch at once. Each greets once a `KEEPALIVE`.
+    pub async fn greeted_by(&self, peers: usize) {
+        let is_recent = |at: &&Instant| at.elapsed() < 2 * KEEPALIVE;
+        let mut greetings = self.greeted_at.subscribe();
+        drop(greetings.wait_for(|at| at.values().filter(is_recent).count() >= peers).await);
+    }
+
     /// Checks the greeting of whoever proved `key`, and learns from it.
     pub fn greeted(&self, hello: &Hello, key: PublicKey) -> io::Result<()> {
         if hello.group != self.greeting.borrow().group {
@@ -181,6 +220,13 @@ impl Roster {
         let incarnations =
             (0..).zip(hello.incarnations).chain(hello.claim.map(|it| (hello.seat, it)));
         incarnations.for_each(|(seat, incarnation)| self.learn_incarnation(seat, incarnation));
+        self.known.send_if_modified(|known| {
+            let merged = std::array::from_fn(|seat| known.admitted[seat].max(hello.admitted[seat]));
+            std::mem::replace(&mut known.admitted, merged) != merged
+        });
+        if hello.seat != self.seat() {
+            self.greeted_at.send_modify(|at| _ = at.insert(hello.seat, Instant::now()));
+        }
         let own = usize::from(self.seat());
         if hello.members[own].generation > self.config.members[own].generation {
             self.aware.send_if_modified(|seats| seats.insert(hello.seat));

@@ -59,7 +59,6 @@ impl Service {
         was_superseded: bool,
     ) -> Self {
         holders.iter().for_each(|(&seat, holder)| node.roster.learn(seat as Seat, holder));
-        node.is_restored.fetch_or(folder::is_restored(&store).is_ok_and(|it| it), Relaxed);
         *node.loss.lock() = store.loss().or(folder::last(&store).is_none().then(Vec::new));
         Self {
             start: node.host.random.u64(),
@@ -248,7 +247,7 @@ impl Service {
             start: self.start,
             term: folder::highest_term(&self.store)?,
             last: folder::last(&self.store),
-            has_lost_writes: self.store.loss().is_some(),
+            has_lost_writes: self.node.has_former_folder() || self.store.loss().is_some(),
             is_restored: self.node.is_restored.load(Relaxed),
             sound: self.node.role.status().is_sound(),
             knows_asker: asker.is_none_or(|it| {

@@ -3,6 +3,7 @@
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use host::Listener;
@@ -81,7 +82,8 @@ impl Supervisor {
         let mut was_superseded = node.roster.recorded().is_superseded(node.config.seat);
         let mut overridden = None;
         let last = loop {
-            let Opened { store, condition, holders, .. } = opened;
+            let Opened { store, condition, holders, is_restored, .. } = opened;
+            node.is_restored.store(is_restored, Relaxed);
             let is_sound = matches!(condition, store::Condition::Sound { .. });
             node.roster.claim(node.roster.recorded().own.filter(|_| is_sound));
             let service =
@@ -200,7 +202,7 @@ impl Supervisor {
         // Raft could take this backup for the start of a better log that is of another history.
         if let Some(own) = folder::last(store)
             && was_in_doubt
-            && node.is_restored.load(std::sync::atomic::Ordering::Relaxed)
+            && node.is_restored.load(Relaxed)
             && crate::skip::may_be_shared(own.term)
             && floor.is_some_and(|floor| floor.last > Some(own))
         {

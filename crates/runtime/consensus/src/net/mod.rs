@@ -15,6 +15,6 @@ pub(crate) use server::serve;
 /// Room for the largest block, and for the entries that may precede it in a request.
 const FRAME_BYTES_MAX: usize = 2 * crate::BLOCK_BYTES_MAX;
 /// How often a server shows that it is alive.
-const KEEPALIVE: Duration = Duration::from_secs(1);
+pub(crate) const KEEPALIVE: Duration = Duration::from_secs(1);
 /// How long a handshake may take, and how long a server may be silent.
 const PATIENCE: Duration = Duration::from_secs(3);

@@ -57,6 +57,7 @@ pub(crate) struct Hello {
     pub claim: Claim,
     pub members: [Member; SEATS],
     pub incarnations: Incarnations,
+    pub admitted: Incarnations,
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -103,7 +104,7 @@ pub(crate) enum Request {
         last: Position,
         number: u64,
     },
-    /// For a [`Response::Done`] once the sender's claim is on the receiver's disk.
+    /// For a [`Response::Done`] once the sender's greeting is on the receiver's disk.
     Record,
     /// Gets no answer.
     Hello(Box<Hello>),

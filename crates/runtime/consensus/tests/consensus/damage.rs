@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use tidewater_consensus::{Readiness, Seat, override_doubt, skip_terms};
+use tokio::time::sleep;
 
 use crate::group::{ALL, FOLDER, Group, fill, ms, others, short_log};
 
@@ -72,7 +73,6 @@ async fn an_empty_disk_counts_as_lost_until_it_has_caught_up() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "elected without an acknowledged block")]
 async fn a_former_folder_counts_as_lost_after_a_reboot() {
     let mut group = Group::new(3).await;
     let [a, b, c, d, e] = group.cast().await;
@@ -86,8 +86,29 @@ async fn a_former_folder_counts_as_lost_after_a_reboot() {
     [a, b, c].into_iter().for_each(|seat| group.power_off(seat));
     group.machine(a).restore_disk(&Default::default());
     former.iter().for_each(|(seat, disk)| group.machine(*seat).restore_disk(disk));
-    start_all(&mut group).await;
-    group.assert_leaderless(&ALL).await;
+    for _boot in 0..2 {
+        start_all(&mut group).await;
+        group.assert_leaderless(&ALL).await;
+        assert_eq!(group.readiness(a), Readiness::InDoubt { waiting_for: others(&[a, d, e]) });
+        assert_eq!([b, c].map(|seat| group.consensus(seat).loss()), [Some(vec![]), Some(vec![])]);
+        ALL.into_iter().for_each(|seat| group.power_off(seat));
+    }
+    for host in start_all(&mut group).await {
+        assert!(override_doubt(&host, FOLDER.as_ref()).unwrap());
+    }
+    group.settle(&["first"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn power_cuts_at_any_point_of_a_cold_start_lose_no_disk() {
+    let (mut group, blocks) = stopped_group().await;
+    for millis in 0..120 {
+        ALL.into_iter().for_each(|seat| group.power_off(seat));
+        start_all(&mut group).await;
+        sleep(ms(millis)).await;
+        assert_eq!(ALL.map(|seat| group.consensus(seat).loss()), [const { None }; 5]);
+    }
+    group.settle(&blocks).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -2,20 +2,23 @@
 
 use std::path::Path;
 
+use borsh::BorshDeserialize;
 use host::simulated::DiskImage;
-use tidewater_consensus::{Consensus, REHEARSAL, Seat, skip_terms};
+use tidewater_consensus::{Consensus, Member, REHEARSAL, Seat, skip_terms};
 use tokio::time::sleep;
 
 use crate::group::{ALL, FOLDER, Group, holder, ms};
 use crate::list::List;
 
 /// Makes a folder as version 2 left it, with no owner in its roster and no mark of a rehearsal.
-fn as_released(mut disk: DiskImage) -> DiskImage {
-    const OWNER_AND_CHECKSUM_BYTES: usize = 1 + 32 + 4;
+pub fn as_released(mut disk: DiskImage) -> DiskImage {
+    type Incarnation = (u64, [u64; 2]);
+    type Start = (u32, String, [Member; 5], [Incarnation; 5], Option<Incarnation>);
     disk.remove(&Path::new(FOLDER).join(REHEARSAL));
     let roster = disk.get_mut(Path::new("data/holders")).unwrap();
-    roster.truncate(roster.len() - OWNER_AND_CHECKSUM_BYTES);
-    roster[0] = 2;
+    let (_, group, members, latest, own) = Start::deserialize(&mut &roster[..]).unwrap();
+    let (latest, own) = (latest.map(|it| it.1), own.map(|it| it.1));
+    *roster = borsh::to_vec(&(2u32, group, members, latest, own)).unwrap();
     roster.extend(crc32fast::hash(roster).to_le_bytes());
     disk
 }

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use host::simulated::Machine;
 use host::{Host, Listener, Net, Stream};
-use tidewater_consensus::{Readiness, Seat};
+use tidewater_consensus::{Consensus, Readiness, Seat};
 use tokio::time::sleep;
 
 use crate::group::{Group, Replica, holder, ms};
+use crate::list::List;
 
 /// The process that was left running.
 struct Old {
@@ -171,4 +172,20 @@ async fn the_seat_stays_with_the_process_that_its_address_leads_to() {
     group.kill(b);
     group.commit("second").await;
     group.until("the first process rejoins", |_| old.readiness() == Readiness::Sound).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stray_process_does_not_stop_a_group_that_has_only_three_up() {
+    let mut group = Group::new(3).await;
+    let [a, b, c, d, e] = group.cast().await;
+    [d, e].into_iter().for_each(|seat| group.kill(seat));
+    let mut config = group.configs[usize::from(c)].clone();
+    config.listen = "stray:1".into();
+    let host = group.world.machine("stray").start();
+    let (stray, _) = Consensus::start(host, config, List::default()).await.unwrap();
+    sleep(ms(5_000)).await;
+    assert_eq!([a, b, c].map(|seat| group.readiness(seat)), [const { Readiness::Sound }; 3]);
+    assert!(matches!(stray.status().borrow().readiness, Readiness::InDoubt { .. }));
+    group.commit("second").await;
+    group.settle(&["first", "second"]).await;
 }

@@ -1,9 +1,10 @@
 //! A seat passes to a new machine, with a new address and key.
 
-use tidewater_consensus::{Readiness, Seat};
+use tidewater_consensus::{Consensus, Readiness, Seat};
 use tokio::time::sleep;
 
 use crate::group::{ALL, Group, Replica, holder, ms, others};
+use crate::list::List;
 
 /// Starts the second holder of `seat` on a new machine, and returns the first, still running.
 async fn start_successor(group: &mut Group, seat: Seat) -> Option<Replica> {
@@ -128,4 +129,33 @@ async fn a_holder_that_alone_knows_it_is_replaced_tells_the_others_before_it_sto
     group.commit("second").await;
     group.settle(&["first", "second"]).await;
     group.until("it stops", |_| status.borrow().readiness == Readiness::Replaced).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_has_not_heard_of_its_replacement_cannot_fence_its_successor() {
+    let mut group = Group::new(8).await;
+    let [a, b, stale, ..] = group.cast().await;
+    let (machine, config) = (group.machine(b).clone(), group.configs[usize::from(b)].clone());
+    group.power_off(b);
+    group.kill(stale);
+    decide(&group, b);
+    start_successor(&mut group, b).await;
+    group.settle(&["first"]).await;
+
+    // The old holder reboots, and reaches only a replica that slept through its replacement.
+    group.isolate(&[stale]);
+    for other in others(&[stale]) {
+        group.world.cut(&machine, group.machine(other));
+        group.world.cut(group.machine(other), &machine);
+    }
+    group.start(stale).await;
+    let _old = Consensus::start(machine.start(), config, List::default()).await.unwrap();
+    sleep(ms(1_000)).await;
+    group.heal();
+    for _ in 0..5_000 {
+        assert_eq!(group.readiness(b), Readiness::Sound);
+        sleep(ms(1)).await;
+    }
+    assert_eq!(group.leader().await, a);
+    group.settle(&["first"]).await;
 }

@@ -1,5 +1,6 @@
 //! Every restore and override shows as a jump in terms, and no backup overwrites a later history.
 
+use std::path::Path;
 use std::time::Duration;
 
 use host::Host;
@@ -7,6 +8,7 @@ use host::simulated::DiskImage;
 use tidewater_consensus::{Readiness, Seat, Tuning, mark_backup, override_doubt, skip_terms};
 use tokio::time::sleep;
 
+use crate::folders::as_released;
 use crate::group::{ALL, FOLDER, Group, fill, ms, others};
 
 /// What a ledger takes for the sign of a restore.
@@ -96,8 +98,7 @@ async fn a_restore_is_noticed_if_the_others_elect_a_leader_without_the_restored_
 async fn a_restore_is_noticed_if_damage_has_left_the_backups_vote_behind_its_snapshot() {
     let mut group = Group::new(4).await;
     let [a, b, ..] = group.cast().await;
-    let (snapshot_path, early) =
-        (std::path::Path::new("data/snapshot"), group.machine(a).disk_image());
+    let (snapshot_path, early) = (Path::new("data/snapshot"), group.machine(a).disk_image());
     let term = hand_around(&group, [a, b], 4, "second").await;
     fill(&group, &mut Vec::new(), 10).await;
     sleep(ms(100)).await;
@@ -163,7 +164,7 @@ async fn a_backup_of_a_history_that_was_given_up_yields_to_the_survivors() {
 async fn branch_as_released(group: &mut Group, backup: &DiskImage, blocks: &[&str]) -> u64 {
     ALL.into_iter().for_each(|seat| group.power_off(seat));
     for seat in ALL {
-        group.machine(seat).restore_disk(backup);
+        group.machine(seat).restore_disk(&as_released(backup.clone()));
         let host = group.machine(seat).start();
         let opened = store::Store::open(&host, FOLDER.as_ref(), Default::default()).await;
         let (store, vote) = (opened.unwrap().0, (NOTICED, u64::from(seat), false));
@@ -181,6 +182,28 @@ async fn branch_as_released(group: &mut Group, backup: &DiskImage, blocks: &[&st
 #[tokio::test(start_paused = true)]
 async fn a_backup_whose_terms_an_earlier_release_gave_out_twice_yields_to_the_survivors() {
     restore_a_twin_history(&["given up"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_goes_on_if_its_replicas_restart_after_setting_the_backup_aside() {
+    let mut group = Group::new(9).await;
+    let first = group.machine(0).disk_image();
+    branch_as_released(&mut group, &first, &["given up"]).await;
+    let newest = group.machine(0).disk_image();
+    branch_as_released(&mut group, &first, &["kept", "later"]).await;
+    [3, 4].into_iter().for_each(|seat| group.power_off(seat));
+    restore(&mut group, &[0, 1, 2], &newest).await;
+    group.start(3).await;
+    group.start(4).await;
+    let has_lost = |it: &Group| (0..3).all(|seat| it.consensus(seat).loss().is_some());
+    group.until("all three have set it aside", has_lost).await;
+    for seat in 0..3 {
+        group.power_off(seat);
+        group.start(seat).await;
+    }
+    group.settle(&["first", "kept", "later"]).await;
+    let is_noted = |seat| group.machine(seat).disk_image().contains_key(Path::new("data/restored"));
+    assert_eq!(ALL.map(is_noted), [false; 5]);
 }
 
 #[tokio::test(start_paused = true)]
