@@ -12,13 +12,23 @@ covers containers, which lose the witness at each restart.
 
 After a reboot it counts the machine's uptime, if the machine's id is the same and a second replica counts as much.
 
-**Cost.** One small synced write every 28 s with the default window. The notes between replicas change. If two folders move to machines that
+For the time that the machines were off, a term's first block says whether it is measured, estimated or unknown. It is unknown if the wall clocks are behind what
+was counted, as when a machine's clock is reset. It then counts as 30 days on each link until that echoes. An estimate is trusted for half a seizure window, as long as the grace, and then counts the same.
+
+**Still open.** Wall clocks that go back by less than the time for which the machines were off. Credit can then outlive a lien on a dark link for half a window, where there was no limit.
+
+**Cost.** After clocks were reset, positions on a link that is not back within 30 s are closed, with no fee. After any other start with no measure of the outage, as after a power cut or the upgrade,
+that happens to a link that is not back within half a window, however long its liens. Such a start waits up to a second for all five clocks. Blocks of version 3 have one more byte.
+
+One small synced write every 28 s with the default window. The notes between replicas change. If two folders move to machines that
 share their old machines' ids, while the ledger is down, its clock leaps ahead by their uptime.
 
-**What failed on the way.** The time for which all the machines are off is still uncounted, and no rule can count it. A short power cut with right clocks, and a long one with
+**What failed on the way.** No rule can close the rest. A short power cut with right clocks, and a long one with
 clocks set back, leave the same disks, clocks and messages while a link is dark. A rule that ends credit in the second ends it in the first, and would close out every
 solvent trader after any power cut from which a relay returns 30 s late. Asking the linked ledger for the time would let a party that is not trusted move the venue's clock.
 Counting uptime without a machine's id cannot tell a reboot from a copied folder, or from a container that is given a new boot id at each start.
 
 **Test.** `an_outage_is_counted_although_the_wall_clocks_go_back_during_it` and `an_outage_is_counted_although_all_five_reboot_and_their_wall_clocks_go_back`, in the replica crate, and the simulator's faults
-`ClocksBack` and `ClocksBackAcrossReboot`. The test `the_time_for_which_all_five_are_off_is_counted_although_their_wall_clocks_go_back` is expected to fail.
+`ClocksBack` and `ClocksBackAcrossReboot`. Also `the_bound_holds_if_the_venues_clocks_are_reset_in_a_power_cut` there, and
+`wall_clocks_are_trusted_with_an_outage_for_half_a_window_of_running_time` in the ledger crate. `the_bound_holds_if_the_venues_clocks_lose_part_of_a_power_cut` and
+`the_time_for_which_all_five_are_off_is_counted_although_their_wall_clocks_go_back` are expected to fail.

@@ -1,7 +1,9 @@
 //! A block with its signatures checked, which is the only kind that a ledger executes.
 
 use link::{CheckedProof, Link};
-use wire::{Block, Certificate, Height, LogEntry, Refusal, Span, Stamp, Verified, Version};
+use wire::{
+    Block, Certificate, Downtime, Height, LogEntry, Refusal, Span, Stamp, Verified, Version,
+};
 
 /// The costly part of a block's checking needs no state, so it can be done early and in parallel.
 #[derive(Clone, Debug, Default)]
@@ -11,6 +13,7 @@ pub struct CheckedBlock {
     pub height: Height,
     pub allowance: u32,
     pub clock_offset: Span,
+    pub downtime: Downtime,
     pub handovers: Vec<Certificate>,
     pub proofs: Vec<CheckedProof>,
     pub commands: Vec<Result<Verified, Refusal>>,
@@ -38,6 +41,7 @@ impl CheckedBlock {
             height: block.height,
             allowance: block.allowance,
             clock_offset: block.clock_offset,
+            downtime: block.downtime,
             handovers: block.handovers,
             proofs,
             commands,
@@ -46,13 +50,14 @@ impl CheckedBlock {
 
     /// The entry that proposes this block, made without copying its parts.
     pub fn to_entry(&self) -> LogEntry {
-        let Self { version, stamp, height, allowance, clock_offset, .. } = *self;
+        let Self { version, stamp, height, allowance, clock_offset, downtime, .. } = *self;
         LogEntry::new(&Block {
             version,
             stamp,
             height,
             allowance,
             clock_offset,
+            downtime,
             handovers: self.handovers.clone(),
             proofs: self.proofs.iter().map(CheckedProof::proof).collect(),
             commands: self.commands.iter().flatten().map(Verified::signed).collect(),

@@ -294,6 +294,11 @@ impl<R: Rules> Ledger<R> {
         let restored = now.term.saturating_sub(self.last.term) >= TERMS_SKIPPED_BY_RESTORE;
         let interrupted = now.term != self.last.term
             || now.stamp.since(self.last.stamp).0 > self.protocol.stale_after.0 / 2;
+        // A restored venue's links are frozen, and their liens must last until the repair.
+        if self.gate.ledger == LedgerId::VENUE && !restored {
+            let elapsed = now.stamp.since(self.last.stamp);
+            self.links.iter_mut().for_each(|link| link.begin_block(elapsed, block.downtime));
+        }
         let upgraded_from = (block.version > self.version).then_some(self.version);
         (self.last, self.version, self.clock_offset) = (now, block.version, block.clock_offset);
 

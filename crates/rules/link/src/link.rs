@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    BlockInfo, Bound, Certificate, Change, Checkpoint, Deployment, DeploymentId, Freeze,
+    BlockInfo, Bound, Certificate, Change, Checkpoint, Deployment, DeploymentId, Downtime, Freeze,
     FreezeCause, Frontier, Height, KeySet, LedgerId, LinkView, Payload, Proof, ProofFault,
-    Protocol, RUN_MESSAGES_MIN, Stamp, URGENT_LANE, Version, lanes_from,
+    Protocol, RUN_MESSAGES_MIN, Span, Stamp, URGENT_LANE, Version, lanes_from,
 };
 
 use crate::bound::HeightBound;
@@ -161,6 +161,11 @@ impl Link {
             }
             Err(fault) => Err(fault),
         }
+    }
+
+    /// Begins a block that is stamped `elapsed` after the last.
+    pub fn begin_block(&mut self, elapsed: Span, downtime: Downtime) {
+        self.bound.pass(elapsed, downtime, &self.protocol);
     }
 
     /// Applies a proof from the block `now`. A fault changes nothing.

@@ -219,8 +219,17 @@ mod tests {
     fn the_log_keeps_authenticators_and_its_blocks_do_not() {
         let commands = [lock().authenticate(&signer(), &identities()), lock()];
         let bare = Block { commands: vec![lock(), lock()], ..Block::default() };
-        let Block { version, stamp, height, allowance, clock_offset, handovers, proofs, .. } =
-            Block::default();
+        let Block {
+            version,
+            stamp,
+            height,
+            allowance,
+            clock_offset,
+            downtime,
+            handovers,
+            proofs,
+            ..
+        } = Block::default();
         let borrowed = commands.iter().collect();
         let entry = LogEntry::new(&Block {
             version,
@@ -228,6 +237,7 @@ mod tests {
             height,
             allowance,
             clock_offset,
+            downtime,
             handovers,
             proofs,
             commands: borrowed,

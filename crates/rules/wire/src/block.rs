@@ -22,10 +22,24 @@ pub struct Block<P = Proof, C = Signed> {
     pub allowance: u32,
     /// How far `stamp` is ahead of the replicas' wall clocks. Only the next leader uses it.
     pub clock_offset: Span,
+    /// How far `stamp` can be trusted to count the time since the last block. From version 3 on.
+    pub downtime: Downtime,
     /// This ledger's own key handovers, now signed, to be kept for good.
     pub handovers: Vec<Certificate>,
     pub proofs: Vec<P>,
     pub commands: Vec<C>,
+}
+
+/// What a new leader knows of the time since the last block. Only wall clocks run while a machine is off.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Downtime {
+    /// Clocks that cannot be set have counted all of it.
+    #[default]
+    Measured,
+    /// Only wall clocks have, and nothing shows them to be wrong.
+    Estimated,
+    /// Only wall clocks could have, and they have gone back.
+    Unknown,
 }
 
 /// Which block something was read at or happened in.
@@ -96,6 +110,7 @@ impl Default for Block {
             height,
             allowance: Self::ALLOWANCE_USUAL,
             clock_offset: Span(0),
+            downtime: Downtime::Measured,
             handovers,
             proofs,
             commands,
@@ -105,13 +120,14 @@ impl Default for Block {
 
 impl<P: BorshSerialize, C: BorshSerialize> BorshSerialize for Block<P, C> {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { version, stamp, height, allowance, clock_offset, handovers, proofs, commands } =
-            self;
+        let Self { version, stamp, height, handovers, proofs, commands, .. } = self;
+        let Self { allowance, clock_offset, downtime, .. } = self;
         version.write(VERSION_MARKER, writer)?;
         BorshSerialize::serialize(&(stamp, height, handovers, proofs, commands), writer)?;
         match *version {
             Version::V1 => Ok(()),
-            _ => BorshSerialize::serialize(&(allowance, clock_offset), writer),
+            Version::V2 => BorshSerialize::serialize(&(allowance, clock_offset), writer),
+            _ => BorshSerialize::serialize(&(allowance, clock_offset, downtime), writer),
         }
     }
 }
@@ -124,12 +140,17 @@ impl BorshDeserialize for Block {
             Version::V1 => Default::default(),
             _ => BorshDeserialize::deserialize_reader(reader)?,
         };
+        let downtime = match version {
+            Version::V1 | Version::V2 => Downtime::Measured,
+            _ => BorshDeserialize::deserialize_reader(reader)?,
+        };
         Ok(Self {
             version,
             stamp: Stamp(stamp),
             height,
             allowance,
             clock_offset,
+            downtime,
             handovers,
             proofs,
             commands,

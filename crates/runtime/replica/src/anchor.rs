@@ -31,6 +31,8 @@ struct Reading {
     term: u64,
     stamp: Stamp,
     at: u64,
+    /// Whether this machine has been off since it was heard.
+    has_gap: bool,
     /// Whether this process heard it. One from the file is wrong if the ids of its boot mislead.
     #[borsh(skip)]
     is_heard: bool,
@@ -56,8 +58,21 @@ impl Boot {
             return Some(reading);
         }
         // On the same machine, it was made before this boot began.
-        (of.machine? == *self.machine.as_ref()?).then_some(Reading { at: 0, ..reading })
+        (of.machine? == *self.machine.as_ref()?).then_some(Reading {
+            at: 0,
+            has_gap: true,
+            ..reading
+        })
     }
+}
+
+/// What one replica's boot-time clock says of the ledger's.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Count {
+    /// The least that it can read now.
+    pub earliest: Stamp,
+    /// Whether that leaves out time for which the machine was off.
+    pub has_gap: bool,
 }
 
 pub struct Anchor {
@@ -84,10 +99,15 @@ impl Anchor {
 
     /// The least that the ledger's clock can read now.
     pub fn earliest_stamp(&self) -> Option<Stamp> {
-        self.latest.borrow().map(|it| it.earliest_stamp(self.host.clock.boot_micros()))
+        self.count().map(|it| it.earliest)
     }
 
-    /// The same, if that needs no other replica to confirm it.
+    pub fn count(&self) -> Option<Count> {
+        let (reading, now) = ((*self.latest.borrow())?, self.host.clock.boot_micros());
+        Some(Count { earliest: reading.earliest_stamp(now), has_gap: reading.has_gap })
+    }
+
+    /// The earliest stamp, if it needs no other replica to confirm it.
     pub fn certain_stamp(&self) -> Option<Stamp> {
         let is_certain = self.latest.borrow().is_some_and(|it| it.is_heard);
         self.earliest_stamp().filter(|_| is_certain)
@@ -99,7 +119,13 @@ impl Anchor {
         let is_better =
             |old: Reading| !old.is_heard || old.term != term || old.earliest_stamp(at) < stamp;
         if self.latest.borrow().is_none_or(is_better) {
-            self.latest.send_replace(Some(Reading { term, stamp, at, is_heard: true }));
+            self.latest.send_replace(Some(Reading {
+                term,
+                stamp,
+                at,
+                has_gap: false,
+                is_heard: true,
+            }));
         }
     }
 
@@ -118,6 +144,7 @@ impl Anchor {
                 let is_close = |old: Reading| {
                     old.earliest_stamp(now).0.abs_diff(new.stamp.0) <= FILE_ERROR_MAX.0
                         && now - old.at < gap.0
+                        && old.has_gap == new.has_gap
                 };
                 if saved.is_some_and(is_close) {
                     continue;

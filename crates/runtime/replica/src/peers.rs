@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use consensus::Seat;
 use wire::{Checkpoint, Hash, LedgerId, ReplicaId, Signature, Stamp};
 
+use crate::anchor::Count;
 use crate::fingerprint::Fingerprint;
 use crate::node::Node;
 
@@ -19,14 +20,13 @@ pub enum Note {
         term: u64,
         /// On its boot-time clock. The answer repeats it.
         asked_at: u64,
-        /// The term's clock, once that has started.
+        /// The term's clock, once the next leader can go on from it.
         stamp: Option<Stamp>,
     },
     Clock {
         term: u64,
         wall: Stamp,
-        /// See [`Anchor::earliest_stamp`](crate::anchor::Anchor::earliest_stamp).
-        earliest: Option<Stamp>,
+        count: Option<Count>,
         asked_at: u64,
     },
     /// To the leader: the stamp of the newest block that the sender has executed.

@@ -64,12 +64,12 @@ impl Routes {
                     {
                         node.anchor.hear(term, stamp);
                     }
-                    let earliest = node.anchor.earliest_stamp();
+                    let count = node.anchor.count();
                     let wall = Stamp(node.host.clock.wall_micros());
-                    Note::Clock { term, wall, earliest, asked_at }.send(&node, from);
+                    Note::Clock { term, wall, count, asked_at }.send(&node, from);
                 }
-                Ok(Note::Clock { term, wall, earliest, asked_at }) => {
-                    _ = self.lead.send(lead::News::Clock { term, from, wall, earliest, asked_at });
+                Ok(Note::Clock { term, wall, count, asked_at }) => {
+                    _ = self.lead.send(lead::News::Clock { term, from, wall, count, asked_at });
                 }
                 Ok(Note::Executed(stamp)) => _ = self.lead.send(lead::News::Report { from, stamp }),
                 Ok(Note::AskMandates) => {

@@ -113,3 +113,49 @@ fn the_two_clocks_need_not_agree() {
         assert_eq!(bound(&venue), Bound { proven: Height(1), upper: Some(Height(3)), fresh: true });
     }
 }
+
+/// A new leader's first block, stamped `span` after the last.
+fn resume(venue: &mut Solo<Puppet>, span: Span, downtime: Downtime) -> Bound {
+    venue.wait(span);
+    venue.now.term += 1;
+    venue.commit_block(Block { downtime, ..venue.block(vec![], vec![]) });
+    bound(venue)
+}
+
+fn is_past_every_expiry(bound: Bound) -> bool {
+    bound.upper > Some(bound.proven.plus(Protocol::default().heights_ceil(LIEN_LIFE_MAX)))
+}
+
+#[test]
+fn an_outage_of_unknown_length_counts_as_longer_than_any_lien_until_an_echo_returns() {
+    let (mut venue, mut home) = pair();
+    round_trip(&mut venue, &mut home);
+    assert!(is_past_every_expiry(resume(&mut venue, Span::seconds(3), Downtime::Unknown)));
+    for downtime in [Downtime::Measured, Downtime::Estimated] {
+        assert!(is_past_every_expiry(resume(&mut venue, Span::seconds(3), downtime)));
+    }
+    // A checkpoint that echoes the time before the outage says nothing of its length.
+    home.wait(Span::seconds(1));
+    home.say(VENUE, notes(0..1));
+    home.relay_to(&mut venue);
+    assert!(is_past_every_expiry(bound(&venue)));
+    round_trip(&mut venue, &mut home);
+    assert!(bound(&venue).fresh && bound(&venue).upper < Some(Height(20)));
+}
+
+#[test]
+fn wall_clocks_are_trusted_with_an_outage_for_half_a_window_of_running_time() {
+    let (mut venue, mut home) = pair();
+    round_trip(&mut venue, &mut home);
+    for seconds in [500, 399] {
+        resume(&mut venue, Span::hours(1), Downtime::Estimated);
+        (0..seconds).for_each(|_| _ = idle(&mut venue, Span::seconds(1)));
+        assert!(!is_past_every_expiry(bound(&venue)));
+        let saved = fixtures::saved(&venue.ledger);
+        venue.ledger = tidewater_ledger::Ledger::load(&mut &saved[..]).unwrap();
+    }
+    assert!(is_past_every_expiry(idle(&mut venue, Span::seconds(1))));
+    round_trip(&mut venue, &mut home);
+    (0..1_000).for_each(|_| _ = idle(&mut venue, Span::seconds(1)));
+    assert!(!is_past_every_expiry(bound(&venue)), "the echo ended the doubt");
+}

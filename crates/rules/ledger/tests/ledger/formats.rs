@@ -17,6 +17,7 @@ fn version_1_signs_and_logs_the_bytes_that_it_always_did() {
         version: home.version,
         allowance: 0,
         clock_offset: Span(0),
+        downtime: Downtime::Measured,
         stamp: Stamp(1),
         height: Height(2),
         handovers: vec![],

@@ -8,7 +8,7 @@
 //! Times are boot-time microseconds.
 
 use consensus::Seat;
-use wire::{KEYS, Protocol, QUORUM, Span, Stamp};
+use wire::{Downtime, KEYS, Protocol, QUORUM, Span, Stamp};
 
 /// Differences up to this are noise, unless the seizure window is very short.
 const TOLERANCE_MAX: Span = Span::seconds(1);
@@ -16,7 +16,19 @@ const TOLERANCES_PER_WINDOW: u64 = 8;
 /// A reading counts for this many rounds of asking.
 const ROUNDS_KEPT: u64 = 4;
 
+/// What the replicas' clocks tell a new leader.
+pub struct Readings {
+    /// At least three.
+    pub wall_clocks: Vec<Stamp>,
+    /// The least that the ledger's clock can read, by boot-time clocks.
+    pub earliest: Stamp,
+    /// Whether those have run ever since the last term.
+    pub is_measured: bool,
+}
+
 pub struct LedgerClock {
+    /// What is known of the time before this term, until its first block has committed that.
+    pub downtime: Downtime,
     /// It read `stamp` at `since`.
     stamp: Stamp,
     since: u64,
@@ -28,22 +40,36 @@ pub struct LedgerClock {
 }
 
 impl LedgerClock {
-    /// Starts no earlier than `earliest`, given the last block's `offset` and at least three
-    /// replicas' wall clocks.
+    /// Goes on from the last block's stamp and `offset`.
     pub fn new(
         protocol: &Protocol,
-        (earliest, offset): (Stamp, Span),
-        mut wall_clocks: Vec<Stamp>,
+        (last, offset): (Stamp, Span),
+        Readings { mut wall_clocks, earliest, is_measured }: Readings,
         now: u64,
     ) -> Self {
         wall_clocks.sort();
         // Of two middle readings the lower is safer, because a stamp can never be taken back.
         let median = wall_clocks[(wall_clocks.len() - 1) / 2];
+        let by_wall = median.after(offset);
+        let tolerance = Span(protocol.seizure_window.0 / TOLERANCES_PER_WINDOW).min(TOLERANCE_MAX);
+        let (downtime, least) = match is_measured {
+            true => (Downtime::Measured, last),
+            // The offset may be out by one tolerance already.
+            false if earliest.since(by_wall).0 <= 2 * tolerance.0 => (Downtime::Estimated, last),
+            false => {
+                tracing::warn!(
+                    "the wall clocks went back during an outage, so its length is unknown"
+                );
+                // The rules take only a gap of over `stale_after` for an outage.
+                (Downtime::Unknown, last.after(protocol.stale_after).after(Span(1)))
+            }
+        };
         Self {
-            stamp: earliest.max(median.after(offset)),
+            downtime,
+            stamp: least.max(earliest).max(by_wall),
             since: now,
             offset,
-            tolerance: Span(protocol.seizure_window.0 / TOLERANCES_PER_WINDOW).min(TOLERANCE_MAX),
+            tolerance,
             readings_age_max: ROUNDS_KEPT * protocol.pace.0,
             readings: [None; KEYS],
         }
@@ -99,8 +125,9 @@ mod tests {
     }
 
     fn started(earliest: u64, offset: u64, wall_clocks: &[u64]) -> LedgerClock {
-        let (last, clocks) = ((at(earliest), Span::seconds(offset)), wall_clocks.iter().copied());
-        LedgerClock::new(&Protocol::default(), last, clocks.map(at).collect(), NOW)
+        let (earliest, wall_clocks) = (at(earliest), wall_clocks.iter().copied().map(at).collect());
+        let readings = Readings { wall_clocks, earliest, is_measured: true };
+        LedgerClock::new(&Protocol::default(), (earliest, Span::seconds(offset)), readings, NOW)
     }
 
     /// The stamp and offset of a clock at 100 s, once it has heard these wall clocks.

@@ -22,11 +22,12 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 use wire::{Certificate, Cursor, KEYS, LedgerId, Proof, QUORUM, Refusal, Signed, Stamp};
 
-use clock::LedgerClock;
+use clock::{LedgerClock, Readings};
 use governor::Reports;
 use pacing::Pacing;
 use term::Term;
 
+use crate::anchor::Count;
 use crate::connection::Reply;
 use crate::execute::{Executed, Rechecks};
 use crate::node::Node;
@@ -51,7 +52,7 @@ pub enum News {
         term: u64,
         from: Seat,
         wall: Stamp,
-        earliest: Option<Stamp>,
+        count: Option<Count>,
         asked_at: u64,
     },
     /// A follower's newest executed block has this stamp.
@@ -169,9 +170,10 @@ async fn lead<R: Rules>(
         () = discard_news => None,
     };
     let Some(head) = head else { return };
-    let (clocks, earliest) = read_clocks(node, number, &mut inputs.news).await;
-    let last = (head.earliest_stamp(node.now()).max(earliest), head.clock_offset);
-    let clock = LedgerClock::new(&head.protocol, last, clocks, node.now());
+    let mut readings = read_clocks(node, number, &mut inputs.news).await;
+    readings.earliest = readings.earliest.max(head.earliest_stamp(node.now()));
+    let last = (head.block.stamp, head.clock_offset);
+    let clock = LedgerClock::new(&head.protocol, last, readings, node.now());
     let pacing = Pacing::new(head.protocol.pace, head.block.height, clock);
     tracing::info!(term = number, after = head.block.number, "leading");
     let term = Term::new(node.clone(), rechecks.clone(), number, head, pacing, R::AWAITS_PROOFS);
@@ -180,21 +182,20 @@ async fn lead<R: Rules>(
 
 /// The wall clocks of at least three replicas, this one among them. Also the least that the ledger's
 /// clock can read, by the boot-time clocks of any two, or by this machine's if this process has heard a leader.
-async fn read_clocks(
-    node: &Node,
-    number: u64,
-    news: &mut UnboundedReceiver<News>,
-) -> (Vec<Stamp>, Stamp) {
+async fn read_clocks(node: &Node, number: u64, news: &mut UnboundedReceiver<News>) -> Readings {
     // Each is kept as of the boot-time clock's zero, so that waiting does not age it.
     let at_boot = |wall: Stamp| i128::from(wall.0) - i128::from(node.now());
     let own = at_boot(Stamp(node.host.clock.wall_micros()));
-    let own_earliest = node.anchor.earliest_stamp().map(at_boot);
-    let mut clocks = BTreeMap::from([(node.config.replica.0, (own, own_earliest))]);
+    let keep = |count: Option<Count>| count.map(|it| (at_boot(it.earliest), it.has_gap));
+    let mut clocks = BTreeMap::from([(node.config.replica.0, (own, keep(node.anchor.count())))]);
     let patient_until = Instant::now() + ANCHORS_WAIT;
-    let are_enough = |clocks: &BTreeMap<Seat, (i128, Option<i128>)>| {
-        let is_anchored = node.anchor.certain_stamp().is_some()
-            || clocks.values().filter(|(_, earliest)| earliest.is_some()).count() >= 2;
-        clocks.len() >= if is_anchored || Instant::now() >= patient_until { QUORUM } else { KEYS }
+    let is_measured = |clocks: &BTreeMap<Seat, (i128, Option<(i128, bool)>)>| {
+        node.anchor.certain_stamp().is_some()
+            || clocks.values().filter(|(_, count)| matches!(count, Some((_, false)))).count() >= 2
+    };
+    let are_enough = |clocks: &BTreeMap<_, _>| {
+        let may_go_on = is_measured(clocks) || Instant::now() >= patient_until;
+        clocks.len() >= if may_go_on { QUORUM } else { KEYS }
     };
     while !are_enough(&clocks) {
         Note::AskClock { term: number, asked_at: node.now(), stamp: None }.broadcast(node);
@@ -202,9 +203,9 @@ async fn read_clocks(
         while clocks.len() < KEYS
             && let Ok(Some(news)) = timeout_at(deadline, news.recv()).await
         {
-            if let News::Clock { term, from, wall, earliest, .. } = news
+            if let News::Clock { term, from, wall, count, .. } = news
                 && term == number
-                && clocks.insert(from, (at_boot(wall), earliest.map(at_boot))).is_none()
+                && clocks.insert(from, (at_boot(wall), keep(count))).is_none()
                 && are_enough(&clocks)
             {
                 deadline = deadline.min(Instant::now() + LAST_CLOCKS_WAIT);
@@ -215,8 +216,12 @@ async fn read_clocks(
     let now = i128::from(node.now());
     let current = |at_boot: i128| Stamp((at_boot + now).try_into().unwrap_or(0));
     let mut earliest =
-        Vec::from_iter(clocks.values().filter_map(|(_, earliest)| earliest.map(current)));
+        Vec::from_iter(clocks.values().filter_map(|(_, count)| count.map(|it| current(it.0))));
     earliest.sort_unstable();
     let earliest = earliest.into_iter().nth_back(1).max(node.anchor.certain_stamp());
-    (clocks.values().map(|(wall, _)| current(*wall)).collect(), earliest.unwrap_or_default())
+    Readings {
+        wall_clocks: clocks.values().map(|(wall, _)| current(*wall)).collect(),
+        earliest: earliest.unwrap_or_default(),
+        is_measured: is_measured(&clocks),
+    }
 }

@@ -70,9 +70,12 @@ impl Pacing {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::lead::clock::Readings;
 
     fn after_height_7() -> Pacing {
-        let clock = LedgerClock::new(&Default::default(), Default::default(), vec![Stamp(0); 3], 0);
+        let wall_clocks = vec![Stamp(0); 3];
+        let readings = Readings { wall_clocks, earliest: Stamp(0), is_measured: true };
+        let clock = LedgerClock::new(&Default::default(), Default::default(), readings, 0);
         Pacing::new(Span(100), Height(7), clock)
     }
 

@@ -12,7 +12,9 @@ use ledger::CheckedBlock;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 use wire::stream::Response;
-use wire::{Certificate, Height, LedgerId, Operation, Refusal, RequestId, Stamp, Version};
+use wire::{
+    Certificate, Downtime, Height, LedgerId, Operation, Refusal, RequestId, Stamp, Version,
+};
 
 use super::governor::{Class, Demand, Governor};
 use super::inboxes::Inboxes;
@@ -228,7 +230,9 @@ impl Term {
         if oldest <= now {
             self.node.metrics.time(Stage::BlockWait, oldest, now);
         }
-        if self.blocks_cut == 1 || self.pacing.raise_due().is_some_and(|due| due <= now) {
+        let is_first = self.blocks_cut == 1;
+        let downtime = if is_first { self.pacing.clock.downtime } else { Downtime::Measured };
+        if is_first || self.pacing.raise_due().is_some_and(|due| due <= now) {
             self.read_wall_clocks(now);
         }
         let (stamp, height) = self.pacing.next(now);
@@ -241,6 +245,7 @@ impl Term {
             height,
             allowance,
             clock_offset,
+            downtime,
             handovers,
             proofs,
             commands: commands.into_iter().map(|it| Ok(*it)).collect(),
@@ -254,9 +259,11 @@ impl Term {
     fn read_wall_clocks(&mut self, asked_at: u64) {
         let wall = Stamp(self.node.host.clock.wall_micros());
         self.pacing.clock.hear(self.node.config.replica.0, wall, asked_at, self.node.now());
-        let stamp = self.pacing.stamp(self.node.now());
-        self.node.anchor.hear(self.number, stamp);
-        Note::AskClock { term: self.number, asked_at, stamp: Some(stamp) }.broadcast(&self.node);
+        // Until a doubt has committed, the next leader must find it for itself.
+        let is_settled = self.pacing.clock.downtime == Downtime::Measured;
+        let stamp = is_settled.then(|| self.pacing.stamp(self.node.now()));
+        stamp.into_iter().for_each(|stamp| self.node.anchor.hear(self.number, stamp));
+        Note::AskClock { term: self.number, asked_at, stamp }.broadcast(&self.node);
     }
 
     fn answer_relay(&mut self, call: RelayCall) {
@@ -271,6 +278,9 @@ impl Term {
                 self.pacing.committed(flight.height, now);
                 self.committed += 1;
                 self.governor.committed(now);
+                if std::mem::take(&mut self.pacing.clock.downtime) != Downtime::Measured {
+                    self.read_wall_clocks(now);
+                }
             }
             News::Executed(block) if block.head.block.term == self.number => self.finish(&block),
             News::Clock { term, from, wall, asked_at, .. } if term == self.number => {

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use host::{Clock, Host};
 use tidewater_replica::Error;
 use wire::stream::{Consistency, Request, Response};
-use wire::{KEYS, Query, Record, Span, Stamp};
+use wire::{Downtime, KEYS, Query, Record, Span, Stamp};
 
 use crate::group::{Group, Seat};
 use crate::held::Held;
@@ -264,6 +264,36 @@ async fn a_leader_that_has_lost_its_reading_waits_for_two_peers_that_have_theirs
     pass(500).await;
     group.seats[3].start();
     assert_eq!(seconds_ahead(&group).await, 0);
+}
+
+/// What the first block says after the first `reboots` machines were off for 40 s.
+async fn downtime_after(reboots: usize, seconds_back: i64) -> Downtime {
+    let mut group = Group::home().await;
+    pass(1_000).await;
+    let term = group.serving(0).await.term;
+    group.seats.iter_mut().for_each(Seat::kill);
+    pass(40_000).await;
+    group.seats[..reboots].iter_mut().for_each(Seat::power_off);
+    group.seats.iter().for_each(|seat| seat.machine.set_wall_error(-1_000_000 * seconds_back));
+    // A replica that runs alone notes its count again, under the new boot's id.
+    for seat in &mut group.seats {
+        seat.start();
+        pass(30_000).await;
+        seat.kill();
+    }
+    group.seats.iter_mut().for_each(Seat::start);
+    let later = group.records().await.into_iter().filter(|it| it.term > term);
+    let downtimes = Vec::from_iter(later.map(|it| it.block.downtime));
+    assert!(downtimes[1..].iter().all(|it| *it == Downtime::Measured));
+    downtimes[0]
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_leader_says_whether_it_could_measure_the_outage() {
+    assert_eq!(downtime_after(3, 3_600).await, Downtime::Measured);
+    assert_eq!(downtime_after(4, 0).await, Downtime::Estimated);
+    assert_eq!(downtime_after(KEYS, 0).await, Downtime::Estimated);
+    assert_eq!(downtime_after(KEYS, 60).await, Downtime::Unknown);
 }
 
 /// A known issue: no clock is left that could measure this outage.

@@ -98,10 +98,20 @@ impl Liar {
 
     async fn log(&self, commands: &[Signed]) {
         let BlockInfo { stamp, height, .. } = self.last;
-        let Block { version, allowance, clock_offset, handovers, proofs, .. } = Block::default();
+        let Block { version, allowance, clock_offset, downtime, handovers, proofs, .. } =
+            Block::default();
         let commands = commands.iter().collect();
-        let block =
-            Block { version, stamp, height, allowance, clock_offset, handovers, proofs, commands };
+        let block = Block {
+            version,
+            stamp,
+            height,
+            allowance,
+            clock_offset,
+            downtime,
+            handovers,
+            proofs,
+            commands,
+        };
         let term = self.consensus.status().borrow().leading.unwrap();
         self.consensus.propose(term, LogEntry::new(&block).bytes).unwrap();
         pass(500).await;

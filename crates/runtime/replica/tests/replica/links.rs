@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use wire::stream::{Consistency, Request, Response};
 use wire::*;
 
-use crate::group::{Group, next};
+use crate::group::{Group, Seat, next};
 use crate::notebook::{RECEIVED, add, counter, send_ordinary, send_urgent};
 use crate::snapshots::ledger_holding;
 use crate::{HOME, VENUE, alice, pass, until};
@@ -393,4 +393,37 @@ async fn an_idle_link_stays_fresh_with_no_block_of_its_own_and_a_message_does_no
         let landed = venue.records().await.into_iter().rfind(has_message).unwrap().block.stamp;
         assert!(landed.since(stamp) < Span::millis(25), "{}", landed.since(stamp));
     }
+}
+
+/// Whether the venue's bound is true after its machines were off for two minutes, while
+/// their wall clocks went back and the relay stopped.
+async fn is_bound_true_after_power_cut(seconds_back: i64) -> bool {
+    let (mut venue, home) = pair().await;
+    let relay_machine = venue.world.machine("relay");
+    let relay = tokio::spawn(relay::run(relay_machine.start(), relay::Config::new(deployment(1))));
+    pass(2_000).await;
+    relay.abort();
+    relay_machine.kill();
+    venue.seats.iter_mut().for_each(Seat::kill);
+    pass(120_000).await;
+    for seat in &mut venue.seats {
+        seat.power_off();
+        seat.machine.set_wall_error(-1_000_000 * seconds_back);
+        seat.start();
+    }
+    venue.serving(0).await;
+    let real = home.client.overview().await.unwrap().at.height;
+    venue.client.overview().await.unwrap().value.links[0].bound.unwrap().upper >= Some(real)
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_bound_holds_if_the_venues_clocks_are_reset_in_a_power_cut() {
+    assert!(is_bound_true_after_power_cut(3_600).await);
+}
+
+/// A known issue: this leaves the same disks and clocks as a shorter power cut.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the bound is too low")]
+async fn the_bound_holds_if_the_venues_clocks_lose_part_of_a_power_cut() {
+    assert!(is_bound_true_after_power_cut(60).await, "the bound is too low");
 }
