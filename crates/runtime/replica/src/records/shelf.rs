@@ -103,6 +103,7 @@ impl Shelf {
         if previous != self.last {
             *self = Self::open(self.folder.clone(), self.bytes_max, previous)?;
         }
+        self.require_newest_in_place()?;
         let size_max = SEGMENT_BYTES_MAX.min(self.bytes_max / SEGMENTS_MIN);
         let has_room = self.segments.back().is_some_and(|newest| newest.size < size_max);
         let file = match self.appending.clone().filter(|_| has_room) {
@@ -129,6 +130,18 @@ impl Shelf {
     pub fn contents(&self) -> Contents {
         let segments = self.segments.iter().copied().collect();
         Contents { folder: self.folder.clone(), segments, last: self.last }
+    }
+
+    /// A file that was deleted or cut short still takes writes, which nobody could read.
+    fn require_newest_in_place(&self) -> io::Result<()> {
+        let Some(newest) = self.segments.back().filter(|_| self.appending.is_some()) else {
+            return Ok(());
+        };
+        let name = segment::name(newest.after);
+        match self.folder.open(&name)?.size()? == newest.size {
+            true => Ok(()),
+            false => Err(io::Error::other(format!("another program has changed {name}"))),
+        }
     }
 
     fn begin_segment(&mut self) -> io::Result<Arc<dyn File>> {

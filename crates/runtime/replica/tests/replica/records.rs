@@ -362,3 +362,27 @@ async fn a_write_that_a_power_cut_tore_is_not_kept_as_damage_behind_a_peers_snap
     group.serving(seat).await;
     assert!(file.size().unwrap() <= size);
 }
+
+#[tokio::test(start_paused = true)]
+async fn records_go_on_after_their_files_are_deleted_or_emptied_under_a_running_replica() {
+    for is_deleted in [true, false] {
+        let mut group = Group::home().await;
+        group.seats[1].kill();
+        let host = group.seats[1].machine.start();
+        group.seats[1].start_on(host.clone());
+        group.serving(1).await;
+        pass(500).await;
+        let folder = host.disk.folder("data/records".as_ref()).unwrap();
+        for name in folder.list().unwrap() {
+            match is_deleted {
+                true => folder.remove(&name).unwrap(),
+                false => folder.open(&name).unwrap().resize(0).unwrap(),
+            }
+        }
+        let later = group.run(&alice(), add(alice().public(), 1)).await.block;
+        pass(500).await;
+        assert_eq!(first_after(&group, 1, later - 1).await.map(|it| it.number), Ok(later));
+        assert!(matches!(first_after(&group, 1, 0).await, Err(Refusal::RecordsGone { .. })));
+        assert!(group.metric(1, "record_failures_total").await > 0.0);
+    }
+}
