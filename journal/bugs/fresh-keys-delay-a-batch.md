@@ -1,15 +1,19 @@
-# A flood under fresh keys delays a batch of cancels on the same connection
+# A flood under fresh keys delays a batch of cancels (partly open)
 
 **Found by** reading, in the review of the worst activity.
 
-**How it showed.** A command of several steps waits for one command of each key that is ahead of it on its connection. Many connections likewise get many turns.
+**How it showed.** A command of several steps waited for one command of each key that was ahead of it on its connection, however long those were. Many connections likewise got many turns.
 
-**Cause.** Turns go by connection and by key, and both cost nothing.
+**Cause.** Turns go by connection and by key, and both cost nothing. A sender paid for a long command afterwards, which one that is thrown away never does.
 
-**Fix.** None. A gateway shares its connection's room between its clients, and a command of one step goes ahead.
+**Fix.** Senders that have had no turn are served in the order in which equal shares would finish their commands, as in weighted fair queueing. A batch now waits for
+about as many steps of each other sender as it has itself, where it waited for up to 100.
 
-**Cost.** None.
+**Still open.** Each key and connection gets its share, so a flood of commands as short as the batch delays it. A gateway shares its connection's room between its clients, and a command of one step goes ahead.
 
-**What failed on the way.** Three rules were worked through, and none was built. Serving short commands first lets a flood of short ones starve every batch. Turns by address would put all clients of a gateway or a proxy in one. Preferring funded keys only sets the price of a turn at the least lock, which its owner gets back.
+**Cost.** Under overload, a long batch from a sender with nothing else waiting goes behind shorter ones until it has waited for its share.
 
-**Test.** `fresh_keys_on_its_connection_do_not_hold_up_a_batch_of_cancels`, in the replica crate, is expected to fail.
+**What failed on the way.** Making a new sender pay for its batch in advance was built. The flood's keys all finished paying in the same round, and 84 of 500 still went first.
+Turns by address would put all clients of a gateway or a proxy in one. Preferring funded keys only sets the price of a turn at the least lock, which its owner gets back. No rule can tell many senders from one while keys cost nothing.
+
+**Test.** `fresh_keys_on_its_connection_do_not_hold_up_a_batch_of_cancels` and `nor_do_fresh_keys_on_a_connection_each`, in the replica crate. `nor_do_fresh_keys_whose_batches_are_as_short` is expected to fail.

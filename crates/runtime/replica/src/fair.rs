@@ -1,6 +1,6 @@
 //! Queues in which senders take turns.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::hash::Hash;
 
 use foldhash::HashMap;
@@ -12,32 +12,50 @@ const NEWCOMERS_TURNS: u8 = 3;
 /// a quiet sender does not wait for a whole round of busy ones.
 pub struct Round<K> {
     newcomers: VecDeque<K>,
-    others: VecDeque<K>,
+    /// `None` is a turn for the first of `long`.
+    others: VecDeque<Option<K>>,
+    /// Those that have had no turn and need more than one, with their steps. They are in the order in
+    /// which equal shares would finish their work, so throwaway senders gain nothing by asking for much.
+    long: BTreeMap<(u64, u64), (K, u64)>,
+    /// How many have joined `long`, and the steps of those that have left it.
+    joined: u64,
+    served: u64,
     streak: u8,
 }
 
 impl<K> Default for Round<K> {
     fn default() -> Self {
-        Self { newcomers: VecDeque::new(), others: VecDeque::new(), streak: 0 }
+        let (newcomers, others, long) = Default::default();
+        Self { newcomers, others, long, joined: 0, served: 0, streak: 0 }
     }
 }
 
 impl<K: PartialEq> Round<K> {
     /// Queues a sender that has had no turn. It is a newcomer only if one turn will pay for it.
-    pub fn join(&mut self, sender: K, is_brief: bool) {
-        if is_brief { &mut self.newcomers } else { &mut self.others }.push_back(sender);
+    pub fn join(&mut self, sender: K, steps: usize) {
+        if steps == 1 {
+            return self.newcomers.push_back(sender);
+        }
+        let finish = self.served + (steps * (self.long.len() + 1)) as u64;
+        self.joined += 1;
+        self.long.insert((finish, self.joined), (sender, steps as u64));
+        self.others.push_back(None);
     }
 
     /// Queues a sender that has had a turn.
     pub fn rejoin(&mut self, sender: K) {
-        self.others.push_back(sender);
+        self.others.push_back(Some(sender));
     }
 
     pub fn pop(&mut self) -> Option<K> {
         if self.newcomers.is_empty() || (self.streak == NEWCOMERS_TURNS && !self.others.is_empty())
         {
             self.streak = 0;
-            return self.others.pop_front();
+            return self.others.pop_front()?.or_else(|| {
+                let (_, (sender, steps)) = self.long.pop_first()?;
+                self.served += steps;
+                Some(sender)
+            });
         }
         self.streak = NEWCOMERS_TURNS.min(self.streak + 1);
         self.newcomers.pop_front()
@@ -45,7 +63,10 @@ impl<K: PartialEq> Round<K> {
 
     pub fn remove(&mut self, sender: K) {
         self.newcomers.retain(|it| *it != sender);
-        self.others.retain(|it| *it != sender);
+        self.long.retain(|_, (it, _)| *it != sender);
+        let mut turns = 0..self.long.len();
+        self.others
+            .retain(|it| it.as_ref().map_or_else(|| turns.next().is_some(), |it| *it != sender));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -53,7 +74,8 @@ impl<K: PartialEq> Round<K> {
     }
 
     pub fn into_all(self) -> impl Iterator<Item = K> {
-        self.newcomers.into_iter().chain(self.others)
+        let long = self.long.into_values().map(|(sender, _)| sender);
+        self.newcomers.into_iter().chain(self.others.into_iter().flatten()).chain(long)
     }
 }
 
@@ -146,6 +168,21 @@ impl<K: Copy + Eq + Hash, L: Line> Line for Turns<K, L> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_stream_of_short_senders_passes_a_long_one_only_until_it_has_waited_for_its_share() {
+        let mut round = Round::default();
+        (0..9).for_each(|sender| round.join(sender, 2));
+        round.join(-1, 100);
+        round.remove(8);
+        let waited = (9..1_000).position(|sender| {
+            round.join(sender, 2);
+            round.pop() == Some(-1)
+        });
+        assert!((450..=500).contains(&waited.unwrap()), "{waited:?}");
+        assert_eq!(std::iter::from_fn(|| round.pop()).count(), 9);
+        assert!(round.is_empty());
+    }
 
     #[test]
     fn senders_take_turns_and_each_keeps_its_order() {

@@ -173,9 +173,9 @@ impl<T> Senders<T> {
         let queue = signers.queues.entry(signer).or_insert_with(|| {
             let turns = &mut signers.turns[kind as usize];
             if turns.is_empty() && !signers.is_paused {
-                self.turns[kind as usize].join(connection, steps == 1);
+                self.turns[kind as usize].join(connection, steps);
             }
-            turns.join(signer, steps == 1);
+            turns.join(signer, steps);
             Queue { commands: VecDeque::with_capacity(1), bytes: [0; 2], debt: [0; 2] }
         });
         (&mut signers.bytes, queue)

@@ -148,22 +148,39 @@ async fn copies_of_a_command_that_has_run_do_not_hold_up_its_signers_new_one() {
     assert!(commands.position(|signed| signed.command.action == cancels(1)).unwrap() < 50);
 }
 
-/// A known issue: keys cost nothing, and each gets a turn.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "it waited for the fresh keys")]
-async fn fresh_keys_on_its_connection_do_not_hold_up_a_batch_of_cancels() {
+/// Sends 500 batches of `length` cancels under fresh keys, and then a batch of two.
+async fn assert_fresh_keys_hold_up_no_batch(length: usize, connections: usize) {
     let venue = slow_venue().await;
-    let (connection, mut flood) = (venue.connect(venue.leader().await).await, vec![]);
+    let (leader, mut flood) = (venue.leader().await, vec![]);
+    let connections = join_all((0..connections).map(|_| venue.connect(leader))).await;
     for number in 0..500 {
         let key = SecretKey::from_phrase(&format!("fresh {number}"));
-        flood.push(Request::Submit(venue.sign(&key, cancels(INSTRUCTIONS_MAX)).await));
+        flood.push(Request::Submit(venue.sign(&key, cancels(length)).await));
     }
     let own = Request::Submit(venue.sign(&alice(), cancels(2)).await);
-    let flood = join_all(flood.iter().map(|it| connection.call(it)).collect::<Vec<_>>());
-    tokio::join!(flood, connection.call(&own));
+    let calls = flood.iter().zip(connections.iter().cycle()).map(|(it, on)| on.call(it));
+    let flood = join_all(calls.collect::<Vec<_>>());
+    tokio::join!(flood, connections[0].call(&own));
     let mut commands = venue.records().await.into_iter().flat_map(|record| record.block.commands);
-    let place = commands.position(|signed| signed.command.action == cancels(2)).unwrap();
-    assert!(place < 50, "it waited for the fresh keys");
+    let place = commands.position(|signed| signed.command.signer == alice().public()).unwrap();
+    assert!(place < 50, "it waited for the fresh keys: {place}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn fresh_keys_on_its_connection_do_not_hold_up_a_batch_of_cancels() {
+    assert_fresh_keys_hold_up_no_batch(INSTRUCTIONS_MAX, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_do_fresh_keys_on_a_connection_each() {
+    assert_fresh_keys_hold_up_no_batch(INSTRUCTIONS_MAX, 500).await;
+}
+
+/// A known issue: keys and connections cost nothing, and each gets its share.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it waited for the fresh keys")]
+async fn nor_do_fresh_keys_whose_batches_are_as_short() {
+    assert_fresh_keys_hold_up_no_batch(2, 1).await;
 }
 
 #[tokio::test(start_paused = true)]
