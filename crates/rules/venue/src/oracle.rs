@@ -17,13 +17,15 @@ impl Venue {
     /// Runs a report, unless it may have waited out an outage.
     pub(crate) fn take_report(&mut self, context: &mut Context, report: &Command) -> Outcome {
         let Command { signer, deadline, action, .. } = report;
+        let (ages, left) = (&mut self.reporting.ages, deadline.since(self.now));
         Refusal::unless(
-            !self.reporting.ages.may_be_old(signer, *deadline, self.now, self.terms.price_age_max),
+            !ages.may_be_old(signer, *deadline, self.now, self.terms.price_age_max)
+                || self.terms.reporters.contains(signer) && ages.is_steady(*signer, left, self.now),
             "this report may have waited out an outage; send a new one, with a deadline of 2 s",
         )?;
         let done = self.act(context, signer, action)?;
         if self.version.has(Change::OldReports) {
-            self.reporting.ages.learn(*signer, deadline.since(self.now));
+            self.reporting.ages.learn(*signer, left);
         }
         Ok(done)
     }

@@ -324,6 +324,24 @@ fn four_reporters_give_the_lower_of_their_middle_two() {
 }
 
 #[test]
+fn a_reporter_whose_usual_deadline_is_not_known_is_heard_a_second_after_an_outage() {
+    let mut desk = usual();
+    desk.command_life = Span::seconds(2);
+    desk.tick();
+    // Reports that waited have ever more time left, however slowly they come.
+    (desk.marks[0], desk.command_life) = (n("92"), Span::seconds(20));
+    desk.block_after(Span::seconds(25), vec![]);
+    for life in 21..40 {
+        desk.command_life = Span::seconds(life);
+        desk.tick();
+        assert_eq!(desk.btc(), (n("100"), Some(Doubt::Old)));
+    }
+    (desk.marks[0], desk.command_life) = (n("99"), Span::seconds(45));
+    (0..11).for_each(|_| _ = desk.tick());
+    assert_eq!(desk.btc(), (n("99"), None));
+}
+
+#[test]
 fn a_report_that_waited_out_an_outage_is_refused_and_a_new_one_is_not() {
     for usual_life in [2, 55].map(Span::seconds) {
         let mut desk = usual();
