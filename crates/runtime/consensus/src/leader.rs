@@ -187,7 +187,8 @@ async fn best_successor(
 ) -> Option<Seat> {
     let answers = watchdog::ask_all(node, seats).await.into_iter();
     let able = answers.filter(|(_, health)| health.is_sound && ready(health));
-    able.max_by_key(|(seat, health)| (health.is_fit(), health.last, *seat)).map(|(seat, _)| seat)
+    able.max_by_key(|(seat, health)| (health.is_fit(), !health.sits_out, health.last, *seat))
+        .map(|(seat, _)| seat)
 }
 
 /// Writes each seat's new holder into the log, which is what lets that holder get a floor.

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join_all;
+use parking_lot::Mutex;
 use store::Store;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::net::Traffic;
 use crate::net::protocol::{Request, Response};
@@ -40,6 +41,8 @@ pub(crate) struct Health {
     /// Whether it has yet to answer an append, and so waits for its own disk.
     pub is_appending: bool,
     pub sits_out: bool,
+    /// Whether it sits out for a fault that no stranger can feign.
+    pub was_sick: bool,
     /// Whether it is rejoining, and lacks only the floor that a leader gives.
     pub awaits_floor: bool,
     pub vitals: Option<Vitals>,
@@ -56,13 +59,14 @@ impl Health {
             is_appending: node.signs.appends.load(Relaxed) > 0,
             awaits_floor: node.signs.awaits_floor(),
             sits_out: node.detector.sits_out(),
+            was_sick: node.signs.sick_until.lock().is_some_and(|until| Instant::now() < until),
             vitals: node.signs.vitals(),
         }
     }
 
     /// Whether nothing suggests that it would soon have to step down itself.
     pub fn is_fit(&self) -> bool {
-        self.is_sound && !self.sits_out && self.vitals.is_none_or(|it| it.backlog_percent < 50)
+        self.is_sound && !self.was_sick && self.vitals.is_none_or(|it| it.backlog_percent < 50)
     }
 }
 
@@ -89,6 +93,7 @@ pub(crate) struct Signs {
     heard: AtomicU8,
     appends: AtomicUsize,
     floor_waits: AtomicUsize,
+    pub(super) sick_until: Mutex<Option<Instant>>,
 }
 
 impl Signs {

@@ -35,30 +35,63 @@ const SIT_OUT: Duration = Duration::from_secs(15);
 /// That doubles each time, up to this many times, until the replica has been well for [`MEMORY`].
 const DOUBLINGS_MAX: u32 = 3;
 const MEMORY: Duration = Duration::from_secs(300);
+/// Anyone can claim to miss a leader that others reach, so that ends no term which is younger.
+const MISSED_TERM_MIN: Duration = Duration::from_secs(30);
+/// It must go on this long, since a client that finds a busy leader slow makes the same claim.
+const MISSED_PATIENCE: Duration = Duration::from_secs(5);
+/// The followers are asked about it in one round of this many.
+const MISSED_ONE_IN: u64 = 4;
+
+/// How often this replica has stepped down of late.
+#[derive(Default)]
+struct Repeats {
+    doublings: u32,
+    forgotten_at: Option<Instant>,
+}
+
+impl Repeats {
+    fn factor(&self) -> u32 {
+        if self.forgotten_at > Some(Instant::now()) { 1 << self.doublings } else { 1 }
+    }
+
+    /// Counts one more, and returns how long to sit out for it.
+    fn add(&mut self) -> Duration {
+        let factor = self.factor();
+        self.doublings = (factor.ilog2() + 1).min(DOUBLINGS_MAX);
+        self.forgotten_at = Some(Instant::now() + MEMORY);
+        SIT_OUT * factor
+    }
+}
 
 pub(crate) async fn run(node: &Node, raft: &Raft) {
-    let (mut status, mut doublings, mut forgotten_at) = (node.role.watch(), 0, Instant::now());
+    let mut status = node.role.watch();
+    // What a stranger can cause is counted apart, so that it cannot keep a sick leader in place.
+    let (mut sick, mut unreached) = (Repeats::default(), Repeats::default());
     loop {
         let Some(term) = node.role.won() else {
             drop(status.changed().await);
             continue;
         };
-        let factor = || if Instant::now() < forgotten_at { 1 << doublings } else { 1 };
         let probes = Probes::default();
         let (symptom, successor) = tokio::select! {
             biased;
             _ = status.wait_for(|status| status.term != term) => continue,
             () = probes.run(node) => unreachable!("probing never ends"),
-            verdict = watch(node, term, &probes, factor) => match verdict {
+            verdict = watch(node, term, &probes, || sick.factor()) => match verdict {
                 Some(verdict) => verdict,
                 None => continue,
             },
         };
         tracing::warn!(term, successor, "this leader is giving up its place: {symptom}");
-        let factor: u32 = factor();
-        node.detector.sit_out(SIT_OUT * factor);
-        doublings = (factor.ilog2() + 1).min(DOUBLINGS_MAX);
-        forgotten_at = Instant::now() + MEMORY;
+        match symptom {
+            Symptom::Missed => {}
+            Symptom::Unreached => node.detector.sit_out(unreached.add()),
+            _ => {
+                let time = sick.add();
+                node.detector.sit_out(time);
+                *node.signs.sick_until.lock() = Some(Instant::now() + time);
+            }
+        }
         step_down(node, raft, term, successor).await;
     }
 }
@@ -73,11 +106,15 @@ async fn watch(
     let mut before = Own::read(node, term, probes);
     // Each symptom of the last round, with when it was first seen and how often.
     let mut streaks: Vec<(Symptom, Instant, u32)> = vec![];
+    let (began, mut number) = (Instant::now(), 0);
     loop {
         sleep(ROUND_GAP).await;
+        number += 1;
         node.role.won().filter(|won| *won == term)?;
         let now = Own::read(node, term, probes);
-        let mut round = Round { before, now: now.clone(), followers: vec![] };
+        let seeks_clients = began.elapsed() >= MISSED_TERM_MIN
+            && (number % MISSED_ONE_IN == 0 || streaks.iter().any(|it| it.0 == Symptom::Missed));
+        let mut round = Round { before, now: now.clone(), followers: vec![], seeks_clients };
         if round.is_suspect() {
             round.followers = ask_all(node, node.peers.seats()).await;
         }
@@ -108,6 +145,7 @@ fn patience(node: &Node, symptom: Symptom, factor: u32) -> Duration {
         // Either may wait for a connection to be dialled afresh, and a floor for a few syncs too.
         Symptom::NoFloor | Symptom::Narrow => (usual + node.detector.first_answer_time()) * factor,
         Symptom::NoBlocks => usual + node.signs.pace().unwrap_or_default(),
+        Symptom::Missed => usual.max(MISSED_PATIENCE),
         _ => usual,
     }
 }

@@ -20,15 +20,17 @@ pub(super) enum Symptom {
     Unheard,
     #[error("clients reach its followers, and do not reach it")]
     Unreached,
+    #[error("some clients reach only its followers")]
+    Missed,
     #[error("a replica that is rejoining gets no floor from it")]
     NoFloor,
     #[error("it loses large packets")]
     Narrow,
 }
 
-const SYMPTOMS: [Symptom; 8] = {
+const SYMPTOMS: [Symptom; 9] = {
     use Symptom::*;
-    [Undelivered, Unexecuted, Clogged, NoBlocks, Unheard, Unreached, NoFloor, Narrow]
+    [Undelivered, Unexecuted, Clogged, NoBlocks, Unheard, Unreached, Missed, NoFloor, Narrow]
 };
 
 /// What a leader sees of itself at one moment.
@@ -56,6 +58,8 @@ pub(super) struct Round {
     pub before: Own,
     pub now: Own,
     pub followers: Vec<(Seat, Health)>,
+    /// Whether this round looks for clients that miss the leader, of which it sees no sign itself.
+    pub seeks_clients: bool,
 }
 
 impl Round {
@@ -71,7 +75,7 @@ impl Round {
     /// The follower with the longest log, of those that are fit and could do better.
     pub fn successor(&self, symptom: Symptom) -> Option<Seat> {
         let able = self.followers().filter(|(_, it)| it.is_fit() && self.does_better(it, symptom));
-        able.max_by_key(|(seat, it)| (it.last, *seat)).map(|(seat, _)| *seat)
+        able.max_by_key(|(seat, it)| (!it.sits_out, it.last, *seat)).map(|(seat, _)| *seat)
     }
 
     fn followers(&self) -> impl Iterator<Item = &(Seat, Health)> {
@@ -93,6 +97,7 @@ impl Round {
             Symptom::NoBlocks => idle.is_some_and(|it| it.executed >= now.last_index),
             Symptom::Unheard => self.now.heard < MAJORITY - 1,
             Symptom::Unreached => self.now.vitals.is_some_and(|it| !it.has_relay_calls),
+            Symptom::Missed => self.seeks_clients,
             Symptom::NoFloor => (before.matched.iter().zip(&now.matched))
                 .any(|(before, matched)| matched == before && *matched < Some(now.committed_index)),
             Symptom::Narrow => {
@@ -106,6 +111,12 @@ impl Round {
             // Fewer could not elect one of themselves against a longer log.
             Symptom::Undelivered => self.followers().count() >= MAJORITY && self.starves_a_commit(),
             Symptom::Unheard => self.followers().count() >= MAJORITY - 1,
+            Symptom::Missed => {
+                self.followers()
+                    .filter(|(_, it)| it.vitals.is_some_and(|it| it.has_relay_calls))
+                    .count()
+                    >= MAJORITY - 1
+            }
             Symptom::NoFloor => {
                 self.followers().count() >= MAJORITY - 1
                     && self.followers.iter().any(|(_, it)| it.awaits_floor)
@@ -142,8 +153,10 @@ impl Round {
             && match symptom {
                 Symptom::Unexecuted | Symptom::Clogged => theirs.executed > own.executed,
                 Symptom::Unreached => {
-                    theirs.has_relay_calls || (theirs.has_commands && !own.has_commands)
+                    !follower.sits_out
+                        && (theirs.has_relay_calls || (theirs.has_commands && !own.has_commands))
                 }
+                Symptom::Missed => theirs.has_relay_calls,
                 _ => true,
             }
     }

@@ -8,6 +8,7 @@ use std::task::{Context, Poll};
 use futures::future::BoxFuture;
 use host::{Host, Listener, Net, Stream};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::task::JoinSet;
 use tokio::time::{Duration, Instant, timeout};
 use wire::stream::Request;
 use wire::{KEYS, Operation, ReplicaId};
@@ -17,7 +18,7 @@ use crate::held::Held;
 use crate::notebook::add;
 use crate::overload::bulky;
 use crate::snapshots::ledger_holding;
-use crate::{alice, pass, until};
+use crate::{HOME, VENUE, alice, pass, until};
 
 async fn assert_served(running: impl Future<Output = client::Result<impl std::fmt::Debug>>) {
     let ran = timeout(Duration::from_secs(20), running).await;
@@ -48,7 +49,7 @@ async fn a_leader_that_clients_cannot_reach_is_replaced() {
     let (sick, clients) = (group.leader().await, group.world.machine("other clients"));
     group.world.cut(&clients, &group.seats[sick].machine);
     let client = client::Client::new(clients.start(), group.seats[0].config.deployment.clone());
-    group.client = client.ledger(crate::HOME).unwrap().clone();
+    group.client = client.ledger(HOME).unwrap().clone();
     assert_served(group.client.execute(&alice(), add(alice().public(), 1))).await;
 }
 
@@ -285,4 +286,73 @@ async fn a_leader_that_takes_no_new_connections_makes_way_when_a_follower_must_r
     let net = Arc::new(Firewalled(host.net, address));
     group.seats[rebooted].start_on(Host { net, ..host });
     assert_rejoins(&group, rebooted).await;
+}
+
+/// Calls each of `seats` as a relay does, for ever.
+fn keep_calling(group: &Group, seats: impl IntoIterator<Item = usize>) -> JoinSet<()> {
+    let mut callers = JoinSet::new();
+    for seat in seats {
+        let (host, file) = (group.host.clone(), group.seats[seat].config.deployment.clone());
+        callers.spawn(async move {
+            let at = (&file.ledgers[HOME.index()].replicas[seat]).into();
+            let connection = client::Connection::open(&host, &at, file.id, HOME).await.unwrap();
+            while connection.call(&Request::Cursor { source: VENUE, lane: 0 }).await.is_some() {
+                pass(100).await;
+            }
+        });
+    }
+    callers
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_one_relay_reaches_makes_way_for_clients_that_cannot() {
+    let mut group = Group::home().await;
+    let (sick, clients) = (group.leader().await, group.world.machine("other clients"));
+    let _relay = keep_calling(&group, [sick]);
+    pass(30_000).await;
+    group.world.cut(&clients, &group.seats[sick].machine);
+    let client = client::Client::new(clients.start(), group.seats[0].config.deployment.clone());
+    group.client = client.ledger(HOME).unwrap().clone();
+    assert_served(group.client.execute(&alice(), add(alice().public(), 1))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stranger_ends_no_term_of_a_leader_that_relays_reach_within_half_a_minute() {
+    let group = Group::home().await;
+    let (before, _stranger) = (terms(&group).await[0], keep_calling(&group, 0..KEYS));
+    pass(300_000).await;
+    assert!(terms(&group).await[0] - before <= 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stranger_that_makes_four_replicas_sit_out_keeps_no_sick_leader_in_place() {
+    let mut group = Group::home().await;
+    let executions =
+        Vec::from_iter(group.seats.iter_mut().map(|seat| Held::restart(seat, "execute")));
+    // Each leader in turn gives way to followers that are called, until none is left that would.
+    for _ in 0..3 * KEYS {
+        let [_, followers @ ..] = group.ranks().await;
+        let (before, _stranger) = (terms(&group).await, keep_calling(&group, followers));
+        pass(3_000).await;
+        if terms(&group).await == before {
+            let (command, began) = (group.sign(&alice(), bulky()).await, Instant::now());
+            executions[group.leader().await].hold();
+            assert_served(group.client.submit(command)).await;
+            return assert!(began.elapsed() < Duration::from_secs(3), "{:?}", began.elapsed());
+        }
+    }
+    panic!("the stranger can move the leadership at will");
+}
+
+/// A known issue: to its followers, such a leader is as silent as a dead one.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it lost its place")]
+async fn a_leader_that_stands_still_for_half_a_second_keeps_its_place() {
+    let group = Group::home().await;
+    let (before, leader) = (terms(&group).await, group.leader().await);
+    group.isolate(leader);
+    pass(500).await;
+    group.world.heal();
+    pass(500).await;
+    assert_eq!(terms(&group).await, before, "it lost its place");
 }
