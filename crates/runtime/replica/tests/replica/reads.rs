@@ -7,7 +7,7 @@ use wire::Query;
 use wire::stream::Consistency::{Committed, Linearizable};
 use wire::stream::Request;
 
-use crate::group::Group;
+use crate::group::{Group, Seat};
 use crate::held::Held;
 use crate::notebook::{SLOW, add, counter};
 use crate::{alice, pass};
@@ -49,4 +49,30 @@ async fn connections_take_turns_at_the_thread_that_finishes_answers() {
     }
     pass(10).await;
     assert!(answer.is_finished());
+}
+
+/// A known issue: to a replica that is cut off, a restore looks like any other silence.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it serves what the restore gave up")]
+async fn a_survivor_that_is_cut_off_serves_nothing_that_a_restore_gave_up() {
+    let (mut group, me) = (Group::home().await, alice().public());
+    let backups = Vec::from_iter(group.seats.iter().map(|seat| seat.machine.disk_image()));
+    group.run(&alice(), add(me, 3)).await;
+    pass(500).await;
+    group.isolate(4);
+    group.seats[..4].iter_mut().for_each(Seat::power_off);
+    for (seat, backup) in group.seats[..4].iter_mut().zip(&backups) {
+        seat.machine.restore_disk(backup);
+        consensus::skip_terms(&seat.machine.start(), &seat.config.folder).await.unwrap();
+        seat.kill();
+        let host = seat.machine.start();
+        seat.start_on(host.clone());
+        pass(500).await;
+        consensus::override_doubt(&host, &seat.config.folder).unwrap();
+    }
+    group.serving(0).await;
+    assert_eq!(group.read(0, me, Linearizable).await, Ok(counter(0)));
+    assert!(group.read(4, me, Linearizable).await.is_err());
+    let committed = group.read(4, me, Committed).await;
+    assert_ne!(committed, Ok(counter(3)), "it serves what the restore gave up");
 }
