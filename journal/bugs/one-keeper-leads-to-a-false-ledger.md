@@ -1,15 +1,15 @@
-# One replica of a linked ledger could lead a client astray
+# One or two replicas of a linked ledger could lead a client astray
 
 **Found by** a reading of the project's own list of limits (J15).
 
-**How it showed.** By reading. If fewer than three listed replicas of a linked ledger answered, any one could name five false ones, which would vouch for retired keys.
+**How it showed.** If fewer than three listed replicas of a linked ledger answered, any one could name five false ones, which would vouch for retired keys. After a first fix, two could.
 
-**Cause.** Each remaining replica's list was followed.
+**Cause.** What those that they named said was believed.
 
-**Fix.** Two must give the same list.
+**Fix.** Two must give the same list. A holder that is found that way counts only if a listed replica of its own ledger names it too, and three do not contradict it.
 
-**Cost.** A file that lists too few replicas of the ledger, and only one of its linked ledger, needs refreshing. Two liars with three retired link keys can still mislead such a client.
+**Cost.** A file that lists no running replica of the ledger needs three of a linked one, or else refreshing.
 
 **What failed on the way.** Requiring three would strand every client once both ledgers had moved three seats.
 
-**Test.** `one_replica_of_the_linked_ledger_says_nothing_of_where_it_is` in the client crate.
+**Test.** `two_replicas_of_a_linked_ledger_and_retired_keys_lead_no_client_astray` in the replica crate, and `one_replica_of_the_linked_ledger_says_nothing_of_where_it_is` in the client crate.

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**What failed on the way.** Nothing was tried.
+**What failed on the way.** Nothing was built. The one listed peer's word for the present operators is [what a liar would give](snapshot-signers-on-one-peers-word.md). Notices that peers hand over would rest on link keys that nobody says are not retired.
 
-**Test.** `an_empty_replica_takes_no_peers_word_for_who_signed_a_snapshot` in the replica crate shows the wait.
+**Test.** `an_empty_replica_rejoins_alone_although_version_2_replaced_the_operators`, in the replica crate, is expected to fail.

@@ -11,7 +11,7 @@ replica took no such word, and so after a repair and three replacements it waite
 peers for those, and checks them from the operators that it knows. It no longer takes a peer's word. The simulator's repair seeds replace any seat again.
 
 **Cost.** About 600 bytes of state for each such proposal. A replica that missed replacements from before version 3, and can check no notice, waits for the
-newest deployment file and logs that. One with no state trusts the founding operators, even if they have been replaced.
+newest deployment file and logs that. One with no state [starts from the founding operators](retired-operators-mislead-an-empty-replica.md).
 
 **What failed on the way.** Deleting the fallback alone would have broken the promise that an empty replica rejoins while no linked ledger answers.
 

@@ -66,7 +66,7 @@ impl Directory {
     /// anything, and only three replicas of that ledger can say that they are not retired.
     async fn read_notices(&self, dialer: &Dialer, known: Signers, at: LedgerId) {
         let (peer, keepers) = (Dialer { ledger: at, ..dialer.clone() }, self.holders(at));
-        let answered = self.read_boards(&peer, &keepers, known).await;
+        let answered = self.read_boards(&peer, &keepers, known, true).await;
         if !(1..QUORUM).contains(&answered) {
             return;
         }
@@ -74,12 +74,19 @@ impl Directory {
         let lists =
             Vec::from_iter(ask(&peer, &keepers, LIST_REPLICAS).await.filter_map(replicas_in));
         if let Some(listed) = said_by(GUIDES_MIN, &lists).filter(|listed| **listed != keepers) {
-            self.read_boards(&peer, listed, known).await;
+            self.read_boards(&peer, listed, known, false).await;
         }
     }
 
-    /// Returns how many of the `keepers` answered.
-    async fn read_boards(&self, peer: &Dialer, keepers: &[ReplicaInfo], known: Signers) -> usize {
+    /// Returns how many of the `keepers` answered. Unless they `are_known` to hold their seats, they
+    /// may be impostors who vouch for retired keys.
+    async fn read_boards(
+        &self,
+        peer: &Dialer,
+        keepers: &[ReplicaInfo],
+        known: Signers,
+        are_known: bool,
+    ) -> usize {
         let boards = ask(peer, keepers, Request::Notices { ledger: known.ledger }).await;
         let boards = Vec::from_iter(boards.filter_map(|answer| match answer {
             Response::Notices(notices) => Some(notices),
@@ -87,16 +94,19 @@ impl Directory {
         }));
         let named =
             |keys| named_by_three(&Vec::from_iter(boards.iter().map(|it| signed(keys, it))));
-        let mut holders = named(known);
+        let (mut holders, mut is_proven) = (named(known), are_known);
         if holders.is_empty()
             && boards.iter().any(|board| !board.is_empty())
             && let Some(accepted) =
                 accepted_signers(peer, keepers, known).await.filter(|it| *it != known)
         {
-            // The keepers could make such keys up, so the ledger's own replicas must bear them out.
+            // The keepers could make such keys up.
+            (holders, is_proven) = (named(accepted), false);
+        }
+        if !is_proven && !holders.is_empty() {
             let own = Dialer { ledger: known.ledger, ..peer.clone() };
             let lists = ask(&own, &self.holders(known.ledger), LIST_REPLICAS).await;
-            holders = borne_out(named(accepted), &Vec::from_iter(lists.filter_map(replicas_in)));
+            holders = borne_out(holders, &Vec::from_iter(lists.filter_map(replicas_in)));
         }
         self.roster(known.ledger).send_if_modified(|roster| roster.seat(&holders));
         boards.len()

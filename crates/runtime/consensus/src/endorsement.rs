@@ -16,7 +16,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::node::Node;
 use crate::raft::{SnapshotLabel, encode};
-use crate::{Checker, Config, Position, Saved, Seat, StateHash, StateMachine};
+use crate::{Checker, Config, Member, Position, Saved, Seat, StateHash, StateMachine};
 
 /// How many seats must sign. One of them may be a liar.
 const SIGNERS_MIN: usize = 2;
@@ -60,9 +60,9 @@ type Heard = VecDeque<(Position, StateHash, Endorsement)>;
 pub(crate) struct Endorsements {
     /// What each peer has announced, newest first.
     heard: watch::Sender<BTreeMap<Seat, Heard>>,
-    /// The seat of each key that the configuration or the state machine has named. The roster will
-    /// not do, since any one peer can add to it.
-    trusted: Mutex<BTreeMap<PublicKey, Seat>>,
+    /// The seat and generation of each latest holder that the configuration or the state machine has
+    /// named. The roster will not do, since any one peer can add to it.
+    trusted: Mutex<BTreeMap<PublicKey, (Seat, u64)>>,
     /// The state before the first entry, which has no signatures and needs none.
     founding_state: Option<Vec<u8>>,
     checker: Checker,
@@ -74,13 +74,21 @@ pub(crate) struct Endorsements {
 impl Endorsements {
     pub fn new(config: &Config, machine: &impl StateMachine) -> Self {
         let (founding_state, checker) = (machine.founding_state(), machine.checker());
-        let trusted = Mutex::new(config.members.iter().map(|it| it.key).zip(0..).collect());
+        let listed = config.members.iter().zip(0..);
+        let trusted =
+            Mutex::new(listed.map(|(it, seat)| (it.key, (seat, it.generation))).collect());
         let (heard, refused, refusals) = Default::default();
         Self { heard, trusted, founding_state, checker, refused, refusals }
     }
 
-    pub fn trust(&self, seat: Seat, key: PublicKey) {
-        self.trusted.lock().entry(key).or_insert(seat);
+    /// Forgets the seat's earlier holders, which may have been replaced because their keys were stolen.
+    pub fn trust(&self, seat: Seat, holder: &Member) {
+        let mut trusted = self.trusted.lock();
+        trusted.retain(|_, (of, generation)| *of != seat || *generation >= holder.generation);
+        if !trusted.values().any(|(of, generation)| *of == seat && *generation > holder.generation)
+        {
+            trusted.entry(holder.key).or_insert((seat, holder.generation));
+        }
     }
 
     /// Changes whenever a peer announces a hash.
@@ -127,7 +135,8 @@ pub(crate) fn is_plausible(node: &Node, header: &Header) -> bool {
         let Some(hash) = header.hash else { return position == Position::default() };
         let trusted = node.endorsements.trusted.lock();
         let signer = |it: &Endorsement| {
-            trusted.get(&it.key).filter(|_| it.is_for(&node.config, position, hash))
+            let (seat, _) = trusted.get(&it.key)?;
+            it.is_for(&node.config, position, hash).then_some(seat)
         };
         endorsements.len() <= ENDORSEMENTS_MAX
             && BTreeSet::from_iter(endorsements.iter().filter_map(signer)).len() >= SIGNERS_MIN

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use host::Host;
-use host::tls::PublicKey;
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -145,14 +144,14 @@ impl Consensus {
     /// every replica once the decision has committed; repeating it is harmless. The old holder
     /// stops, and the new one rejoins as any empty disk does.
     pub fn replace(&self, seat: Seat, member: Member) {
-        self.trust(seat, member.key);
+        self.trust(seat, &member);
         self.node.roster.learn(seat, &member);
     }
 
-    /// Counts `key`'s signature on a snapshot as that of `seat`. One peer's word is not enough for that,
-    /// since it could then sign twice.
-    pub fn trust(&self, seat: Seat, key: PublicKey) {
-        self.node.endorsements.trust(seat, key);
+    /// Counts `holder`'s signature on a snapshot as that of `seat`, in place of any earlier holder's.
+    /// One peer's word is not enough for that, since it could then sign twice.
+    pub fn trust(&self, seat: Seat, holder: &Member) {
+        self.node.endorsements.trust(seat, holder);
     }
 
     /// Waits until a snapshot is refused for its signatures, which may be those of unknown holders.

@@ -7,7 +7,7 @@ use store::{Header, Snapshot, Store};
 use tidewater_consensus::Seat;
 use tokio::time::sleep;
 
-use crate::group::{FOLDER, Group, fill, ms, short_log};
+use crate::group::{FOLDER, Group, fill, holder, ms, short_log};
 use crate::list::hash;
 
 /// Restarts `liar` with a false first block in its snapshot, under the header that `forge` makes of
@@ -72,4 +72,20 @@ async fn a_restarted_leader_alone_brings_up_two_followers_that_need_its_snapshot
     }
     group.settle(&blocks).await;
     assert_eq!([d, e].map(|seat| group.replica(seat).list.0.lock().restores), [2, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn holders_that_are_known_to_be_replaced_sign_for_no_snapshot() {
+    let group = Group::tuned(9, short_log()).await;
+    let ([leader, away, others @ ..], mut blocks) = (group.cast().await, group.blocks(0));
+    group.isolate(&[away]);
+    fill(&group, &mut blocks, 90).await;
+    // To this replica, all signers but the leader now have retired keys, even if it hears of those again.
+    for (seat, generation) in others.into_iter().flat_map(|seat| [(seat, 1), (seat, 0)]) {
+        group.consensus(away).trust(seat, &holder(seat, generation).1);
+    }
+    group.heal();
+    sleep(ms(5_000)).await;
+    assert_eq!(group.status(away).leader, Some(leader));
+    assert_eq!(group.replica(away).list.0.lock().restores, 1, "only its own snapshot");
 }

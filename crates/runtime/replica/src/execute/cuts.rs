@@ -92,6 +92,11 @@ impl Cutter {
         self.recorder.submit(|old| *old = (recorder, Packer::default()));
     }
 
+    /// Makes a cut due at the start of the next period.
+    pub fn hasten(&mut self) {
+        self.schedule.bytes = BYTES_MAX;
+    }
+
     /// Begins a cut if `ledger`'s last block is due for it. That had `bytes`, and followed one stamped `previous`.
     pub fn after_block<R: Rules>(
         &mut self,

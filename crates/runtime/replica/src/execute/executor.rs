@@ -9,7 +9,7 @@ use consensus::{Cuts, Position, Saved};
 use host::Host;
 use ledger::{CheckedBlock, Ledger, Rules};
 use tokio::sync::{Notify, OwnedSemaphorePermit};
-use wire::{Deployment, Event, Key, LedgerId, Query, View};
+use wire::{Deployment, Event, Key, LedgerId, Operation, Query, View};
 
 use super::agreement::require_agreement;
 use super::cuts::Cutter;
@@ -103,6 +103,10 @@ impl<R: Rules> Executor<R> {
         (outputs.publish)(Progress::Executed(executed.clone()));
         if !executed.operations.is_empty() {
             outputs.replicas.send_replace(state.ledger.replicas().to_vec());
+        }
+        // The last snapshot may need the old holder's signature, which no longer counts.
+        if executed.operations.iter().any(|it| matches!(it, Operation::ReplaceReplica { .. })) {
+            self.cutter.hasten();
         }
 
         let metrics = &outputs.metrics;

@@ -7,19 +7,23 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::Client;
+use client::{Client, Connection};
 use consensus::{Readiness, Seat};
+use futures::future::join_all;
 use ledger::{Gate, Mandates};
 use link::Signers;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
-use wire::{KEYS, QUORUM};
+use wire::stream::{Consistency, Request, Response};
+use wire::{KEYS, LedgerView, QUORUM, Query, ReplicaInfo, View};
 
+use crate::config::member;
 use crate::node::Node;
 use crate::peers::Note;
 
 const LOST_AFTER: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_millis(500);
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(2);
 /// Enough to try several linked ledgers, since each ask picks one.
 const ASKS_MAX: u64 = 8;
 /// The file that holds a data folder's state. The store renames one that is damaged.
@@ -61,7 +65,7 @@ pub async fn find_signers(node: Arc<Node>, answers: watch::Sender<BTreeMap<Seat,
             let by_notices = async {
                 let Some(known) = latest_signers(&node).await else { return };
                 let replicas = (0..).zip(own.announced_replicas(known).await);
-                replicas.for_each(|(seat, replica)| consensus.trust(seat, replica.identity.0));
+                replicas.for_each(|(seat, replica)| consensus.trust(seat, &member(&replica)));
             };
             tokio::join!(by_operators, by_notices);
             if timeout(LOST_AFTER, consensus.refused_a_snapshot()).await.is_err() {
@@ -78,6 +82,9 @@ pub async fn find_signers(node: Arc<Node>, answers: watch::Sender<BTreeMap<Seat,
 }
 
 /// Checks them from the latest operators on this replica's disk, unless that has yet to be loaded.
+///
+/// Those may have been replaced since, and their keys can sign anything. So each other replica in the
+/// file that answers must name the holder too, or have operators from whom the mandate follows.
 async fn trust_mandates(node: &Node, answers: BTreeMap<Seat, Mandates>) {
     let own = node.head.borrow().as_ref().map(|head| head.gate);
     let gate = match own {
@@ -87,14 +94,37 @@ async fn trust_mandates(node: &Node, answers: BTreeMap<Seat, Mandates>) {
         }
         None => return,
     };
-    let check = move || Vec::from_iter(answers.values().flat_map(|it| it.holders(gate)));
-    let listed = &node.config.deployment.ledgers[node.config.ledger.index()].replicas;
-    for (seat, holder) in node.host.compute(check).await {
-        // An earlier holder than the file's may have been replaced because its key was stolen.
-        if listed.get(seat.index()).is_some_and(|it| it.generation < holder.generation) {
-            node.consensus.trust(seat.0, holder.identity.0);
+    let views = views_of_listed_peers(node).await;
+    let proven = move |mandates: &Mandates| {
+        let mut holders = mandates.holders(gate);
+        for view in &views {
+            let theirs = mandates.holders(Gate { operators: view.operators, ..gate });
+            holders
+                .retain(|it| view.replicas.get(it.0.index()) == Some(&it.1) || theirs.contains(it));
         }
+        holders
+    };
+    let check = move || Vec::from_iter(answers.values().flat_map(proven));
+    for (seat, holder) in node.host.compute(check).await {
+        node.consensus.trust(seat.0, &member(&holder));
     }
+}
+
+/// It asks them as a client would, since one peer can point replication away from the others.
+async fn views_of_listed_peers(node: &Node) -> Vec<LedgerView> {
+    let (deployment, ledger) = (&node.config.deployment, node.config.ledger);
+    let request = Request::Query { query: Query::Ledger, consistency: Consistency::Committed };
+    let ask = async |peer: &ReplicaInfo| {
+        let connection = Connection::open(&node.host, &peer.into(), deployment.id, ledger).await;
+        match connection.ok()?.call(&request).await? {
+            Response::View { view: View::Ledger(view), .. } => Some(*view),
+            _ => None,
+        }
+    };
+    let listed = deployment.ledgers[ledger.index()].replicas.iter();
+    let peers = listed.filter(|it| it.identity != node.config.identity.public());
+    let asked = Vec::from_iter(peers.map(|peer| timeout(ANSWER_TIME_MAX, ask(peer))));
+    join_all(asked).await.into_iter().flatten().flatten().collect()
 }
 
 /// This ledger's latest keys by this replica's disk, or `None` while that has yet to be loaded.

@@ -1,10 +1,13 @@
 //! Handing over, replacing, stopping, healing and watching replicas.
 
+use std::io;
 use std::sync::Arc;
 
 use client::Client;
 use fixtures::{deployment, key, key_set};
+use futures::future::BoxFuture;
 use host::simulated::World;
+use host::{Host, Listener, Net, Stream};
 use tidewater_replica::Options;
 use wire::stream::{Consistency, Request, Response};
 use wire::*;
@@ -55,7 +58,8 @@ async fn replace(group: &mut Group, place: usize) -> Operation {
     assert_eq!(old.await.unwrap().unwrap_err().code(), "replaced");
 
     for seat in &mut group.seats {
-        let listed = &mut Arc::make_mut(&mut seat.config.deployment).ledgers[HOME.index()];
+        let listed =
+            &mut Arc::make_mut(&mut seat.config.deployment).ledgers[seat.config.ledger.index()];
         listed.replicas[place] = with.clone();
     }
     let seat = &mut group.seats[place];
@@ -146,6 +150,78 @@ async fn an_empty_replica_takes_no_peers_word_for_who_signed_a_snapshot() {
     assert_eq!(home.status(0).await.unwrap().executed.number, 0);
 }
 
+/// A known issue: version 2 kept no signed change of operators, so the file's are not the signers.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it waits for a newer file")]
+async fn an_empty_replica_rejoins_alone_although_version_2_replaced_the_operators() {
+    let mut file = deployment(1);
+    file.ledgers[HOME.index()].operators = key_set("replaced under version 2", HOME);
+    let home = wipe_a_founder_after_three_replacements(file).await;
+    pass(30_000).await;
+    assert!(home.status(0).await.unwrap().executed.number > 0, "it waits for a newer file");
+}
+
+/// A network on which this address is reached through another.
+struct Bridged(Arc<dyn Net>, &'static str, Arc<dyn Net>);
+
+impl Net for Bridged {
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
+        if address == self.1 { &self.2 } else { &self.0 }.connect(address)
+    }
+
+    fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
+        self.0.listen(address)
+    }
+}
+
+/// The true ledger has replaced its operators. With their old keys, the replica in seat 4 has made up
+/// another history, in which it holds three more seats. An empty founder can reach `true_address`.
+async fn assert_retired_operators_seat_nobody(true_address: &'static str) {
+    let truth = Group::home().await;
+    let [first, others @ ..] = [0, 1, 2].map(|index| key("operator", HOME, index));
+    let operation = Operation::SetOperators { operators: key_set("heirs", HOME) };
+    let signed = truth.sign(&first, truth.client.propose(operation).await.unwrap()).await;
+    let signers = others.into_iter().chain((0..KEYS).map(|index| key("heirs", HOME, index)));
+    let signed = signers.fold(signed, |it, signer| it.cosign(&signer));
+    assert_eq!(truth.client.submit(signed).await.unwrap().outcome, Ok(Done::Accepted));
+
+    let mut made_up = wipe_a_founder_after_three_replacements(deployment(1)).await;
+    let founder = &mut made_up.seats[0];
+    founder.kill();
+    let host = founder.machine.start();
+    let net = Arc::new(Bridged(host.net, true_address, truth.host.net.clone()));
+    founder.start_on(Host { net, ..host });
+    pass(30_000).await;
+    assert_eq!(made_up.status(0).await.unwrap().executed.number, 0, "it took the made-up state");
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_true_replica_keeps_retired_operators_from_misleading_an_empty_one() {
+    assert_retired_operators_seat_nobody("ledger1-2:2").await;
+}
+
+/// A known issue: it then sees just what it would see if those operators had never been replaced.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it took the made-up state")]
+async fn retired_operators_mislead_no_empty_replica_that_reaches_only_a_liar() {
+    assert_retired_operators_seat_nobody("nowhere:2").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replacement_brings_a_snapshot_that_needs_no_former_holders_signature() {
+    let mut group = Group::home().await;
+    // The more a ledger has done, the rarer its snapshots are when it is idle.
+    for _ in 0..100 {
+        group.run(&alice(), crate::overload::bulky()).await;
+    }
+    let [leader, place, ..] = group.ranks().await;
+    pass(2_000).await;
+    let before = group.metric(leader, "executed_index").await;
+    replace(&mut group, place).await;
+    pass(2_000).await;
+    assert!(group.metric(leader, "snapshot_index").await > before);
+}
+
 /// The founder in seat 0 starts again with `file`, and only the one in seat 4 is left of its peers.
 async fn wipe_a_founder_after_three_replacements(file: Deployment) -> Group {
     let (mut home, me) = (Group::home().await, alice().public());
@@ -214,6 +290,23 @@ async fn announce_a_stranger(venue: &Group, place: usize) {
             assert_eq!(answer, Some(Response::Notices(vec![])));
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_replicas_of_a_linked_ledger_and_retired_keys_lead_no_client_astray() {
+    let mut home = Group::home().await;
+    let mut venue = Group::start(&home.world, VENUE, Options::default()).await;
+    home.seats[2..].iter_mut().for_each(Seat::kill);
+    // To a client with the founding file, three newcomers look as three impostors would.
+    for seat in 0..QUORUM {
+        replace(&mut venue, seat).await;
+    }
+    announce_a_stranger(&venue, 4).await;
+    let (file, host) = (deployment(1), home.world.machine("latecomer").start());
+    let founders = link::Signers::founding(&file, HOME);
+    let found =
+        Client::new(host, file.clone()).ledgers()[HOME.index()].announced_replicas(founders).await;
+    assert_eq!(found, file.ledgers[HOME.index()].replicas);
 }
 
 #[tokio::test(start_paused = true)]

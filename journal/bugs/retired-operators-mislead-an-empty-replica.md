@@ -1,0 +1,18 @@
+# Retired operators' keys could mislead a replica with no state (partly open)
+
+**Found by** reading the fix in [snapshot-signers-on-one-peers-word.md](snapshot-signers-on-one-peers-word.md).
+
+**How it showed.** In a test, one lying replica with the keys of three replaced operators made up replacements and a state, and an empty founder loaded it.
+
+**Cause.** A replica checked replacements from the operators that it knew, and nothing told it that those had been replaced.
+
+**Fix.** It also asks the other replicas in its file, on their client ports, where no peer can redirect it. Each that answers must name the holder too, or have operators
+from whom the replacement follows. So one true replica is enough.
+
+**Still open** if the liar is the only replica in its file that answers. It then sees exactly what the last two founders see after three true replacements, which must work.
+
+**Cost.** A lying replica in the file can keep an empty one from learning of replacements until it gets a newer file. One that does not answer delays each try by 2 s.
+
+**What failed on the way.** Comparing the peers' lists of replacements was dropped on paper, since the liar can answer for the seats that it has made up.
+
+**Test.** `one_true_replica_keeps_retired_operators_from_misleading_an_empty_one`, in the replica crate. `retired_operators_mislead_no_empty_replica_that_reaches_only_a_liar` is expected to fail.
