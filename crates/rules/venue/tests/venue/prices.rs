@@ -337,7 +337,7 @@ fn a_reporter_whose_usual_deadline_is_not_known_is_heard_a_second_after_an_outag
         assert_eq!(desk.btc(), (n("100"), Some(Doubt::Old)));
     }
     (desk.marks[0], desk.command_life) = (n("99"), Span::seconds(45));
-    (0..11).for_each(|_| _ = desk.tick());
+    (0..11).for_each(|_| desk.tick());
     assert_eq!(desk.btc(), (n("99"), None));
 }
 

@@ -180,6 +180,9 @@ async fn lead<R: Rules>(
     slot.insert(term).run(inputs).await;
 }
 
+/// A replica's wall clock, and its [`Count`].
+type Heard = (i128, Option<(i128, bool)>);
+
 /// The wall clocks of at least three replicas, this one among them. Also the least that the ledger's
 /// clock can read, by the boot-time clocks of any two, or by this machine's if this process has heard a leader.
 async fn read_clocks(node: &Node, number: u64, news: &mut UnboundedReceiver<News>) -> Readings {
@@ -189,7 +192,7 @@ async fn read_clocks(node: &Node, number: u64, news: &mut UnboundedReceiver<News
     let keep = |count: Option<Count>| count.map(|it| (at_boot(it.earliest), it.has_gap));
     let mut clocks = BTreeMap::from([(node.config.replica.0, (own, keep(node.anchor.count())))]);
     let patient_until = Instant::now() + ANCHORS_WAIT;
-    let is_measured = |clocks: &BTreeMap<Seat, (i128, Option<(i128, bool)>)>| {
+    let is_measured = |clocks: &BTreeMap<Seat, Heard>| {
         node.anchor.certain_stamp().is_some()
             || clocks.values().filter(|(_, count)| matches!(count, Some((_, false)))).count() >= 2
     };
