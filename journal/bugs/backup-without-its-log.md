@@ -10,8 +10,16 @@ than `backup` had reported.
 **Fix.** The store takes a snapshot with no log for damage, so a replica in that state also counts as having lost data. A backup names
 its last block in `last-block.json`, and `restore` refuses one that does not reach it.
 
-**Cost.** None. A backup of an earlier release names no block, so there only the loss of its whole log, or of files in the middle, is found.
+A backup of an earlier release names no block. But every release has proved a backup by opening it, which begins a new log file with one write and
+no entries. `restore` refuses a backup that has neither that nor `last-block.json`.
 
-**What failed on the way.** Nothing.
+**Cost.** A plain copy of a data folder must go through `operator backup` first.
 
-**Test.** `only_a_sound_backup_of_a_stopped_ledger_is_restored_and_only_into_an_empty_folder` in crates/tidewater.
+**What failed on the way.** Asking the operator for the last block of every old backup would break the released runbook, and most would not know it.
+
+**Test.** `only_a_sound_backup_of_a_stopped_ledger_is_restored_and_only_into_an_empty_folder` and
+`a_backup_of_version_2_that_has_lost_its_newest_log_files_is_refused` in crates/tidewater.
+
+**Still open.** A replica that starts and stops without writing leaves the same kind of file. An old backup that has lost exactly the files after such a
+one cannot be told from a whole backup that was taken before that start. `a_backup_that_has_lost_all_since_an_idle_start_does_not_seem_whole` in the
+store crate is expected to fail.

@@ -5,13 +5,16 @@
 **How it showed.** Two restores by 708256d had the same terms. After the upgrade, three disks were restored from the first one's history while the survivors were
 stopped, and a confirmed lien was lost.
 
-**Cause.** With no survivor to ask, `restore` took the backup. Raft took it for the start of the survivors' log, and three replicas then outvoted the two.
+**Cause.** With no survivor to ask, `restore` took the backup. Raft took it for part of the survivors' log, and three replicas then outvoted the two.
 
-**Fix.** A restored replica whose backup ends in such a term sets it aside if a peer has a better log, and fetches that.
+**Fix.** A restored replica whose backup ends in such a term sets it aside if a peer has a better log, and fetches that. If its own log is the best, it
+compares a checksum of the best survivor's last entries with its own, and waits for an operator unless they match. Until it has caught up it offers no
+peer its snapshot.
 
-**Cost.** Those replicas fetch a whole snapshot. If the backup is the longer log in the very same term, it still wins, unless a survivor runs while `restore` does.
+**Cost.** A sound backup waits too if it no longer holds the survivors' last entries, or if those never committed. The operator then empties their folders.
 
-**What failed on the way.** Nothing.
+**What failed on the way.** The first fix handled only the shorter backup. Letting the survivors always win would lose what only a sound backup holds.
 
-**Test.** `a_backup_whose_terms_an_earlier_release_gave_out_twice_yields_to_the_survivors` in the consensus crate.
-`so_does_one_that_is_longer_than_their_log` is expected to fail.
+**Test.** In the consensus crate: `a_backup_whose_terms_an_earlier_release_gave_out_twice_yields_to_the_survivors`,
+`one_that_is_no_shorter_than_their_log_waits_until_a_survivors_backup_replaces_it` and
+`a_longer_backup_of_the_survivors_own_history_is_taken_though_its_terms_may_be_shared`.

@@ -44,6 +44,8 @@ const LAST_BLOCK: &str = "last-block.json";
 struct Copy<R> {
     folder: TempDir,
     state: Ledger<R>,
+    /// Whether the source had been proved, and not written to since.
+    was_proved: bool,
 }
 
 /// Copies the replica's folder `data` to the new folder `backup`, and returns its last block.
@@ -60,7 +62,7 @@ pub async fn take<R: Rules>(
             copy = Copy::make(of, data, beside).await;
         }
     }
-    let (Copy { folder, state }, host) = (copy?, Host::real());
+    let (Copy { folder, state, .. }, host) = (copy?, Host::real());
     let marked = consensus::mark_backup(&host, folder.path()).await;
     drop(host.disk.remove_witness_folder(folder.path()));
     marked?;
@@ -99,7 +101,7 @@ pub async fn restore<R: Rules>(
     host.disk.folder(data).map_err(cluster::Error::io("create", data))?;
     let restored = async {
         let copy = Copy::<R>::make((deployment.id, ledger.id()), backup, data).await?;
-        require_whole(backup, copy.state.last())?;
+        require_whole(backup, &copy)?;
         rehearsal::require_contained(deployment, ledger.id(), copy.state.replicas())?;
         let staged = copy.folder.path();
         if deployment.is_rehearsal() {
@@ -121,21 +123,31 @@ pub async fn restore<R: Rules>(
     restored.await.inspect_err(|_| drop(is_new.then(|| fs::remove_dir(data))))
 }
 
-/// Refuses a backup that has lost blocks since it was taken. One from an earlier release cannot tell.
-fn require_whole(backup: &Path, reached: &BlockInfo) -> Result<()> {
-    let path = backup.join(LAST_BLOCK);
-    if !path.exists() {
+/// Refuses a backup that has lost blocks since it was taken.
+///
+/// One from an earlier release names no block. But proving it began a last log file, with no entries.
+fn require_whole<R: Rules>(backup: &Path, copy: &Copy<R>) -> Result<()> {
+    let (path, reached) = (backup.join(LAST_BLOCK), copy.state.last());
+    let cause = if path.exists() {
+        let taken: BlockInfo = files::read_json(&path)?;
+        if (reached.term, reached.number) >= (taken.term, taken.number) {
+            return Ok(());
+        }
+        format!(
+            "it was taken at block {} and now ends at block {}, so some of its log-* files are \
+             missing or cut short; copy it again, or use another backup",
+            taken.number, reached.number
+        )
+    } else if copy.was_proved {
         return Ok(());
-    }
-    let taken: BlockInfo = files::read_json(&path)?;
-    if (reached.term, reached.number) >= (taken.term, taken.number) {
-        return Ok(());
-    }
-    let cause = format!(
-        "it was taken at block {} and now ends at block {}, so some of its log-* files are missing \
-         or cut short; copy it again, or use another backup",
-        taken.number, reached.number
-    );
+    } else {
+        format!(
+            "its log does not end as a backup's does, so its newest log-* files may be missing; copy \
+             it again, or use another backup. To accept it as it is, up to block {}, give it to \
+             `tidewater operator backup` as --data, and restore the result",
+            reached.number
+        )
+    };
     Err(Error::BadBackup { path: backup.to_owned(), cause })
 }
 
@@ -254,7 +266,7 @@ impl<R: Rules> Copy<R> {
             let block = CheckedBlock::check(LogEntry::read(bytes)?.1, state.links());
             state.apply(entry.position.index, entry.position.term, &block);
         }
-        Ok(Self { folder, state })
+        Ok(Self { folder, state, was_proved: contents.was_read })
     }
 }
 

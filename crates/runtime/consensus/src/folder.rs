@@ -82,17 +82,19 @@ pub struct Contents {
     pub entries: Vec<crate::Entry>,
     /// What was wrong, if the folder had to be cut back to an earlier point.
     pub damage: Option<String>,
+    /// Whether its log ends in the write that an earlier [`read_folder`] left.
+    pub was_read: bool,
 }
 
 /// Reads a folder that no replica is using, or gives `None` if it holds no state.
 pub async fn read_folder(host: &Host, path: &Path) -> Result<Option<Contents>, StartError> {
-    let Opened { store, damage, .. } = open(host, path, None).await?;
+    let Opened { store, damage, was_idle: was_read, .. } = open(host, path, None).await?;
     let mut contents = None;
     if let Some(snapshot) = store.snapshot() {
         let stored = store.read(snapshot.last().index + 1..u64::MAX, u64::MAX).await?.into_iter();
         let entries = stored.map(|it| Entry::try_from(Record::from(it)).map(crate::Entry::from));
         let entries = entries.collect::<io::Result<_>>()?;
-        contents = Some(Contents { state: Saved::from(&snapshot), entries, damage });
+        contents = Some(Contents { state: Saved::from(&snapshot), entries, damage, was_read });
     }
     store.close().await?;
     Ok(contents)
@@ -129,6 +131,7 @@ pub(crate) struct Opened {
     pub store: Store,
     pub condition: store::Condition,
     damage: Option<String>,
+    was_idle: bool,
     /// The latest holders of the seats in its snapshot and log.
     pub holders: BTreeMap<u64, Member>,
     /// Whether it is a backup that has yet to catch up, or has been set aside for the survivors' state.
@@ -193,6 +196,7 @@ pub(crate) async fn open(
         is_restored: is_marked(&store)?,
         condition: recovery.condition,
         damage: recovery.damage,
+        was_idle: recovery.was_idle,
         store,
     })
 }

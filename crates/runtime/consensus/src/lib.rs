@@ -15,6 +15,7 @@ pub mod fuzzing;
 mod handle;
 mod incarnation;
 mod leader;
+mod lineage;
 mod machine;
 mod memo;
 mod net;

@@ -21,12 +21,12 @@ use store::Store;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::lineage::survivors_at_risk;
 use crate::net::Traffic;
 use crate::net::protocol::{Request, Response};
 use crate::node::Node;
 use crate::raft::{Ballot, encode};
-use crate::reports::{PeerState, Reports, highest_log, highest_term};
-use crate::reports::{lost_majority, needs_skip, survivors_of_another_history};
+use crate::reports::{PeerState, Reports, highest_log, highest_term, lost_majority, needs_skip};
 use crate::service::Service;
 use crate::skip::next_term;
 use crate::{Position, Readiness, Seat, folder, incarnation};
@@ -81,7 +81,8 @@ async fn from_leader(node: &Node) -> Floor {
 ///
 /// One round is not enough: a report may be overtaken by a commit that counts this replica's
 /// forgotten acknowledgement, and the committer then be wiped before it reports.
-async fn from_reports(node: &Node, mut own: PeerState) -> Result<Floor, Vec<Seat>> {
+async fn from_reports(service: &Service, mut own: PeerState) -> Result<Floor, Vec<Seat>> {
+    let node = &service.node;
     let require = |held: &dyn Fn(&Seat) -> bool| {
         let missing: Vec<_> = node.peers.seats().filter(|seat| !held(seat)).collect();
         if missing.is_empty() { Ok(()) } else { Err(missing) }
@@ -100,14 +101,14 @@ async fn from_reports(node: &Node, mut own: PeerState) -> Result<Floor, Vec<Seat
 
     let (last, seat) = (highest_log(&second), node.config.seat);
     let all = Reports::from_iter(second.into_iter().chain([(seat, own)]));
-    let strangers = survivors_of_another_history(&all);
+    let strangers = survivors_at_risk(service, &all).await;
     if let Some(survivors) = &strangers
         && !node.has_warned_of_backup.swap(true, Relaxed)
     {
         tracing::error!(
             ?survivors,
-            "the backup has been through a restore that the survivors have not, so it will not \
-             overwrite them; restore a survivor's backup, or empty their folders if they are out of date"
+            "the backup may be of another history than the survivors', so it will not overwrite \
+             them; restore a survivor's backup, or empty their folders if they are out of date"
         );
     }
     if let Some(seats) = lost_majority(&all).or(strangers) {
@@ -119,14 +120,15 @@ async fn from_reports(node: &Node, mut own: PeerState) -> Result<Floor, Vec<Seat
 
 /// What an operator's override makes do with: the reports of any two others. Raft could elect nobody
 /// with fewer, so waiting for them costs nothing.
-async fn from_override(node: &Node, own: PeerState) -> io::Result<Option<Floor>> {
+async fn from_override(service: &Service, own: PeerState) -> io::Result<Option<Floor>> {
+    let node = &service.node;
     if !folder::is_overridden(node).await? {
         return Ok(None);
     }
     let mut reports = round(node).await;
     let (heard, last) = (reports.len(), highest_log(&reports));
     reports.insert(node.config.seat, own);
-    let may_go_on = heard >= 2 && survivors_of_another_history(&reports).is_none();
+    let may_go_on = heard >= 2 && survivors_at_risk(service, &reports).await.is_none();
     Ok(may_go_on.then(|| Floor { term: next_term(&node.host, highest_term(&reports)), last }))
 }
 
@@ -155,10 +157,10 @@ pub(crate) async fn find_floor(service: &Service) -> io::Result<Option<Floor>> {
         let mut begun = has_begun.subscribe();
         loop {
             let (counts, own) = (*begun.borrow_and_update(), service.report(None)?);
-            let mut outcome = from_reports(node, own).await;
+            let mut outcome = from_reports(service, own).await;
             if counts
                 && outcome.is_err()
-                && let Some(floor) = from_override(node, own).await?
+                && let Some(floor) = from_override(service, own).await?
             {
                 warn_of_override();
                 outcome = Ok(floor);
@@ -249,14 +251,14 @@ async fn keep_lowering(service: &Service, mut floor: Floor) -> io::Result<Floor>
         let position = floor.last.unwrap_or_default();
         node.role.stand(Readiness::CatchingUp { floor: position, waiting_for });
         sleep(4 * RETRY).await;
-        waiting_for = match from_reports(node, service.report(None)?).await {
+        waiting_for = match from_reports(service, service.report(None)?).await {
             Ok(Floor { last, .. }) if last < floor.last => {
                 floor.last = last;
                 witness(service, floor).await?;
                 Vec::new()
             }
             Ok(_) => Vec::new(),
-            Err(missing) => match from_override(node, service.report(None)?).await? {
+            Err(missing) => match from_override(service, service.report(None)?).await? {
                 Some(lower) if lower.last < floor.last => {
                     warn_of_override();
                     return Ok(lower);

@@ -59,9 +59,6 @@ pub(crate) fn lost_majority(all: &Reports) -> Option<Vec<Seat>> {
 }
 
 /// The survivors, if a backup would overwrite them and has been through a restore that they have not.
-///
-/// Either they were away for that restore, or the backup is of a rehearsal or of a history that was
-/// given up. Only an operator can tell which.
 pub(crate) fn survivors_of_another_history(all: &Reports) -> Option<Vec<Seat>> {
     let survivors = seats(all, |it| !it.is_restored && it.last_term() > 0);
     let survived = survivors.iter().map(|seat| all[seat].last_term()).max()?;

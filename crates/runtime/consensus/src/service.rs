@@ -18,11 +18,11 @@ use crate::net::Traffic;
 use crate::net::protocol::{Append, Candidacy, Request, Response, TransferStep};
 use crate::node::Node;
 use crate::raft::{Ballot, Raft, Types};
-use crate::rejoin;
 use crate::reports::PeerState;
 use crate::skip::has_skipped;
 use crate::watchdog::Health;
 use crate::{Member, Note, Position, Seat, election, folder, leader, reads, shortcut, transfer};
+use crate::{lineage, rejoin};
 
 /// The peer at the other end of a connection.
 #[derive(Clone, Copy)]
@@ -107,6 +107,9 @@ impl Service {
                 Some(Response::Done)
             }
             (Request::PeerState, _) => self.report(Some(caller)).ok().map(Response::PeerState),
+            (Request::Checksum(last), _) => {
+                lineage::checksum(&self.store, last).await.map(Response::Checksum)
+            }
             (Request::Offer { held }, _) => {
                 shortcut::offer(self, caller.seat, held).map(Response::Offer)
             }

@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -77,7 +78,8 @@ fn is_worthwhile(node: &Node, saving: u64, size: u64) -> bool {
 /// This replica's snapshot, for the peer in `seat`, whose own is `held`.
 pub(crate) fn offer(service: &Service, seat: Seat, held: Option<Position>) -> Option<Offer> {
     let (node, store) = (&service.node, &service.store);
-    let file = store.snapshot()?;
+    // A backup may be of another history than the peer's.
+    let file = store.snapshot().filter(|_| !node.is_restored.load(Relaxed))?;
     let (from, to) = (held.map_or(0, |it| it.index + 1), file.last().index + 1);
     let logged = store.bytes_from(from).saturating_sub(store.bytes_from(to));
     let purged = store.purged().map(|id| id.index);

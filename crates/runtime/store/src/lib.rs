@@ -88,6 +88,8 @@ pub struct Recovery {
     pub damage: Option<String>,
     /// Whether an unfinished last write was dropped.
     pub torn_write: bool,
+    /// Whether the log ends as it does when the store was last opened only to be read.
+    pub was_idle: bool,
 }
 
 /// Whether the disk is known to hold everything that this replica ever acknowledged.

@@ -119,7 +119,8 @@ impl Found {
             Some(_) if !self.replay.holds_witnessed => Condition::InDoubt(Doubt::OldDisk),
             Some(testimony) => Condition::Sound { floor: testimony.floor },
         };
-        Recovery { condition, damage, torn_write: self.replay.ends_in_torn_write() }
+        let (torn_write, was_idle) = (self.replay.ends_in_torn_write(), self.replay.ends_at_start);
+        Recovery { condition, damage, torn_write, was_idle }
     }
 
     fn damage(&self) -> Option<String> {

@@ -27,6 +27,8 @@ pub(crate) struct Replay {
     /// Whether the log holds the write that the witness names.
     pub(crate) holds_witnessed: bool,
     pub(crate) damage: Option<String>,
+    /// Whether the last write is the first of its segment, and holds only the state.
+    pub(crate) ends_at_start: bool,
     /// The highest write number on any intact header of a write that was not applied.
     stray_write: Option<u64>,
     witnessed: Option<Mark>,
@@ -91,6 +93,8 @@ impl Replay {
                 self.stray_write = Some(u64::MAX);
                 return Ok(());
             };
+            self.ends_at_start = unused.is_some()
+                && matches!(records[..], [Decoded { record: Record::State(_), .. }]);
             self.segments.extend(unused.take().map(Used::new));
             self.apply(records, offset + HEADER_BYTES);
             self.last_write = offset..offset + HEADER_BYTES + body.len();

@@ -230,6 +230,27 @@ async fn a_folder_killed_under_version_2_keeps_its_history_receipts_and_saved_au
 }
 
 #[tokio::test]
+async fn a_backup_of_version_2_that_has_lost_its_newest_log_files_is_refused() {
+    let (_turn, shell) = (turn().await, Shell::new());
+    let _addresses = unpack(&shell, "killed-708256d").await;
+    let restore =
+        |backup, data| format!("operator restore {backup} --ledger tidewater --data {data}");
+    let lose = |segment: u64| {
+        fs::remove_file(shell.path().join(format!("tidewater.backup/log-{segment:012}"))).unwrap()
+    };
+    // The last file is a spare, which holds nothing.
+    lose(5);
+    let whole = shell.json(&restore("tidewater.backup", "whole")).await;
+    for segment in [4, 3] {
+        lose(segment);
+        shell.fails(&restore("tidewater.backup", "short"), 1, "bad_backup").await;
+    }
+    shell.text("operator backup --ledger tidewater --data tidewater.backup --out accepted").await;
+    let short = shell.json(&restore("accepted", "short")).await;
+    assert!(short["last"]["number"].as_u64() < whole["last"]["number"].as_u64());
+}
+
+#[tokio::test]
 async fn backups_of_version_2_restore_their_ledgers() {
     let (_turn, shell) = (turn().await, Shell::new());
     let _addresses = unpack(&shell, "killed-708256d").await;

@@ -118,6 +118,8 @@ pub(crate) enum Request {
     Echo,
     /// For the same bytes in a [`Response::Piece`].
     Probe(Bytes),
+    /// For a [`Response::Checksum`] of the entries that end here.
+    Checksum(Position),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -145,6 +147,7 @@ pub(crate) enum Response {
     Offer(Offer),
     Piece(Bytes),
     Health(Health),
+    Checksum(u32),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

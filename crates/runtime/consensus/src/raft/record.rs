@@ -61,6 +61,12 @@ pub(crate) struct Record {
     pub payload: Bytes,
 }
 
+impl Record {
+    pub fn is_block(&self) -> bool {
+        self.payload.first() == Some(&BLOCK)
+    }
+}
+
 impl From<store::Entry> for Record {
     fn from(entry: store::Entry) -> Self {
         Self { position: entry.id.into(), payload: entry.payload }

@@ -181,7 +181,7 @@ async fn branch_as_released(group: &mut Group, backup: &DiskImage, blocks: &[&st
 
 #[tokio::test(start_paused = true)]
 async fn a_backup_whose_terms_an_earlier_release_gave_out_twice_yields_to_the_survivors() {
-    restore_a_twin_history(&["given up"]).await;
+    restore_a_twin_history(&["given up"]).await.0.settle(&["first", "kept", "later"]).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -207,22 +207,45 @@ async fn a_restore_goes_on_if_its_replicas_restart_after_setting_the_backup_asid
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "gave up waiting until every replica holds the blocks")]
-async fn so_does_one_that_is_longer_than_their_log() {
-    restore_a_twin_history(&["given up", "and", "longer"]).await;
+async fn one_that_is_no_shorter_than_their_log_waits_until_a_survivors_backup_replaces_it() {
+    for given_up in [&["given up", "and", "longer"][..], &["given up", "and as long"]] {
+        let (mut group, hosts) = restore_a_twin_history(given_up).await;
+        assert!(override_doubt(&hosts[0], FOLDER.as_ref()).unwrap());
+        sleep(ms(2_000)).await;
+        group.assert_leaderless(&ALL).await;
+        assert_eq!(group.readiness(0), Readiness::InDoubt { waiting_for: vec![3, 4] });
+
+        let survivor = group.machine(4).disk_image();
+        restore(&mut group, &[0, 1, 2], &survivor).await;
+        group.settle(&["first", "kept", "later"]).await;
+    }
 }
 
-async fn restore_a_twin_history(given_up: &[&str]) {
+#[tokio::test(start_paused = true)]
+async fn a_longer_backup_of_the_survivors_own_history_is_taken_though_its_terms_may_be_shared() {
+    let mut group = Group::new(9).await;
+    let first = group.machine(0).disk_image();
+    branch_as_released(&mut group, &first, &["kept"]).await;
+    [3, 4].into_iter().for_each(|seat| group.power_off(seat));
+    group.commit("later").await;
+    let newest = group.machine(group.leader().await).disk_image();
+    restore(&mut group, &[0, 1, 2], &newest).await;
+    group.start(3).await;
+    group.start(4).await;
+    group.settle(&["first", "kept", "later"]).await;
+}
+
+async fn restore_a_twin_history(given_up: &[&str]) -> (Group, Vec<Host>) {
     let mut group = Group::new(9).await;
     let first = group.machine(0).disk_image();
     let term = branch_as_released(&mut group, &first, given_up).await;
     let newest = group.machine(0).disk_image();
     assert_eq!(branch_as_released(&mut group, &first, &["kept", "later"]).await, term);
     [3, 4].into_iter().for_each(|seat| group.power_off(seat));
-    restore(&mut group, &[0, 1, 2], &newest).await;
+    let hosts = restore(&mut group, &[0, 1, 2], &newest).await;
     group.start(3).await;
     group.start(4).await;
-    group.settle(&["first", "kept", "later"]).await;
+    (group, hosts)
 }
 
 #[tokio::test(start_paused = true)]

@@ -40,8 +40,37 @@ async fn heals(machine: &Machine, store: Store) {
     store.purge(id(2, 30)).await.unwrap();
     append(&store, entries(2, 31..33)).await.unwrap();
     let (store, recovery) = open(machine).await;
-    assert_eq!(recovery, Recovery { condition: SOUND, damage: None, torn_write: false });
+    assert_eq!(
+        recovery,
+        Recovery { condition: SOUND, damage: None, torn_write: false, was_idle: false }
+    );
     assert_eq!(read_all(&store).await, entries(2, 31..33));
+}
+
+/// Whether the log passes for a proved backup's, after one start for each of `appended` entries.
+async fn seems_proved(appended: &[u64]) -> bool {
+    let (machine, mut next) = (machine(1), 0);
+    for count in appended {
+        let (store, _) = open(&machine).await;
+        append_each(&store, entries(1, next..next + count)).await;
+        next += count;
+        store.close().await.unwrap();
+    }
+    open(&machine).await.1.was_idle
+}
+
+#[tokio::test]
+async fn a_log_shows_whether_its_last_start_wrote_anything() {
+    assert!(seems_proved(&[3, 0]).await);
+    assert!(!seems_proved(&[3]).await && !seems_proved(&[3, 0, 1]).await);
+}
+
+/// A known issue: what is left is the same as a backup that was taken before the idle start.
+#[tokio::test]
+#[should_panic(expected = "the loss does not show")]
+async fn a_backup_that_has_lost_all_since_an_idle_start_does_not_seem_whole() {
+    let whole = [3, 0, 2, 0];
+    assert!(!seems_proved(&whole[..2]).await, "the loss does not show");
 }
 
 /// The file that holds the last write, and where that write's payload is.
