@@ -7,13 +7,14 @@
 **Cause.** The list of headings was short, and a symbol had to start with the market's name. Only the line just above the rows could be the
 headings.
 
-**Fix.** More headings count, and so do any symbol that contains the name, and a word that changes as the price leaps by half. Headings are
-looked for further up.
+**Fix.** More headings count, and so does any symbol that contains the name. Any other column whose words change is taken for one of symbols too, unless
+its heading or its words are plainly something else, such as `side` or `buy`. Headings are looked for further up.
 
-**Cost.** Two markets of much the same price, under an unknown heading and with neither named as in `--market`, still pass.
+**Cost.** A file of one market with some other column of changing words is refused, until that column is removed or called `note`.
 
-**What failed on the way.** Nothing.
+**What failed on the way.** The first fix counted changing words only if the price leapt by half, so two markets of much the same price passed.
 
-**Test.** `a_file_that_would_be_misread_is_refused`.
+**Test.** `a_file_that_would_be_misread_is_refused`, `a_file_that_mixes_two_markets_of_much_the_same_price_is_refused` and `words_that_name_no_market_may_change`.
 
-**Still open.** `a_file_that_mixes_two_markets_of_much_the_same_price_is_refused` is expected to fail.
+**Still open.** Markets that are only numbered, under an unknown heading, look like a volume or a count of trades. Such a file is refused only if it repeats a time.
+`a_file_that_names_two_markets_by_number_under_an_unknown_heading_is_refused` is expected to fail.

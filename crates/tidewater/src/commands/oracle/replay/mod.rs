@@ -167,8 +167,8 @@ fn parse(text: &str, format: &Format) -> Result<Table, String> {
                 .map_err(|fault| timed.clone().err().unwrap_or(at(fault)))?;
         }
         // Two markets' rows may also repeat a time.
-        if let Some((symbols, price)) = symbols.as_mut().zip(prices.last()) {
-            symbols.require_one(&record, *price).map_err(|why| at((offset, why)))?;
+        if let Some(symbols) = &mut symbols {
+            symbols.require_one(&record).map_err(|why| at((offset, why)))?;
         }
         timed?;
     }
@@ -248,11 +248,6 @@ impl<Convention, T: PartialEq> Readings<Convention, T> {
             }
         }
         Ok(())
-    }
-
-    /// The last cell, under one of the conventions that fit.
-    fn last(&self) -> Option<&T> {
-        self.each.first()?.values.last()
     }
 
     fn finish(mut self, options: &str) -> Result<Vec<T>, Fault> {

@@ -1,9 +1,9 @@
 //! Finds a file that mixes several markets' rows, where one market's are wanted.
 
+use clap::ValueEnum;
 use csv::StringRecord;
-use wire::Price;
 
-use super::cells::is_missing;
+use super::cells::{DateOrder, TimeReader, is_missing};
 use super::layout::plain;
 
 /// Headings of a column that says whose price a row has. Each may have one of the `ENDINGS`.
@@ -25,20 +25,45 @@ const HEADINGS: [&str; 14] = [
 ];
 const ENDINGS: [&str; 6] = ["", "id", "name", "code", "symbol", "pair"];
 
+/// Headings of a column whose words change within one market. Any other column's may name markets.
+const HARMLESS_HEADINGS: [&str; 9] = [
+    "side",
+    "direction",
+    "tickdirection",
+    "tradeid",
+    "trdmatchid",
+    "weekday",
+    "note",
+    "notes",
+    "comment",
+];
+/// Words that name no market, under any heading.
+const HARMLESS_WORDS: [&str; 8] = ["buy", "sell", "bid", "ask", "true", "false", "yes", "no"];
+
 pub struct Symbols {
     market: String,
     columns: Vec<Column>,
-    last_price: Price,
 }
 
 #[derive(Clone, Default)]
 struct Column {
-    /// Whether its heading says that it has symbols, a cell of it has named the market, or the price
-    /// has leapt as its word changed.
+    /// Whether its heading says that it has symbols, a cell of it has named the market, or one name
+    /// has followed another in it.
     has_symbols: bool,
+    is_harmless: bool,
     last: String,
     /// The latest two different cells.
     change: Option<(String, String)>,
+}
+
+/// Whether a cell could be a market's name, such as `Ether` or `1INCH`, but not `1.2K` or a date.
+fn is_name(cell: &str) -> bool {
+    let letters =
+        cell.trim_start_matches(char::is_numeric).chars().take_while(|c| c.is_alphabetic());
+    let is_time = |order: &DateOrder| TimeReader::new(*order).read(cell).is_ok();
+    (cell.starts_with(char::is_alphabetic) || letters.count() >= 3)
+        && !HARMLESS_WORDS.iter().any(|word| cell.eq_ignore_ascii_case(word))
+        && !DateOrder::value_variants().iter().any(is_time)
 }
 
 impl Symbols {
@@ -46,20 +71,16 @@ impl Symbols {
         let column = |heading| {
             let heading = plain(heading);
             let mut stems = ENDINGS.iter().filter_map(|ending| heading.strip_suffix(ending));
-            Column { has_symbols: stems.any(|it| HEADINGS.contains(&it)), ..Column::default() }
+            Column {
+                has_symbols: stems.any(|it| HEADINGS.contains(&it)),
+                is_harmless: HARMLESS_HEADINGS.contains(&&*heading),
+                ..Column::default()
+            }
         };
-        let columns = first.iter().map(column).collect();
-        Self { market: market.to_ascii_uppercase(), columns, last_price: Price::ZERO }
+        Self { market: market.to_ascii_uppercase(), columns: first.iter().map(column).collect() }
     }
 
-    /// Takes each row with its price, which is zero if it is missing.
-    pub fn require_one(&mut self, row: &StringRecord, price: Price) -> Result<(), String> {
-        let (low, high) = (price.min(self.last_price), price.max(self.last_price));
-        let has_leapt = low > Price::ZERO && high.0 - low.0 > low.0 / 2;
-        if price > Price::ZERO {
-            self.last_price = price;
-        }
-        let is_word = |it: &str| it.starts_with(char::is_alphabetic) && !it.contains(' ');
+    pub fn require_one(&mut self, row: &StringRecord) -> Result<(), String> {
         let is_value = |it: &(_, &str)| !it.1.is_empty() && !is_missing(it.1);
         for (column, cell) in self.columns.iter_mut().zip(row).filter(is_value) {
             let start = cell.get(..self.market.len()).unwrap_or_default();
@@ -68,13 +89,13 @@ impl Symbols {
             column.has_symbols |= names_market && !cell.contains(' ');
             if !column.last.eq_ignore_ascii_case(cell) {
                 let last = std::mem::replace(&mut column.last, cell.to_owned());
-                column.has_symbols |= has_leapt && is_word(&last) && is_word(cell);
+                column.has_symbols |= !column.is_harmless && is_name(cell) && is_name(&last);
                 column.change = (!last.is_empty()).then(|| (last, cell.to_owned()));
             }
             if let (true, Some((one, other))) = (column.has_symbols, &column.change) {
                 return Err(format!(
-                    "there are rows for both {one:?} and {other:?}; keep only one market's, or \
-                     remove that column if it names none"
+                    "there are rows for both {one:?} and {other:?}; keep only one market's. If that \
+                     column names no market, remove it or call it `note`"
                 ));
             }
         }

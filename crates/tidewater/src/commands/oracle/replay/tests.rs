@@ -112,14 +112,39 @@ fn a_file_that_would_be_misread_is_refused() {
     assert_eq!(rows.as_deref(), Ok(r#"0s {"BTC": 5}, 1day {"BTC": 6}"#));
 }
 
-/// A known issue: nothing tells this column from one such as `side`, whose words change too.
 #[test]
-#[should_panic(expected = "two markets were read as one")]
 fn a_file_that_mixes_two_markets_of_much_the_same_price_is_refused() {
     let read_under =
         |heading| read(&format!("time,{heading},price\n1,Bitcoin,90\n2,Ether,80\n"), &btc());
     assert!(read_under("symbol").unwrap_err().contains("there are rows for both"));
     assert!(read_under("wer").is_err(), "two markets were read as one");
+    for names in [["Bitcoin Cash", "Ether Classic"], ["1INCH", "XRP"], ["NYSE:A", "NYSE:B"]] {
+        let text = format!("1760128200,5,9,1,6,{}\n1760128260,5,9,1,6,{}\n", names[0], names[1]);
+        assert!(read(&text, &btc()).unwrap_err().contains("there are rows for both"), "{text}");
+    }
+}
+
+#[test]
+fn words_that_name_no_market_may_change() {
+    for (heading, [one, other]) in [
+        ("note", ["opening", "halt"]),
+        ("type", ["Buy", "Sell"]),
+        ("isBuyerMaker", ["True", "False"]),
+        ("Vol.", ["1.2K", "950M"]),
+        ("closed", ["\"Oct 10, 2025\"", "\"Oct 11, 2025\""]),
+    ] {
+        let text =
+            format!("time,{heading},price\n1760128200,{one},116955\n1760128260,{other},116896.5\n");
+        assert_eq!(read(&text, &btc()).as_deref(), Ok(CLEAN), "{text:?}");
+    }
+}
+
+/// A known issue: nothing tells such numbers from a volume or a count of trades.
+#[test]
+#[should_panic(expected = "two markets were read as one")]
+fn a_file_that_names_two_markets_by_number_under_an_unknown_heading_is_refused() {
+    let read = read("time,wer,price\n1,1027,90\n2,1839,80\n", &btc());
+    assert!(read.is_err(), "two markets were read as one");
 }
 
 #[test]
