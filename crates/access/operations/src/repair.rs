@@ -11,10 +11,10 @@ use wire::*;
 
 use crate::{Card, Error, Result, files};
 
-/// How long a ledger has to say which keys are retired. One of version 2 never does.
+/// How long a ledger has to say which keys are retired, or to show that it is of version 2.
 const KEYS_WAIT: Duration = Duration::from_secs(3);
 /// A repair of another link may rotate this one before the venue runs its half. That must not use up
-/// this repair's epoch, or the peer would take the old lanes for the new.
+/// this repair's epoch, or the peer would take the old lanes for the new. Version 2 leaves no room.
 const EPOCHS_AHEAD: u32 = 100;
 /// The field of a half's file that names its ledger. Every collateral ledger's half has the same peer.
 const LEDGER: &str = "ledger";
@@ -40,6 +40,13 @@ impl End {
         Ok(Self { ledger: ledger.clone(), view, link })
     }
 
+    /// If so, its party draws up the repair, and reads its half, with that version's program.
+    pub async fn runs_version_2(&self) -> Result<bool> {
+        let are_old = self.ledger.runs_version_2(KEYS_WAIT).await.into_iter().flatten();
+        let cause = format!("no replica of {} said which version it runs", self.ledger.name());
+        Ok(are_old.reduce(|one, other| one && other).ok_or(Refusal::unavailable(cause))?)
+    }
+
     async fn totals(&self) -> Result<TotalsByOwner> {
         let (mut totals, mut after) = (TotalsByOwner::default(), None);
         loop {
@@ -56,6 +63,13 @@ impl End {
     fn keys_with(&self, cards: &[Card]) -> Result<KeySet> {
         let own = cards.iter().filter(|it| it.seat_in(&self.view).is_some());
         Card::seat_keys(&Vec::from_iter(own.cloned()), &self.view, self.link.own_keys)
+    }
+
+    /// Whether both ends have run a half with the same keys, but from plans that differ.
+    pub fn is_at_odds_with(&self, peer: &Self) -> bool {
+        let (own, its) = (&self.link, &peer.link);
+        (own.own_keys, own.peer_keys) == (its.peer_keys, its.own_keys)
+            && own.lane_epoch != its.lane_epoch
     }
 
     fn last_epoch(&self) -> u32 {
@@ -82,7 +96,12 @@ impl End {
 
 /// The venue's half and the collateral ledger's. `cards` hold a new link key for all ten replicas.
 /// The plan is the same after one end has run its half, so the parties need not draw it up together.
-pub async fn plan(ends: &[End; 2], cards: &[Card], cash_max: Usd) -> Result<[Repair; 2]> {
+pub async fn plan(
+    ends: &[End; 2],
+    cards: &[Card],
+    cash_max: Usd,
+    has_version_2: bool,
+) -> Result<[Repair; 2]> {
     let [venue, home] = ends;
     Refusal::unless(cash_max >= Usd::ZERO, "the limit on cash cannot be negative")?;
     let (venue_keys, home_keys) = (venue.keys_with(cards)?, home.keys_with(cards)?);
@@ -93,7 +112,8 @@ pub async fn plan(ends: &[End; 2], cards: &[Card], cash_max: Usd) -> Result<[Rep
     } else {
         venue.require_new(&venue_keys)?;
         home.require_new(&home_keys)?;
-        venue.last_epoch().max(home.last_epoch()).saturating_add(EPOCHS_AHEAD)
+        let ahead = if has_version_2 { 1 } else { EPOCHS_AHEAD };
+        venue.last_epoch().max(home.last_epoch()).saturating_add(ahead)
     };
     let half = |end: &End, own_keys, peer_keys| Repair {
         peer: end.link.peer,
@@ -124,10 +144,12 @@ pub async fn require_unretired(ends: [&Ledger; 2], half: &Repair) -> Result<()> 
     }
 }
 
-/// Writes `ledger`'s half to a new file.
-pub fn write_half(path: &Path, ledger: &Ledger, half: &Repair) -> Result<()> {
+/// Writes a half to a new file. It names its `ledger`, unless version 2 must read it.
+pub fn write_half(path: &Path, ledger: Option<&Ledger>, half: &Repair) -> Result<()> {
     let mut fields = serde_json::to_value(half).expect("every field has a JSON form");
-    fields[LEDGER] = ledger.name().into();
+    if let Some(ledger) = ledger {
+        fields[LEDGER] = ledger.name().into();
+    }
     files::create(path, &files::to_json(&fields))
 }
 

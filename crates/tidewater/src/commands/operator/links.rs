@@ -104,7 +104,11 @@ fn describe(end: &End, peer: &End) -> String {
         // A restore can take the peer back to before a repair that ended long ago.
         let went_back =
             peer.link.frozen.as_ref().is_some_and(|it| it.cause == FreezeCause::Restored);
-        return if end.link.lane_epoch > peer.link.lane_epoch && (end.link.restating || !went_back) {
+        return if end.is_at_odds_with(peer) {
+            format!(
+                "{name} and {peer_name} ran halves of different plans. Start again, with new cards."
+            )
+        } else if end.link.lane_epoch > peer.link.lane_epoch && (end.link.restating || !went_back) {
             format!("{name} has run its half of a repair, and {peer_name} has not.")
         } else if end.link.restating {
             format!(
@@ -147,7 +151,8 @@ impl PlanRepair {
     pub async fn run(self, output: Output) -> Outcome {
         files::require_absent(&self.out)?;
         let (cards, ends) = (read_cards(&self.cards)?, self.link.ends().await?);
-        let halves = repair::plan(&ends, &cards, self.cash_max).await?;
+        let are_old = [ends[0].runs_version_2().await?, ends[1].runs_version_2().await?];
+        let halves = repair::plan(&ends, &cards, self.cash_max, are_old.contains(&true)).await?;
         let (at_stake, limit) = (repair::cash_at_stake(&ends).await?, self.cash_max);
         cluster::files::create_folder(&self.out)?;
         let mut text =
@@ -158,10 +163,10 @@ impl PlanRepair {
         }
         text += "\nEach party now signs and submits its half:";
         let mut paths = vec![];
-        for (end, half) in ends.iter().zip(halves) {
+        for ((end, half), is_old) in ends.iter().zip(halves).zip(are_old) {
             let name = end.ledger.name();
             let path = self.out.join(format!("{name}.json"));
-            repair::write_half(&path, &end.ledger, &half)?;
+            repair::write_half(&path, (!is_old).then_some(&end.ledger), &half)?;
             let path = path.display().to_string();
             text += &format!("\n  tidewater operator propose --ledger {name} … repair-link {path}");
             paths.push(path);

@@ -369,6 +369,34 @@ async fn a_history_and_feeds_go_on_by_themselves_after_the_venue_is_restored() {
 }
 
 #[tokio::test]
+async fn a_repair_with_a_party_on_version_2_is_planned_as_that_version_does() {
+    use operations::repair::{self, End};
+    let rig = Rig::start().await;
+    let make_key = r#"tidewater operator new-link-key --keys "$KEYS" --out "$LEDGER-$SEAT.card""#;
+    let mut cards = vec![];
+    for (ledger, seat) in [VENUE, SALTMARSH].into_iter().flat_map(|it| (0..5).map(move |n| (it, n)))
+    {
+        run(&rig.shell, make_key, &machine(&rig, ledger, seat)).await;
+        let card = rig.shell.path().join(format!("{}-{seat}.card", rig.ledger(ledger).name()));
+        cards.push(operations::files::read_toml(&card).unwrap());
+    }
+    let ends = End::both(rig.ledger(VENUE), rig.ledger(SALTMARSH)).await.unwrap();
+    assert!(!ends[1].runs_version_2().await.unwrap());
+    let [own, _] = repair::plan(&ends, &cards, Usd::ZERO, false).await.unwrap();
+    let [_, old] = repair::plan(&ends, &cards, Usd::ZERO, true).await.unwrap();
+    assert_eq!((own.epoch, old.epoch), (100, 1));
+    let path = rig.shell.path().join("half.json");
+    repair::write_half(&path, None, &old).unwrap();
+    assert_eq!(serde_json::from_slice::<Repair>(&fs::read(path).unwrap()).unwrap(), old);
+
+    for (ledger, repair) in [(VENUE, own), (SALTMARSH, old)] {
+        rig.operate(ledger, Operation::RepairLink { repair: Box::new(repair) }).await.unwrap();
+    }
+    let evidence = rig.shell.text("operator evidence saltmarsh").await;
+    assert!(evidence.contains("ran halves of different plans"), "{evidence}");
+}
+
+#[tokio::test]
 async fn a_receipt_from_after_a_repair_is_checked_with_the_deployment_file_alone() {
     let rig = Rig::start().await;
     start_gateway(&rig).await;
