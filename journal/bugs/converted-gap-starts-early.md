@@ -6,6 +6,7 @@
 
 **Cause:** Earlier formats stored the block numbers of a gap, but not the time at which it began.
 
-**Fix:** None. The file does not have that time, and a later guess could hide what moved in the gap.
+**Fix:** None is possible. Blocks with no entry left nothing in the file, so two histories whose gaps began at different times can have the same file. The
+replicas have dropped those blocks, which are older than the gap's. Any later guess would state a range in which something may have moved, and a refusal is safe.
 
 **Test:** `a_converted_history_states_a_range_that_ended_before_its_gap` in `history`, which is expected to fail.

@@ -11,11 +11,8 @@ numbers the others used again.
 **Fix:** The history keeps where each term began. At a restore it reads the ledger's last 4,096 kept blocks, and goes back to before the first of
 another term. Where a term is not known, as in summaries and released files, it compares stamps and entries.
 
-**Cost:** One more read at a restore. If the ledger has dropped those blocks too, they cannot be compared, and the gap is named from `kept` on.
+**Cost:** One more read at a restore. If the ledger has dropped those blocks too, they cannot be compared, and are [named as a gap](uncompared-blocks-stand-outside-the-gap.md).
 
 **What failed on the way:** Comparing only the first block of each of the history's terms misses a survivor whose own term began in the middle of one.
 
 **Test:** `blocks_that_a_restore_kept_by_their_numbers_alone_are_undone` in `history`.
-
-**Still open:** A lost entry in blocks that could not be compared is neither undone nor in the gap.
-`a_lost_block_that_could_not_be_compared_is_undone_or_in_a_gap` in `history` is expected to fail.

@@ -8,8 +8,8 @@ use axum::extract::{FromRef, Request, State};
 use axum::http::HeaderValue;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, IntoResponseParts, Response, ResponseParts};
-use gateway::Gateway;
 use gateway::limits::PATIENCE;
+use gateway::{Gateway, HistoryState};
 use history::History;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
@@ -30,7 +30,7 @@ const CATCH_UP_POLL: Duration = Duration::from_millis(5);
 #[must_use]
 pub enum Reach {
     Current,
-    /// A ledger was silent, so whatever it has done since the last block stored is missing.
+    /// A ledger is silent, ahead of the history or not in the deployment file, so blocks are missing.
     StoredOnly,
 }
 
@@ -122,6 +122,10 @@ impl IntoResponseParts for Reach {
 
 /// Marks the answers of routes that wait for no ledger.
 pub async fn mark_reach(State(gateway): State<Gateway>, request: Request, next: Next) -> Response {
-    let reach = if gateway.hears_all().await { Reach::Current } else { Reach::StoredOnly };
+    let is_current = gateway.hears_all().await
+        && (gateway.history_status())
+            .is_some_and(|ledgers| ledgers.iter().all(|it| it.state == HistoryState::Current))
+        && !gateway.lacks_a_ledger().await;
+    let reach = if is_current { Reach::Current } else { Reach::StoredOnly };
     (reach, next.run(request).await).into_response()
 }

@@ -59,15 +59,22 @@ impl Archive {
         Ok((reports.await?, rest))
     }
 
-    /// The account's orders that traded, and then ended in blocks that the history missed.
-    async fn ended_unseen(&self, account: Key) -> Result<Vec<OrderReport>, Problem> {
-        if self.history()?.unsettled_orders(account).is_empty() {
-            return Ok(vec![]);
+    /// What it takes to list the account's orders that traded, and ended in blocks that were missed.
+    async fn ended_unseen(&self, account: Key) -> Result<Finished, Problem> {
+        if self.history()?.unsettled_orders(account).is_empty()
+            && !self.read(move |history| history.has_stray_fills(account)).await?
+        {
+            return Ok(Finished::default());
         }
         let ids = |all: &[OpenOrder]| Ok((vec![], BTreeSet::from_iter(all.iter().map(|it| it.id))));
         let (_, open) = self.confirmed(account, ids).await?;
         let unsettled = self.history()?.unsettled_orders(account).into_iter();
-        Ok(unsettled.filter(|it| !open.contains(&it.id)).map(OrderReport::ended).collect())
+        let ended = unsettled.filter(|it| !open.contains(&it.id)).map(OrderReport::ended);
+        Ok(Finished {
+            ended_unseen: ended.collect(),
+            still_open: Some(open),
+            ..Finished::default()
+        })
     }
 }
 
@@ -145,8 +152,7 @@ async fn finished_orders(
         Reach::StoredOnly => None,
     };
     let reach = if ended.is_some() { reach } else { Reach::StoredOnly };
-    let ended_unseen = ended.transpose()?.unwrap_or_default();
-    let wanted = Finished { market, period, only_traded, ended_unseen };
+    let wanted = Finished { market, period, only_traded, ..ended.transpose()?.unwrap_or_default() };
     let page = archive.page(paging, move |it, paging| it.finished_orders(account, wanted, paging));
     Ok((reach, page.await?))
 }

@@ -82,7 +82,8 @@ async fn statement(
     let period = period.check()?;
     let closing = timeout(VENUE_WAIT, closing(&archive, account)).await.ok().transpose()?;
     let headers =
-        headers(&archive, period, &[(LedgerId::VENUE, closing.as_ref().map(|it| it.at))]).await?;
+        headers(&archive, period, &[(LedgerId::VENUE, closing.as_ref().map(|it| it.at))], false)
+            .await?;
     let statement = archive.read(move |it| it.statement(account, period, closing)).await?;
     Ok((headers, body(archive, statement, ending).await?))
 }
@@ -95,7 +96,7 @@ async fn statement(
         ("tidewater-end-mark" = Option<bool>, Header, description = "End a whole statement with the line `#end`")),
     responses((status = OK, body = str, content_type = "text/csv", headers(
         ("tidewater-history-gaps" = u32, description = "Runs of blocks not stored"),
-        ("tidewater-history-only" = bool, description = "A ledger was silent, so its part ends at the last block stored"),
+        ("tidewater-history-only" = bool, description = "A ledger was silent, so its part ends at the last block stored, or is not in the gateway's deployment file"),
     )), (status = UNPROCESSABLE_ENTITY, body = Problem, description = "It would end within a gap")))]
 async fn collateral_statement(
     State(archive): State<Archive>,
@@ -105,9 +106,11 @@ async fn collateral_statement(
 ) -> Result<impl IntoResponse, Problem> {
     let period = period.check()?;
     let homes = Vec::from_iter(archive.gateway.deployment().ledger_ids().skip(1));
-    let closings = join_all(homes.iter().map(|home| holdings(&archive, *home, owner))).await;
+    let closings = join_all(homes.iter().map(|home| holdings(&archive, *home, owner)));
+    let (closings, lacks_a_ledger) = tokio::join!(closings, archive.gateway.lacks_a_ledger());
     let ends = closings.iter().map(|it| it.as_ref().map(|(at, _)| *at));
-    let headers = headers(&archive, period, &Vec::from_iter(homes.into_iter().zip(ends))).await?;
+    let ends = Vec::from_iter(homes.into_iter().zip(ends));
+    let headers = headers(&archive, period, &ends, lacks_a_ledger).await?;
     let statement =
         archive.read(move |it| it.collateral_statement(owner, period, closings)).await?;
     Ok((headers, body(archive, statement, ending).await?))
@@ -118,6 +121,7 @@ async fn headers(
     archive: &Archive,
     period: Period,
     ends: &[(LedgerId, Option<BlockInfo>)],
+    lacks_a_ledger: bool,
 ) -> Result<[(&'static str, String); 3], Problem> {
     for &(ledger, end) in ends {
         if let Some(at) = end {
@@ -126,10 +130,11 @@ async fn headers(
     }
     let history = archive.history()?;
     let gaps: usize = ends.iter().map(|(id, _)| history.gaps_within(*id, period)).sum();
+    let is_partial = lacks_a_ledger || ends.iter().any(|(_, end)| end.is_none());
     Ok([
         (CONTENT_TYPE.as_str(), "text/csv".to_owned()),
         (GAPS_HEADER, gaps.to_string()),
-        (HISTORY_ONLY_HEADER, ends.iter().any(|(_, end)| end.is_none()).to_string()),
+        (HISTORY_ONLY_HEADER, is_partial.to_string()),
     ])
 }
 

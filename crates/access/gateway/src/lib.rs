@@ -156,6 +156,17 @@ impl Gateway {
                 && self.needed().await.is_ok_and(|it| it.into_iter().all(is_heard))
     }
 
+    /// Whether the venue names a ledger that was added after this gateway's deployment file was written.
+    pub async fn lacks_a_ledger(&self) -> bool {
+        let venue = self.venue().query(wire::Query::Ledger, wire::stream::Consistency::Committed);
+        let Ok(Ok(client::At { value: wire::View::Ledger(venue), .. })) =
+            tokio::time::timeout(SURVEY_TIME, venue).await
+        else {
+            return false;
+        };
+        venue.links.iter().any(|link| self.upstream(link.peer).is_err())
+    }
+
     /// Fails if it hears no ledger at all, which most likely means that it is cut off itself.
     pub fn require_any_heard(&self) -> Result<(), Refusal> {
         let is_any_heard = self.0.upstreams.iter().any(|it| it.require_heard().is_ok());

@@ -3,6 +3,8 @@
 //! A restore names the last block that it kept. But the log that survived may end in blocks that
 //! had never committed, while the replicas that were lost went on and gave their numbers to others.
 //! So the blocks up to that one are compared: by their terms, or else by their stamps and entries.
+//! Two logs that have one block in common have all earlier ones in common too. If the ledger has
+//! dropped every block that could show that, the history keeps its entries and names a gap.
 
 use std::collections::BTreeMap;
 
@@ -10,6 +12,7 @@ use rusqlite::Connection;
 use wire::{LedgerId, Record, Restore, Stamp};
 
 use crate::entry::{Subject, filing};
+use crate::progress::At;
 use crate::reader::Index;
 use crate::{Blocks, Error, History};
 
@@ -50,13 +53,44 @@ fn in_doubt(kept: u64) -> Blocks {
     Blocks { after: kept.saturating_sub(COMPARED_BLOCKS), through: kept }
 }
 
+/// Where a history and its restored ledger part.
+pub(crate) struct Fork {
+    /// The last block before the first that is known to differ.
+    pub kept: u64,
+    /// The last block that they surely share, if those from there to `kept` could not be compared.
+    pub sure: Option<At>,
+}
+
+pub(crate) fn find(
+    database: &Connection,
+    index: &Index,
+    ledger: LedgerId,
+    restores: &[Restore],
+    outlines: &[Outline],
+) -> Result<Fork, Error> {
+    let own = &index.ledgers[ledger.index()];
+    let (numbered, mut has_match) = (own.kept_by(restores), false);
+    let kept = last_shared(database, index, ledger, numbered, outlines, &mut has_match)?;
+    // Whole records with no summaries before them start at a snapshot, whose blocks had committed.
+    let starts_at_snapshot = outlines.first().is_some_and(|it| it.term.is_some());
+    let compared_after = outlines.first().map_or(kept, |it| it.previous.min(kept));
+    let committed = own.least_kept(restores).map_or(kept, |it| in_doubt(it).after);
+    if has_match || starts_at_snapshot && kept == numbered || compared_after <= committed {
+        return Ok(Fork { kept, sure: None });
+    }
+    let blocks = Blocks { after: committed, through: kept };
+    let stamp = stamps_of_entries(database, index, ledger, blocks)?.1;
+    Ok(Fork { kept, sure: Some((committed, stamp)) })
+}
+
 /// The last block, up to `kept`, before the first that differs from the ledger's.
-pub(crate) fn last_shared(
+fn last_shared(
     database: &Connection,
     index: &Index,
     ledger: LedgerId,
     kept: u64,
     outlines: &[Outline],
+    has_match: &mut bool,
 ) -> Result<u64, Error> {
     let (own, mut stamps) = (&index.ledgers[ledger.index()], None);
     for block in outlines.iter().take_while(|block| block.previous < kept) {
@@ -64,11 +98,12 @@ pub(crate) fn last_shared(
             if term != own_term || block.number > kept {
                 return Ok(block.previous);
             }
+            *has_match = true;
             continue;
         }
         let stamps = match &stamps {
             Some(stamps) => stamps,
-            None => stamps.insert(stamps_of_entries(database, index, ledger, in_doubt(kept))?),
+            None => stamps.insert(stamps_of_entries(database, index, ledger, in_doubt(kept))?.0),
         };
         if let Some((skipped, _)) = stamps.range(block.previous + 1..block.number).next() {
             return Ok(skipped - 1);
@@ -78,29 +113,31 @@ pub(crate) fn last_shared(
         if is_stored && stamps.get(&block.number) != block.has_entries.then_some(&block.stamp) {
             return Ok(block.number - 1);
         }
+        *has_match |= is_stored && block.has_entries;
     }
     Ok(kept)
 }
 
-/// The stamp of each of `blocks` in which an account has an entry. It reads all later entries.
+/// The stamp of each of `blocks` in which an account has an entry, and that of the last entry
+/// before them. It reads all later entries.
 fn stamps_of_entries(
     database: &Connection,
     index: &Index,
     ledger: LedgerId,
     blocks: Blocks,
-) -> Result<BTreeMap<u64, Stamp>, Error> {
+) -> Result<(BTreeMap<u64, Stamp>, Stamp), Error> {
     let mut stamps = BTreeMap::new();
     for row in index.extent.rows_after(database, 0).rev() {
         let row = row?;
         let stands = row.label.ledger == ledger && !index.ledgers[ledger.index()].is_undone(&row);
         if stands && matches!(row.label.subject, Subject::Account(_)) {
             if row.label.block <= blocks.after {
-                break;
+                return Ok((stamps, row.label.stamp));
             }
             stamps.extend(
                 Some((row.label.block, row.label.stamp)).filter(|it| it.0 <= blocks.through),
             );
         }
     }
-    Ok(stamps)
+    Ok((stamps, Stamp(0)))
 }

@@ -10,7 +10,7 @@ use crate::row::Row;
 use crate::{Error, Filter, Page, Period};
 
 /// A page ends early once this many entries have been looked at, which takes about 0.1 s.
-const SCANNED_MAX: usize = 50_000;
+pub(crate) const SCANNED_MAX: usize = 50_000;
 
 /// A subject's entries, or those that a filter admits.
 #[derive(Clone, Copy)]

@@ -25,14 +25,15 @@ pub struct Coverage {
     /// That block's stamp.
     #[serde(default)]
     pub stamp: Stamp,
-    /// Blocks that the replicas had discarded before this history could read them.
+    /// Blocks that the replicas had discarded before this history could read them, or compare
+    /// them with its own after a restore.
     pub gaps: Vec<Blocks>,
     /// Blocks that were stored, and then lost when the ledger was restored from a backup. Their
     /// entries are marked `undone`, and later blocks have taken their numbers.
     #[serde(default)]
     pub undone: Vec<Blocks>,
-    /// Blocks that came as summaries. They have all their entries, but an order that was placed in
-    /// them and traded is found only by its id or client id, and one that did not trade is not.
+    /// Blocks that came as summaries. They have all their entries, but an order that was placed and
+    /// ended in them has only its fills, and no report if it did not trade.
     #[serde(default)]
     pub summarised: Vec<Blocks>,
 }
@@ -60,6 +61,11 @@ pub(crate) struct Progress {
     pub summarised: Vec<(Blocks, Stamp)>,
     /// For each of the newest terms, the block before it. Blocks in a gap or a summary have no term.
     pub terms: Vec<(u64, Option<u64>)>,
+    /// After a restore that left no block to compare: the last one that is surely the ledger's. A gap
+    /// that comes next begins there. If none does, the ledger's records start at a backup's snapshot.
+    pub uncompared: Option<At>,
+    /// The last stamp that an earlier format stored. It kept no note of a client id's reuse.
+    pub converted: Option<Stamp>,
 }
 
 /// Blocks that are missing, and when they were.
@@ -117,12 +123,13 @@ impl Progress {
         if let Some(gap) = self.gaps.last_mut().filter(|gap| gap.next.0 > self.through) {
             gap.next = next;
         }
+        let uncompared = self.uncompared.take();
         if previous > self.through {
             // Just after a restore, the stamp is that of a lost block.
             let is_rewound = self.undone.last().is_some_and(|it| it.blocks.after == self.through);
             let start = if is_rewound { Stamp(0) } else { self.stamp };
-            let blocks = Blocks { after: self.through, through: previous };
-            self.gaps.push(Gap { blocks, start, next });
+            let sure = uncompared.filter(|it| it.0 < self.through);
+            self.add_gap(sure.unwrap_or((self.through, start)), previous, next);
             self.enter_term(None);
             (self.through, self.orders_missed) =
                 (previous, self.orders_missed.max(Some(self.stamp)));
@@ -139,6 +146,16 @@ impl Progress {
         true
     }
 
+    /// Adds the gap from block `after` on, which takes in any that it overlaps.
+    pub fn add_gap(&mut self, (after, start): At, through: u64, next: At) {
+        let mut gap = Gap { blocks: Blocks { after, through }, start, next };
+        while let Some(inner) = self.gaps.pop_if(|it| it.blocks.through > after) {
+            gap.blocks.after = gap.blocks.after.min(inner.blocks.after);
+            gap.start = gap.start.min(inner.start);
+        }
+        self.gaps.push(gap);
+    }
+
     /// Notes the term of the blocks that follow the last one stored.
     fn enter_term(&mut self, term: Option<u64>) {
         if self.terms.last().and_then(|(_, last)| *last) != term {
@@ -153,13 +170,18 @@ impl Progress {
     }
 
     /// The last stored block whose number the ledger's `restores` have not given out again.
+    pub fn kept_by(&self, restores: &[Restore]) -> u64 {
+        self.least_kept(restores).map_or(self.through, |kept| kept.min(self.through))
+    }
+
+    /// The last block that all the new ones of `restores` kept, if there are any.
     ///
     /// A restore that only the history knows of counts too: the ledger then came from a backup
     /// that was taken before it, and so has none of the blocks that followed it.
-    pub fn kept_by(&self, restores: &[Restore]) -> u64 {
+    pub fn least_kept(&self, restores: &[Restore]) -> Option<u64> {
         let shared = self.restores.iter().zip(restores).take_while(|(own, its)| own == its).count();
         let differing = self.restores[shared..].iter().chain(&restores[shared..]);
-        differing.map(|restore| restore.kept).fold(self.through, u64::min)
+        differing.map(|restore| restore.kept).min()
     }
 
     /// Moves back to block `kept`.

@@ -12,7 +12,7 @@ use crate::checkpoint::{Checkpointer, WAITING_PAGES};
 use crate::extent::Extent;
 use crate::fees::FEES;
 use crate::filer::Filer;
-use crate::fork::{Outline, last_shared};
+use crate::fork::{self, Fork, Outline};
 use crate::heads::{HEADS, Heads, SAVING_ENTRIES, Saving};
 use crate::keys::KeyChange;
 use crate::orders::filing::{TradedIds, file_orders};
@@ -192,9 +192,14 @@ impl Writer {
     ) -> Result<(), Error> {
         let (batch, index) = (self.database.transaction()?, self.history.index().read());
         let before = &index.ledgers[ledger.index()];
-        let kept = last_shared(&batch, &index, ledger, before.kept_by(restores), outlines)?;
+        let Fork { kept, sure } = fork::find(&batch, &index, ledger, restores, outlines)?;
         let mut after = Progress { restores: restores.to_vec(), ..before.clone() };
         after.rewind(kept, index.heads.last);
+        match sure {
+            Some(sure) if outlines.is_empty() => after.uncompared = after.uncompared.or(Some(sure)),
+            Some(sure) => after.add_gap(sure, kept, (u64::MAX, before.stamp)),
+            None => {}
+        }
         after.save(&batch, ledger)?;
         let (mut extent, mut replaced) = (index.extent.clone(), None);
         if ledger == LedgerId::VENUE && after.through < before.through {

@@ -1,6 +1,7 @@
 //! Finds and lists orders, among the recent ones and the entries.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use rusqlite::Connection;
 use wire::*;
@@ -8,7 +9,7 @@ use wire::*;
 use super::index::rows_named;
 use super::{OrderReport, OrderStatus};
 use crate::entry::Subject;
-use crate::list::{List, Scanned};
+use crate::list::{List, SCANNED_MAX, Scanned};
 use crate::progress::Progress;
 use crate::row::Row;
 use crate::{Error, Filter, History, Page, Paging, Period};
@@ -21,6 +22,9 @@ pub struct Finished {
     pub only_traded: bool,
     /// Those of its [unsettled](History::unsettled_orders) orders that the venue no longer has.
     pub ended_unseen: Vec<OrderReport>,
+    /// The orders that the venue has. Without them, none that is known only by its
+    /// [fills](History::has_stray_fills) is listed.
+    pub still_open: Option<BTreeSet<OrderId>>,
 }
 
 impl History {
@@ -38,9 +42,12 @@ impl History {
             if !is_sure {
                 found = self.newest_order(database, &venue, account, name, found)?;
             }
-            // A newer order may have taken its client id in blocks that were missed.
+            // A newer order may have taken its client id in blocks that were missed, or have been
+            // forgotten by an earlier format.
             let may_be_older = |order: &OrderReport| {
-                name != OrderRef::Id(order.id) && Some(order.updated) <= venue.orders_missed
+                let forgotten = venue.converted.filter(|_| recent.is_none());
+                name != OrderRef::Id(order.id)
+                    && Some(order.updated) <= venue.orders_missed.max(forgotten)
             };
             let found = found.map(|it| self.with_strays(database, &venue, account, it));
             Ok(found
@@ -57,11 +64,17 @@ impl History {
         traded.filter(|order| order.status == OrderStatus::Unknown).collect()
     }
 
+    /// Whether the account has had a fill of an order whose placing was missed.
+    pub fn has_stray_fills(&self, account: Key) -> Result<bool, Error> {
+        let list = List::whole(Subject::StrayFills(account));
+        self.read(|database| Ok(self.head(database, list)? != 0))
+    }
+
     /// The orders that ended within a period, last first. `before` and `next` are stamps.
     pub fn finished_orders(
         &self,
         account: Key,
-        Finished { market, period, only_traded, ended_unseen }: Finished,
+        Finished { market, period, only_traded, ended_unseen, still_open }: Finished,
         paging: Paging,
     ) -> Result<Page<OrderReport>, Error> {
         let to = period.to.into_iter().chain(paging.before.map(Stamp)).min();
@@ -71,7 +84,7 @@ impl History {
             filter: Filter { kind: None, market, period },
         };
         let is_wanted = |it: &OrderReport| {
-            (!only_traded || it.has_traded())
+            (!only_traded || it.has_traded() || it.partial)
                 && period.contains(it.updated)
                 && market.is_none_or(|market| market == it.order.market)
         };
@@ -85,10 +98,16 @@ impl History {
 
             let Scanned { rows, stopped_at } = list.scan(database, head, 0, size)?;
             let mut next = stopped_at.map(|row| row.label.stamp);
-            items.retain(|order| Some(order.updated) >= next);
             for row in rows.iter().filter(|row| !venue.is_undone(row)) {
                 items.push(decode(&row.body)?);
             }
+            if let Some(open) = still_open {
+                let (strays, since) =
+                    self.stray_orders(database, &venue, account, list.filter, open, size)?;
+                items.extend(strays);
+                next = next.max(since);
+            }
+            items.retain(|order| Some(order.updated) >= next);
             items.sort_unstable_by_key(|order| Reverse((order.updated, order.id)));
             // Orders that ended unseen may share a stamp, and a page cannot end between them.
             if let Some(last) = items.get(size as usize - 1).map(|order| order.updated)
@@ -98,10 +117,54 @@ impl History {
                 next = Some(last);
             }
             let items = items.into_iter().map(|it| self.with_strays(database, &venue, account, it));
-            let items = items.collect::<Result<_, _>>()?;
+            let mut items: Vec<_> = items.collect::<Result<_, _>>()?;
+            items.retain(|order| !only_traded || order.has_traded());
             let coverage = vec![venue.coverage_of(LedgerId::VENUE, period)];
             Ok(Page { items, next: next.map(|stamp| stamp.0), coverage })
         })
+    }
+
+    /// About `count` of the orders that have fills and no report, but for those to `skip`. Each is dated
+    /// by its last fill. If there may be more, it also gives the stamp that these go back to.
+    fn stray_orders(
+        &self,
+        database: &Connection,
+        venue: &Progress,
+        account: Key,
+        filter: Filter,
+        mut skip: BTreeSet<OrderId>,
+        count: u32,
+    ) -> Result<(Vec<OrderReport>, Option<Stamp>), Error> {
+        let list = List { subject: Subject::StrayFills(account), filter };
+        let (mut id, mut orders) = (self.head(database, list)?, vec![]);
+        let (mut reached, mut looked_at) = (None, 0);
+        while id != 0 {
+            let row = list.row(database, id)?;
+            id = list.after(database, &row)?;
+            if !filter.admits(&row.label) || venue.is_undone(&row) {
+                continue;
+            }
+            // A page cannot end within a block.
+            let is_full = orders.len() >= count as usize || looked_at >= SCANNED_MAX;
+            if is_full && Some(row.label.stamp) < reached {
+                return Ok((orders, reached));
+            }
+            (reached, looked_at) = (Some(row.label.stamp), looked_at + 1);
+            let order =
+                OrderReport::of_stray(&decode(&row.body)?, row.label.block, row.label.stamp);
+            if !skip.insert(order.id) {
+                continue;
+            }
+            let name = OrderRef::Id(order.id);
+            let recent = self.index().read().orders.find(account, name);
+            let is_listed =
+                recent.is_some_and(|it| it.has_traded() || it.status != OrderStatus::Open);
+            if !is_listed && self.newest_order(database, venue, account, name, None)? == Some(order)
+            {
+                orders.push(order);
+            }
+        }
+        Ok((orders, None))
     }
 
     /// The newer of `recent` and the last order that was filed under `name`.

@@ -54,7 +54,8 @@ fn progress(batch: &Connection, ledger: LedgerId) -> Result<Progress, Error> {
         Progress::read(batch, ledger)?;
     let end = (through, stamp.min(Stamp(gaps_end.0.saturating_sub(1))));
     let gaps = gaps.into_iter().map(|blocks| undated(blocks, end)).collect();
-    Ok(Progress { through, stamp, gaps, restores, undone, orders_missed, ..Progress::default() })
+    let stored = Progress { through, stamp, gaps, restores, undone, ..Progress::default() };
+    Ok(Progress { orders_missed, converted: Some(stamp), ..stored })
 }
 
 /// Returns the last entry that they all take in.

@@ -305,9 +305,7 @@ fn an_order_that_was_placed_in_summaries_is_found_by_its_fills() {
     assert_eq!(found(&writer), [Some(whole(2, Filled, 9, 9)); 2]);
 }
 
-/// A known issue: summaries have an order's fills, but not its terms or its end.
 #[test]
-#[should_panic(expected = "the finished order is not listed")]
 fn an_order_that_was_placed_and_ended_in_summaries_is_listed() {
     let (_folder, mut writer) = open();
     writer.store(&[summary(TestOrder::new(ADA, 1, 5).takes(5).in_block(1))]).unwrap();
@@ -315,9 +313,33 @@ fn an_order_that_was_placed_and_ended_in_summaries_is_listed() {
     assert_eq!(history.order(ADA, by_id(1)).unwrap().unwrap().filled, Size::whole(5));
 
     let ended_unseen = history.unsettled_orders(ADA).into_iter().map(OrderReport::ended).collect();
-    let wanted = Finished { ended_unseen, ..Finished::default() };
+    let wanted = Finished { ended_unseen, still_open: Some([].into()), ..Finished::default() };
     let listed = history.finished_orders(ADA, wanted, Paging::default()).unwrap().items;
     assert!(listed.iter().any(|it| it.id == OrderId(1)), "the finished order is not listed");
+}
+
+#[test]
+fn orders_from_summaries_are_listed_once_among_the_others_unless_they_are_still_open() {
+    let (_folder, mut writer) = open();
+    let order = |id| TestOrder::new(ADA, id, 9);
+    let fills =
+        |ids: &[u64]| ids.iter().map(|id| order(*id).fills(1)).reduce(Activity::and).unwrap();
+    let ends = order(5).fills(8).and(order(5).left(0, OrderChange::Filled));
+    let blocks = [
+        order(1).takes(9).in_block(1),
+        summary(fills(&[2, 3, 4, 5, 6, 7]).in_block(2)),
+        summary(fills(&[2, 2]).in_block(3)),
+        ends.and(order(6).left(0, OrderChange::Cancelled)).in_block(4),
+    ];
+    writer.store(&blocks).unwrap();
+    let still_open = Some([OrderId(7)].into());
+    let wanted = Finished { only_traded: true, still_open, ..Finished::default() };
+    let expected = [(6, 1), (5, 9), (2, 3), (4, 1), (3, 1), (1, 9)];
+    for limit in [1, 2, 100] {
+        let read = |paging| writer.history().finished_orders(ADA, wanted.clone(), paging);
+        let listed = pages_of(limit, read).concat().into_iter().map(|it| (it.id.0, it.filled));
+        assert_eq!(Vec::from_iter(listed), expected.map(|(id, size)| (id, Size::whole(size))));
+    }
 }
 
 #[test]

@@ -111,9 +111,7 @@ fn blocks_that_a_restore_kept_by_their_numbers_alone_are_undone() {
     }
 }
 
-/// A known issue: once the replicas have dropped the last kept blocks, nothing can be compared.
 #[test]
-#[should_panic(expected = "the lost entry stands outside every gap")]
 fn a_lost_block_that_could_not_be_compared_is_undone_or_in_a_gap() {
     let trade = || vec![fill(ADA, "0", "1", "-1")];
     let (_folder, mut writer) = open();
@@ -125,4 +123,43 @@ fn a_lost_block_that_could_not_be_compared_is_undone_or_in_a_gap() {
     assert_eq!(Vec::from_iter(gaps.iter().map(|gap| gap.through)), [59]);
     let stands = entries(&writer).contains(&(4, false));
     assert!(!stands || gaps[0].after < 4, "the lost entry stands outside every gap");
+}
+
+#[test]
+fn a_gap_takes_in_only_the_kept_blocks_that_may_differ_and_could_not_be_compared() {
+    let trade = |cash| vec![fill(ADA, "0", "1", cash)];
+    let stored = [in_term(1, 0, 1, trade("-1")), in_term(2, 1, 5_000, trade("-2"))];
+    let quiet = |term| in_term(term, 5_000, 5_001, vec![]);
+    let blocks = |after, through| vec![Blocks { after, through }];
+    // The last block that the restore kept, the oldest that the ledger has, and the gaps.
+    for (kept, oldest, expected) in [
+        (5_001, summary(in_term(2, 1, 5_000, trade("-2"))), vec![]),
+        (5_001, quiet(2), vec![]),
+        (5_001, in_term(3, 5_001, 5_002, vec![]), vec![]),
+        (5_001, quiet(1), blocks(905, 5_000)),
+        (5_001, summary(quiet(2)), blocks(905, 5_001)),
+        (5_001, in_term(3, 5_999, 6_000, vec![]), blocks(905, 5_999)),
+        (9_500, in_term(3, 9_999, 10_000, vec![]), blocks(5_001, 9_999)),
+    ] {
+        let (folder, mut writer) = open();
+        writer.store(&[&stored[..], &[quiet(2)]].concat()).unwrap();
+        let outlines = Vec::from_iter((oldest.1.number <= kept).then(|| Outline::from(&oldest.1)));
+        writer.rewind(LedgerId::VENUE, &[restore(kept, 50)], &outlines).unwrap();
+        drop(writer);
+        let mut writer = Writer::open(folder.path(), &deployment(1)).unwrap();
+        let last = oldest.1.number;
+        writer.store(&[oldest, in_term(4, last, last + 1, vec![])]).unwrap();
+        assert_eq!(writer.history().coverage(LedgerId::VENUE).gaps, expected);
+        assert_eq!(entries(&writer), [(1, false), (5_000, false)]);
+    }
+}
+
+#[test]
+fn a_statement_takes_back_a_lost_entry_that_stands_in_a_gap() {
+    let (_folder, mut writer) = open();
+    writer.store(&[filled(1, 1, "-1"), filled(2, 2, "-2")]).unwrap();
+    writer.rewind(LedgerId::VENUE, &[restore(2, 50)], &[]).unwrap();
+    writer.store(&[filled(9, 60, "-2")]).unwrap();
+    let statement = text(writer.history().statement(ADA, Period::default(), None)).unwrap();
+    assert!(statement.contains(",9,not_recorded,,,,,,,1,-1\n"), "{statement}");
 }

@@ -181,7 +181,9 @@ fn a_client_id_whose_newer_order_format_2_had_forgotten_does_not_go_back() {
     old.execute_batch("DELETE FROM order_log").unwrap();
     drop(old);
     let history = Writer::open(folder.path(), &deployment).unwrap().history();
-    let status = history.order(trader, client_id(3)).unwrap().map(|it| it.status);
+    let named = history.order(trader, client_id(3)).unwrap();
+    assert!(named.is_none_or(|it| it.partial), "it does not say that it may be the older");
+    let status = named.map(|it| it.status);
     assert_ne!(status, Some(OrderStatus::Filled), "the client id names the older order");
 }
 

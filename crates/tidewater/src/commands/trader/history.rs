@@ -121,17 +121,19 @@ impl Statement {
     pub async fn run(self, output: Output) -> Outcome {
         let account = self.key.account_or_own(self.account)?;
         let (name, silent, end) = match self.collateral {
-            true => ("collateral-statement", "a collateral ledger", "holdings"),
-            false => ("statement", "the venue", "cash"),
+            true => (
+                "collateral-statement",
+                "a collateral ledger did not answer or is not in the gateway's file",
+                "holdings",
+            ),
+            false => ("statement", "the venue did not answer", "cash"),
         };
         let (route, period) =
             (format!("/v1/accounts/{account}/{name}"), Period { from: self.from, to: self.to });
         let RemoteStatement { mut csv, gaps, history_only } =
             self.api.connect()?.statement(&route, period)?;
         if history_only {
-            eprintln!(
-                "warning: {silent} did not answer, so this ends with the {end} last recorded"
-            );
+            eprintln!("warning: {silent}, so this ends with the {end} last recorded");
         }
         warn_of(gaps, "what they changed is on the not_recorded lines");
         if output.json {
@@ -299,7 +301,9 @@ fn broke_off(cause: impl std::fmt::Display) -> Failure {
 
 fn warn_of_silence(remote: &Remote) {
     if remote.was_stored_only() {
-        eprintln!("warning: this gateway cannot hear a ledger, so the newest may be missing");
+        eprintln!(
+            "warning: this gateway is behind or cannot hear a ledger, so the newest may be missing"
+        );
     }
 }
 

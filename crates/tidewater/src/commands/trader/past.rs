@@ -152,10 +152,10 @@ impl Orders {
             query.push(format!("traded={traded}"));
             let (finished, coverage) =
                 selection.read(&format!("{route}/orders/finished"), &query, |_| true)?;
-            if coverage.iter().any(|it| !it.summarised.is_empty()) {
+            if !traded && coverage.iter().any(|it| !it.summarised.is_empty()) {
                 eprintln!(
-                    "warning: orders that were placed while this gateway was down may be missing; \
-                     `tidewater fills` has all their fills"
+                    "warning: orders that were placed while this gateway was down are missing if \
+                     they never traded"
                 );
             }
             reports = join(reports, finished);

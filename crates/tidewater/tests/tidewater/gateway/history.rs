@@ -138,9 +138,12 @@ async fn a_history_that_cannot_store_says_why_and_a_damaged_one_gives_no_stateme
     let status = web.get("/v1/status").await;
     assert_eq!(status["healthy"], false);
     assert_eq!(status["history"][0]["error"], "the history database failed: full");
+    let entries = format!("/v1/accounts/{}/history?kind=cash", Key::FUND);
+    assert_eq!(super::silence::reach(&web, &entries).await, (200, true));
     database.execute_batch("DROP TRIGGER no_room").unwrap();
     becomes(json!("current"), async || web.peek("/v1/status").await["history"][0]["state"].clone())
         .await;
+    becomes((200, false), || super::silence::reach(&web, &entries)).await;
     rig.finish().await;
 }
 

@@ -8,7 +8,7 @@ mod lies;
 mod orders;
 mod relaying;
 mod released;
-mod silence;
+pub mod silence;
 mod stream;
 mod tls;
 mod treasury;

@@ -8,7 +8,7 @@ use tokio::io::AsyncWriteExt;
 use super::*;
 
 /// The status of an answer, and whether it is marked as only what was stored.
-async fn reach(web: &Web, route: &str) -> (u16, bool) {
+pub async fn reach(web: &Web, route: &str) -> (u16, bool) {
     let request = Request::get(route).header("host", &web.address).body(Full::default());
     let response = Web::open(&web.address).await.ask(request.unwrap()).await;
     let mark = response.headers().get("tidewater-history-only");

@@ -9,6 +9,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use super::disasters::{Repairing, back_up, destroy_disks, restore_and_start};
 use super::founding::{Service, unused_host};
 use super::*;
+use crate::gateway::silence::reach;
 use crate::gateway::web::{GATEWAY, start_gateway};
 
 const MOSS: AssetId = AssetId(1);
@@ -98,12 +99,20 @@ async fn a_ledger_joins_backs_a_position_and_is_retired_with_no_replica_restarte
     // Its own audit has the old file, so `tidewater audit` takes over.
     assert!(rig.verdict().await.is_clean());
     let (rig, shell) = (&rig, &rig.shell);
-    start_gateway(rig).await;
+    let outdated = start_gateway(rig).await;
     rotate_venue_keys(rig).await;
     let replicas = add_mossgate(rig).await;
+    let routes =
+        ["collateral-statement", "history"].map(|it| format!("/v1/accounts/{}/{it}", Key::FUND));
+    for route in &routes {
+        assert_eq!(reach(&outdated, route).await, (200, true), "{route} passes for whole");
+    }
     rig.cluster.stop([RELAY, GATEWAY]).await;
     rig.cluster.start(RELAY).unwrap();
     let mut web = start_gateway(rig).await;
+    for route in &routes {
+        becomes((200, false), || reach(&web, route)).await;
+    }
 
     let issuer = SecretKey::from_phrase("issuer");
     list_moss(rig, issuer.public()).await;

@@ -1,0 +1,16 @@
+# A gateway with an older file left an added ledger out of statements, in silence
+
+**Found by:** an independent tester of the edges, script `statement-omits-added-ledger`.
+
+**How it showed:** After `add-ledger`, a gateway that had not been restarted gave a collateral statement and a list of entries without that ledger, and
+with no mark or warning.
+
+**Cause:** Both went by the ledgers in the gateway's deployment file.
+
+**Fix:** The gateway asks the venue for its ledgers, and marks those answers `tidewater-history-only` if it lacks one.
+
+**Cost:** One small query of the venue for each such request. If no replica of the venue answers, a collateral statement cannot tell.
+
+**What failed on the way:** Nothing.
+
+**Test:** `a_ledger_joins_backs_a_position_and_is_retired_with_no_replica_restarted` in `tidewater`.
