@@ -132,7 +132,7 @@ pub(crate) async fn take(
     if let Some(end) = history_end
         && offers.iter().any(|(_, offer)| offer.purged <= logged)
     {
-        offers.retain(|(_, offer)| offer.last().index <= end);
+        offers.retain(|(_, offer)| offer.last().index <= end && !state.disowns_for(offer.last()));
     }
     let Some((seat, offer)) = offers.into_iter().max_by_key(|(_, offer)| offer.last()) else {
         return Ok(());

@@ -78,11 +78,16 @@ impl State {
 
     /// Installs a peer's snapshot in the store.
     pub async fn accept(&mut self, file: store::Snapshot) -> io::Result<()> {
-        // With no log between the two, nothing shows whether the old one's entries were given up.
-        if self.store.snapshot().is_some_and(|own| has_skipped(own.last().term, file.last().term)) {
+        if self.disowns_for(file.last().into()) {
             self.machine.disown().await?;
         }
         Ok(self.store.install_snapshot(file).await?)
+    }
+
+    /// Whether accepting a snapshot that ends at `last` would drop what the machine keeps of its past.
+    /// With no log between the two, nothing shows whether the old one's entries were given up.
+    pub fn disowns_for(&self, last: Position) -> bool {
+        self.store.snapshot().is_some_and(|own| has_skipped(own.last().term, last.term))
     }
 
     pub async fn history_end(&self) -> Option<u64> {
