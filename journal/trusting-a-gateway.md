@@ -9,6 +9,7 @@ Reading the Rust client showed a third way: `execute` signed a command again whe
 | Later listings | Append to `[[market]]`; a second file; a section of their own | `[later]`. The founding lists seed every ledger's state and the audit, so they cannot grow. It is left out of the binary encoding |
 | The deadline | Cap it at this machine's clock; refuse | Refuse past 5 s. A capped deadline fails as `deadline_passed` on a ledger that is truly ahead, which hides the cause |
 | A second signature | | Never through a gateway |
+| A refusal | Ask a second gateway or the replicas; sign every receipt; have a replica sign an outcome on request | On request, and only for an answer that invites a second command. `trusts_gateway` turns it off in Rust, and drills do so for their own gateways |
 
-A clock that is reported as behind only shortens a deadline, so it is not checked. A gateway can still lie about any
-answer, and a caller who signs again on its word can pay twice.
+A clock that is reported as behind only shortens a deadline, so it is not checked. A gateway can still lie about a
+read. [The bug's file](bugs/j22-lying-gateway-in-rust.md) has the rest.

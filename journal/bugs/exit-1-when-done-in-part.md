@@ -12,7 +12,6 @@ first.
 
 **Cost.** A script that took 1 for these now sees 4.
 
-**What failed on the way.** `keeper run --once` keeps status 1 for trouble that it finds after acting. It is a check that timers alert on,
-and repeating it is safe.
+**What failed on the way.** It missed [four more commands](keeper-once-exits-1-after-acting.md).
 
 **Test.** `a_command_that_was_done_in_part_does_not_say_that_nothing_changed`.

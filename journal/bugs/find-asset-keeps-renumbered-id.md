@@ -11,7 +11,7 @@ they differ.
 
 **Cost:** One query for each such call.
 
-**What failed on the way:** Commands take ids and not names, so a program that keeps an id must confirm it itself. A read before each
-command would have let a cancel overtake its order.
+**What failed on the way:** Commands take ids and not names, so an id that a program keeps needed
+[a fix of its own](kept-number-signed-after-a-restore.md).
 
 **Test:** `a_running_client_does_not_find_an_asset_by_a_number_that_has_gone_to_another`.

@@ -1,20 +1,25 @@
-# A gateway that lied could make a Python client pay twice
+# A gateway that lied could make a Python client pay or order twice
 
 **Found by:** the project's own review, J22 in the list of known faults.
 
-**How it showed:** By reading, and then in a test: a gateway passes a transfer on and calls it refused, so its client signs another.
+**How it showed:** By reading, and then in a test: a gateway passes a transfer or an order on and calls it refused, so its client signs
+another.
 
-**Cause:** Answers are not signed.
+**Cause:** Answers were not signed.
 
-**Fix:** In part. With several gateways, a refused payment is sent unchanged to the others, and counts as refused only if one agrees. A lone
-gateway is still believed, and so is any gateway about an order. Without the deployment file, ids still come from the gateway.
+**Fix:** With the deployment file, such an answer counts only under [a replica's signature](j22-lying-gateway-in-rust.md). Without it, a
+second gateway must agree, now for orders and locks too. CCXT raises `RequestTimeout` only once the deadline has passed, since its caller
+then looks for the order.
 
-**Cost:** A refused payment takes a second request, and is an unknown outcome while no other gateway answers.
+**Cost:** Each such answer takes a second request. It is an unknown outcome if the file lists no replica that runs version 3 or, without the
+file, while no other gateway answers.
 
-**What failed on the way:** Requiring the file would stop every program that follows the released docs without it. A full fix needs receipts
-that replicas sign.
+**What failed on the way:** Requiring the file would stop every program that follows the released docs without it.
 
-**Test:** `test_a_payment_counts_as_refused_only_if_a_second_gateway_agrees`. `test_a_lone_gateways_false_refusal_is_not_believed` is
-expected to fail.
+**Test:** python/tests/test_outcomes.py, `test_a_false_refusal_of_an_order_is_not_believed` and
+`test_a_timeout_is_not_raised_while_the_order_can_still_run`.
 
-**Still open:** A false refusal of an order is believed. `test_a_false_refusal_of_an_order_is_not_believed` is expected to fail.
+**Still open:** A client with no file and one gateway believes it, and no fix exists. All that it knows comes from that gateway, which can
+show it a whole made-up deployment with keys of its own, in which the refusal is true. The client sees the same bytes either way, so it must
+believe both or neither, and then it could never learn that it lacks funds. `test_a_lone_gateways_false_refusal_is_not_believed` is expected
+to fail.

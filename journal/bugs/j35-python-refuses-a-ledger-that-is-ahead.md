@@ -7,14 +7,17 @@ even for a cancel.
 
 **Cause:** A ledger's stamps never go back, and the client compared the gateway's word only with its own clock.
 
-**Fix:** It fetches the ledger's newest checkpoint through the gateway, verifies it from the file's keys, and believes the clock as far as
-that stamp. This does not help a client that has only the deployment's id, or a ledger whose links have all been repaired.
+**Fix:** It believes the clock as far as a stamp that the file's keys have signed: in the ledger's newest checkpoint, or else in a replica's
+signed outcome.
 
-**Cost:** One or two more requests, the first time.
+**Cost:** One to three more requests, the first time.
 
-**What failed on the way:** Python cannot ask the replicas, as the Rust client does.
+**What failed on the way:** Python cannot ask the replicas, as the Rust client does. Checkpoints alone were not enough, since no handover
+leads to the keys of a repaired link.
 
-**Test:** `test_a_clock_that_a_checkpoint_proves_is_believed_across_a_change_of_keys` and `test_a_forged_or_old_checkpoint_proves_no_clock`.
+**Test:** `test_a_clock_that_a_checkpoint_proves_is_believed_across_a_change_of_keys`, `test_a_forged_or_old_checkpoint_proves_no_clock` and
+`test_a_true_lead_is_believed_once_every_link_has_been_repaired`.
 
-**Still open:** With only the deployment's id, or once every link of the ledger has been repaired, no checkpoint can be checked.
-`test_a_true_lead_is_believed_with_only_the_deployments_id` and `test_a_true_lead_is_believed_once_every_link_has_been_repaired` are expected to fail.
+**Still open:** A client with only the deployment's id still refuses, and no fix exists. The id is random, so it vouches for no key, and a
+true lead looks just like a false one. Signing for both would give up the check that this setting promises.
+`test_a_true_lead_is_believed_with_only_the_deployments_id` is expected to fail.

@@ -11,7 +11,7 @@ and `asset` read it again. CCXT goes by the name. A deployment file that the lis
 
 **Cost:** At most one more read a second, for a client that uses a market or asset from after the founding.
 
-**What failed on the way:** An id that a program gives as a number has no name to check. A command that was signed before the restore can
+**What failed on the way:** A bare number needed [a fix of its own](kept-number-signed-after-a-restore.md). A command that was signed before the restore can
 still run until its deadline.
 
 **Test:** python/tests/test_renumbering.py.

@@ -57,7 +57,8 @@ class Gateway(BaseHTTPRequestHandler):
 
     def do_POST(self):
         signed = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-        self.server.commands.append(signed["command"])
+        if self.path == "/v1/commands":
+            self.server.commands.append(signed["command"])
         self.do_GET()
 
     def log_message(self, *_):

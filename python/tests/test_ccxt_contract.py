@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+import time
 from functools import partial
 
 import ccxt
@@ -178,3 +179,16 @@ def test_an_order_cannot_run_after_its_call_has_timed_out(make, gateway):
     _, call = make(timeout=8_000)
     call("cancel_all_orders")
     assert gateway.commands[0]["deadline"] <= (START + 8_000) * 1_000
+
+
+def test_a_timeout_is_not_raised_while_the_order_can_still_run(make, gateway):
+    _, call = make(options={"client": {"deadline": "2s"}})
+    answers = iter([(503, {}, b"")])
+    gateway.answers["/v1/commands"] = lambda: next(
+        answers, (400, {}, b'{"error": {"code": "invalid"}, "retry": "no"}')
+    )
+    call("load_markets")
+    began = time.monotonic()
+    with pytest.raises(ccxt.RequestTimeout):
+        call("create_order", BTC, "limit", "buy", 1, 99)
+    assert time.monotonic() - began >= 2

@@ -5,10 +5,12 @@ import time
 from types import SimpleNamespace
 
 import pytest
+from nacl.signing import SigningKey
 
 from conftest import ROOT
 from stand_in import BOB, FILE, ID, KEY
 from tidewater import Client, FalseAnswer, clocks
+from tidewater.encoding import outcome_bytes
 
 VECTORS = json.loads((ROOT / "docs/proof-vectors.json").read_text())
 PROOFS = [(it["verdict"], it["proof"]) for it in VECTORS["proofs"]]
@@ -65,6 +67,23 @@ def test_a_true_lead_is_believed_with_only_the_deployments_id(gateway, transfer)
     transfer(TRUE[0], deployment=ID)
 
 
-@pytest.mark.xfail(strict=True, raises=FalseAnswer, reason="no handover leads to a repair's keys")
-def test_a_true_lead_is_believed_once_every_link_has_been_repaired(gateway, transfer):
-    transfer(TRUE[-1], handovers=[])
+def test_a_true_lead_is_believed_once_every_link_has_been_repaired(gateway, transfer, file):
+    """No handover leads to a repair's keys, so it takes a replica's own signature."""
+    replica, stranger = SigningKey(bytes([1] * 32)), SigningKey(bytes([2] * 32))
+    listed = f'replica = [{{ identity = "{bytes(replica.verify_key).hex()}" }}], link_keys'
+    file.write_text(file.read_text().replace("link_keys", listed))
+    now = checkpoint(TRUE[-1])["stamp"]
+
+    def transfer_on_the_word_of(key, signed_stamp, said_stamp):
+        nothing = {"signer": "0" * 64, "request": "0" * 32, "deadline": 0, "digest": "0" * 64}
+        signature = key.sign(outcome_bytes(ID, 1, nothing, signed_stamp, "null")).signature
+        said = {"stamp": said_stamp, "receipt": "null", "replica": bytes(key.verify_key).hex()}
+        gateway.answers["/v1/ledgers/1/outcome"] = {**said, "signature": signature.hex()}
+        transfer(TRUE[-1], handovers=[])
+
+    old = now - 60_000_000
+    for false in [(stranger, now, now), (replica, old, now), (replica, old, old)]:
+        with pytest.raises(FalseAnswer):
+            transfer_on_the_word_of(*false)
+    transfer_on_the_word_of(replica, now, now)
+    assert len(gateway.commands) == 1

@@ -249,14 +249,13 @@ def test_a_payment_counts_as_refused_only_if_a_second_gateway_agrees(start_gatew
         transfer()
 
 
-@pytest.mark.xfail(strict=True, reason="answers are not signed, so a lone gateway is believed")
+@pytest.mark.xfail(strict=True, reason="with no file and one gateway, a lie looks like the truth")
 def test_a_lone_gateways_false_refusal_is_not_believed(gateway):
     gateway.answers["/v1/commands"] = refused("funds_short", block=7)
     with Client(gateway.url, KEY) as client, pytest.raises(OutcomeUnknown):
         client.transfer("SALT", BOB, 7)
 
 
-@pytest.mark.xfail(strict=True, reason="only the refusal of a payment is checked elsewhere")
 def test_a_false_refusal_of_an_order_is_not_believed(start_gateway):
     liar, honest = start_gateway(), start_gateway()
     with_a_market(honest)
@@ -342,3 +341,17 @@ def test_summarised_blocks_are_a_gap_in_the_finished_orders_and_not_in_the_fills
         assert list(client.fills()) == []
         with pytest.raises(HistoryIncomplete, match="blocks 4 to 8"):
             list(client.finished_orders())
+
+
+def test_stored_lists_of_a_market_do_not_need_the_venue(gateway):
+    class Pages(dict):
+        def __missing__(self, path):
+            return page()
+
+    gateway.answers = Pages({"/v1/listings": (503, {}, b"")})
+    with Client(gateway.url, KEY, patience=1) as client:
+        lists = client.candles("BTC"), client.funding(0), client.history(market="BTC")
+        assert [list(it) for it in lists] == [[], [], []]
+    paths = ["/v1/markets/BTC/candles", "/v1/markets/0/funding", f"{ACCOUNT}/history"]
+    assert [it.split("?")[0] for it in gateway.asked] == paths
+    assert "market=BTC" in gateway.asked[-1]

@@ -46,6 +46,28 @@ def test_a_market_that_a_program_has_kept_is_not_signed_as_another(gateway, sett
     assert ordered(gateway) == [1, 2]
 
 
+def test_a_number_that_a_program_has_kept_is_not_signed_for_another(gateway, settings):
+    list_later(gateway, "DOGE")
+    with Client(gateway.url, KEY) as client:
+        client.order(orders.place(1, "buy", 1, 1))
+        list_later(gateway, "PEPE", "DOGE")
+        client.order(orders.place(client.market("PEPE").id, "buy", 1, 1))
+        for use in (lambda: client.order(orders.place(1, "buy", 1, 1)), lambda: client.market(1)):
+            with pytest.raises(Refused, match="market 1 is now PEPE, and no longer DOGE"):
+                use()
+        client.order(orders.place(2, "buy", 1, 1))
+    assert ordered(gateway) == [1, 1, 2]
+
+
+def test_a_number_means_what_the_file_says_even_to_a_new_client(gateway, file):
+    file.write_text(FILE + 'later = { asset = [{ id = 2, name = "IRON", ledger = 1 }] }')
+    gateway.answers["/v1/ledgers/1/supply"] = {"value": [{"asset": asset(2, "TIN")}]}
+    with Client(gateway.url, KEY, deployment=file) as client:
+        with pytest.raises(Refused, match="asset 2 is now TIN, and no longer IRON"):
+            client.execute(1, {"type": "transfer", "asset": 2, "to": BOB, "amount": "7"})
+        assert gateway.commands == []
+
+
 def test_a_founding_market_costs_no_further_read(gateway, settings):
     with Client(gateway.url, KEY) as client:
         for _ in range(3):

@@ -23,6 +23,7 @@ from .files import whole_file
 from .history import OnGap, Pages, past_fill, period_query, refuse_gap, write_statement
 from .keys import SecretKey
 from .orders import reference
+from .outcomes import Outcomes
 from .transport import Incomplete, Transport, pauses, read_json
 from .values import (
     ClientId,
@@ -45,6 +46,11 @@ def _optional(spell: Callable[[Value], str], value: Value | None) -> str | None:
     return None if value is None else spell(value)
 
 
+def _filter(market: str | int | None, since: Time | None = None, until: Time | None = None) -> Json:
+    """The gateway finds the market, since its history can while the venue is down."""
+    return {"market": market, **period_query(since, until)}
+
+
 class AsyncClient:
     """One trader's connection to Tidewater, through the first of `gateways` that answers.
 
@@ -52,9 +58,10 @@ class AsyncClient:
     for, and a reader needs no key. A command must run within `deadline`, and a call keeps trying
     for `patience` seconds.
 
-    With the path of the `deployment` file, no id that is signed comes from a gateway. With that or
-    only the deployment's id, a gateway's clock may be at most `clock_skew_max` ahead of this one,
-    or of a checkpoint that the file's keys have signed.
+    With the path of the `deployment` file, no id that is signed comes from a gateway, and a payment
+    or an order counts as refused only if a replica signs that. With the file or only the
+    deployment's id, a gateway's clock may be at most `clock_skew_max` ahead of this one, or of a
+    time that the file's keys have signed.
     """
 
     def __init__(
@@ -74,9 +81,10 @@ class AsyncClient:
         self._key, self._acts_for = key, account
         self._directory = Directory(self._transport, deployment)
         skew_max = None if deployment is None else microseconds(clock_skew_max)
-        clocks = Clocks(self._transport, self._directory, skew_max)
+        outcomes = Outcomes(self._transport, self._directory)
+        clocks = Clocks(self._transport, self._directory, outcomes, skew_max)
         self._commands = Commands(
-            self._transport, self._directory, clocks, key, account, microseconds(deadline)
+            self._transport, self._directory, clocks, outcomes, key, account, microseconds(deadline)
         )
 
     async def __aenter__(self) -> Self:
@@ -192,7 +200,7 @@ class AsyncClient:
         called = time.monotonic()
         terms = {"value": decimal_text(dollars), "cut_max": decimal_text(cut_max)}
         found = await self.asset(asset)
-        action = {"type": "payout", "asset": named_id(found.id, found.name), **terms}
+        action = {"type": "payout", "asset": found.id, **terms}
         done = await self.execute(VENUE, action, called=called)
         return models.Payout.model_validate(done["payout"])
 
@@ -340,7 +348,7 @@ class AsyncClient:
         Where the history lacks blocks, this raises `HistoryIncomplete`, or calls `on_gap` and goes
         on. Entries that a restore has undone are left out, unless `undone` is set.
         """
-        query = {"kind": kind, **await self._filter(market, since, until)}
+        query = {"kind": kind, **_filter(market, since, until)}
         path, parse = self._path(account) + "/history", models.HistoryItem.model_validate
         async for item in Pages(self._transport, path, query, parse).items(on_gap, undone):
             yield item
@@ -361,7 +369,7 @@ class AsyncClient:
         self, market: str | int | None = None, *, account: str | None = None
     ) -> AsyncGenerator[models.OrderReport, None]:
         """Newest first, with what each has filled. The list is the venue's, so it has no gap."""
-        path, query = self._path(account) + "/orders/open", await self._filter(market)
+        path, query = self._path(account) + "/orders/open", _filter(market)
         pages = Pages(self._transport, path, query, models.OrderReport.model_validate)
         async for item in pages.items(on_gap=lambda _: None):
             yield item
@@ -377,7 +385,7 @@ class AsyncClient:
         on_gap: OnGap = refuse_gap,
     ) -> AsyncGenerator[models.OrderReport, None]:
         """By when they ended, last first. With `traded`, only those that had a fill."""
-        query = {**await self._filter(market, since, until), "traded": str(traded).lower()}
+        query = {**_filter(market, since, until), "traded": str(traded).lower()}
         path, parse = self._path(account) + "/orders/finished", models.OrderReport.model_validate
         pages = Pages(
             self._transport, path, query, parse, must_be_current=True, lacks_summarised=True
@@ -395,7 +403,7 @@ class AsyncClient:
         on_gap: OnGap = refuse_gap,
     ) -> AsyncGenerator[models.PastFill, None]:
         """Newest first, from those of every command that has been acknowledged."""
-        path, query = self._path(account) + "/fills", await self._filter(market, since, until)
+        path, query = self._path(account) + "/fills", _filter(market, since, until)
         pages = Pages(self._transport, path, query, past_fill, must_be_current=True)
         async for item in pages.items(on_gap):
             yield item
@@ -410,7 +418,7 @@ class AsyncClient:
         on_gap: OnGap = refuse_gap,
     ) -> AsyncGenerator[models.Candle, None]:
         """Newest first. An interval with no trade has none."""
-        path = f"/v1/markets/{(await self.market(market)).id}/candles"
+        path = f"/v1/markets/{quote(str(market), safe='')}/candles"
         query = {"interval": duration_text(interval), **period_query(since, until)}
         pages = Pages(self._transport, path, query, models.Candle.model_validate)
         async for item in pages.items(on_gap):
@@ -425,10 +433,8 @@ class AsyncClient:
         on_gap: OnGap = refuse_gap,
     ) -> AsyncGenerator[models.FundingRate, None]:
         """A market's rates, newest first. `history("funding")` has what an account paid."""
-        path, query = (
-            f"/v1/markets/{(await self.market(market)).id}/funding",
-            period_query(since, until),
-        )
+        path = f"/v1/markets/{quote(str(market), safe='')}/funding"
+        query = period_query(since, until)
         pages = Pages(self._transport, path, query, models.FundingRate.model_validate)
         async for item in pages.items(on_gap):
             yield item
@@ -580,12 +586,6 @@ class AsyncClient:
 
     async def _preview(self, action: Json) -> models.Preview:
         return models.Preview.model_validate(await self._read(self._path() + "/preview", action))
-
-    async def _filter(
-        self, market: str | int | None, since: Time | None = None, until: Time | None = None
-    ) -> Json:
-        id = None if market is None else (await self.market(market)).id
-        return {"market": id, **period_query(since, until)}
 
     async def _read(self, path: str, body: Json | None = None) -> Any:
         return (await self._transport.json(path, "value", body))["value"]

@@ -4,12 +4,14 @@ import asyncio
 import time
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 
 from nacl.exceptions import CryptoError
 
 from . import checkpoints
 from .directory import ANSWER_SECONDS, Directory
 from .errors import FalseAnswer, TidewaterError
+from .outcomes import Outcomes
 from .transport import Transport
 
 KEPT_SECONDS = 5.0
@@ -28,7 +30,10 @@ class Reading:
 
 
 class Clocks:
-    def __init__(self, transport: Transport, directory: Directory, skew_max: int | None) -> None:
+    def __init__(
+        self, transport: Transport, directory: Directory, outcomes: Outcomes, skew_max: int | None
+    ) -> None:
+        self._outcomes = outcomes
         self._transport, self._directory, self._skew_max = transport, directory, skew_max
         self._proven: dict[int, Reading] = {}
         self._readings: dict[int, Reading] = {}
@@ -53,22 +58,24 @@ class Clocks:
         ahead = reading.stamp - time.time_ns() // 1_000
         if self._skew_max is None or ahead <= self._skew_max:
             return
-        links, least = (
-            iter(self._directory.links_from(ledger).items()),
-            reading.stamp - self._skew_max,
-        )
+        links = self._directory.links_from(ledger).items()
+        sources = [partial(self._checkpoint_stamp, ledger, *link) for link in links]
+        # No handover leads to the keys of a repaired link, but replicas keep their identities.
+        if self._outcomes.can_check(ledger):
+            sources.append(partial(self._outcomes.stamp, ledger))
+        untried, least = iter(sources), reading.stamp - self._skew_max
         while not (it := self._proven.get(ledger)) or it.stamp_at(reading.taken) < least:
-            if (link := next(links, None)) is None:
+            if (source := next(untried, None)) is None:
                 raise FalseAnswer(
                     f"the gateway says that the clock of ledger {ledger} is {ahead / 1e6:.1f} s"
                     " ahead of this machine's, and no checkpoint proves it; set this clock, or"
                     " raise `clock_skew_max` if that is true"
                 )
             with suppress(*_NO_PROOF):
-                stamp = await asyncio.wait_for(self._signed_stamp(ledger, *link), ANSWER_SECONDS)
+                stamp = await asyncio.wait_for(source(), ANSWER_SECONDS)
                 self._proven[ledger] = Reading(stamp, time.monotonic(), [])
 
-    async def _signed_stamp(self, ledger: int, peer: int, keys: list[str]) -> int:
+    async def _checkpoint_stamp(self, ledger: int, peer: int, keys: list[str]) -> int:
         listed = await self._transport.json(f"/v1/lanes/{ledger}/{peer}/0/proofs", "proofs")
         newest, handovers = listed["proofs"][-1]["certificate"], []
         if newest["checkpoint"]["epoch"]:

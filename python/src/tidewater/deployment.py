@@ -3,6 +3,7 @@
 import os
 import tomllib
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, Literal
 
@@ -46,6 +47,11 @@ class Deployment(Names):
         added = zip(reversed(ends), reversed(self.added_links), strict=False)
         return dict.fromkeys(ends, keys) | dict(added)
 
+    def identities(self, ledger: int) -> list[str]:
+        """Of a ledger's replicas."""
+        replicas = self.ledger[ledger].get("replica", []) if 0 <= ledger < len(self.ledger) else []
+        return [it["identity"].lower() for it in replicas]
+
     def names(self, kind: Kind) -> list[Name]:
         return [*getattr(self, kind), *getattr(self.later, kind)]
 
@@ -79,6 +85,13 @@ class DeploymentFile:
 
     def links_from(self, source: int) -> dict[int, list[str]]:
         return self.deployment.links_from(source)
+
+    def identities(self, ledger: int, read_again: bool) -> list[str]:
+        """A ledger that the file lacks may have been added since it was read."""
+        if read_again or ledger >= len(self.deployment.ledger):
+            with suppress(OSError, ValueError):
+                self._read_again()
+        return self.deployment.identities(ledger)
 
     def check_listings(self, listings: Listings) -> None:
         """Raises if a gateway gives a name or an id of this file another meaning."""

@@ -4,7 +4,7 @@ import asyncio
 import os
 import re
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import TypeVar
 
@@ -12,7 +12,7 @@ from .deployment import Deployment, DeploymentFile, Kind, Name, is_called, liste
 from .errors import Refused, Unreachable
 from .models import Asset, Listings, Market
 from .transport import Transport
-from .values import Json, NamedId, named_id
+from .values import Json, NamedId
 
 ANSWER_SECONDS = 3.0
 """How long to wait for a ledger when another can answer in its place."""
@@ -38,6 +38,11 @@ class Directory:
         self._listed_at = 0.0
         self._names: dict[int, tuple[float, dict[tuple[Kind, int], str]]] = {}
         """When each ledger was last asked what its ids are called, and what it said."""
+        self._first_names: dict[tuple[Kind, int], str] = {}
+        """What each id was called when this client first met it, and so what a bare id means."""
+        if self._file:
+            names = self._file.deployment.names
+            self._first_names = _by_id(names("market"), names("asset"))
 
     async def deployment_id(self) -> str:
         return self._id or (await self._deployment()).id
@@ -46,18 +51,23 @@ class Directory:
         """Keys are believed only from the file."""
         return self._file.links_from(source) if self._file else {}
 
+    def identities(self, ledger: int, read_again: bool = False) -> list[str]:
+        return self._file.identities(ledger, read_again) if self._file else []
+
     async def check_action(self, ledger: int, action: Json) -> None:
         """Refuses an id that the file lacks, or that `ledger` has given to another name."""
         if self._file:
             self._file.check_action(action)
         for kind, id in listed_ids(action):
-            if isinstance(id, NamedId) and not await self._is_founding(kind, id):
-                name = (await self._names_at(ledger)).get((kind, id))
-                if name is None or name.lower() != id.name.lower():
-                    message = f"{kind} {id} is now {name or 'unlisted'}, and no longer {id.name}"
-                    if ledger and name is None:
-                        message = f"ledger {ledger} does not hold {id.name}"
-                    raise Refused({"code": f"unknown_{kind}", "message": message})
+            if await self._is_founding(kind, id):
+                continue
+            if name := (await self._names_at(ledger)).get((kind, id)):
+                self._check_name(kind, id, name)
+            elif isinstance(id, NamedId):
+                message = f"{kind} {id} is now unlisted, and no longer {id.name}"
+                if ledger:
+                    message = f"ledger {ledger} does not hold {id.name}"
+                raise Refused({"code": f"unknown_{kind}", "message": message})
 
     async def listings(self) -> Listings:
         asked = time.monotonic()
@@ -70,7 +80,7 @@ class Directory:
             [it.market for it in listings.markets],
             [it.asset for it in listings.assets],
         )
-        self._names[0] = asked, _by_id(markets, assets)
+        self._note_names(0, asked, _by_id(markets, assets))
         return listings
 
     async def market(self, name: str | int) -> Market:
@@ -94,10 +104,15 @@ class Directory:
         found = [
             await self.market(name) if it == "market" else await self.asset(name) for it in kinds
         ]
-        return [(kind, named_id(it.id, it.name)) for kind, it in zip(kinds, found, strict=True)]
+        return [(kind, it.id) for kind, it in zip(kinds, found, strict=True)]
 
     async def held_asset(self, name: str | int) -> Name | Asset:
         """An asset, for a command on its own ledger. The venue need not be up."""
+        found = await self._held_asset(name)
+        self._require_unchanged("asset", name, found)
+        return found
+
+    async def _held_asset(self, name: str | int) -> Name | Asset:
         if self._file:
             return self._file.require("asset", name)
         deployment = await self._deployment()
@@ -123,8 +138,24 @@ class Directory:
         asked = time.monotonic()
         supplies = (await self._transport.json(f"/v1/ledgers/{ledger}/supply", "value"))["value"]
         assets = [Asset.model_validate(it["asset"]) for it in supplies]
-        self._names[ledger] = asked, _by_id([], assets)
+        self._note_names(ledger, asked, _by_id([], assets))
         return assets
+
+    def _note_names(self, ledger: int, asked: float, names: dict[tuple[Kind, int], str]) -> None:
+        self._names[ledger], self._first_names = (asked, names), names | self._first_names
+
+    def _require_unchanged(
+        self, kind: Kind, wanted: str | int, found: Market | Asset | Name
+    ) -> None:
+        """Refuses to find by its id what has taken that id over."""
+        if isinstance(wanted, int):
+            self._check_name(kind, wanted, found.name)
+
+    def _check_name(self, kind: Kind, id: int, name: str) -> None:
+        meant = id.name if isinstance(id, NamedId) else self._first_names.get((kind, id), name)
+        if name.lower() != meant.lower():
+            message = f"{kind} {id} is now {name}, and no longer {meant}; look it up by its name"
+            raise Refused({"code": f"unknown_{kind}", "message": message})
 
     async def _names_at(self, ledger: int) -> dict[tuple[Kind, int], str]:
         if ledger not in self._names or _is_old(self._names[ledger][0]):
@@ -162,6 +193,7 @@ class Directory:
         if found := search(self._listings):
             await self._renew(kind, found.id)
         if found := search(self._listings) or search(await self.listings()):
+            self._require_unchanged(kind, name, found)
             return found
         known = ", ".join(it.name for it in among(self._listings))
         message = f"there is no {kind} {name!r}; there are {known}"
@@ -172,6 +204,8 @@ def _is_old(asked: float) -> bool:
     return time.monotonic() - asked >= KEPT_SECONDS
 
 
-def _by_id(markets: list[Market], assets: list[Asset]) -> dict[tuple[Kind, int], str]:
+def _by_id(
+    markets: Sequence[Market | Name], assets: Sequence[Asset | Name]
+) -> dict[tuple[Kind, int], str]:
     names: dict[tuple[Kind, int], str] = {("market", it.id): it.name for it in markets}
     return names | {("asset", it.id): it.name for it in assets}

@@ -1,4 +1,4 @@
-"""The bytes that a command or a checkpoint is signed as, computed from its JSON form."""
+"""The bytes that a command, checkpoint or outcome is signed as, computed from its JSON form."""
 
 from collections.abc import Callable
 from typing import Any
@@ -167,3 +167,11 @@ def checkpoint_bytes(checkpoint: Json) -> bytes:
 
 def signing_bytes(command: Json) -> bytes:
     return b"tidewater/command/1\0" + _command(command)
+
+
+_command_id = _record(signer=_key, request=_id, deadline=_u64, digest=_hex(32))
+
+
+def outcome_bytes(deployment: str, ledger: int, command: Json, stamp: int, receipt: str) -> bytes:
+    subject, text = _id(deployment) + _u16(ledger) + _command_id(command), receipt.encode()
+    return b"tidewater/outcome/1\0" + subject + _u64(stamp) + _integer(4)(len(text)) + text

@@ -17,6 +17,9 @@ class TidewaterError(Exception):
 class Refused(TidewaterError):
     """A final no. `code` is stable, and `details` has its fields, such as `needed`."""
 
+    gateway = ""
+    """The address that it came from, if any."""
+
     def __init__(self, error: Json, retryable: bool = False) -> None:
         self.code: str = error["code"]
         self.details = error
@@ -53,6 +56,9 @@ class HistoryIncomplete(TidewaterError):
 
 class OutcomeUnknown(TidewaterError):
     """The command may have run, or may yet. `resend` takes `signed`, and cannot run it twice."""
+
+    runs_until = 0.0
+    """The `time.monotonic()` of its deadline, if this call signed it."""
 
     def __init__(self, signed: Json, cause: TidewaterError) -> None:
         self.signed = signed

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 from pydantic import BaseModel, BeforeValidator, ConfigDict
 
-from .values import Json, microseconds
+from .values import Json, microseconds, named_id
 
 if TYPE_CHECKING:
     from . import events
@@ -32,9 +32,16 @@ class BlockInfo(Model):
     height: int
 
 
-class Market(Model):
+class Listed(Model):
     id: int
+    """It remembers the name, so it is not signed once a restore has given it to another."""
     name: str
+
+    def model_post_init(self, _: object, /) -> None:
+        self.__dict__["id"] = named_id(self.id, self.name)
+
+
+class Market(Listed):
     tick: Decimal
     lot: Decimal
     initial_margin: Decimal
@@ -45,9 +52,7 @@ class Market(Model):
     open_interest_cap: Decimal
 
 
-class Asset(Model):
-    id: int
-    name: str
+class Asset(Listed):
     ledger: int
     haircut: Decimal
     conversion_fee: Decimal

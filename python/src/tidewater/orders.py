@@ -3,7 +3,7 @@
 from typing import Literal, get_args
 
 from .models import Market, Side
-from .values import ClientId, Json, Number, client_id_text, decimal_text, named_id
+from .values import ClientId, Json, Number, client_id_text, decimal_text
 
 Kind = Literal["limit", "immediate_or_cancel", "post_only"]
 
@@ -80,7 +80,7 @@ def cancel_all(market: Market | int | None = None) -> Json:
 def _market_id(market: Market | int) -> int:
     if not isinstance(market, Market | int):
         raise TypeError(f"{market!r} is not a market or its id; pass client.market({market!r})")
-    return named_id(market.id, market.name) if isinstance(market, Market) else market
+    return market.id if isinstance(market, Market) else market
 
 
 def reference(order: int | None, client_id: ClientId | None) -> Json:

@@ -106,6 +106,9 @@ class Transport:
         if url == self.url:
             self._urls.append(self._urls.pop(0))
 
+    def others(self, url: str) -> list[str]:
+        return [it for it in self._urls if it != url]
+
     def after(self, url: str) -> str:
         return self._urls[(self._urls.index(url) + 1) % len(self._urls)]
 
@@ -128,14 +131,12 @@ class Transport:
         headers: Mapping[str, str] | None = None,
         silence: float | None = None,
         is_first: bool = True,
-        confirms_refusal: bool = False,
     ) -> Value:
         """GETs `path`, or POSTs `body` to it, at any gateway unless one is named.
 
         Every route is safe to call twice. A slow one may keep `silence` for as long as its gateway
         is alive. The best `Incomplete` answer is taken once every gateway has been tried.
-        Unless this copy `is_first`, only a block's refusal is final. If the call
-        `confirms_refusal`, a second gateway must agree with it, where there is one.
+        Unless this copy `is_first`, only a block's refusal is final.
         """
         give_up, waits, url = time.monotonic() + self.patience, pauses(), gateway or self.url
         offering = {gateway} if gateway else set(self._urls)
@@ -148,8 +149,7 @@ class Transport:
             try:
                 value = await attempt.at(url, wait, is_first)
             except Refused as refusal:
-                if confirms_refusal and not isinstance(refusal, Unsettled):
-                    return await self._second_opinion(attempt, url, refusal, is_first)
+                refusal.gateway = url
                 offering.discard(url)
                 if refusal.code not in NOT_OFFERED or not offering:
                     raise
@@ -176,27 +176,12 @@ class Transport:
                 url = self.after(url)
             await asyncio.sleep(next(waits))
 
-    async def _second_opinion(
-        self, attempt: "_Attempt[Value]", url: str, refusal: Refused, is_first: bool
+    async def once(
+        self, url: str, path: str, read: Reader[Value], body: Json, is_first: bool = True
     ) -> Value:
-        """Sends a request that `url` refused to the others. Answers are not signed."""
-        if not (others := [it for it in self._urls if it != url]):
-            raise refusal
-        for other in others:
-            if self.is_closed:
-                break
-            try:
-                value = await attempt.at(other, ATTEMPT_SECONDS, is_first)
-            except Refused as second:
-                if second.code == refusal.code and not isinstance(second, Unsettled):
-                    raise refusal from None
-            except NO_ANSWER:
-                is_first = False
-            else:
-                self.leave(url)
-                return value
-        message = f"no other gateway confirms what {url} says: {refusal.details.get('message')}"
-        raise Unsettled({**refusal.details, "message": message})
+        """One attempt at one gateway. It may raise anything in `NO_ANSWER`."""
+        attempt = _Attempt(self.session, path, body, None, read, None)
+        return await attempt.at(url, ATTEMPT_SECONDS, is_first)
 
 
 @dataclass

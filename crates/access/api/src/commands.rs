@@ -6,7 +6,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use gateway::{Gateway, Permit};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -21,6 +21,7 @@ pub fn routes() -> OpenApiRouter<Gateway> {
         .routes(routes!(deployment))
         .routes(routes!(clock))
         .routes(routes!(submit))
+        .routes(routes!(outcome))
         .routes(routes!(signing_bytes))
 }
 
@@ -37,6 +38,14 @@ struct Clock {
     now: Stamp,
     /// The identities of its five replicas, for making authenticators.
     identities: Vec<Key>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct OutcomeWanted {
+    command: CommandId,
+    /// The identities that you can check, from your deployment file. One of them signs, if any still serves.
+    replicas: Vec<Key>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -89,6 +98,18 @@ async fn submit(
     };
     let body = gateway.deployment().name_links(body.expect("a receipt is plain data"));
     Ok((status, [(CONTENT_TYPE, "application/json")], body))
+}
+
+/// What became of a command, signed by a replica
+///
+/// Check this before you sign a refused command again, since a gateway could have passed it on.
+#[utoipa::path(post, path = "/v1/ledgers/{ledger}/outcome", params(("ledger" = String, Path, description = "Its id or its name")), request_body = OutcomeWanted, responses((status = OK, body = SignedOutcome)))]
+async fn outcome(
+    State(gateway): State<Gateway>,
+    LedgerPath(ledger): LedgerPath,
+    Body(OutcomeWanted { command, replicas }, _): Body<OutcomeWanted>,
+) -> Answer<SignedOutcome> {
+    Ok(Json(gateway.upstream(ledger)?.clone().signed_outcome(command, replicas).await?))
 }
 
 /// The bytes to sign for a command

@@ -19,7 +19,7 @@ use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ServerConfig, crypto};
 
-use crate::half_close::HalfClosable;
+use crate::half_close::{Answers, HalfClosable};
 use crate::relaying::Couriers;
 
 /// The most that a request's line and headers may take.
@@ -83,16 +83,17 @@ async fn converse(
         None => Box::new(stream),
     };
     let router = TowerToHyperService::new(router);
-    let couriers = Couriers::default();
+    let (couriers, answers) = (Couriers::default(), Answers::default());
+    let stream = HalfClosable::new(stream, answers.clone());
     let service = service_fn(move |mut request| {
         // A WebSocket outlives this task, and takes the permit with it.
         request.extensions_mut().insert(permit.clone());
         request.extensions_mut().insert(couriers.clone());
-        router.call(request)
+        answers.track(router.call(request))
     });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIME_MAX).max_buf_size(HEAD_BYTES_MAX);
-    http.serve_connection(TokioIo::new(HalfClosable::new(stream)), service)
+    http.serve_connection(TokioIo::new(stream), service)
         .with_upgrades()
         .await
         .map_err(io::Error::other)

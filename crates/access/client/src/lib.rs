@@ -32,6 +32,7 @@ mod finder;
 mod lanes;
 mod lateness;
 mod ledger;
+mod meanings;
 mod names;
 mod outbox;
 mod proofs;
@@ -86,6 +87,11 @@ type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 pub struct Options {
     /// Send everything through this gateway rather than to the replicas.
     pub gateway: Option<Endpoint>,
+    /// Believe the gateway when it says that a command did not run. That saves a replica's signature
+    /// and a round trip for each refusal, and lets `overloaded` be final. It is off because a lie would
+    /// get a payment or an order signed twice, so turn it on only for a gateway that you run
+    /// (journal/trusting-a-gateway.md).
+    pub trusts_gateway: bool,
     /// How far ahead of the ledger's clock a command's deadline is set. A price report gets less.
     pub deadline: Span,
     /// Through a gateway: how far ahead of this machine's clock a ledger's may be said to be. Past
@@ -103,6 +109,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             gateway: None,
+            trusts_gateway: false,
             deadline: Span::seconds(20),
             clock_skew_max: Span::seconds(5),
             patience: Duration::from_secs(30),
@@ -134,7 +141,8 @@ impl Client {
     ) -> Self {
         let deployment = deployment.into();
         let directory = Arc::new(directory::Directory::new(deployment.clone()));
-        let connect = |id| Ledger::new(&host, &directory, id, options.clone());
+        let meanings = Arc::new(meanings::Meanings::new(&deployment));
+        let connect = |id| Ledger::new(&host, &directory, &meanings, id, options.clone());
         let direct: Arc<[Ledger]> = deployment.ledger_ids().map(connect).collect();
         let ledgers = match &options.gateway {
             Some(gateway) => direct.iter().map(|ledger| ledger.through(gateway)).collect(),

@@ -27,7 +27,21 @@ impl Client {
 
     /// The same, once three of the venue's replicas have agreed on what it lists now. They are asked
     /// directly, even by a client that otherwise uses a gateway.
+    ///
+    /// From then on the client takes a number to mean what it does in these.
     pub async fn confirm_names(&self) -> Result<Names> {
+        let names = self.learn_names().await?;
+        self.adopt_names(&names);
+        Ok(names)
+    }
+
+    /// Takes a number to mean what it does in `names`, for a program that has just looked up all of
+    /// its numbers there. Otherwise one that a restore has given to something else is refused.
+    pub fn adopt_names(&self, names: &Names) {
+        self.venue().meanings().adopt(names);
+    }
+
+    async fn learn_names(&self) -> Result<Names> {
         let names = |view| match view {
             View::Listings(listings) => Some(Names::from(&listings)),
             _ => None,
@@ -52,6 +66,13 @@ impl Client {
         &self,
         wanted: impl Fn(&AssetName) -> bool,
     ) -> Result<Option<AssetName>> {
+        let found = self.search_asset(wanted).await?;
+        let names = Names { markets: vec![], assets: Vec::from_iter(found.clone()) };
+        self.adopt_names(&names);
+        Ok(found)
+    }
+
+    async fn search_asset(&self, wanted: impl Fn(&AssetName) -> bool) -> Result<Option<AssetName>> {
         let search = || {
             let known = self.known.lock();
             known.listed.assets.iter().chain(&known.held).find(|it| wanted(it)).cloned()
@@ -62,7 +83,7 @@ impl Client {
             }
             self.known.lock().held.retain(|it| *it != asset);
         }
-        if let Ok(Ok(_)) = timeout(ANSWER_WAIT, self.confirm_names()).await {
+        if let Ok(Ok(_)) = timeout(ANSWER_WAIT, self.learn_names()).await {
             return Ok(search());
         }
         let direct = self.direct();
@@ -94,7 +115,7 @@ impl Client {
         if let Some(founding) = self.deployment().assets.get(asset.index()) {
             return Ok(founding.ledger);
         }
-        let found = self.find_asset(|it| it.id == asset).await?;
+        let found = self.search_asset(|it| it.id == asset).await?;
         Ok(found.ok_or(Refusal::UnknownAsset { asset })?.ledger)
     }
 }

@@ -27,7 +27,10 @@ macro_rules! typed {
 impl Ledger {
     pub async fn query(&self, query: Query, consistency: Consistency) -> Result<At<View>> {
         match self.ask(&Request::Query { query, consistency }).await? {
-            Response::View { at, view } => Ok(At { at, value: view }),
+            Response::View { at, view } => {
+                self.meanings().note(&view);
+                Ok(At { at, value: view })
+            }
             _ => Err(Error::Protocol { expected: "a view" }),
         }
     }

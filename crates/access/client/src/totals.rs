@@ -34,7 +34,8 @@ impl Whereabouts {
             |it: &wire::Balance| AssetTotals { free: Some(it.free), ..empty(it.asset, true) };
         let mut totals: BTreeMap<_, _> = self.free.iter().map(|it| (it.asset, free(it))).collect();
         for it in &self.liens {
-            let at_home = self.ledgers[it.id.ledger.index()].at.is_some();
+            let at_home =
+                self.ledgers.iter().any(|of| of.ledger == it.id.ledger && of.at.is_some());
             let sum = totals.entry(it.asset).or_insert_with(|| empty(it.asset, at_home));
             sum.liens += 1;
             if let Some(lien) = it.lien {

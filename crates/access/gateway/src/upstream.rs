@@ -159,6 +159,22 @@ impl Upstream {
         .await
     }
 
+    /// What became of a command, signed by one of `replicas` if any of them still serves.
+    pub async fn signed_outcome(
+        self: Arc<Self>,
+        command: CommandId,
+        replicas: Vec<Key>,
+    ) -> Result<SignedOutcome, Refusal> {
+        Refusal::unless_within("replicas", replicas.len(), KEYS)?;
+        let turn = turn(&self.queries).await?;
+        to_its_end(async move {
+            let signed = self.follower.signed_outcome(command, &replicas).await;
+            drop(turn);
+            signed.map_err(client::Error::into_refusal)
+        })
+        .await
+    }
+
     /// A linearizable read that is not waited for long.
     pub(crate) async fn overview(self: &Arc<Self>) -> Result<At<Box<LedgerView>>, Refusal> {
         let read = timeout(SURVEY_TIME, self.query(Query::Ledger, Consistency::Linearizable)).await;

@@ -382,6 +382,15 @@ impl<R: Rules> Ledger<R> {
             Query::LastChange { ref operation } => {
                 Ok(View::LastChange(self.changes.last(operation)))
             }
+            Query::Outcome { ref command } => {
+                let BlockInfo { number: block, stamp, .. } = self.last;
+                let too_late = |why| {
+                    let outcome = Err(self.allow_for_lost_blocks(why, command.deadline));
+                    Receipt { block, stamp, outcome }
+                };
+                let receipt = self.receipts.recall(command, stamp);
+                Ok(View::Outcome(receipt.map(|it| it.unwrap_or_else(too_late).into())))
+            }
             Query::Handovers { peer } => Ok(View::Handovers(outbox(peer)?.handovers().to_vec())),
             Query::Unacknowledged { peer, owner } => {
                 Ok(self.funds.unacknowledged(&self.links[self.link_index(peer)?], owner))
@@ -396,6 +405,7 @@ impl<R: Rules> Ledger<R> {
             Query::Ledger
             | Query::LinkKeys
             | Query::LastChange { .. }
+            | Query::Outcome { .. }
             | Query::Handovers { .. } => Reading::now(self.query(query)),
             Query::Unacknowledged { peer, owner } => {
                 let link = self.link_index(peer).map(|index| self.links[index].clone());
@@ -487,11 +497,12 @@ impl<R: Rules> Ledger<R> {
         let command = command.as_ref().map_err(Refusal::clone)?;
         self.gate.check(command.signed(), self.last.stamp)?;
         let found = self.receipts.find(command, &self.last, self.version);
-        let request =
-            match found.map_err(|why| self.allow_for_lost_blocks(why, command.command()))? {
-                Found::Seen(seen) => return Ok(Verdict::Resent(seen)),
-                Found::Unseen(request) => request,
-            };
+        let request = match found
+            .map_err(|why| self.allow_for_lost_blocks(why, command.command().deadline))?
+        {
+            Found::Seen(seen) => return Ok(Verdict::Resent(seen)),
+            Found::Unseen(request) => request,
+        };
         // Not remembered, or anyone could spend a request by stripping off a cosignature.
         self.gate.check_quorum(command.signed())?;
         if self.version > Version::V1 {

@@ -3,7 +3,7 @@
 use link::Link;
 use wire::{
     Change, Command, Event, FreezeCause, LedgerId, Message, Payload, Refusal, Repair, Restore,
-    Version,
+    Stamp, Version,
 };
 
 use crate::ledger::Ledger;
@@ -34,9 +34,9 @@ impl<R: Rules> Ledger<R> {
 
     /// A command that is too late may have run in blocks that a restore lost, and reached another
     /// ledger from there.
-    pub(crate) fn allow_for_lost_blocks(&self, refusal: Refusal, command: &Command) -> Refusal {
+    pub(crate) fn allow_for_lost_blocks(&self, refusal: Refusal, deadline: Stamp) -> Refusal {
         let may_have_run = self.version.has(Change::RestoreForgetsOutcomes)
-            && self.restores.last().is_some_and(|it| command.deadline < it.stamp);
+            && self.restores.last().is_some_and(|it| deadline < it.stamp);
         match refusal {
             Refusal::DeadlinePassed if may_have_run => Refusal::OutcomeForgotten,
             refusal => refusal,

@@ -119,11 +119,22 @@ pub enum Done {
 pub type Outcome = Result<Done, Refusal>;
 
 /// An outcome and the committed block that decided it. A resend gets the very same receipt.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Receipt {
     pub block: u64,
     pub stamp: Stamp,
+    #[serde(flatten, with = "OutcomeInJson")]
     pub outcome: Outcome,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Outcome")]
+enum OutcomeInJson {
+    #[serde(rename = "done")]
+    Ok(Done),
+    #[serde(rename = "error")]
+    Err(Refusal),
 }
 
 impl Command {

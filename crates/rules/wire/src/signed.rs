@@ -107,8 +107,9 @@ impl Verified {
     }
 
     fn new(signed: Signed, signing_bytes: &[u8]) -> Self {
-        let request = Hash::of(&[&signed.command.signer.0, &signed.command.request.0]);
-        Self { digest: Hash::of(&[signing_bytes]), request, signed }
+        let Command { signer, request, deadline, .. } = signed.command;
+        let id = CommandId { signer, request, deadline, digest: Hash::of(&[signing_bytes]) };
+        Self { digest: id.digest, request: id.request_hash(), signed }
     }
 
     pub fn signed(&self) -> &Signed {

@@ -93,6 +93,8 @@ pub enum Request {
     State,
     /// `Deliver`, from a relay that sends on without waiting. Answers may then come a few together.
     DeliverPipelined(Proof),
+    /// Answered by `Outcome`. A gateway has one of these `replicas` sign it, if any still serves.
+    Outcome { command: CommandId, replicas: Vec<Key> },
 }
 
 /// What a connection's first call asked for.
@@ -228,6 +230,7 @@ pub enum Response {
     /// Every restore of this ledger from a backup, oldest first.
     Restores(Vec<Restore>),
     Delivered(Delivered),
+    Outcome(SignedOutcome),
 }
 
 impl Response {

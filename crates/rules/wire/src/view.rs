@@ -49,6 +49,8 @@ pub enum Query {
     LastChange { operation: Box<Operation> },
     /// Venue: how much more of `asset` its supply cap would admit from `account`.
     Room { account: Key, asset: AssetId },
+    /// Either ledger: the receipt that a resend of `command` would get, unless it may still run.
+    Outcome { command: CommandId },
 }
 
 /// The answer to a [`Query`].
@@ -77,6 +79,8 @@ pub enum View {
     LinkKeys(Box<LinkKeys>),
     LastChange(u64),
     Room(Amount),
+    #[schema(value_type = Object)]
+    Outcome(Option<Box<Receipt>>),
 }
 
 /// Roughly how many liens or claims are on a page. Reading one holds up other queries for about 1 ms.

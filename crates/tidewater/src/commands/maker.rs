@@ -68,6 +68,7 @@ impl Desk {
     async fn requote(&self) -> client::Result<()> {
         self.stay_funded().await?;
         let listings = self.maker.client().direct().venue().listings().await?.value;
+        self.maker.client().adopt_names(&(&listings).into());
         let mut instructions = vec![];
         for ListedMarket { market, mark, .. } in listings.markets.iter().filter(|it| it.fresh) {
             let quotes = mark.iter().flat_map(|mark| quotes(market, *mark));

@@ -102,6 +102,7 @@ async fn once(client: &Client, homes: &[LedgerId], output: Output) -> Outcome {
                 error.code(),
                 format!("the link with {} was cut short: {error}", name(*home)),
             )
+            .after(!carried.is_empty())
         })
     })
 }

@@ -154,3 +154,14 @@ async fn a_followed_account_is_kept_up_to_date_across_a_failover() {
     wait_for("490").await;
     rig.finish().await;
 }
+
+#[tokio::test]
+async fn liens_are_kept_on_a_collateral_ledger_that_is_not_the_first() {
+    let rig = Rig::with(|plan| plan.collateral_ledgers = 2).await;
+    let shell = Shell::for_site(rig.site());
+    for line in ["keys new", "faucet FERRO 100", "lock FERRO 10", "top-up 2-1 5"] {
+        shell.text(line).await;
+    }
+    assert_eq!(shell.json("extend 2-1 --life 9days").await["remaining"], "15");
+    assert_eq!(shell.json("release 2-1 5").await["released"], "5");
+}

@@ -42,6 +42,22 @@ async fn a_command_that_was_done_in_part_does_not_say_that_nothing_changed() {
 }
 
 #[tokio::test]
+async fn a_relay_or_a_refresh_that_missed_one_ledger_does_not_say_that_nothing_changed() {
+    let rig = Rig::with(|plan| plan.collateral_ledgers = 2).await;
+    let (shell, _) = trader(&rig).await;
+    let market = Market::standard(MarketId(3), "DOGE");
+    rig.operate(VENUE, Operation::SetMarket { market }).await.unwrap();
+    std::fs::copy(rig.site().deployment_path(), shell.path().join("copy.toml")).unwrap();
+    rig.cluster.kill(RELAY);
+    rig.funded("other", 10).await.lock(SALT, Amount::whole(10), DAY).await.unwrap();
+    rig.leader_first(LedgerId(2)).await.into_iter().for_each(|it| rig.cluster.pause(it));
+    let lines = ["relay --once", "operator refresh --deployment copy.toml"];
+    for status in [4, 1] {
+        futures::future::join_all(lines.map(|line| shell.fails(line, status, "unreachable"))).await;
+    }
+}
+
+#[tokio::test]
 async fn a_refused_order_that_cancelled_its_owners_does_not_say_that_nothing_changed() {
     let rig = Rig::start().await;
     let (shell, trader) = trader(&rig).await;

@@ -117,8 +117,8 @@ async fn a_keeper_says_when_the_venue_has_not_heard_of_a_renewal() {
     kept.rig.cluster.kill(RELAY);
     kept.rig.link_becomes_fresh(false).await;
     // The first run renews, and the second finds that renewal still on its way.
-    for _ in 0..2 {
-        kept.shell.fails(&kept.once(), 1, "renewal_unproven").await;
+    for status in [4, 1] {
+        kept.shell.fails(&kept.once(), status, "renewal_unproven").await;
     }
 }
 
@@ -139,4 +139,27 @@ async fn a_keeper_outlives_a_full_log_and_sighup() {
     signal(&keeper, Signal::TERM);
     assert_eq!(keeper.wait().await.unwrap().code(), Some(0));
     kept.rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_top_up_is_not_reported_as_an_earlier_one_that_was_still_in_flight() {
+    let rig = Rig::with(|plan| plan.protocol.stale_after = Span::seconds(60)).await;
+    let (shell, (owner, lien)) = (Shell::for_site(rig.site()), rig.margined("owner", 100).await);
+    rig.funded("owner", 1_000).await;
+    rig.operate(VENUE, Operation::SetSupplyCap { asset: SALT, cap: Amount(1) }).await.unwrap();
+    let key = shell.path().join("trader.key");
+    cluster::keys::write(&key, &SecretKey::from_phrase("owner")).unwrap();
+    let locked = async || owner.holdings(SALTMARSH).await.unwrap().liens[0].locked;
+    // On a starved machine the venue may not be heard in time, so this is repeated.
+    let second_of_two = async || {
+        rig.cluster.kill(RELAY);
+        let first = owner.top_up(lien, Amount::whole(3), None).await.unwrap();
+        let deliver = async {
+            becomes(true, async || locked().await > first.locked).await;
+            rig.cluster.start(RELAY).unwrap();
+        };
+        let line = format!("top-up {lien} 10");
+        tokio::join!(shell.json(&line), deliver).0["returned"].take()
+    };
+    becomes(serde_json::json!("10"), second_of_two).await;
 }

@@ -232,7 +232,7 @@ class MarketData(ccxt.Exchange):  # type: ignore[misc]
         self.load_markets()
         name = self.market(symbol)["base"]
         with suppress(Refused):  # It has gone, or the deployment file lacks it.
-            return named_id(self.client.market(name).id, name)
+            return self.client.market(name).id
         self.load_markets(reload=True)
         return named_id(int(self.market(symbol)["id"]), name)
 
@@ -243,8 +243,11 @@ class MarketData(ccxt.Exchange):  # type: ignore[misc]
         """Adds the symbol. Markets are loaded again if this one was listed or renumbered since."""
         [loaded, *_] = (self.markets_by_id or {}).get(str(market)) or [None]
         is_current = loaded is not None
-        with suppress(Refused):  # The deployment file may lack it.
-            is_current = is_current and loaded["base"] == self.client.market(market).name
+        try:
+            is_current = is_current and self.client.market(loaded["base"]).id == market
+        except Refused:  # It has gone, or the deployment file lacks it.
+            listed = {it.market.id: it.market.name for it in self.client.listings().markets}
+            is_current = listed.get(market) == loaded["base"]
         self.load_markets(reload=not is_current)
         return {**fields, "symbol": self.safe_symbol(str(market))}
 

@@ -1,12 +1,13 @@
 """This package's exceptions as CCXT's."""
 
 import functools
+import time
 from collections.abc import Callable
 from typing import ParamSpec, TypeVar
 
 import ccxt
 
-from ..errors import OutcomeUnknown, Refused, TidewaterError, Unreachable
+from ..errors import Closed, OutcomeUnknown, Refused, TidewaterError, Unreachable
 
 Arguments = ParamSpec("Arguments")
 Value = TypeVar("Value")
@@ -58,6 +59,9 @@ def translated(method: Callable[Arguments, Value]) -> Callable[Arguments, Value]
         try:
             return method(*args, **kwargs)
         except TidewaterError as error:
+            if isinstance(error, OutcomeUnknown) and not isinstance(error.__cause__, Closed):
+                # The caller will look for its order, which must not be able to run after that.
+                time.sleep(max(error.runs_until - time.monotonic(), 0))
             raise _kind_of(error)(f"tidewater {error}") from error
         except ValueError as error:
             raise ccxt.BadRequest(f"tidewater {error}") from error

@@ -5,7 +5,7 @@ use wire::stream::{Request, Response};
 use wire::*;
 
 use super::Ledger;
-use super::time::CONFIRMATION_TIME_MAX;
+use super::outcomes::{is_harmful_twice, is_inadmissible, leaves_undone};
 use crate::backoff::Backoff;
 use crate::outbox::Place;
 use crate::unsent::OtherCopies;
@@ -32,12 +32,6 @@ struct Failure {
 
 fn is_out_of_time(refusal: &Refusal) -> bool {
     matches!(refusal, Refusal::DeadlinePassed | Refusal::DeadlineTooFar { .. })
-}
-
-/// A gateway that passed one of these on and called it refused would have its client pay twice.
-fn is_payment(action: &Action) -> bool {
-    use Action::{FundPool, Mint, Payout, Transfer};
-    matches!(action, Transfer { .. } | Payout { .. } | FundPool { .. } | Mint { .. })
 }
 
 /// The encoded request that submits a command, and that command again.
@@ -108,13 +102,8 @@ impl Ledger {
         unsent.begin(&signed.command);
         let (request, signed) = encode_submission(signed);
         let mut answer = self.send(&signed.command, request, holder).await;
-        if let Ok(Response::Receipt(Receipt { outcome: Err(_), .. }))
-        | Err(Failure { refusal: Some(_), in_doubt: false }) = &answer
-            && is_payment(&signed.command.action)
-            && let Some(direct) = &self.0.direct
-            && let Some(own) = Box::pin(direct.second_opinion(&signed)).await
-        {
-            answer = own;
+        if let Some(refusal) = self.unconfirmed(&signed, &answer) {
+            answer = Box::pin(self.confirm(&signed.command, refusal)).await;
         }
         if let Ok(Response::Receipt(Receipt { outcome: Err(refusal), .. }))
         | Err(Failure { refusal: Some(refusal), .. }) = &answer
@@ -150,19 +139,43 @@ impl Ledger {
         Err(Error::Unknown { signed, cause })
     }
 
-    /// The replicas' own answer to a command that a gateway has refused, since answers are not
-    /// signed. It is `None` if they cannot be reached, or turn this copy away too.
-    async fn second_opinion(&self, signed: &Signed) -> Option<Result<Response, Failure>> {
-        timeout(CONFIRMATION_TIME_MAX, self.connection()).await.ok()?;
-        let (request, _) = encode_submission(signed.clone().into());
-        match self.send(&signed.command, request, Holder::Caller).await {
-            Err(Failure { refusal, in_doubt: false })
-                if refusal != Some(Refusal::OutcomeForgotten) =>
+    /// What a gateway's `answer` says was left undone, if a second command on that word could do harm.
+    fn unconfirmed(&self, signed: &Signed, answer: &Result<Response, Failure>) -> Option<Refusal> {
+        let action = &signed.command.action;
+        if !self.uses_gateway() || self.0.options.trusts_gateway || !is_harmful_twice(action) {
+            return None;
+        }
+        match answer {
+            // The remedy is more signatures on the same command, which still runs only once.
+            Ok(Response::Receipt(Receipt {
+                outcome: Err(Refusal::QuorumShort { .. }), ..
+            }))
+            | Err(Failure { refusal: Some(Refusal::QuorumShort { .. }), .. })
+                if action.operation().is_some() =>
             {
                 None
             }
-            answer => Some(answer),
+            Ok(Response::Receipt(Receipt { outcome, .. })) if leaves_undone(action, outcome) => {
+                let in_part = || Refusal::invalid("an order was not placed in full");
+                Some(outcome.clone().err().unwrap_or_else(in_part))
+            }
+            Err(Failure { refusal, in_doubt: false }) if !is_inadmissible(signed) => {
+                refusal.clone()
+            }
+            _ => None,
         }
+    }
+
+    /// The answer that a replica gives in place of a gateway's `refusal`.
+    async fn confirm(&self, command: &Command, refusal: Refusal) -> Result<Response, Failure> {
+        // No replica can vouch for these: the gateway still has the bytes, and their time is not up.
+        let is_open = matches!(refusal, Refusal::Overloaded | Refusal::DeadlineTooFar { .. });
+        if !is_open && let Some(receipt) = self.confirmed_receipt(command).await {
+            return Ok(Response::Receipt(receipt));
+        }
+        let cause = format_args!("no replica confirms what the gateway says: {refusal}");
+        let refusal = if is_open { refusal.clone() } else { Refusal::invalid(cause) };
+        Err(Failure { refusal: Some(refusal), in_doubt: true })
     }
 
     /// Whether a command will never run, given that one call's copies entered no log.

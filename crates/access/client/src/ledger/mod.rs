@@ -1,6 +1,8 @@
 //! One ledger: signing commands for it, and getting calls answered through whatever goes wrong.
 
 mod commands;
+mod numbers;
+mod outcomes;
 mod time;
 
 use std::sync::Arc;
@@ -17,6 +19,7 @@ use wire::*;
 use crate::backoff::Backoff;
 use crate::directory::Directory;
 use crate::finder::{Dialer, Finder};
+use crate::meanings::Meanings;
 use crate::outbox::Outbox;
 use crate::redial::{Access, Redialer, Wanted};
 use crate::roster::identities_of;
@@ -39,6 +42,9 @@ struct Inner {
     direct: Option<Ledger>,
     /// Those who wait for the clock take this in turn, so their commands stay in order.
     clock_reading: tokio::sync::Mutex<Option<time::Lead>>,
+    meanings: Arc<Meanings>,
+    /// The ledger's names as last read. Commands take this in turn too.
+    names: tokio::sync::Mutex<Option<numbers::Reading>>,
     outbox: Outbox,
     unsent: Arc<Unsent>,
     /// The deployment file's, and then what the gateway listed with the last reading of the clock.
@@ -50,6 +56,7 @@ impl Ledger {
     pub(crate) fn new(
         host: &Host,
         directory: &Arc<Directory>,
+        meanings: &Arc<Meanings>,
         id: LedgerId,
         options: Options,
     ) -> Self {
@@ -63,6 +70,8 @@ impl Ledger {
             redialer: Redialer::new(dialer, Access::Replicas(finder, Wanted::Leader)),
             options,
             direct: None,
+            meanings: meanings.clone(),
+            names: Default::default(),
             clock_reading: Default::default(),
             outbox: Outbox::default(),
             unsent: Arc::default(),
@@ -82,6 +91,8 @@ impl Ledger {
             redialer: Redialer::new(self.redialer().dialer().clone(), access),
             options: self.0.options.clone(),
             direct,
+            meanings: self.0.meanings.clone(),
+            names: Default::default(),
             clock_reading: Default::default(),
             outbox: Outbox::default(),
             unsent: self.0.unsent.clone(),
@@ -159,6 +170,7 @@ impl Ledger {
     }
 
     async fn sign_as_of(&self, called: Instant, key: &SecretKey, action: Action) -> Result<Signed> {
+        self.check_numbers(&action).await?;
         let now = self.now().await?;
         let called_at = Stamp(now.0.saturating_sub(Span::from(called.elapsed()).0));
         let signed = self.command(key.public(), action, called_at).sign(key);
@@ -229,6 +241,10 @@ impl Ledger {
             .collect()
     }
 
+    pub(crate) fn meanings(&self) -> &Meanings {
+        &self.0.meanings
+    }
+
     pub(crate) fn pace(&self) -> Duration {
         self.0.pace.into()
     }
@@ -270,6 +286,12 @@ impl Ledger {
         match refusal {
             None | Some(Refusal::NotLeader { .. }) => self.unreachable(None),
             Some(Refusal::Unavailable { cause }) => self.unreachable(Some(cause)),
+            // This program's own encoder made the request.
+            Some(Refusal::Malformed { cause }) => {
+                let name = &self.0.name;
+                let cause = format!("{cause}; {name} or the gateway may need upgrading first");
+                Refusal::Malformed { cause }.into()
+            }
             Some(refusal) => refusal.into(),
         }
     }

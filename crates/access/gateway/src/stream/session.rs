@@ -17,7 +17,7 @@ use host::frame::{FrameReader, FrameWriter};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until};
 use wire::stream::{Call, Dialect, Request, Response, Resume};
-use wire::{Receipt, Refusal, Signed, Topic, Verified, View, decode};
+use wire::{Receipt, Refusal, Signed, SignedOutcome, Topic, Verified, View, decode};
 
 use super::backlog::Backlog;
 use super::relay_calls::{RelayCall, RelayCalls};
@@ -41,6 +41,7 @@ enum Answered {
     Command(Ticket, Result<Receipt, Refusal>),
     /// The view is copied only to be written, so that callers who wait together hold it once.
     Query(u64, Result<Arc<At<View>>, Refusal>),
+    Outcome(u64, Result<Box<SignedOutcome>, Refusal>),
     Relay(Box<Result<Response, Refusal>>),
 }
 
@@ -196,6 +197,12 @@ impl Session {
                 let answer = async move { upstream.query_shared(query, consistency).await };
                 self.calls.push(answer.map(move |it| Answered::Query(id, it)).boxed());
             }
+            Request::Outcome { command, replicas } => {
+                self.queries += 1;
+                let answer = upstream.signed_outcome(command, replicas);
+                self.calls
+                    .push(answer.map(move |it| Answered::Outcome(id, it.map(Box::new))).boxed());
+            }
             Request::Cursor { source, lane } => {
                 self.queue_relay_call(id, bytes, RelayCall::Cursor { source, lane })?
             }
@@ -305,6 +312,10 @@ impl Session {
                         }
                         Err(refusal) => self.refuse(id, refusal),
                     }
+                }
+                Answered::Outcome(id, answer) => {
+                    self.queries -= 1;
+                    self.answer_or_refuse(id, answer.map(|it| Response::Outcome(*it)));
                 }
                 Answered::Relay(answer) => {
                     for id in self.relay_calls.answered() {

@@ -140,8 +140,9 @@ async fn prepare(
 impl Post {
     fn client(&self, part: &Part, options: Options) -> Client {
         let gateway = self.reach.gateways.iter().cycle().nth(part.number as usize).cloned();
-        // A drill steps its ledgers' clocks on purpose.
-        let options = Options { gateway, clock_skew_max: Span(u64::MAX), ..options };
+        // A drill runs its own gateways, and steps its ledgers' clocks on purpose.
+        let options =
+            Options { gateway, trusts_gateway: true, clock_skew_max: Span(u64::MAX), ..options };
         Client::with_options(self.host.clone(), self.site.deployment().clone(), options)
     }
 }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use table::{Listed, Map};
-use wire::{BlockInfo, Change, Hash, Receipt, Refusal, Span, Stamp, Verified, Version};
+use wire::{BlockInfo, Change, CommandId, Hash, Receipt, Refusal, Span, Stamp, Verified, Version};
 
 use self::index::Index;
 
@@ -91,7 +91,7 @@ impl Receipts {
 
     /// Moves on to a block of `commands` commands, and forgets some of what is old enough.
     pub fn advance(&mut self, now: Stamp, commands: usize) {
-        if self.index.is_empty() && self.pages.first_key().is_some() {
+        if self.lacks_index() {
             self.index_pages();
         }
         if self.steps.is_empty() {
@@ -139,9 +139,7 @@ impl Receipts {
             Some(known) if known.command == half(command.digest()) => {
                 Ok(Found::Seen(known.receipt))
             }
-            _ if self.steps.front().is_some_and(|oldest| deadline < *oldest) => {
-                Err(Refusal::OutcomeForgotten)
-            }
+            _ if self.may_have_forgotten(deadline) => Err(Refusal::OutcomeForgotten),
             Some(known) => {
                 // The id stays taken until this command's deadline too, or a replay could run it.
                 if known.step < step_of(deadline) {
@@ -152,6 +150,29 @@ impl Receipts {
             None if deadline < now.stamp => Err(Refusal::DeadlinePassed),
             None => Ok(Found::Unseen(Unseen(request))),
         }
+    }
+
+    /// Between blocks: the receipt of a command, or why it can no longer get one. It is `None` if the
+    /// command may still run, or a state that was just loaded cannot say yet.
+    pub fn recall(&self, id: &CommandId, now: Stamp) -> Option<Result<Receipt, Refusal>> {
+        if self.lacks_index() {
+            return None;
+        }
+        let known = [id.request_hash(), id.digest].map(|name| self.look_up(half(name)));
+        match known.into_iter().flatten().find(|known| known.command == half(id.digest)) {
+            Some(Fresh { receipt: Seen::Earlier(receipt), .. }) => Some(Ok(*receipt)),
+            Some(_) => None,
+            None if self.may_have_forgotten(id.deadline) => Some(Err(Refusal::OutcomeForgotten)),
+            None => (id.deadline < now).then_some(Err(Refusal::DeadlinePassed)),
+        }
+    }
+
+    fn lacks_index(&self) -> bool {
+        self.index.is_empty() && self.pages.first_key().is_some()
+    }
+
+    fn may_have_forgotten(&self, deadline: Stamp) -> bool {
+        self.steps.front().is_some_and(|oldest| deadline < *oldest)
     }
 
     /// Remembers the command at `place` in the block `now`, which is about to run.

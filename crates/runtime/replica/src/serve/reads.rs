@@ -14,7 +14,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::task::JoinSet;
 use wire::stream::{Consistency, Response};
-use wire::{BlockInfo, Query, Refusal, Topic};
+use wire::{BlockInfo, CommandId, Query, Refusal, SignedOutcome, Topic, View};
 
 use super::Reply;
 use super::feeds::FeedNews;
@@ -47,6 +47,8 @@ enum Purpose {
     Snapshot(Topic, u64),
     /// It ends a resumed feed if it is refused, and otherwise sends nothing.
     Check,
+    /// Its answer goes out under this replica's signature.
+    Outcome,
 }
 
 /// The way in. Its queues are bounded by the questions that each connection may have outstanding.
@@ -63,6 +65,11 @@ impl Reads {
             Consistency::Committed => &self.committed,
         };
         _ = queue.send(Read { reply, query, purpose: Purpose::Query, _turn: turn });
+    }
+
+    pub fn signed_outcome(&self, reply: Reply, command: CommandId, turn: OwnedSemaphorePermit) {
+        let query = Query::Outcome { command };
+        _ = self.linearizable.send(Read { reply, query, purpose: Purpose::Outcome, _turn: turn });
     }
 
     /// Sends a feed's snapshot, and then reports to the feeds' task.
@@ -142,7 +149,7 @@ async fn answer_in_turn(
                     unsent.lock().push((read.reply.connection.id, ()), (read, answer), 1);
                 }
                 let next = std::iter::from_fn(move || Some(unsent.lock().pop()?.0));
-                worker.submit(move |feeds| send(next.take(count), feeds));
+                worker.submit(move |feeds| send(&node, next.take(count), feeds));
                 desk
             })
             .await;
@@ -212,13 +219,24 @@ impl Desk {
     }
 }
 
-fn send(answered: impl Iterator<Item = Ready>, feeds: &UnboundedSender<FeedNews>) {
+fn send(node: &Node, answered: impl Iterator<Item = Ready>, feeds: &UnboundedSender<FeedNews>) {
     let mut started = vec![];
     for (read, answer) in answered.filter(|(read, _)| read.reply.connection.outbox.is_open()) {
         match (answer.and_then(|(at, answer)| Ok((at, answer()?))), read.purpose) {
             (Err(refusal), _) => read.refuse(refusal, feeds),
             (Ok(_), Purpose::Check) => {}
             (Ok((at, view)), Purpose::Query) => read.reply.send(Response::View { at, view }),
+            (Ok((at, view)), Purpose::Outcome) => {
+                let (Query::Outcome { command }, View::Outcome(receipt)) = (read.query, view)
+                else {
+                    unreachable!("a ledger answers the query that it was asked");
+                };
+                let config = &node.config;
+                let of = (config.deployment.id, config.ledger, command);
+                let signed =
+                    SignedOutcome::new(&of, at.stamp, receipt.as_deref(), &config.identity);
+                read.reply.send(Response::Outcome(signed));
+            }
             (Ok((at, view)), Purpose::Snapshot(topic, sequence)) => {
                 read.reply.send(Response::Snapshot { sequence, at, view });
                 started.push((topic, Subscriber { reply: read.reply, sequence, seen: at.number }));
@@ -233,7 +251,7 @@ fn send(answered: impl Iterator<Item = Ready>, feeds: &UnboundedSender<FeedNews>
 impl Read {
     fn refuse(self, refusal: Refusal, feeds: &UnboundedSender<FeedNews>) {
         match self.purpose {
-            Purpose::Query => self.reply.refuse(refusal),
+            Purpose::Query | Purpose::Outcome => self.reply.refuse(refusal),
             _ => _ = feeds.send(FeedNews::Refused(self.reply, refusal)),
         }
     }

@@ -191,6 +191,9 @@ impl Session {
             Request::Query { query, consistency } => {
                 services.reads.query(reply, query, consistency, self.question(bytes).await);
             }
+            Request::Outcome { command, .. } => {
+                services.reads.signed_outcome(reply, command, self.question(bytes).await);
+            }
             Request::Subscribe { topic, resume } => {
                 self.open_feed(reply, topic, resume.map(Resume::from)).await;
             }

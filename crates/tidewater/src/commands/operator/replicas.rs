@@ -118,13 +118,14 @@ impl Refresh {
         let listed = add_listings(&client, &mut deployment).await;
         let listed = listed.map_err(|error| silence = Some(error.into())).unwrap_or_default();
         let mut text = "The file is up to date.".to_owned();
-        if !replaced.is_empty() || !listed.is_empty() {
+        let has_news = !replaced.is_empty() || !listed.is_empty();
+        if has_news {
             deployment.check()?;
             files::replace(&self.deployment.path, &deployment.to_toml())?;
             text = [&replaced[..], &listed[..]].concat().join("\n");
         }
         output.show(&json!({ "replaced": replaced, "listed": listed }), text)?;
-        silence.map_or(Ok(()), Err)
+        silence.map_or(Ok(()), |it| Err(it.after(has_news)))
     }
 }
 

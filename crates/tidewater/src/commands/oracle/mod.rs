@@ -236,7 +236,10 @@ impl Reporters {
         loop {
             // What is reported rests on these ids, so they are never taken from a gateway.
             match self.client.direct().venue().listings().await {
-                Ok(listings) => return Ok(listings.value),
+                Ok(listings) => {
+                    self.client.adopt_names(&(&listings.value).into());
+                    return Ok(listings.value);
+                }
                 Err(error) => wait_out(error).await?,
             }
         }

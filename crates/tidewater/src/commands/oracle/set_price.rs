@@ -51,10 +51,13 @@ impl SetPrice {
         }
         let operators =
             self.target.deployment.local_secret(|site| site.operators(LedgerId::VENUE))?;
-        impose(&Reporters { client: client.clone(), keys }, &operators, &name, price).await?;
+        let reporters = Reporters { client: client.clone(), keys };
+        listed_price(&walk::opening_prices(&reporters.listings().await?), &name)?;
+        // Whatever fails from here on, some reports may have moved the price.
+        impose(&reporters, &operators, &name, price).await.map_err(|it| it.after(true))?;
         if let Some(listed) = market {
             let followed = quotes_follow(&client, listed.market.id, price);
-            timeout(QUOTES_WAIT, followed).await.unwrap_or(Ok(()))?;
+            _ = timeout(QUOTES_WAIT, followed).await;
         }
         output.show(&json!({ "name": name, "price": price }), format!("{name} is at ${price}."))
     }
@@ -74,7 +77,6 @@ async fn impose(
 ) -> Outcome {
     let (venue, prices) = (reporters.client.venue(), Prices::from([(name.to_owned(), price)]));
     let mut listings = reporters.listings().await?;
-    listed_price(&walk::opening_prices(&listings), name)?;
     for _ in 0..TRIES_MAX {
         if let Some((_, of, _)) = listings.suspects().find(|it| it.0.eq_ignore_ascii_case(name)) {
             let confirm = venue.sign_operation(operators, Operation::ConfirmPrice { of, price });

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use client::{Feed, FeedItem, LienWhereabouts, Trader};
 use tokio::time::{sleep, timeout};
-use wire::{Amount, Claim, ClaimChange, Event, LienId, Topic};
+use wire::{Amount, Claim, ClaimChange, Event, LedgerId, Lien, LienId, Message, Topic};
 
 use super::READ_WAIT;
 
@@ -14,7 +14,17 @@ const SECOND_WAIT: Duration = Duration::from_millis(500);
 
 /// The account's feed, from before a lock was sent. Only it tells what the venue sent back from
 /// what was released or seized meanwhile.
-pub struct Watch(Option<Feed>);
+pub struct Watch(Option<(Feed, Start)>);
+
+/// Where a lien stood before it was added to. The venue keeps or returns its units in the order that
+/// they were locked, so these tell one top-up's events from another's.
+#[derive(Default)]
+struct Start {
+    /// A block of the venue's, and the units that it had yet to hear of then.
+    block: u64,
+    unheard: Amount,
+    locked: Amount,
+}
 
 pub struct Arrival {
     pub claim: Option<Claim>,
@@ -25,38 +35,73 @@ pub struct Arrival {
 }
 
 impl Watch {
-    pub async fn start(trader: &Trader) -> Self {
+    /// For a top-up of `lien`, or for a new lien.
+    pub async fn start(trader: &Trader, lien: Option<LienId>) -> Self {
         let mut feed = trader.client().venue().feed(Topic::Collateral { account: trader.key() });
-        let has_begun = matches!(timeout(READ_WAIT, feed.next()).await, Ok(Ok(_)));
-        Self(has_begun.then_some(feed))
+        let starting = async {
+            feed.next().await.ok()?;
+            match lien {
+                Some(lien) => Start::read(trader, lien).await,
+                None => Some(Start::default()),
+            }
+        };
+        let start = timeout(READ_WAIT, starting).await.ok().flatten();
+        Self(start.map(|start| (feed, start)))
     }
 
-    /// Waits a moment for the venue to hear of what was added to `lien`.
-    pub async fn arrival(self, trader: &Trader, lien: LienId) -> Arrival {
+    /// Waits a moment for the venue to hear of what was `added`, which left the `lien` as it is.
+    pub async fn arrival(self, trader: &Trader, lien: Lien, added: Amount) -> Arrival {
         let wait = if self.0.is_some() { READ_WAIT } else { SECOND_WAIT };
-        let (returned, arrival) =
-            tokio::join!(timeout(wait, self.returned(lien)), Arrival::within(wait, trader, lien));
+        let (returned, arrival) = tokio::join!(
+            timeout(wait, self.returned(lien, added)),
+            Arrival::within(wait, trader, lien.id)
+        );
         let unheard = arrival.remaining.is_none().then_some(Amount::ZERO);
         Arrival { returned: returned.ok().flatten().or(unheard), ..arrival }
     }
 
-    async fn returned(self, lien: LienId) -> Option<Amount> {
-        let mut feed = self.0?;
-        let sent_back = |event: &Event| match *event {
-            Event::LockReturned { claim, amount, .. } if claim.lien == lien => Some(amount),
-            Event::Claim { claim, change: ClaimChange::Locked, amount, .. }
-                if claim.lien == lien && amount > Amount::ZERO =>
-            {
-                Some(Amount::ZERO)
-            }
-            _ => None,
-        };
-        loop {
-            let Ok(FeedItem::Update { events, .. }) = feed.next().await else { return None };
-            if let Some(amount) = events.iter().filter_map(sent_back).reduce(|sum, it| sum + it) {
-                return Some(amount);
+    async fn returned(self, lien: Lien, added: Amount) -> Option<Amount> {
+        let (mut feed, Start { block, unheard: mut earlier, locked }) = self.0?;
+        // Otherwise someone else has added to it meanwhile.
+        (lien.locked - added == locked).then_some(())?;
+        let (mut left, mut returned) = (added, Amount::ZERO);
+        while left > Amount::ZERO {
+            let Ok(FeedItem::Update { at, events, .. }) = feed.next().await else { return None };
+            for event in events.iter().filter(|_| at.number > block) {
+                let (claim, amount, is_returned) = match *event {
+                    Event::LockReturned { claim, amount, .. } => (claim, amount, true),
+                    Event::Claim { claim, change: ClaimChange::Locked, amount, .. } => {
+                        (claim, amount, false)
+                    }
+                    _ => continue,
+                };
+                if claim.lien == lien.id {
+                    let skipped = amount.min(earlier);
+                    let own = (amount - skipped).min(left);
+                    (earlier, left) = (earlier - skipped, left - own);
+                    returned += if is_returned { own } else { Amount::ZERO };
+                }
             }
         }
+        Some(returned)
+    }
+}
+
+impl Start {
+    /// In this order, a top-up that comes between two reads shows as a change in `locked`.
+    async fn read(trader: &Trader, id: LienId) -> Option<Self> {
+        let (client, owner) = (trader.client(), trader.key());
+        let liens = trader.holdings(id.ledger).await.ok()?.liens;
+        let locked = liens.iter().find(|it| it.id == id)?.locked;
+        let home = client.ledger(id.ledger).ok()?;
+        let sent = home.unacknowledged(LedgerId::VENUE, owner).await.ok()?.value;
+        let venue = client.venue().overview().await.ok()?;
+        let heard = venue.value.links.iter().find(|it| it.peer == id.ledger)?.inbound.first()?.size;
+        let unheard = sent.iter().filter(|it| it.position >= heard).map(|it| match it.message {
+            Message::Locked { lien, added, .. } if lien == id => added,
+            _ => Amount::ZERO,
+        });
+        Some(Self { block: venue.at.number, unheard: unheard.sum(), locked })
     }
 }
 

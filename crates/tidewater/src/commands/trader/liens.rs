@@ -33,9 +33,9 @@ impl Lock {
     pub async fn run(self, output: Output) -> Outcome {
         let trader = self.signer.trader()?.starting_now();
         let asset = names::held_asset(trader.client(), &self.asset).await?;
-        let watch = Watch::start(&trader).await;
+        let watch = Watch::start(&trader, None).await;
         let lien = trader.lock(asset.id, self.amount, self.life).await?;
-        report(&trader, lien, watch.arrival(&trader, lien.id), output).await
+        report(&trader, lien, watch.arrival(&trader, lien, self.amount), output).await
     }
 }
 
@@ -57,9 +57,9 @@ pub struct TopUp {
 impl TopUp {
     pub async fn run(self, output: Output) -> Outcome {
         let trader = self.signer.trader()?.starting_now();
-        let watch = Watch::start(&trader).await;
+        let watch = Watch::start(&trader, Some(self.lien)).await;
         let lien = trader.top_up(self.lien, self.amount, self.life).await?;
-        report(&trader, lien, watch.arrival(&trader, lien.id), output).await
+        report(&trader, lien, watch.arrival(&trader, lien, self.amount), output).await
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use client::{Client, Options};
+use client::{Client, Error, Options, Trader};
 use host::{Host, frame};
 
 use tokio::net::{TcpListener, TcpStream};
@@ -48,9 +48,26 @@ impl Liar {
     }
 
     fn client(&self, rig: &Rig) -> Client {
-        let options = Options { gateway: self.address.parse().ok(), ..Options::default() };
-        Client::with_options(Host::real(), rig.site().deployment().clone(), options)
+        self.client_of(Deployment::clone(rig.site().deployment()))
     }
+
+    fn client_of(&self, deployment: Deployment) -> Client {
+        let options = Options { gateway: self.address.parse().ok(), ..Options::default() };
+        Client::with_options(Host::real(), deployment, options)
+    }
+
+    /// Alice, who can reach nothing but this gateway.
+    fn lone_trader(&self, rig: &Rig) -> Trader {
+        self.client_of(without_addresses(rig)).trader(SecretKey::from_phrase("alice"))
+    }
+}
+
+/// The deployment, with replicas where nothing listens.
+fn without_addresses(rig: &Rig) -> Deployment {
+    let mut deployment = Deployment::clone(rig.site().deployment());
+    let replicas = deployment.ledgers.iter_mut().flat_map(|it| &mut it.replicas);
+    replicas.for_each(|it| it.client_address = "127.0.0.1:1".into());
+    deployment
 }
 
 async fn pass<T: borsh::BorshSerialize + borsh::BorshDeserialize>(
@@ -158,26 +175,107 @@ async fn a_clock_that_is_far_ahead_gets_nothing_signed() {
     assert!(rig.shell.fails(&trusting, 4, "outcome_unknown").await.contains("cannot run yet"));
 }
 
+fn refuse_all(response: &mut Response) {
+    if let Response::Receipt(receipt) = response {
+        receipt.outcome = Err(Refusal::DeadlinePassed);
+    }
+}
+
 #[tokio::test]
 async fn a_false_refusal_does_not_get_a_command_signed_twice() {
     let rig = Rig::start().await;
-    let liar = Liar::start(&rig, |response| {
-        if let Response::Receipt(receipt) = response {
-            receipt.outcome = Err(Refusal::DeadlinePassed);
-        }
-    })
-    .await;
+    let liar = Liar::start(&rig, refuse_all).await;
     let (_, bob) = (rig.funded("alice", 100).await, rig.funded("bob", 1).await);
-    let client = liar.client(&rig);
-    let alice = client.trader(SecretKey::from_phrase("alice"));
-    alice.lock(SALT, Amount::whole(10), DAY).await.unwrap_err();
-    assert_eq!(liar.commands.lock().unwrap().len(), 1);
-
-    // A payment's refusal is checked with the replicas, which this client can reach.
-    client.direct().ledger(SALTMARSH).unwrap().connection().await;
+    let alice = liar.lone_trader(&rig);
+    let lien = alice.lock(SALT, Amount::whole(10), DAY).await.unwrap();
+    assert_eq!((lien.locked, liar.commands.lock().unwrap().len()), (Amount::whole(10), 1));
     alice.transfer(SALT, bob.key(), Amount::whole(40)).await.unwrap();
     assert_eq!(free(&bob).await, Amount::whole(41));
     assert_eq!(liar.commands.lock().unwrap().len(), 2);
+    // A true refusal is still final, though no replica can be reached.
     let short = alice.transfer(SALT, bob.key(), Amount::whole(51)).await.unwrap_err();
     assert_eq!(short.code(), "funds_short");
+}
+
+#[tokio::test]
+async fn an_order_that_filled_is_not_said_to_be_refused_or_unfilled() {
+    let rig = Rig::start().await;
+    let liar = Liar::start(&rig, |response| {
+        if let Response::Receipt(Receipt { outcome: Ok(Done::Traded { results }), .. }) = response {
+            match &mut results[0] {
+                InstructionResult::Placed { filled, .. } if *filled == Size::whole(1) => {
+                    *filled = Size::ZERO;
+                }
+                other => *other = InstructionResult::Refused { refusal: Refusal::MarketBusy },
+            }
+        }
+    })
+    .await;
+    let (_, (maker, _)) = (rig.margined("alice", 1_000).await, rig.margined("maker", 1_000).await);
+    persist(|| maker.place(limit(Side::Sell, 10, 100))).await.unwrap();
+    let alice = liar.lone_trader(&rig);
+    for size in [1, 2] {
+        let placed = persist(|| alice.place(limit(Side::Buy, size, 100))).await.unwrap();
+        assert_eq!(placed.filled, Size::whole(size));
+    }
+    assert_eq!(alice.account().await.unwrap().positions[0].size, Size::whole(3));
+}
+
+#[tokio::test]
+async fn a_refusal_that_no_replica_has_signed_is_an_unknown_outcome() {
+    let rig = Rig::start().await;
+    let liar = Liar::start(&rig, |response| match response {
+        Response::Receipt(_) => *response = Response::Refused(Refusal::BadSignature),
+        Response::Outcome(signed) => {
+            let outcome = Err(Refusal::NotAllowed);
+            let receipt = Receipt { block: 1, stamp: signed.stamp, outcome };
+            signed.receipt = serde_json::to_string(&receipt).unwrap();
+        }
+        _ => {}
+    })
+    .await;
+    let (_, bob) = (rig.funded("alice", 100).await, rig.funded("bob", 1).await);
+    let pay = async |alice: Trader| alice.transfer(SALT, bob.key(), Amount::whole(10)).await;
+    let error = pay(liar.lone_trader(&rig)).await.unwrap_err();
+    assert!(matches!(error, Error::Unknown { .. }), "{error}");
+    // One who can reach the replicas asks them.
+    let client = liar.client(&rig);
+    client.direct().ledger(SALTMARSH).unwrap().connection().await;
+    pay(client.trader(SecretKey::from_phrase("alice"))).await.unwrap();
+    assert_eq!(free(&bob).await, Amount::whole(21));
+}
+
+#[tokio::test]
+async fn a_payment_that_a_gateway_says_it_shed_is_an_unknown_outcome() {
+    let rig = Rig::start().await;
+    let liar = Liar::start(&rig, |response| {
+        if let Response::Receipt(_) = response {
+            *response = Response::Refused(Refusal::Overloaded);
+        }
+    })
+    .await;
+    let gateway = liar.address.parse().ok();
+    let options = Options { gateway, resend_when_overloaded: false, ..Options::default() };
+    let client = Client::with_options(Host::real(), without_addresses(&rig), options);
+    let alice = client.trader(SecretKey::from_phrase("alice"));
+    let error = alice.transfer(SALT, Key::FUND, Amount::whole(1)).await.unwrap_err();
+    assert!(matches!(error, Error::Unknown { .. }), "{error}");
+}
+
+#[tokio::test]
+async fn a_refusal_is_signed_by_whichever_replica_the_file_still_lists() {
+    let rig = Rig::start().await;
+    let gateway = Liar::start(&rig, |_| {}).await;
+    for kept in 0..KEYS {
+        let mut file = without_addresses(&rig);
+        for (seat, it) in file.ledgers[1].replicas.iter_mut().enumerate() {
+            if seat != kept {
+                it.identity = SecretKey::from_phrase(&format!("replaced {seat}")).public();
+            }
+        }
+        let pauper = gateway.client_of(file).trader(SecretKey::from_phrase("pauper"));
+        let to = SecretKey::from_phrase("bob").public();
+        let pay = async || pauper.transfer(SALT, to, Amount::whole(1)).await.unwrap_err().code();
+        becomes("funds_short", pay).await;
+    }
 }

@@ -69,8 +69,38 @@ async fn a_running_client_does_not_find_an_asset_by_a_number_that_has_gone_to_an
         fs::remove_dir_all(&backup).unwrap();
     }
     list("SILVER").await;
+    let mint = async || {
+        let issuer = rig.client.trader(SecretKey::from_phrase("issuer"));
+        issuer.mint(id, issuer.key(), Amount::whole(1)).await
+    };
+    assert_eq!(mint().await, Err(Refusal::UnknownAsset { asset: id }.into()));
     assert_eq!(find("GOLD").await, None);
     assert_eq!(find("SILVER").await.unwrap().id, id);
+    // The number is signed again, and the ledger holds mints until its link is repaired.
+    assert!(!matches!(mint().await, Err(client::Error::Refused(Refusal::UnknownAsset { .. }))));
+}
+
+#[tokio::test]
+async fn a_kept_number_is_not_signed_once_it_has_gone_to_another_market() {
+    let rig = Rig::start().await;
+    back_up(&rig, VENUE).await;
+    change(&rig, VENUE, "list-market DOGE").await;
+    let doge = rig.client.venue().listings().await.unwrap().value.markets[3].market.id;
+    restore(&rig, VENUE).await;
+    change(&rig, VENUE, "list-market PEPE").await;
+
+    let key = SecretKey::from_phrase("ann");
+    let sign = async |market| {
+        let order = NewOrder { market, ..limit(Side::Buy, 1, 100) };
+        let instructions = vec![Instruction::Place { order }];
+        rig.client.venue().sign(&key, Action::Trade { account: None, instructions }).await.map(drop)
+    };
+    // Reading prices does not change what the program means.
+    rig.client.venue().listings().await.unwrap();
+    assert_eq!(sign(doge).await, Err(Refusal::UnknownMarket { market: doge }.into()));
+    assert_eq!(sign(BTC).await, Ok(()));
+    let pepe = rig.client.confirm_names().await.unwrap().markets[3].id;
+    assert_eq!((pepe, sign(pepe).await), (doge, Ok(())));
 }
 
 #[tokio::test]

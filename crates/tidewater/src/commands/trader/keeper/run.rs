@@ -32,7 +32,7 @@ pub struct Run {
     owner: Key,
     #[command(flatten)]
     cover: Cover,
-    /// Look once and exit, with status 1 if anything needs the owner's attention
+    /// Look once and exit. If anything needs the owner's attention the status is 1, or 4 after it has acted
     #[arg(long)]
     pub once: bool,
     #[command(flatten)]
@@ -49,6 +49,8 @@ struct Keeping {
     /// What the last look could not put right, each with its code.
     troubles: Vec<Failure>,
     next_look: Instant,
+    /// Whether it has topped up or renewed anything.
+    has_acted: bool,
 }
 
 impl Run {
@@ -60,13 +62,23 @@ impl Run {
         let (key, trader, cover) = (trader.key(), trader.as_agent_of(self.owner), self.cover);
         let (returned, troubles, next_look) = (BTreeMap::new(), vec![], Instant::now());
         let printer = Printer::for_notes(output);
-        let mut keeping = Keeping { trader, key, cover, printer, returned, troubles, next_look };
+        let mut keeping = Keeping {
+            trader,
+            key,
+            cover,
+            printer,
+            returned,
+            troubles,
+            next_look,
+            has_acted: false,
+        };
         if !self.once {
             return until_stopped(keeping.keep()).await;
         }
         keeping.look().await;
         let unprinted = keeping.printer.finish().await.err();
         Failure::require_none(keeping.troubles.into_iter().chain(unprinted))
+            .map_err(|it| it.after(keeping.has_acted))
     }
 }
 
@@ -112,6 +124,7 @@ impl Keeping {
             self.troubles.insert(0, venue_silent(&all));
             return;
         };
+        client.adopt_names(&(&listings.value).into());
         let fresh = overview.value.links.iter().filter(|it| gives_credit(it));
         let (assets, fresh) = (&listings.value.assets, fresh.map(|it| it.peer).collect());
         let situation = Situation { all: &all, margin, assets, fresh, protocol };
@@ -122,6 +135,7 @@ impl Keeping {
             due.retain(|lien| !topped_up.contains(lien));
             renewed.extend(self.renew(keeper, &due, &labels).await);
         }
+        self.has_acted |= !topped_up.is_empty() || !renewed.is_empty();
         self.check_renewals(&all, &renewed);
     }
 
@@ -170,7 +184,8 @@ impl Keeping {
             situation.cheapest_first().iter().filter(|it| !self.returned.contains_key(&it.asset))
         {
             let Some(wanted) = situation.top_up(keeper, short, Amount(u64::MAX)) else { continue };
-            let (room, watch) = tokio::join!(self.room(wanted.asset), Watch::start(&self.trader));
+            let (room, watch) =
+                tokio::join!(self.room(wanted.asset), Watch::start(&self.trader, wanted.lien));
             let fitting = situation.top_up(keeper, short, room);
             if fitting.as_ref().is_none_or(|it| it.amount < wanted.amount) {
                 full.push(labels.asset_name(wanted.asset));
@@ -186,11 +201,11 @@ impl Keeping {
             let text = format!("Added {amount} {} to lien {}.", labels.asset_name(asset), lien.id);
             self.printer.note(&json!({ "added": amount, "lien": lien }), text);
             short -= credit;
-            sent.push((lien, watch));
+            sent.push((lien, amount, watch));
         }
-        let topped_up = sent.iter().map(|(lien, _)| lien.id).collect();
-        for (lien, watch) in sent {
-            if watch.arrival(&self.trader, lien.id).await.returned > Some(Amount::ZERO) {
+        let topped_up = sent.iter().map(|(lien, ..)| lien.id).collect();
+        for (lien, amount, watch) in sent {
+            if watch.arrival(&self.trader, lien, amount).await.returned > Some(Amount::ZERO) {
                 self.returned.insert(lien.asset, Instant::now());
                 let why = format!("the venue sent back what was added to {}", lien.id);
                 self.troubles.push(Failure::new("lock_returned", why));
