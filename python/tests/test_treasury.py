@@ -129,7 +129,7 @@ def test_the_keeper_tops_up_from_another_ledger_while_one_is_dark(
 
     # Equity was 120 less a fee of 0.45, which is 30.45 short of 150.
     assert "Added 31.071429 SALT" in printed
-    assert (status, "ferrow does not answer, so its liens are left alone" in printed) == (1, True)
+    assert (status, "ferrow does not answer, so its liens are left alone" in printed) == (4, True)
     eventually(lambda: client.margin().equity == 150)
 
 
@@ -146,7 +146,7 @@ def test_with_the_venue_down_free_funds_move_and_the_keeper_renews_nothing(
         status, printed = run_keeper(cluster, tmp_path, key)
         closing = client.statement(collateral=True).splitlines()[-1]
     cluster.wait_until_healthy()
-    assert (status, "the last lien returns by itself in 1h 5" in printed) == (1, True)
+    assert (status, "the last lien returns by itself in 1h 5" in printed) == (4, True)
     assert ",closing,SALT,,,7,100," in closing
     assert [it.lien for it in client.collateral().liens] == [before.lien]
 
