@@ -1,12 +1,19 @@
 //! Keeps the records within their bound, by turning the oldest file of them into summaries.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use tokio::time::sleep;
 use wire::{Span, Stamp};
 
 use super::Archive;
 use super::shelf::Contents;
 use super::summaries::{Held, oldest_stamp};
+
+/// While summaries cannot be written, records may pass their bound by this much. Beyond it they go
+/// anyway, since the log needs the disk more.
+const SPARE_BYTES: u64 = 256 << 20;
+const RETRY_REST: Duration = Duration::from_secs(1);
 
 impl Archive {
     /// Runs for ever, on a thread of its own, so that new records never wait for it.
@@ -21,7 +28,12 @@ impl Archive {
                 let is_unseen = seen.is_none_or(|(oldest, _)| oldest != records.oldest());
                 if through.is_some() || is_unseen {
                     let through = through.unwrap_or(records.oldest());
-                    seen = Some((through, self.clone().summarise(records.clone(), through).await));
+                    let (is_kept, stamp) = self.clone().summarise(records.clone(), through).await;
+                    if !is_kept && records.bytes() <= self.bytes_max.saturating_add(SPARE_BYTES) {
+                        sleep(RETRY_REST).await;
+                        continue;
+                    }
+                    seen = Some((through, stamp));
                     self.clone().drop_before(through).await;
                 }
                 self.report(&records, seen.and_then(|(_, stamp)| stamp));
@@ -30,13 +42,19 @@ impl Archive {
         }
     }
 
-    /// Returns the stamp of the oldest block that a history can still read.
-    async fn summarise(self: Arc<Self>, records: Arc<Contents>, through: u64) -> Option<Stamp> {
+    /// Returns whether they were written, and the stamp of the oldest block that a history can still read.
+    async fn summarise(
+        self: Arc<Self>,
+        records: Arc<Contents>,
+        through: u64,
+    ) -> (bool, Option<Stamp>) {
         let pruner = self.pruner.clone();
         let added = pruner.run(move |()| {
             // It is locked until the result is shown, so that nothing is shown after it was cleared.
             let mut summaries = self.summariser.lock();
-            let held = summaries.as_mut()?.add(&records, through);
+            let Some(summaries) = summaries.as_mut() else { return (false, None) };
+            let held = summaries.add(&records, through);
+            let is_kept = held.is_ok();
             let oldest = held.as_ref().ok().and_then(|held| oldest_stamp(&held.contents));
             match held {
                 Ok(held) => *self.summaries.lock() = Some(held),
@@ -45,7 +63,7 @@ impl Archive {
                     tracing::error!(%error, "cannot keep summaries; a history must ask another replica");
                 }
             }
-            oldest.or_else(|| oldest_stamp(&records))
+            (is_kept, oldest.or_else(|| oldest_stamp(&records)))
         });
         added.await
     }

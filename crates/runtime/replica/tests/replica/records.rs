@@ -167,12 +167,13 @@ async fn a_large_record_travels_in_parts() {
 /// A machine's disk, with another mounted at `records/`.
 struct Mounted {
     data: Arc<dyn Disk>,
+    name: &'static str,
     records: Arc<dyn Disk>,
 }
 
 impl Disk for Mounted {
     fn folder(&self, path: &Path) -> io::Result<Arc<dyn Folder>> {
-        if path.ends_with("records") { &self.records } else { &self.data }.folder(path)
+        if path.ends_with(self.name) { &self.records } else { &self.data }.folder(path)
     }
 
     fn witness_folder(&self, path: &Path) -> io::Result<Arc<dyn Folder>> {
@@ -189,9 +190,13 @@ impl Disk for Mounted {
 }
 
 fn restart_with_records_on(seat: &mut Seat, volume: &Machine) {
+    restart_with_folder_on(seat, "records", volume);
+}
+
+pub fn restart_with_folder_on(seat: &mut Seat, name: &'static str, volume: &Machine) {
     seat.kill();
     let mut host = seat.machine.start();
-    host.disk = Arc::new(Mounted { data: host.disk, records: volume.start().disk });
+    host.disk = Arc::new(Mounted { data: host.disk, name, records: volume.start().disk });
     seat.start_on(host);
 }
 

@@ -1,7 +1,7 @@
 //! What a history can still read once the records have turned over.
 
 use client::{Error, Summary};
-use host::simulated::World;
+use host::simulated::{DiskFault, World};
 use tidewater_replica::Options;
 use wire::{Event, Refusal};
 
@@ -91,5 +91,23 @@ async fn a_restart_from_a_snapshot_that_is_older_than_every_record_leaves_no_gap
     group.seats.iter_mut().for_each(Seat::kill);
     group.seats.iter_mut().for_each(Seat::start);
     flood(&group).await;
+    assert_eq!(breaches(&group, 0).await.unwrap(), [block]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_outstay_their_bound_while_their_summaries_cannot_be_written() {
+    let mut group = cramped(None).await;
+    let volumes = [0, 1, 2, 3, 4].map(|seat| group.world.machine(&format!("volume {seat}")));
+    for (seat, volume) in group.seats.iter_mut().zip(&volumes) {
+        crate::records::restart_with_folder_on(seat, "summaries", volume);
+    }
+    let block = group.run(&alice(), breach()).await.block;
+    volumes.iter().for_each(|volume| volume.fail_disk_after(0, DiskFault::Full));
+    flood(&group).await;
+    assert!(group.metric(0, "record_failures_total").await > 0.0);
+    volumes.iter().for_each(|volume| volume.mend_disk());
+    pass(2_000).await;
+    let gone = group.client.records(0).next().await;
+    assert!(matches!(gone, Err(Error::Refused(Refusal::RecordsGone { .. }))));
     assert_eq!(breaches(&group, 0).await.unwrap(), [block]);
 }
