@@ -297,7 +297,7 @@ impl<R: Rules> Ledger<R> {
         // A restored venue's links are frozen, and their liens must last until the repair.
         if self.gate.ledger == LedgerId::VENUE && !restored {
             let elapsed = now.stamp.since(self.last.stamp);
-            self.links.iter_mut().for_each(|link| link.begin_block(elapsed, block.downtime));
+            self.links.iter_mut().for_each(|link| link.begin_block(term, elapsed, block.downtime));
         }
         let upgraded_from = (block.version > self.version).then_some(self.version);
         (self.last, self.version, self.clock_offset) = (now, block.version, block.clock_offset);

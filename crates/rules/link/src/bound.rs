@@ -31,8 +31,22 @@ enum Pair {
     #[default]
     None,
     Measured(Height, Echo),
-    /// Time may have gone uncounted since. The pair is trusted for this much more running time.
-    InDoubt(Height, Echo, Span),
+    /// Time may have gone uncounted since.
+    InDoubt(Height, Echo, Doubt),
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+struct Doubt {
+    /// The term that followed the last such outage.
+    term: u64,
+    /// For how much more running time the pair is trusted.
+    left: Span,
+}
+
+impl Doubt {
+    fn ends_with(self, checkpoint: &Checkpoint) -> bool {
+        checkpoint.echo.is_some_and(|echo| echo.term >= self.term)
+    }
 }
 
 impl Pair {
@@ -43,24 +57,48 @@ impl Pair {
         }
     }
 
-    fn trusted_for(self) -> Option<Span> {
-        if let Self::InDoubt(.., left) = self { Some(left) } else { None }
+    fn doubt(self) -> Option<Doubt> {
+        if let Self::InDoubt(.., doubt) = self { Some(doubt) } else { None }
+    }
+
+    /// The doubt, once the pair is no longer trusted.
+    fn distrust(self) -> Option<Doubt> {
+        self.doubt().filter(|doubt| doubt.left == Span(0))
     }
 }
 
 impl HeightBound {
-    /// Notes that the clock has moved on by `elapsed`. Wall clocks are trusted for as long as the
-    /// grace that follows an outage, which a further outage neither renews nor uses up.
-    pub fn pass(&mut self, elapsed: Span, downtime: Downtime, protocol: &Protocol) {
+    /// Begins a block of `term` that is stamped `elapsed` after the last. Wall clocks are trusted for as
+    /// long as the grace that follows an outage, which a further outage neither renews nor uses up.
+    pub fn pass(&mut self, term: u64, elapsed: Span, downtime: Downtime, protocol: &Protocol) {
         let ran = if elapsed > protocol.stale_after { 0 } else { elapsed.0 };
-        let left = self.pair.trusted_for().map(|left| Span(left.0.saturating_sub(ran)));
-        let left = match downtime {
-            Downtime::Measured => left,
-            Downtime::Estimated => left.or(Some(Span(protocol.seizure_window.0 / 2))),
-            Downtime::Unknown => Some(Span(0)),
+        let doubt =
+            self.pair.doubt().map(|it| Doubt { left: Span(it.left.0.saturating_sub(ran)), ..it });
+        let grace = doubt.map_or(Span(protocol.seizure_window.0 / 2), |it| it.left);
+        let doubt = match downtime {
+            Downtime::Measured => doubt,
+            Downtime::Estimated => Some(Doubt { term, left: grace }),
+            Downtime::Unknown => Some(Doubt { term, left: Span(0) }),
         };
-        if let Some(((height, echo), left)) = self.pair.get().zip(left) {
-            self.pair = Pair::InDoubt(height, echo, left);
+        if let Some(((height, echo), doubt)) = self.pair.get().zip(doubt) {
+            self.pair = Pair::InDoubt(height, echo, doubt);
+        }
+    }
+
+    /// Whether any lien would count as expired, even after `checkpoint`.
+    pub fn stays_unknown_with(&self, checkpoint: &Checkpoint) -> bool {
+        self.pair.distrust().is_some_and(|doubt| !doubt.ends_with(checkpoint))
+    }
+
+    /// Ends a doubt if `checkpoint` echoes a later time, however late it comes. That gives a true
+    /// bound, so the higher of the two is true as well. Only a fresh echo may lower it.
+    pub fn end_doubt(&mut self, checkpoint: &Checkpoint, now: &BlockInfo, protocol: &Protocol) {
+        if let Pair::InDoubt(height, old, doubt) = self.pair
+            && let Some(echo) = checkpoint.echo.filter(|_| doubt.ends_with(checkpoint))
+        {
+            let pairs = [(height, old), (checkpoint.height, Echo { term: 0, ..echo })];
+            let highest = pairs.into_iter().max_by_key(|pair| run_on(*pair, now, protocol));
+            self.pair = highest.map_or(self.pair, |(height, echo)| Pair::Measured(height, echo));
         }
     }
 
@@ -88,9 +126,9 @@ impl HeightBound {
     pub fn lower(&mut self, checkpoint: &Checkpoint, now: &BlockInfo, protocol: &Protocol) {
         let Some(echo) = checkpoint.echo.filter(|echo| echo.stamp <= now.stamp) else { return };
         let (height, echo) = (checkpoint.height, Echo { term: 0, ..echo });
-        let pair = match self.pair.trusted_for() {
+        let pair = match self.pair.doubt() {
             // This echo may be from before the outage too.
-            Some(left) => Pair::InDoubt(height, echo, left),
+            Some(doubt) => Pair::InDoubt(height, echo, doubt),
             None => Pair::Measured(height, echo),
         };
         let lower = Self { pair, ..*self };
@@ -105,19 +143,19 @@ impl HeightBound {
     }
 
     pub fn at(&self, now: &BlockInfo, protocol: &Protocol) -> Bound {
-        let uncounted = match self.pair.trusted_for() {
-            Some(Span(0)) => protocol.heights_ceil(LIEN_LIFE_MAX),
-            _ => 0,
-        };
-        let upper = self.pair.get().map(|(height, echo)| {
-            let elapsed = u128::from(now.stamp.since(echo.stamp).0) * (1_000 + DRIFT_PER_MILLE);
-            let raises = elapsed.div_ceil(u128::from(protocol.pace.0) * 1_000);
-            let counted = height.plus(HEIGHTS_AHEAD).plus(raises.try_into().unwrap_or(u64::MAX));
-            counted.max(self.seen).plus(uncounted)
-        });
+        let uncounted = self.pair.distrust().map_or(0, |_| protocol.heights_ceil(LIEN_LIFE_MAX));
+        let upper =
+            self.pair.get().map(|it| run_on(it, now, protocol).max(self.seen).plus(uncounted));
         let fresh = self.pair.get().is_some_and(|(_, echo)| is_fresh(&echo, now, protocol));
         Bound { proven: self.proven, upper, fresh }
     }
+}
+
+/// The upper bound that a pair gives at `now`, if no time has gone uncounted.
+fn run_on((height, echo): (Height, Echo), now: &BlockInfo, protocol: &Protocol) -> Height {
+    let elapsed = u128::from(now.stamp.since(echo.stamp).0) * (1_000 + DRIFT_PER_MILLE);
+    let raises = elapsed.div_ceil(u128::from(protocol.pace.0) * 1_000);
+    height.plus(HEIGHTS_AHEAD).plus(raises.try_into().unwrap_or(u64::MAX))
 }
 
 /// Only within one term do stamps follow a single steady clock, so only there is an age exact.

@@ -111,10 +111,11 @@ impl Link {
         if !reaches && (1..RUN_MESSAGES_MIN).contains(&run.messages.len()) {
             return Err(ProofFault::ShortRun);
         }
+        let must_wait = !self.has_room_to_reply(proposed, proof)
+            || self.lacks_echo(proof)
+            || self.would_lapse_on_arrival(proposed, proof);
         match proposed.is_news(proof) {
-            Ok(true) if self.has_room_to_reply(proposed, proof) && !self.lacks_echo(proof) => {
-                Ok(true)
-            }
+            Ok(true) if !must_wait => Ok(true),
             _ if self.outbox.is_contradicted_by(checkpoint) => Ok(true),
             Ok(true) => Err(ProofFault::Backlogged),
             verdict => verdict,
@@ -132,6 +133,15 @@ impl Link {
         let unanswered = taken.saturating_sub(self.inbox.lanes[urgent].size());
         let waiting = self.outbox.replies.past(proof.certificate.checkpoint.cursors[urgent].size);
         proof.run.end() <= taken || waiting as u64 + unanswered < self.protocol.backlog_max
+    }
+
+    /// Whether the proof's locks would go straight home, for want of an echo since an outage of unknown
+    /// length. A peer with a full backlog may be unable to echo until some of that has been taken.
+    fn would_lapse_on_arrival(&self, proposed: &LightClient, proof: &Proof) -> bool {
+        let taken = proposed.lanes[usize::from(proof.run.lane)].size();
+        self.bound.stays_unknown_with(&proof.certificate.checkpoint)
+            && proof.run.end() > taken
+            && proof.lane_size().is_some_and(|size| size - taken < self.protocol.backlog_max)
     }
 
     /// Checks a proof in full and advances `proposed`. What it returns belongs in the next block,
@@ -163,9 +173,9 @@ impl Link {
         }
     }
 
-    /// Begins a block that is stamped `elapsed` after the last.
-    pub fn begin_block(&mut self, elapsed: Span, downtime: Downtime) {
-        self.bound.pass(elapsed, downtime, &self.protocol);
+    /// Begins a block of `term` that is stamped `elapsed` after the last.
+    pub fn begin_block(&mut self, term: u64, elapsed: Span, downtime: Downtime) {
+        self.bound.pass(term, elapsed, downtime, &self.protocol);
     }
 
     /// Applies a proof from the block `now`. A fault changes nothing.
@@ -200,6 +210,7 @@ impl Link {
         if needs_echo && self.is_restating() {
             self.bound.lower(checkpoint, now, &self.protocol);
         }
+        self.bound.end_doubt(checkpoint, now, &self.protocol);
         if accepted.is_newest {
             self.bound.complete(checkpoint, now, &self.protocol);
         }

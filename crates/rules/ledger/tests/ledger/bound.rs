@@ -159,3 +159,22 @@ fn wall_clocks_are_trusted_with_an_outage_for_half_a_window_of_running_time() {
     (0..1_000).for_each(|_| _ = idle(&mut venue, Span::seconds(1)));
     assert!(!is_past_every_expiry(bound(&venue)), "the echo ended the doubt");
 }
+
+#[test]
+fn after_such_an_outage_messages_wait_for_an_echo_which_may_be_too_late_to_be_fresh() {
+    let (mut venue, mut home) = pair();
+    round_trip(&mut venue, &mut home);
+    resume(&mut venue, Span::seconds(3), Downtime::Unknown);
+    home.wait(Span::hours(1));
+    home.say(VENUE, notes(0..1));
+    let wants = |venue: &Solo<Puppet>, home: &Solo<Puppet>| {
+        venue.link(HOME).wants(venue.link(HOME).inbox(), &home.proofs_for(venue, 0)[0])
+    };
+    assert_eq!(wants(&venue, &home), Err(ProofFault::Backlogged));
+    venue.relay_to(&mut home);
+    idle(&mut venue, Span::seconds(60));
+    assert_eq!(wants(&venue, &home), Ok(true));
+    home.relay_to(&mut venue);
+    let real = home.now.height;
+    assert_eq!(bound(&venue), Bound { proven: real, upper: Some(real.plus(603)), fresh: false });
+}
