@@ -12,6 +12,6 @@ starts another attempt every 400 ms.
 **Cost:** A destination that stalls for over a second is dialled again, and is sent the proofs in flight once more.
 
 **What failed on the way:** `TCP_USER_TIMEOUT` was rejected, since it also ends a connection whose server has stopped reading it on purpose.
-Connections for commands and reads still wait up to 12 s.
+Connections for commands and reads needed [a fix of their own](reads-stall-after-a-cut-heals.md).
 
 **Test:** `once_a_cut_heals_proofs_do_not_wait_for_the_connections_that_it_caught`.

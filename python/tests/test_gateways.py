@@ -355,3 +355,12 @@ def test_stored_lists_of_a_market_do_not_need_the_venue(gateway):
     paths = ["/v1/markets/BTC/candles", "/v1/markets/0/funding", f"{ACCOUNT}/history"]
     assert [it.split("?")[0] for it in gateway.asked] == paths
     assert "market=BTC" in gateway.asked[-1]
+
+
+def test_a_slow_answer_is_not_given_up_because_the_last_gateway_is_down(start_gateway):
+    first, second, down = (start_gateway() for _ in range(3))
+    for it in (first, second):
+        it.answers[f"{ACCOUNT}/collateral"] = after(2, collateral("ferrow is silent"))
+    down.answers[f"{ACCOUNT}/collateral"] = 502, {}, b""
+    with Client([first.url, second.url, down.url], KEY, patience=2) as client:
+        assert client.collateral().ledgers[1].error == "ferrow is silent"

@@ -142,9 +142,11 @@ class Transport:
         offering = {gateway} if gateway else set(self._urls)
         untried, incomplete = set(offering), list[Incomplete]()
         share = min(max(self.patience / len(offering), ATTEMPT_SECONDS_MIN), ATTEMPT_SECONDS)
+        cut_short = set[str]()
         while True:
             attempt = _Attempt(self.session, path, body, headers, read, silence)
             untried.discard(url)
+            cut_short.discard(url)
             wait = share if untried and self.patience else ATTEMPT_SECONDS
             try:
                 value = await attempt.at(url, wait, is_first)
@@ -159,8 +161,12 @@ class Transport:
                 is_late = time.monotonic() >= give_up
             except NO_ANSWER as error:
                 self.leave(url)
-                # A slow route may have been cut short at every gateway so far.
-                is_late = time.monotonic() >= give_up and wait == ATTEMPT_SECONDS
+                is_slow = isinstance(error, TimeoutError)
+                if is_slow and wait < ATTEMPT_SECONDS:
+                    cut_short.add(url)
+                # A slow route may have been cut short at each live gateway, so one gets full time.
+                had_full_time = wait == ATTEMPT_SECONDS and (is_slow or not cut_short)
+                is_late = time.monotonic() >= give_up and had_full_time
                 if is_late and not incomplete:
                     cause = str(error) or "it did not answer"
                     raise Unreachable(f"{url}: {cause}") from error

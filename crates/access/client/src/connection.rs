@@ -22,6 +22,10 @@ use crate::driver::{Activity, Delivery, Driver, Mark, OWN_CALL, Outgoing, Shared
 
 /// How long connecting, TLS and the greeting may take together.
 const OPENING_MAX: Duration = Duration::from_secs(4);
+/// A probe's answer may take this much longer than a greeting did.
+const PROBE_TIME_SPARE: Duration = Duration::from_millis(500);
+/// A greeting that took longer has mostly waited for a cut to heal.
+const GREETING_COUNTED_MAX: Duration = Duration::from_millis(500);
 /// The time between attempts to connect, which is longer than a round trip between continents.
 const DIAL_GAP: Duration = Duration::from_millis(400);
 
@@ -84,6 +88,7 @@ struct Handle {
     outgoing: mpsc::UnboundedSender<Outgoing>,
     shared: Arc<Shared>,
     welcomed_at: Stamp,
+    greeting_time: Duration,
     next_id: AtomicU64,
     _close: DropGuard,
 }
@@ -97,6 +102,7 @@ impl Connection {
         ledger: LedgerId,
     ) -> io::Result<Self> {
         let hello = Request::Hello { version: stream::VERSION, deployment, ledger };
+        let began = tokio::time::Instant::now();
         let greeted = timeout(OPENING_MAX, greet(host, endpoint, hello)).await;
         let (reader, writer, welcomed_at) = greeted.map_err(|_| {
             io::Error::new(io::ErrorKind::TimedOut, format!("{} is silent", endpoint.address))
@@ -104,7 +110,8 @@ impl Connection {
         let (outgoing, shared) = Driver::spawn(reader, writer);
         let _close = shared.closed.clone().drop_guard();
         let next_id = AtomicU64::new(OWN_CALL + 1);
-        Ok(Self(Arc::new(Handle { outgoing, shared, welcomed_at, next_id, _close })))
+        let greeting_time = began.elapsed();
+        Ok(Self(Arc::new(Handle { outgoing, shared, welcomed_at, greeting_time, next_id, _close })))
     }
 
     /// Sends `request` at once. The answer is `None` if the connection ends first.
@@ -165,6 +172,13 @@ impl Connection {
     /// Asks the server how far this connection's feeds have come. They hear the answer themselves.
     pub(crate) fn ask_for_mark(&self) {
         self.send(Outgoing::Mark(self.new_id()));
+    }
+
+    /// Ends this connection unless it shows life about as quickly as a `fresh` one to the same server.
+    pub(crate) fn probe(&self, fresh: &Connection) {
+        self.send(Outgoing::Probe(
+            PROBE_TIME_SPARE + fresh.0.greeting_time.min(GREETING_COUNTED_MAX),
+        ));
     }
 
     pub(crate) fn activity(&self) -> Activity {

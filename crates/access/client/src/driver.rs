@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use host::frame::{FrameReader, FrameWriter};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::unconstrained;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 use wire::stream::{Answer, FeedMark, Request, Response};
 use wire::{Stamp, decode, encode};
@@ -42,6 +43,8 @@ pub(crate) struct Activity {
     /// How many of the subscriptions are feeds.
     pub feeds: usize,
     pub mark: Mark,
+    /// Whether a ping has had no answer yet.
+    pub is_pinged: bool,
 }
 
 /// The server's last word on how far this connection's feeds have come.
@@ -59,6 +62,8 @@ pub(crate) enum Outgoing {
     Subscribe(u64, Bytes, Subscriber),
     Unsubscribe(u64),
     Mark(u64),
+    /// Ends the connection unless the server sends something within this long.
+    Probe(Duration),
 }
 
 /// What a subscription's queue holds.
@@ -87,6 +92,8 @@ pub(crate) struct Driver {
     progress: u64,
     feeds: usize,
     mark: Mark,
+    /// When an unanswered probe runs out, and how much of a frame had arrived before it.
+    probe: Option<(Instant, usize)>,
 }
 
 impl Driver {
@@ -107,6 +114,7 @@ impl Driver {
             progress,
             feeds,
             mark,
+            probe: None,
         };
         tokio::spawn(driver.run());
         (outgoing, shared)
@@ -130,12 +138,16 @@ impl Driver {
         loop {
             let has_room = self.writer.queued_bytes() < UNSENT_BYTES_MAX;
             unflushed |= self.writer.queued_bytes() > 0;
+            let probe = self.probe;
             tokio::select! {
                 flushed = self.writer.flush(), if unflushed => unflushed = flushed.map(|()| false)?,
                 Some(first) = self.queue.recv(), if has_room => self.send_ready(first),
                 frame = self.reader.next() => {
                     self.receive_ready(frame?.ok_or(io::ErrorKind::UnexpectedEof)?).await?;
-                    silent_periods = 0;
+                    (silent_periods, self.probe) = (0, None);
+                }
+                () = async { sleep_until(probe.expect("it is guarded").0).await }, if probe.is_some() => {
+                    self.end_probe().await?;
                 }
                 _ = periods.tick() => {
                     match silent_periods {
@@ -152,7 +164,20 @@ impl Driver {
                 progress: self.progress,
                 feeds: self.feeds,
                 mark: self.mark,
+                is_pinged: silent_periods > 1,
             };
+        }
+    }
+
+    async fn end_probe(&mut self) -> io::Result<()> {
+        let before = self.probe.take().map(|(_, bytes)| bytes);
+        // This process may have been the slow one, so it looks once more.
+        match unconstrained(self.reader.next()).now_or_never() {
+            Some(frame) => self.receive_ready(frame?.ok_or(io::ErrorKind::UnexpectedEof)?).await,
+            None if before == Some(self.reader.buffered_bytes()) => {
+                Err(io::ErrorKind::TimedOut.into())
+            }
+            None => Ok(()),
         }
     }
 
@@ -179,6 +204,10 @@ impl Driver {
             }
             Outgoing::Unsubscribe(id) => self.unsubscribe(id),
             Outgoing::Mark(id) => self.write(id, &encode(&Request::Mark)),
+            Outgoing::Probe(within) => {
+                self.write(OWN_CALL, &encode(&Request::Status));
+                self.probe.get_or_insert((Instant::now() + within, self.reader.buffered_bytes()));
+            }
         }
     }
 

@@ -229,6 +229,7 @@ impl State {
             tokio::select! {
                 () = watch_over(finder, &connection) => {}
                 () = finder.unseated(replica) => {}
+                never = probe_after_cuts(finder, replica, &connection) => never,
             }
         }
     }
@@ -248,6 +249,21 @@ async fn survey_meanwhile<T>(finder: &Finder) -> T {
     loop {
         sleep(CALLS_QUIET).await;
         finder.survey();
+    }
+}
+
+/// A survey that had to dial its replica again shows that the network was cut. TCP may then not try
+/// `connection` again for seconds, so it must show life or make way for a new one.
+async fn probe_after_cuts<T>(finder: &Finder, replica: &Endpoint, connection: &Connection) -> T {
+    let seat = finder.endpoints().iter().position(|it| it == replica);
+    let mut surveyed_on: Option<Connection> = None;
+    loop {
+        if let Some(fresh) = seat.and_then(|seat| finder.connection(seat))
+            && surveyed_on.replace(fresh.clone()).is_some_and(|last| !last.is(&fresh))
+        {
+            connection.probe(&fresh);
+        }
+        sleep(CALLS_QUIET).await;
     }
 }
 
@@ -288,7 +304,7 @@ async fn watch_over(finder: &Finder, connection: &Connection) {
         let quiet = progress_at.elapsed();
         let gap = if calls > 0 && quiet >= CALLS_QUIET {
             survey_gap(quiet, WAITING_GAP_MAX)
-        } else if activity.subscriptions > 0 && quiet >= SUBSCRIPTIONS_QUIET {
+        } else if activity.subscriptions > 0 && quiet >= SUBSCRIPTIONS_QUIET || activity.is_pinged {
             survey_gap(2 * quiet, LISTENING_GAP_MAX)
         } else {
             CALM_GAP

@@ -40,8 +40,15 @@ pub(crate) fn stream(bytes: &[u8]) {
     }
     check::<Call>(bytes);
     check::<Answer>(bytes);
-    check::<Record>(bytes);
     check::<Block>(bytes);
+    let Ok(record) = decode::<Record>(bytes) else { return };
+    let (head, written) = (encode(&(record.number, record.term, &record.block)), encode(&record));
+    let effects = bytes.strip_prefix(&head[..]).expect("all but the effects have one encoding");
+    // Effects of version 1 have no marker, and are written again in today's layout.
+    match effects.starts_with(&[0xff; 8]) {
+        true => assert!(written == bytes),
+        false => assert!(decode(&written) == Ok(record)),
+    }
 }
 
 fn commands() -> Vec<Signed> {
@@ -73,7 +80,11 @@ pub(crate) fn stream_examples() -> Vec<Vec<u8>> {
 
     let block = Block { stamp: at.stamp, height: at.height, commands, ..Block::default() };
     examples.push(encode(&block));
-    examples.push(encode(&Record { number: at.number, term: at.term, block, effects }));
+    let record =
+        encode(&Record { number: at.number, term: at.term, block, effects: effects.clone() });
+    let mut misnumbered = record.clone();
+    misnumbered[record.len() - encode(&effects).len() + size_of::<u64>()] = 3;
+    examples.extend([record, misnumbered]);
     examples
 }
 

@@ -176,7 +176,8 @@ impl BorshDeserialize for Effects {
                 let events = old.events.into_iter().map(Event::from).collect();
                 (old.receipts, old.deliveries, events, old.sent)
             }
-            _ => BorshDeserialize::deserialize_reader(reader)?,
+            Version::V2 => BorshDeserialize::deserialize_reader(reader)?,
+            _ => return Err(io::Error::other("effects have the layout of version 1 or 2")),
         };
         Ok(Self { previous, receipts, deliveries, events, sent })
     }

@@ -86,6 +86,11 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         Ok(read > 0)
     }
 
+    /// How many bytes have arrived that no frame has been returned for.
+    pub fn buffered_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
     /// The next frame if it has already arrived in full, for handling frames in batches.
     pub fn buffered(&mut self) -> io::Result<Option<Bytes>> {
         let Some(length) = self.length()? else { return Ok(None) };

@@ -79,7 +79,7 @@ impl Venue {
     ) {
         // Whoever takes a position off the book for a lapse receives its fee.
         let paid = std::mem::replace(&mut self.block.last_fee, fill.fee);
-        if is_off_book(fill.kind) && !is_taker && !self.is_v1() && fill.fee == -paid {
+        if is_off_book(fill.kind) && !is_taker && !self.is_v1() && wide(fill.fee) == -wide(paid) {
             return;
         }
         let (fee, notional) = (fill.fee, wide(fill.notional).abs());

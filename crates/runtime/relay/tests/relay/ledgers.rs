@@ -74,6 +74,13 @@ impl Ledgers {
         tokio::spawn(tidewater_relay::run(host, Config::new(self.client.deployment().clone())));
     }
 
+    /// A client on such a network.
+    pub fn lossy_client(&self, is_cut: tokio::sync::watch::Receiver<bool>) -> client::Client {
+        let mut host = self.world.machine("reader").start();
+        host.net = Arc::new(Lossy { net: host.net, is_cut });
+        client::Client::new(host, self.client.deployment().clone())
+    }
+
     pub fn cut_off_relays(&self) {
         for (relay, (replica, _)) in self
             .relays

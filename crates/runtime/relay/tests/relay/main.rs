@@ -329,6 +329,24 @@ async fn once_a_cut_heals_proofs_do_not_wait_for_the_connections_that_it_caught(
 }
 
 #[tokio::test(start_paused = true)]
+async fn once_a_cut_heals_reads_do_not_wait_for_the_connections_that_it_caught() {
+    let (ledgers, is_cut) = (Ledgers::start().await, watch::Sender::new(false));
+    let leader = ledgers.lossy_client(is_cut.subscribe()).venue().clone();
+    let follower = leader.follower();
+    let read = async || future::try_join(leader.overview(), follower.overview()).await.unwrap();
+    for cut_ms in [1_700, 3_300, 4_500, 7_000, 7_500, 20_000] {
+        read().await;
+        is_cut.send_replace(true);
+        let (_, healed) = tokio::join!(read(), async {
+            sleep(cut_ms * MS).await;
+            is_cut.send_replace(false);
+            Instant::now()
+        });
+        assert!(healed.elapsed() < 2_000 * MS, "{:?} after {cut_ms} ms", healed.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn carrying_once_waits_out_an_idle_lanes_beat_at_the_slowest_pace() {
     let ledgers = Ledgers::with_protocol(1, |protocol| {
         (protocol.pace, protocol.stale_after) = (Span::seconds(10), Span::seconds(40));
