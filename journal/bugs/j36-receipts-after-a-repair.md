@@ -7,12 +7,15 @@
 **Cause:** A repair starts new keys that no handover leads to.
 
 **Fix:** The receipt carries the signed repair, and each change of operators before it. Both verifiers follow those from the operators in the
-deployment file. Summaries keep operators' commands.
+deployment file. Summaries keep operators' commands. So does a ledger's state, from version 3, and a gateway asks for them if its history has them in a gap.
 
-**Cost:** The released `proof verify` refuses the new field. A receipt now also rests on no three earlier operator keys having been exposed. A history
-that lacks the repair's block still needs `--epoch` and `--link-keys`, which the example has too now.
+**Cost:** The released `proof verify` refuses the new field. A receipt now also rests on no three earlier operator keys having been exposed. The state
+grows by about a kilobyte with each repair.
 
 **What failed on the way:** The keys cannot go in the deployment file, which released programs must go on reading.
 
-**Test:** `a_receipt_from_after_a_repair_is_checked_with_the_deployment_file_alone` in `tidewater`,
+**Test:** `a_receipt_from_after_a_repair_is_checked_with_the_deployment_file_alone` and `so_is_one_from_a_history_that_has_the_repair_in_a_gap` in `tidewater`,
 `a_summary_keeps_the_commands_that_operators_ran_and_no_others` in `replica`, and the published vectors, in both verifiers.
+
+**Still open:** Version 2 kept a repair's signatures only in whole records, and neither in its state, its summaries nor its history. Once those records have gone
+nothing has them, so such a receipt needs `--epoch` and `--link-keys`. `a_receipt_verifies_although_nothing_has_kept_its_repair` in `history` is expected to fail.

@@ -6,13 +6,14 @@ use axum::Json;
 use axum::extract::State;
 use history::{Entry, Filter, History, Kind, LIENS_MAX, Page, Paging, Period, ProofFile, Proven};
 use serde::Deserialize;
+use tokio::time::timeout;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use wire::stream::Consistency::Linearizable;
 use wire::*;
 
-use crate::archive::{Archive, Reach};
+use crate::archive::{Archive, Reach, VENUE_WAIT};
 use crate::extract::{Params, Path};
 use crate::market_path::{InMarket, MarketQuery};
 use crate::problem::{Answer, Fault, Problem, unexpected_view};
@@ -116,14 +117,31 @@ async fn receipts_of(
 #[utoipa::path(get, path = "/v1/receipts/{id}", params(("id" = u64, Path)), responses((status = OK, body = ProofFile)))]
 async fn receipt(State(archive): State<Archive>, Path(id): Path<u64>) -> Answer<ProofFile> {
     let file = archive.read(move |history| history.proof_file(id)).await?;
-    let file = file.ok_or(Fault::UnknownReceipt)?;
+    let file = with_handovers(&archive, file.ok_or(Fault::UnknownReceipt)?).await?;
+    Ok(Json(repaired_by_ledger(&archive, &file).await.unwrap_or(file)))
+}
+
+/// `file` with its ledger's own copy of the link's repair, if it verifies with that and not without.
+async fn repaired_by_ledger(archive: &Archive, file: &ProofFile) -> Option<ProofFile> {
+    let Checkpoint { source, lane_epoch, .. } = *file.checkpoint();
+    let verifies = |file: &ProofFile| file.verify(archive.gateway.deployment(), None).is_ok();
+    if lane_epoch == 0 || verifies(file) {
+        return None;
+    }
+    // A ledger of version 2 closes the connection that asks this.
+    let ledger = archive.gateway.followers().ledger(source).ok()?.separate();
+    let operated = timeout(VENUE_WAIT, ledger.mandates()).await.ok()?.ok()?.value;
+    Some(file.clone().with_repair(operated)).filter(verifies)
+}
+
+async fn with_handovers(archive: &Archive, file: ProofFile) -> Result<ProofFile, Problem> {
     if file.has_all_handovers() {
-        return Ok(Json(file));
+        return Ok(file);
     }
     let Checkpoint { source, destination: peer, .. } = *file.checkpoint();
     let asked = archive.gateway.upstream(source)?.query(Query::Handovers { peer }, Linearizable);
     let View::Handovers(handovers) = asked.await?.value else {
         return Err(unexpected_view().into());
     };
-    Ok(Json(ProofFile { repair: file.repair, ..ProofFile::new(file.excerpt, handovers)? }))
+    Ok(ProofFile { repair: file.repair, ..ProofFile::new(file.excerpt, handovers)? })
 }

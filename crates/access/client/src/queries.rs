@@ -66,6 +66,8 @@ impl Ledger {
         link_keys(): LinkKeys -> LinkKeys(Box<LinkKeys>);
         /// Either ledger, from version 3: the block in which what `operation` is about last changed.
         last_change(operation: Box<Operation>): LastChange -> LastChange(u64);
+        /// Either ledger, from version 3: the operators' signed replacements and repairs, oldest first.
+        mandates(): Mandates -> Mandates(Vec<Signed>);
         /// Either ledger: the signed checkpoints that handed its keys over, oldest first.
         handovers(peer: LedgerId): Handovers -> Handovers(Vec<Certificate>);
         /// Either ledger: a page of its totals on the link with `peer`, from the one after `after` on.

@@ -144,7 +144,9 @@ fn replica(ledger: &LedgerFacts, seat: usize) -> Option<Finding> {
                     absent.join(", ")
                 ),
                 "do not override. If it lasts, open the peer ports between them. If one of them is a \
-             replacement, give all five the newest deployment file and restart them",
+             replacement, give all five the newest deployment file and restart them. After a \
+             restore, its log says if the backup may be of another history: see the runbook's \
+             \"Restore a ledger\"",
             )
         }
         Role::InDoubt | Role::CatchingUp if !has_leader && !absent.is_empty() => Finding::error(

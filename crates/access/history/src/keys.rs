@@ -42,27 +42,19 @@ impl History {
     }
 
     fn with_keys(&self, excerpt: Excerpt) -> Result<ProofFile, Error> {
-        let Checkpoint { source, destination, lane_epoch, .. } = excerpt.certificate.checkpoint;
-        let (mut handovers, mut operators, mut repair) = (vec![], vec![], vec![]);
-        for (change, is_undone) in self.key_changes(source)? {
-            let signed = match change {
-                KeyChange::Handover(it) => {
-                    handovers.push(it);
-                    continue;
+        let (mut handovers, mut operated) = (vec![], vec![]);
+        for (change, is_undone) in self.key_changes(excerpt.certificate.checkpoint.source)? {
+            match change {
+                KeyChange::Handover(it) => handovers.push(it),
+                KeyChange::Operated(signed) => {
+                    let operation = signed.command.action.operation();
+                    let is_void =
+                        is_undone && matches!(operation, Some(Operation::SetOperators { .. }));
+                    operated.extend((!is_void).then_some(signed));
                 }
-                KeyChange::Operated(signed) => signed,
-            };
-            match signed.command.action.operation() {
-                Some(Operation::RepairLink { repair: it })
-                    if (it.peer, it.epoch) == (destination, lane_epoch) =>
-                {
-                    repair = [operators.as_slice(), &[signed]].concat();
-                }
-                Some(Operation::SetOperators { .. }) if !is_undone => operators.push(signed),
-                _ => {}
             }
         }
-        Ok(ProofFile { repair, ..ProofFile::new(excerpt, handovers)? })
+        Ok(ProofFile::new(excerpt, handovers)?.with_repair(operated))
     }
 
     /// Those of `handovers`, which `source` has signed, that are not stored.

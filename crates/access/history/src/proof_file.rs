@@ -37,6 +37,25 @@ impl ProofFile {
         Ok(Self { message: excerpt.message.message()?, excerpt, handovers, repair })
     }
 
+    /// Takes the link's repair, and the changes of operators before it, from the commands that the
+    /// source's operators have run, oldest first.
+    pub fn with_repair(self, operated: Vec<Signed>) -> Self {
+        let Checkpoint { destination, lane_epoch, .. } = *self.checkpoint();
+        let (mut operators, mut repair) = (vec![], vec![]);
+        for signed in operated {
+            match signed.command.action.operation() {
+                Some(Operation::RepairLink { repair: it })
+                    if (it.peer, it.epoch) == (destination, lane_epoch) =>
+                {
+                    repair = [operators.as_slice(), &[signed]].concat();
+                }
+                Some(Operation::SetOperators { .. }) => operators.push(signed),
+                _ => {}
+            }
+        }
+        Self { repair, ..self }
+    }
+
     /// Whether it has one for each epoch since the founding or the link's repair.
     pub fn has_all_handovers(&self) -> bool {
         let epochs = self.handovers.iter().map(|it| it.checkpoint.epoch);

@@ -391,6 +391,7 @@ impl<R: Rules> Ledger<R> {
                 let receipt = self.receipts.recall(command, stamp);
                 Ok(View::Outcome(receipt.map(|it| it.unwrap_or_else(too_late).into())))
             }
+            Query::Mandates => Ok(View::Mandates(self.mandates().to_vec())),
             Query::Handovers { peer } => Ok(View::Handovers(outbox(peer)?.handovers().to_vec())),
             Query::Unacknowledged { peer, owner } => {
                 Ok(self.funds.unacknowledged(&self.links[self.link_index(peer)?], owner))
@@ -406,6 +407,7 @@ impl<R: Rules> Ledger<R> {
             | Query::LinkKeys
             | Query::LastChange { .. }
             | Query::Outcome { .. }
+            | Query::Mandates
             | Query::Handovers { .. } => Reading::now(self.query(query)),
             Query::Unacknowledged { peer, owner } => {
                 let link = self.link_index(peer).map(|index| self.links[index].clone());

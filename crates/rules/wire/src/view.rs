@@ -51,6 +51,9 @@ pub enum Query {
     Room { account: Key, asset: AssetId },
     /// Either ledger: the receipt that a resend of `command` would get, unless it may still run.
     Outcome { command: CommandId },
+    /// Either ledger: the signed commands that have replaced a replica or the operators, or repaired
+    /// a link, oldest first.
+    Mandates,
 }
 
 /// The answer to a [`Query`].
@@ -81,6 +84,7 @@ pub enum View {
     Room(Amount),
     #[schema(value_type = Object)]
     Outcome(Option<Box<Receipt>>),
+    Mandates(Vec<Signed>),
 }
 
 /// Roughly how many liens or claims are on a page. Reading one holds up other queries for about 1 ms.

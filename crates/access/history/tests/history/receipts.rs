@@ -91,3 +91,35 @@ fn a_lock_of_an_asset_that_was_listed_later_must_be_of_that_assets_ledger() {
     let counts = |home| receipts(home, 0, &lock(home, 2))[0].verify(&deployment, None).is_ok();
     assert_eq!([1, 2].map(counts), [false, true]);
 }
+
+/// Whether a lock's receipt verifies with what its ledger has kept of a repair under `version`.
+fn verifies_after_a_repair_under(version: Version) -> bool {
+    let [mut home, mut venue] = [FERROW, LedgerId::VENUE].map(|id| {
+        let mut solo = Solo::<Puppet>::found(&deployment(1), id);
+        solo.version = version;
+        solo
+    });
+    for (end, peer) in [(&mut home, LedgerId::VENUE), (&mut venue, FERROW)] {
+        let repair = end.plan_repair(peer, 1, Usd::ZERO);
+        end.operate(repair).unwrap();
+    }
+    home.say(venue.id(), vec![lock(1, 0)]);
+    let proof = home.proofs_for(&venue, lock(1, 0).lane()).remove(0);
+    let last = proof.run.messages.len() as u64 - 1;
+    let excerpt = Excerpt::cut(&proof, &Frontier::default(), last).unwrap();
+    let Ok(View::Mandates(operated)) = home.ledger.query(&Query::Mandates) else { panic!() };
+    let file = ProofFile::new(excerpt, vec![]).unwrap().with_repair(operated);
+    file.verify(&deployment(1), None).is_ok()
+}
+
+#[test]
+fn a_receipt_verifies_with_the_repair_that_its_ledger_has_kept() {
+    assert!(verifies_after_a_repair_under(Version::CURRENT));
+}
+
+/// A known issue: version 2 kept a repair's signatures only in its records.
+#[test]
+#[should_panic(expected = "it needs the operators' published keys")]
+fn a_receipt_verifies_although_nothing_has_kept_its_repair() {
+    assert!(verifies_after_a_repair_under(Version::V2), "it needs the operators' published keys");
+}

@@ -6,7 +6,7 @@ use host::Host;
 use serde_json::{Value, json};
 
 use super::*;
-use crate::gateway::web::start_gateway;
+use crate::gateway::web::{GATEWAY, start_gateway};
 
 /// Kills all five replicas and erases their witnesses, as a power cut would.
 fn cut_power(rig: &Rig, ledger: LedgerId) {
@@ -398,11 +398,28 @@ async fn a_repair_with_a_party_on_version_2_is_planned_as_that_version_does() {
 
 #[tokio::test]
 async fn a_receipt_from_after_a_repair_is_checked_with_the_deployment_file_alone() {
+    export_a_receipt_after_a_repair(false).await;
+}
+
+#[tokio::test]
+async fn so_is_one_from_a_history_that_has_the_repair_in_a_gap() {
+    export_a_receipt_after_a_repair(true).await;
+}
+
+async fn export_a_receipt_after_a_repair(is_in_a_gap: bool) {
     let rig = Rig::start().await;
-    start_gateway(&rig).await;
     enact(&rig, SALTMARSH, runbook("Suspend a link").next(), &[]).await;
     becomes(Some(FreezeCause::Peer), || freeze_at_the_venue(&rig)).await;
     Repairing::begin(&rig, 0).await.end(&rig).await;
+    if is_in_a_gap {
+        let BlockInfo { number, term, stamp, .. } =
+            rig.ledger(SALTMARSH).overview().await.unwrap().at;
+        let effects = Effects { previous: number - 1, ..Effects::default() };
+        let first = Record { number, term, block: Block { stamp, ..Block::default() }, effects };
+        let writer = history::Writer::open(&rig.site().data(GATEWAY), rig.site().deployment());
+        writer.unwrap().store(&[(SALTMARSH, first)]).unwrap();
+    }
+    start_gateway(&rig).await;
     let (_, lien) = rig.margined("ann", 100).await;
     let is_exported = async || {
         let Some(id) = rig.shell.json(&format!("proof list {lien}")).await[0]["id"].as_u64() else {
