@@ -7,10 +7,10 @@ with no mark or warning.
 
 **Cause:** Both went by the ledgers in the gateway's deployment file.
 
-**Fix:** The gateway asks the venue for its ledgers, and marks those answers `tidewater-history-only` if it lacks one.
+**Fix:** The gateway asks the venue for its ledgers, and marks those answers `tidewater-history-only` if it lacks one, or if the venue does not say.
 
-**Cost:** One small query of the venue for each such request. If no replica of the venue answers, a collateral statement cannot tell.
+**Cost:** One small query of the venue for each such request. While no replica of the venue answers, every collateral statement is marked.
 
-**What failed on the way:** Nothing.
+**What failed on the way:** The first fix took a silent venue for one that had added nothing.
 
-**Test:** `a_ledger_joins_backs_a_position_and_is_retired_with_no_replica_restarted` in `tidewater`.
+**Test:** `a_ledger_joins_backs_a_position_and_is_retired_with_no_replica_restarted` and `with_the_venue_down_a_statement_ends_at_the_cash` in `tidewater`.

@@ -125,7 +125,7 @@ pub async fn mark_reach(State(gateway): State<Gateway>, request: Request, next: 
     let is_current = gateway.hears_all().await
         && (gateway.history_status())
             .is_some_and(|ledgers| ledgers.iter().all(|it| it.state == HistoryState::Current))
-        && !gateway.lacks_a_ledger().await;
+        && !gateway.may_lack_a_ledger().await;
     let reach = if is_current { Reach::Current } else { Reach::StoredOnly };
     (reach, next.run(request).await).into_response()
 }

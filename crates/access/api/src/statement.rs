@@ -107,10 +107,10 @@ async fn collateral_statement(
     let period = period.check()?;
     let homes = Vec::from_iter(archive.gateway.deployment().ledger_ids().skip(1));
     let closings = join_all(homes.iter().map(|home| holdings(&archive, *home, owner)));
-    let (closings, lacks_a_ledger) = tokio::join!(closings, archive.gateway.lacks_a_ledger());
+    let (closings, may_lack_a_ledger) = tokio::join!(closings, archive.gateway.may_lack_a_ledger());
     let ends = closings.iter().map(|it| it.as_ref().map(|(at, _)| *at));
     let ends = Vec::from_iter(homes.into_iter().zip(ends));
-    let headers = headers(&archive, period, &ends, lacks_a_ledger).await?;
+    let headers = headers(&archive, period, &ends, may_lack_a_ledger).await?;
     let statement =
         archive.read(move |it| it.collateral_statement(owner, period, closings)).await?;
     Ok((headers, body(archive, statement, ending).await?))
@@ -121,7 +121,7 @@ async fn headers(
     archive: &Archive,
     period: Period,
     ends: &[(LedgerId, Option<BlockInfo>)],
-    lacks_a_ledger: bool,
+    may_lack_a_ledger: bool,
 ) -> Result<[(&'static str, String); 3], Problem> {
     for &(ledger, end) in ends {
         if let Some(at) = end {
@@ -130,7 +130,7 @@ async fn headers(
     }
     let history = archive.history()?;
     let gaps: usize = ends.iter().map(|(id, _)| history.gaps_within(*id, period)).sum();
-    let is_partial = lacks_a_ledger || ends.iter().any(|(_, end)| end.is_none());
+    let is_partial = may_lack_a_ledger || ends.iter().any(|(_, end)| end.is_none());
     Ok([
         (CONTENT_TYPE.as_str(), "text/csv".to_owned()),
         (GAPS_HEADER, gaps.to_string()),

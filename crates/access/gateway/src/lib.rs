@@ -156,13 +156,14 @@ impl Gateway {
                 && self.needed().await.is_ok_and(|it| it.into_iter().all(is_heard))
     }
 
-    /// Whether the venue names a ledger that was added after this gateway's deployment file was written.
-    pub async fn lacks_a_ledger(&self) -> bool {
+    /// Whether the venue names a ledger that was added after this gateway's deployment file was written,
+    /// or does not say.
+    pub async fn may_lack_a_ledger(&self) -> bool {
         let venue = self.venue().query(wire::Query::Ledger, wire::stream::Consistency::Committed);
         let Ok(Ok(client::At { value: wire::View::Ledger(venue), .. })) =
             tokio::time::timeout(SURVEY_TIME, venue).await
         else {
-            return false;
+            return true;
         };
         venue.links.iter().any(|link| self.upstream(link.peer).is_err())
     }

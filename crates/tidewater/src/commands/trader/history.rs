@@ -123,7 +123,7 @@ impl Statement {
         let (name, silent, end) = match self.collateral {
             true => (
                 "collateral-statement",
-                "a collateral ledger did not answer or is not in the gateway's file",
+                "a ledger did not answer or is not in the gateway's file",
                 "holdings",
             ),
             false => ("statement", "the venue did not answer", "cash"),

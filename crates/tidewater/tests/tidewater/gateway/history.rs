@@ -110,12 +110,15 @@ async fn orders_that_never_trade_add_nothing_to_the_history() {
 
 #[tokio::test]
 async fn with_the_venue_down_a_statement_ends_at_the_cash() {
-    let (rig, _) = open().await;
+    let (rig, web) = open().await;
     let (alice, _) = lose(&rig).await;
     let mut lines = statement(&rig, alice.key()).await;
     assert_eq!(lines.pop().unwrap(), "balance,,-40.882");
     rig.cluster.kill_all(rig.leader_first(LedgerId::VENUE).await);
     assert_eq!(statement(&rig, alice.key()).await, lines);
+    // Only the venue knows whether the gateway's file has every ledger.
+    let collateral = format!("/v1/accounts/{}/collateral-statement", alice.key());
+    assert_eq!(super::silence::reach(&web, &collateral).await, (200, true));
 }
 
 #[tokio::test]
