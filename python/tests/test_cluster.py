@@ -270,7 +270,7 @@ def test_a_gateway_off_loopback_is_never_reached_in_the_clear(url):
         Client(url)
 
 
-def test_every_follower_takes_a_known_traders_mac_in_place_of_its_signature(cluster):
+def test_every_follower_checks_a_traders_signature(cluster):
     _, client = cluster.trader(free=1_000)
     with urllib.request.urlopen(f"{cluster.url}/v1/ledgers/0") as answer:
         addresses = [it["metrics_address"] for it in json.load(answer)["value"]["replicas"]]
@@ -279,14 +279,12 @@ def test_every_follower_takes_a_known_traders_mac_in_place_of_its_signature(clus
         pages = [urllib.request.urlopen(f"http://{it}/metrics").read().decode() for it in addresses]
         return [int(page.split(f"\ntidewater_{name}_total ")[1].split()[0]) for page in pages]
 
-    def unchecked():
-        return list(map(int.__sub__, counts("commands"), counts("signature_rechecks")))
-
-    before = unchecked()
-
-    def commands_need_no_recheck():
+    before = counts("signature_rechecks")
+    for _ in range(100):
         patiently(client.trade, orders.cancel_all())
-        # Price reports are always rechecked, and at most three are between the two counters.
-        return all(now - then >= 10 for now, then in zip(unchecked(), before, strict=True))
 
-    eventually(commands_need_no_recheck)
+    def four_have_checked_them():
+        checked = map(int.__sub__, counts("signature_rechecks"), before)
+        return sum(count >= 100 for count in checked) >= 4
+
+    eventually(four_have_checked_them)

@@ -1,4 +1,4 @@
-"""A MAC for each replica, which spares a ledger's followers the check of a signature."""
+"""A MAC for each replica, which only followers of version 2 take in place of a signature."""
 
 import hashlib
 import hmac

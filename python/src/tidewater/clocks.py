@@ -22,7 +22,6 @@ _NO_PROOF = (TidewaterError, TimeoutError, CryptoError, LookupError, TypeError, 
 class Reading:
     stamp: int
     taken: float
-    identities: list[str]
 
     def stamp_at(self, moment: float) -> int:
         """The ledger's clock at a `time.monotonic()` of this machine's."""
@@ -42,7 +41,7 @@ class Clocks:
         reading = self._readings.get(ledger)
         if reading is None or time.monotonic() - reading.taken > KEPT_SECONDS:
             answer = await self._transport.json(f"/v1/ledgers/{ledger}/clock", "now")
-            reading = Reading(answer["now"], time.monotonic(), answer.get("identities") or [])
+            reading = Reading(answer["now"], time.monotonic())
             await self._check(ledger, reading)
             self._readings[ledger] = reading
         return reading
@@ -73,7 +72,7 @@ class Clocks:
                 )
             with suppress(*_NO_PROOF):
                 stamp = await asyncio.wait_for(source(), ANSWER_SECONDS)
-                self._proven[ledger] = Reading(stamp, time.monotonic(), [])
+                self._proven[ledger] = Reading(stamp, time.monotonic())
 
     async def _checkpoint_stamp(self, ledger: int, peer: int, keys: list[str]) -> int:
         listed = await self._transport.json(f"/v1/lanes/{ledger}/{peer}/0/proofs", "proofs")

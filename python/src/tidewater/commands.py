@@ -57,7 +57,7 @@ class Commands:
             "deadline": clock.stamp_at(called) + self._life_of(action),
             "action": action,
         }
-        return self._key.sign(command, clock.identities)
+        return self._key.sign(command)
 
     async def execute(self, ledger: int, action: Json, called: float) -> Json:
         signed = await self.sign(ledger, action, called)

@@ -36,7 +36,7 @@ struct Accepted {
 #[derive(Serialize, ToSchema)]
 struct Clock {
     now: Stamp,
-    /// The identities of its five replicas, for making authenticators.
+    /// The identities of its five replicas.
     identities: Vec<Key>,
 }
 

@@ -9,7 +9,7 @@ use wire::{KEYS, Key, QUORUM, ReplicaInfo};
 pub(crate) type Holder = (usize, ReplicaInfo);
 
 /// The identity in each seat. A list from a gateway may be short, and a missing seat gets a key
-/// that no MAC is made for.
+/// that nobody holds.
 pub(crate) fn identities_of(holders: &[ReplicaInfo]) -> [Key; KEYS] {
     std::array::from_fn(|seat| holders.get(seat).map_or(Key::FUND, |holder| holder.identity))
 }

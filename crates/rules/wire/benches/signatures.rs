@@ -74,34 +74,9 @@ fn main() {
         report(&format!("batches of {size}"), rounds.map(|it| it[1]));
     }
 
-    let replicas: [_; KEYS] = std::array::from_fn(|seat| SecretKey::from_seed([seat as u8; 32]));
-    let identities = replicas.each_ref().map(SecretKey::public);
     let rounds: [_; ROUNDS] = std::array::from_fn(|round| {
         let keys = &keys[round * 4_096..][..4_096];
-        let (mut signed, mut shared) = (vec![], vec![]);
-        let sign =
-            time(keys.len(), || signed.extend(keys.iter().map(|key| order(key, 0).sign(key))));
-        let [cold, warm] = [(); 2].map(|()| {
-            time(keys.len(), || {
-                let orders = std::mem::take(&mut signed).into_iter().zip(keys);
-                signed.extend(orders.map(|(order, key)| order.authenticate(key, &identities)));
-            })
-        });
-        let derive = |key: &SecretKey| MacKey::of_signer(key.public(), &replicas[0]).unwrap();
-        let exchange = time(keys.len(), || shared.extend(keys.iter().map(derive)));
-        let check = time(keys.len(), || {
-            for (order, key) in signed.into_iter().zip(&shared) {
-                black_box(Verified::check_mac(order, key, ReplicaId(0)).unwrap());
-            }
-        });
-        [sign, cold, warm, exchange, check]
+        time(keys.len(), || keys.iter().for_each(|key| _ = black_box(order(key, 0).sign(key))))
     });
-    let names = [
-        "signing",
-        "a first authenticator",
-        "a later one",
-        "a replica's exchange",
-        "checking a MAC",
-    ];
-    names.iter().enumerate().for_each(|(place, name)| report(name, rounds.map(|it| it[place])));
+    report("signing", rounds);
 }

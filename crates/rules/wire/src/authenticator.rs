@@ -1,5 +1,5 @@
-//! Authenticators, as in PBFT: a short MAC for each replica, which a follower may accept in place
-//! of a command's signature.
+//! Authenticators, as in PBFT: a short MAC for each replica, which followers of version 2 accept
+//! in place of a command's signature. Today's replicas check every signature, and drop these.
 //!
 //! Each MAC is under a key that only the signer and that one replica can derive, so no replica can
 //! make one that another would accept. `docs/signing.md` has the recipe.
@@ -11,7 +11,6 @@ use sha2::Sha256;
 use crate::text::hex_bytes;
 use crate::*;
 
-/// A MAC can be guessed only by a leader, through the log, and the first wrong guess exposes it.
 const MAC_BYTES: usize = 8;
 /// A signer remembers the keys of this many sets of replicas: one for every ledger, and as many again.
 const SETS_KEPT_MAX: usize = 2 * (1 + COLLATERAL_LEDGERS_MAX);
@@ -25,14 +24,9 @@ const _: () = assert!(size_of::<Authenticator>() == KEYS * MAC_BYTES);
 
 /// The secret that one signer shares with one replica.
 #[derive(Clone, Copy)]
-pub struct MacKey([u8; 32]);
+struct MacKey([u8; 32]);
 
 impl MacKey {
-    /// As the replica with this `identity` derives it. A weak signer has none.
-    pub fn of_signer(signer: Key, identity: &SecretKey) -> Option<Self> {
-        Some(Self::derive(identity.exchange(signer)?, signer, identity.public()))
-    }
-
     fn of_replica(identity: Key, signer: &SecretKey) -> Option<Self> {
         Some(Self::derive(signer.exchange(identity)?, signer.public(), identity))
     }
@@ -44,14 +38,6 @@ impl MacKey {
     fn mac(&self, digest: Hash, signature: &Signature) -> Hmac<Sha256> {
         let mac = Hmac::new_from_slice(&self.0).expect("HMAC takes a key of any length");
         mac.chain_update(digest.0).chain_update(signature.0)
-    }
-
-    /// Whether `replica`'s MAC in `signed` is good. `digest` is the hash of the signed bytes.
-    pub(crate) fn accepts(&self, signed: &Signed, digest: Hash, replica: ReplicaId) -> bool {
-        signed.authenticator.is_some_and(|Authenticator(macs)| {
-            let own = &macs[replica.index() * MAC_BYTES..][..MAC_BYTES];
-            self.mac(digest, &signed.signature).verify_truncated_left(own).is_ok()
-        })
     }
 }
 
@@ -137,80 +123,10 @@ mod tests {
         signed(Action::Lock { asset: AssetId(0), amount: Amount(1), life: Span(1) })
     }
 
-    fn is_accepted(signed: &Signed, seat: usize, identity: &SecretKey) -> bool {
-        let key = MacKey::of_signer(signed.command.signer, identity).unwrap();
-        Verified::check_mac(signed.clone(), &key, ReplicaId(seat as u8)).is_ok()
-    }
-
-    fn accepted_by(signed: &Signed) -> Vec<usize> {
-        (0..KEYS).filter(|seat| is_accepted(signed, *seat, &replica(*seat))).collect()
-    }
-
-    /// Puts a MAC under `key` in every replica's place.
-    fn with_macs_under(key: MacKey, signed: Signed) -> Signed {
-        let digest = Hash::of(&[&signed.command.signing_bytes()]);
-        let mac = key.mac(digest, &signed.signature).finalize().into_bytes();
-        let macs = Authenticator(std::array::from_fn(|place| mac[place % MAC_BYTES]));
-        Signed { authenticator: Some(macs), ..signed }
-    }
-
-    #[test]
-    fn a_mac_covers_the_command_and_its_signature() {
-        let good = lock().authenticate(&signer(), &identities());
-        assert_eq!(accepted_by(&good), [0, 1, 2, 3, 4]);
-        let (mut command, mut signature, mut cosigned) = (good.clone(), good.clone(), good);
-        command.command.deadline.0 += 1;
-        signature.signature.0[63] ^= 1;
-        cosigned.cosignatures.push(Cosignature { key: Key::FUND, signature: Signature([0; 64]) });
-        for changed in [command, signature, cosigned, lock()] {
-            assert_eq!(accepted_by(&changed), [0; 0]);
-        }
-    }
-
-    #[test]
-    fn a_replica_can_make_a_mac_only_for_itself() {
-        let own = MacKey::of_signer(signer().public(), &replica(2)).unwrap();
-        assert_eq!(accepted_by(&with_macs_under(own, lock())), [2]);
-    }
-
-    #[test]
-    fn an_agent_cannot_make_a_mac_for_another_signer() {
-        let by_agent = lock().authenticate(&SecretKey::from_phrase("agent"), &identities());
-        assert_eq!(accepted_by(&by_agent), [0; 0]);
-    }
-
-    #[test]
-    fn a_seats_new_holder_takes_no_mac_that_the_old_one_could_make() {
-        let (successor, mut later) = (SecretKey::from_phrase("successor"), identities());
-        later[3] = successor.public();
-        let signer = signer();
-        assert!(!is_accepted(&lock().authenticate(&signer, &identities()), 3, &successor));
-        assert!(is_accepted(&lock().authenticate(&signer, &later), 3, &successor));
-    }
-
-    #[test]
-    fn no_mac_stands_for_an_operator_a_reporter_or_an_issuer() {
-        let operation = Box::new(Operation::HandOver { to: ReplicaId(0) });
-        let price = AssetPrice { asset: AssetId(0), price: Price(1) };
-        let grants = vec![Grant { to: signer().public(), amount: Amount(1) }];
-        let key = MacKey::of_signer(signer().public(), &replica(0)).unwrap();
-        for action in [
-            Action::Operate { operation: operation.clone() },
-            Action::Propose { operation, basis: None, restored: None },
-            Action::Report { markets: vec![], assets: vec![price] },
-            Action::Mint { asset: AssetId(0), grants },
-        ] {
-            let signed = signed(action).authenticate(&signer(), &identities());
-            assert_eq!(signed.authenticator, None);
-            assert_eq!(accepted_by(&with_macs_under(key, signed)), [0; 0]);
-        }
-    }
-
     #[test]
     fn a_weak_key_shares_no_secret() {
         let torsion = curve25519_dalek::constants::EIGHT_TORSION.map(|it| Key(it.compress().0));
         for weak in torsion.into_iter().chain([Key::FUND]) {
-            assert!(MacKey::of_signer(weak, &replica(0)).is_none());
             assert_eq!(lock().authenticate(&signer(), &[weak; KEYS]).authenticator, None);
         }
     }

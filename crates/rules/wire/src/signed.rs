@@ -85,21 +85,6 @@ impl Verified {
         Self::check_all(vec![signed]).remove(0)
     }
 
-    /// Takes `replica`'s MAC in place of the signature, or gives the command back. `key` is the one
-    /// that it shares with the signer.
-    pub fn check_mac(
-        signed: Signed,
-        key: &MacKey,
-        replica: ReplicaId,
-    ) -> Result<Self, Box<Signed>> {
-        let claimed = Self::checked_before(signed);
-        let Self { signed, digest, .. } = &claimed;
-        let is_good = signed.command.action.may_be_authenticated()
-            && signed.check_size().is_ok()
-            && key.accepts(signed, *digest, replica);
-        if is_good { Ok(claimed) } else { Err(Box::new(claimed.signed)) }
-    }
-
     /// Checks nothing. It is only for a replica that has stored its own verdict on these very bytes.
     pub fn checked_before(signed: Signed) -> Self {
         let bytes = signed.command.signing_bytes();

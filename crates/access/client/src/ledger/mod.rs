@@ -173,11 +173,10 @@ impl Ledger {
         self.check_numbers(&action).await?;
         let now = self.now().await?;
         let called_at = Stamp(now.0.saturating_sub(Span::from(called.elapsed()).0));
-        let signed = self.command(key.public(), action, called_at).sign(key);
-        Ok(signed.authenticate(key, &self.identities()))
+        Ok(self.command(key.public(), action, called_at).sign(key))
     }
 
-    /// The identities of the replicas, by the latest news. A wrong one only spoils its MAC.
+    /// The identities of the replicas, by the latest news.
     pub fn identities(&self) -> [Key; KEYS] {
         match self.redialer().access() {
             Access::Replicas(finder, _) => identities_of(&finder.roster().borrow().holders),

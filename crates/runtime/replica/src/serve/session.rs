@@ -171,9 +171,9 @@ impl Session {
             Request::Hello { .. } => reply.answer(self.greet(&request)),
             Request::Status => reply.send(Response::Status(node.describe())),
             Request::Submit(_) | Request::SubmitAuthenticated(..) => {
-                let signed = request.into_command().expect("it is a command");
-                // An authenticator saves work, so it does not count against its sender.
-                let bytes = bytes - signed.authenticator.as_ref().map_or(0, size_of_val);
+                let mut signed = request.into_command().expect("it is a command");
+                // No replica reads the authenticator that an older client adds.
+                let bytes = bytes - signed.authenticator.take().as_ref().map_or(0, size_of_val);
                 self.commands.push(Submission {
                     signed: Box::new(signed),
                     bytes,

@@ -82,7 +82,7 @@ async fn junk_is_refused_by_name_and_never_reaches_the_log() {
     let answer = connection.call(&Request::Submit(good.clone())).await;
     assert!(matches!(answer, Some(Response::Receipt(_))));
     let logged = group.records().await.into_iter().flat_map(|record| record.block.commands);
-    assert_eq!(logged.collect::<Vec<_>>(), [Signed { authenticator: None, ..good }]);
+    assert_eq!(logged.collect::<Vec<_>>(), [good]);
 }
 
 /// A connection on which a test writes its own frames.

@@ -17,7 +17,7 @@ const RECHECKS: &str = "signature_rechecks_total";
 const FORGED: &str = "forged_commands_total";
 const BAD_SIGNATURE: Signature = Signature([1; 64]);
 
-/// A venue whose followers have derived the key that they share with Alice. Her counter is at 1.
+/// A venue that has run one command of Alice's. Her counter is at 1.
 async fn group_that_knows_alice() -> Group {
     after_alices_first_command(VENUE).await
 }
@@ -29,9 +29,10 @@ async fn after_alices_first_command(ledger: LedgerId) -> Group {
     group
 }
 
-/// Alice's command that adds `amount` to her counter.
+/// Alice's command that adds `amount` to her counter, with the authenticator of an older client.
 async fn adding(group: &Group, amount: u64) -> Signed {
-    group.sign(&alice(), add(alice().public(), amount)).await
+    let signed = group.sign(&alice(), add(alice().public(), amount)).await;
+    signed.authenticate(&alice(), &group.client.identities())
 }
 
 /// Spoils the MACs for `seats`.
@@ -78,7 +79,7 @@ impl StateMachine for NoState {
 }
 
 impl Liar {
-    /// Takes the leader's seat. Only followers derive keys, so all four honest replicas know Alice.
+    /// Takes the leader's seat.
     async fn take_over(group: &mut Group) -> Self {
         let [seat, honest @ ..] = group.ranks().await;
         group.seats[seat].kill();
@@ -119,7 +120,7 @@ impl Liar {
 }
 
 #[tokio::test(start_paused = true)]
-async fn followers_check_a_signers_first_signature_and_then_only_its_macs() {
+async fn followers_check_every_signature_whatever_its_macs() {
     let group = group_that_knows_alice().await;
     for _ in 0..10 {
         group.client.submit(adding(&group, 1).await).await.unwrap();
@@ -127,8 +128,7 @@ async fn followers_check_a_signers_first_signature_and_then_only_its_macs() {
     pass(500).await;
     let seats = group.ranks().await;
     assert_counters(&group, &seats, &[11; 5]).await;
-    assert_eq!(metrics(&group, &seats, RECHECKS).await, [0, 1, 1, 1, 1]);
-    assert_eq!(metrics(&group, &seats, "key_exchanges_total").await, [0, 1, 1, 1, 1]);
+    assert_eq!(metrics(&group, &seats, RECHECKS).await, [0, 11, 11, 11, 11]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -148,7 +148,7 @@ async fn a_client_or_gateway_that_spoils_or_strips_macs_only_has_signatures_chec
     }
     pass(500).await;
     assert_counters(&group, &seats, &[1_111; 5]).await;
-    assert_eq!(metrics(&group, &seats, RECHECKS).await, [0, 4, 4, 3, 3]);
+    assert_eq!(metrics(&group, &seats, RECHECKS).await, [0, 4, 4, 4, 4]);
     assert_eq!(metrics(&group, &seats, FORGED).await, [0; 5]);
 }
 
@@ -187,16 +187,6 @@ async fn a_lying_leader_forges_nothing_and_every_follower_reports_it() {
     assert_eq!(metrics(&group, &liar.honest, FORGED).await, [4; 4]);
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_lying_leader_and_client_together_split_the_followers_and_are_reported() {
-    let mut group = group_that_knows_alice().await;
-    let signed = badly_signed(&group, adding(&group, 10).await);
-    let liar = Liar::take_over(&mut group).await;
-    liar.log(&[spoiled(signed, &liar.honest[2..])]).await;
-    assert_counters(&group, &liar.honest, &[11, 11, 1, 1]).await;
-    assert_eq!(metrics(&group, &liar.honest, FORGED).await, [0, 0, 1, 1]);
-}
-
 async fn assert_good_macs_do_not_pass_a_bad_signature(ledger: LedgerId) {
     let mut group = after_alices_first_command(ledger).await;
     let signed = badly_signed(&group, adding(&group, 10).await);
@@ -211,32 +201,9 @@ async fn a_lying_leader_and_client_together_cannot_split_a_collateral_ledger() {
     assert_good_macs_do_not_pass_a_bad_signature(HOME).await;
 }
 
-/// A known issue: the venue's followers have no time to check every signature.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a follower ran it")]
 async fn a_lying_leader_and_client_together_cannot_split_the_venue() {
     assert_good_macs_do_not_pass_a_bad_signature(VENUE).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_bad_signature_that_all_accepted_is_refused_by_a_replica_that_lost_its_verdicts() {
-    let mut group = group_that_knows_alice().await;
-    let signed = badly_signed(&group, adding(&group, 10).await);
-    let liar = Liar::take_over(&mut group).await;
-    liar.log(&[signed]).await;
-    assert_counters(&group, &liar.honest, &[11; 4]).await;
-    assert_eq!(metrics(&group, &liar.honest, FORGED).await, [0; 4]);
-
-    let seat = liar.honest[0];
-    let executed = group.status(seat).await.unwrap().executed.number;
-    group.seats[seat].kill();
-    let host = group.seats[seat].machine.start();
-    host.disk.folder("data/verdicts".as_ref()).unwrap().replace("newer", &[]).unwrap();
-    group.seats[seat].start_on(host);
-    let has_replayed = |status: &ReplicaStatus| status.executed.number >= executed;
-    until("it replays", async || group.status(seat).await.filter(has_replayed)).await;
-    assert_counters(&group, &liar.honest, &[1, 11, 11, 11]).await;
-    assert_eq!(metrics(&group, &liar.honest, FORGED).await, [1, 0, 0, 0]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -335,23 +302,4 @@ async fn a_restart_checks_only_the_blocks_that_it_had_not_found_good() {
     assert_eq!((rechecked, forged), (1.0, 1.0));
     assert_eq!(restart(&["newer"]).await, (commands, commands, 1.0));
     assert_eq!(restart(&[]).await, (commands, 1.0, 1.0));
-}
-
-#[tokio::test(start_paused = true)]
-async fn fresh_keys_with_bad_macs_cost_a_follower_a_bounded_number_of_exchanges() {
-    let group = group_that_knows_alice().await;
-    let now = group.client.now().await.unwrap();
-    let stranger = |number: u32| {
-        let key = SecretKey::from_phrase(&format!("stranger {number}"));
-        let signed = group.client.command(key.public(), add(alice().public(), 1), now).sign(&key);
-        group.client.submit(Signed { authenticator: Some(Authenticator([0; 40])), ..signed })
-    };
-    join_all((0..1_000).map(stranger)).await;
-    pass(500).await;
-    group.client.submit(adding(&group, 1).await).await.unwrap();
-    pass(500).await;
-    let followers = &group.ranks().await[1..];
-    assert_counters(&group, followers, &[1_002; 4]).await;
-    assert_eq!(metrics(&group, followers, RECHECKS).await, [1 + 1_000; 4]);
-    assert_eq!(metrics(&group, followers, "key_exchanges_total").await, [1 + 400; 4]);
 }

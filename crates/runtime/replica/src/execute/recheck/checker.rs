@@ -1,7 +1,5 @@
-//! Checks one block. At the venue a command is good if this replica's MAC in its authenticator is, and
-//! otherwise its signature decides. An honest leader logs only good signatures, so whatever the
-//! MACs are, every replica comes to the same verdict. A collateral ledger has few enough commands to
-//! check every signature, so its replicas agree even under a leader that lies.
+//! Checks one block's signatures. A verdict rests on the block's bytes alone, so every replica comes
+//! to the same, even under a leader that lies.
 
 use std::sync::Arc;
 
@@ -10,17 +8,16 @@ use futures::future::{self, Either, Ready};
 use host::{Host, Pending};
 use ledger::CheckedBlock;
 use tokio::sync::watch;
-use wire::{Block, LedgerId, LogEntry, QUORUM, Refusal, ReplicaId, Signed, Verified};
+use wire::{Block, LogEntry, QUORUM, Refusal, Signed, Verified};
 
-use super::mac_keys::MacKeys;
 use super::verdicts::Verdicts;
 use crate::Config;
 use crate::execute::Head;
 use crate::metrics::Metrics;
 
-/// An entry up to this long has its MACs checked in place, which takes less than waking a thread.
+/// An entry up to this long is decoded in place, which takes less than waking a thread.
 const INLINE_BYTES_MAX: usize = 8 << 10;
-/// So are this many signatures. A replica with such short entries has little else to do while its
+/// This many signatures are checked there too. A replica with such short entries has little else to do while its
 /// log is being synced.
 const INLINE_SIGNATURES_MAX: usize = 16;
 /// A batch of this size costs little more for each signature than a larger one.
@@ -32,11 +29,8 @@ type Verdict = Result<Verified, Refusal>;
 
 pub struct Checker {
     host: Host,
-    replica: ReplicaId,
-    takes_macs: bool,
     head: watch::Receiver<Option<Head>>,
     metrics: Arc<Metrics>,
-    pub keys: MacKeys,
     pub verdicts: Verdicts,
 }
 
@@ -72,7 +66,6 @@ impl Checking {
         }
         let forged = block.commands.iter().filter(|verdict| verdict.is_err()).count();
         if forged > 0 {
-            // If replicas disagree about a command then one of them has refused it, and says so here.
             tracing::error!(forged, stamp = block.stamp.0, "a leader has logged forged commands");
             self.checker.metrics.forged_commands.inc_by(forged as u64);
         } else if !block.commands.is_empty() {
@@ -89,15 +82,7 @@ impl Checker {
         head: watch::Receiver<Option<Head>>,
         metrics: Arc<Metrics>,
     ) -> Self {
-        Self {
-            host: host.clone(),
-            replica: config.replica,
-            takes_macs: config.ledger == LedgerId::VENUE,
-            head,
-            keys: MacKeys::new(host, config.identity.clone(), metrics.key_exchanges.clone()),
-            verdicts: Verdicts::new(host, config),
-            metrics,
-        }
+        Self { host: host.clone(), head, verdicts: Verdicts::new(host, config), metrics }
     }
 
     /// Takes a block that this replica checked as leader.
@@ -143,13 +128,6 @@ impl Checker {
             if is_known_good {
                 return Ok(Verified::checked_before(signed));
             }
-            let signed = match self.takes_macs.then(|| self.keys.find(&signed)).flatten() {
-                Some(key) => match Verified::check_mac(signed, &key, self.replica) {
-                    Ok(verified) => return Ok(verified),
-                    Err(signed) => *signed,
-                },
-                None => signed,
-            };
             unproven.push((place, signed));
             Err(Refusal::BadSignature)
         };

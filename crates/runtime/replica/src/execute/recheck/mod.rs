@@ -4,7 +4,6 @@
 //! has checked the signatures of its own blocks already.
 
 mod checker;
-mod mac_keys;
 mod verdicts;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -59,9 +58,9 @@ impl Rechecks {
         self.checker.verdicts.recall().await;
     }
 
-    /// Derives the keys of new signers and stores verdicts, for ever.
+    /// Stores verdicts, for ever.
     pub async fn keep(self: Arc<Self>) {
-        tokio::join!(self.checker.keys.derive(), self.checker.verdicts.store());
+        self.checker.verdicts.store().await;
     }
 
     /// The bytes for this replica to propose `block` with, which it will not check again.
