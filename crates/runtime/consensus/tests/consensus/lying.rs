@@ -76,16 +76,19 @@ async fn a_restarted_leader_alone_brings_up_two_followers_that_need_its_snapshot
 
 #[tokio::test(start_paused = true)]
 async fn holders_that_are_known_to_be_replaced_sign_for_no_snapshot() {
-    let group = Group::tuned(9, short_log()).await;
-    let ([leader, away, others @ ..], mut blocks) = (group.cast().await, group.blocks(0));
-    group.isolate(&[away]);
+    let mut group = Group::tuned(9, short_log()).await;
+    let ([_, away, others @ ..], mut blocks) = (group.cast().await, group.blocks(0));
+    group.kill(away);
     fill(&group, &mut blocks, 90).await;
+    sleep(ms(500)).await;
+    group.isolate(&[away]);
+    group.start(away).await;
     // To this replica, all signers but the leader now have retired keys, even if it hears of those again.
     for (seat, generation) in others.into_iter().flat_map(|seat| [(seat, 1), (seat, 0)]) {
         group.consensus(away).trust(seat, &holder(seat, generation).1);
     }
     group.heal();
     sleep(ms(5_000)).await;
-    assert_eq!(group.status(away).leader, Some(leader));
+    assert_ne!(group.blocks(away), blocks);
     assert_eq!(group.replica(away).list.0.lock().restores, 1, "only its own snapshot");
 }

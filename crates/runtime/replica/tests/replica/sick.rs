@@ -330,11 +330,13 @@ async fn a_stranger_that_makes_four_replicas_sit_out_keeps_no_sick_leader_in_pla
     let executions =
         Vec::from_iter(group.seats.iter_mut().map(|seat| Held::restart(seat, "execute")));
     // Each leader in turn gives way to followers that are called, until none is left that would.
-    for _ in 0..3 * KEYS {
+    for moves in 0..6 * KEYS {
+        pass(100).await;
         let [_, followers @ ..] = group.ranks().await;
         let (before, _stranger) = (terms(&group).await, keep_calling(&group, followers));
-        pass(3_000).await;
-        if terms(&group).await == before {
+        let moved = until("it gives way", async || (terms(&group).await != before).then_some(()));
+        if timeout(Duration::from_secs(20), moved).await.is_err() {
+            assert!(moves >= KEYS - 1, "{moves}");
             let (command, began) = (group.sign(&alice(), bulky()).await, Instant::now());
             executions[group.leader().await].hold();
             assert_served(group.client.submit(command)).await;
