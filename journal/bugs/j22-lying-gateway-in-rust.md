@@ -12,7 +12,7 @@ it reports that a command did not run, or that part of an order did not. Without
 replica that the client's file lists, so an old file still works.
 
 **Cost:** Each such answer takes a second round trip, a linearizable read and a signature. Through a gateway, `overloaded` is an unknown
-outcome, unless `trusts_gateway` is set. So is any refusal by way of a gateway or replicas of version 2, which cannot sign one.
+outcome, unless `trusts_gateway` is set. So is any refusal by way of a gateway or replicas of version 2, which cannot sign one, unless the client reaches the replicas itself.
 
 **What failed on the way:** Resending refused payments to the replicas helped only clients that can reach them. Signing every receipt would
 cost the leader a signature for each order. Reusing the request id for the second command protects it for only five seconds past the

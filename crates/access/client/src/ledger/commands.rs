@@ -6,6 +6,7 @@ use wire::*;
 
 use super::Ledger;
 use super::outcomes::{is_harmful_twice, is_inadmissible, leaves_undone};
+use super::time::CONFIRMATION_TIME_MAX;
 use crate::backoff::Backoff;
 use crate::outbox::Place;
 use crate::unsent::OtherCopies;
@@ -103,7 +104,7 @@ impl Ledger {
         let (request, signed) = encode_submission(signed);
         let mut answer = self.send(&signed.command, request, holder).await;
         if let Some(refusal) = self.unconfirmed(&signed, &answer) {
-            answer = Box::pin(self.confirm(&signed.command, refusal)).await;
+            answer = Box::pin(self.confirm(&signed, refusal)).await;
         }
         if let Ok(Response::Receipt(Receipt { outcome: Err(refusal), .. }))
         | Err(Failure { refusal: Some(refusal), .. }) = &answer
@@ -167,15 +168,33 @@ impl Ledger {
     }
 
     /// The answer that a replica gives in place of a gateway's `refusal`.
-    async fn confirm(&self, command: &Command, refusal: Refusal) -> Result<Response, Failure> {
+    async fn confirm(&self, signed: &Signed, refusal: Refusal) -> Result<Response, Failure> {
         // No replica can vouch for these: the gateway still has the bytes, and their time is not up.
-        let is_open = matches!(refusal, Refusal::Overloaded | Refusal::DeadlineTooFar { .. });
-        if !is_open && let Some(receipt) = self.confirmed_receipt(command).await {
+        if matches!(refusal, Refusal::Overloaded | Refusal::DeadlineTooFar { .. }) {
+            return Err(Failure { refusal: Some(refusal), in_doubt: true });
+        }
+        if let Some(receipt) = self.signed_receipt(&signed.command).await {
             return Ok(Response::Receipt(receipt));
         }
+        if let Some(direct) = &self.0.direct
+            && let Some(answer) = direct.second_opinion(signed).await
+        {
+            return answer;
+        }
         let cause = format_args!("no replica confirms what the gateway says: {refusal}");
-        let refusal = if is_open { refusal.clone() } else { Refusal::invalid(cause) };
-        Err(Failure { refusal: Some(refusal), in_doubt: true })
+        Err(Failure { refusal: Some(Refusal::invalid(cause)), in_doubt: true })
+    }
+
+    /// The replicas' final answer to the same bytes, which those of any version can give.
+    async fn second_opinion(&self, signed: &Signed) -> Option<Result<Response, Failure>> {
+        timeout(CONFIRMATION_TIME_MAX, self.connection()).await.ok()?;
+        let (request, _) = encode_submission(signed.clone().into());
+        match self.send(&signed.command, request, Holder::Caller).await {
+            Err(Failure { refusal, .. }) if refusal.as_ref().is_none_or(Refusal::is_retryable) => {
+                None
+            }
+            answer => Some(answer),
+        }
     }
 
     /// Whether a command will never run, given that one call's copies entered no log.

@@ -49,18 +49,12 @@ pub(super) fn is_inadmissible(signed: &Signed) -> bool {
 }
 
 impl Ledger {
-    /// A command's receipt on a replica's word: by way of the gateway, or else directly. It is `None`
-    /// if the command may still run, or no replica says.
-    pub(super) async fn confirmed_receipt(&self, command: &Command) -> Option<Receipt> {
+    /// A command's receipt under a replica's signature, by way of the gateway. It is `None` if the
+    /// command may still run, or no replica says.
+    pub(super) async fn signed_receipt(&self, command: &Command) -> Option<Receipt> {
         let (direct, id) = (self.0.direct.as_ref()?, command.id());
-        let ask = async |ledger: &Ledger| {
-            let signed = ledger.signed_outcome(id, &direct.identities()).await.ok()?;
-            signed.verified_receipt(&(command.deployment, self.id(), id), &direct.identities())
-        };
-        match ask(self).await {
-            None => timeout(CONFIRMATION_TIME_MAX, ask(direct)).await.ok()?,
-            receipt => receipt,
-        }
+        let signed = self.signed_outcome(id, &direct.identities()).await.ok()?;
+        signed.verified_receipt(&(command.deployment, self.id(), id), &direct.identities())
     }
 
     /// What became of a command, signed by one of `replicas` if any of them still serves. The
