@@ -152,7 +152,11 @@ impl BorshSerialize for Positions {
 
 impl BorshDeserialize for Positions {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        Vec::deserialize_reader(reader).map(Self::from_iter)
+        let all = Vec::<Position>::deserialize_reader(reader)?;
+        let gross =
+            all.iter().try_fold(0_i128, |sum, it| sum.checked_add(it.cost.0.checked_abs()?));
+        gross.ok_or_else(|| io::Error::other("an account's positions cost too much to add up"))?;
+        Ok(Self::from_iter(all))
     }
 }
 
