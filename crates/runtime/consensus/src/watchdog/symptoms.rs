@@ -10,7 +10,7 @@ const MAJORITY: usize = SEATS / 2 + 1;
 pub(super) enum Symptom {
     #[error("its blocks do not reach the followers that wait for them")]
     Undelivered,
-    #[error("its execution stands still")]
+    #[error("its execution stands still or falls behind")]
     Unexecuted,
     #[error("its execution waits for its own records, feeds or signatures")]
     Clogged,
@@ -92,7 +92,10 @@ impl Round {
                 now.committed_index == before.committed_index
                     && before.committed_index < before.last_index
             }
-            Symptom::Unexecuted => idle.is_some_and(|it| it.executed < before.last_index),
+            Symptom::Unexecuted => {
+                idle.is_some_and(|it| it.executed < before.last_index)
+                    || self.now.vitals.is_some_and(|it| it.executed < before.committed_index)
+            }
             Symptom::Clogged => idle.is_some_and(|it| it.backlog_percent == 100),
             Symptom::NoBlocks => idle.is_some_and(|it| it.executed >= now.last_index),
             Symptom::Unheard => self.now.heard < MAJORITY - 1,

@@ -358,3 +358,32 @@ async fn a_leader_that_stands_still_for_half_a_second_keeps_its_place() {
     pass(500).await;
     assert_eq!(terms(&group).await, before, "it lost its place");
 }
+
+/// Keeps the machines of `seats` so slow that each job takes 400 ms, and calls for half a minute.
+async fn crawl(group: &Group, seats: impl IntoIterator<Item = usize>) {
+    let delay = Duration::from_millis(400)..Duration::from_millis(401);
+    seats.into_iter().for_each(|seat| group.seats[seat].machine.set_job_delay(delay.clone()));
+    let keep_sending = async {
+        loop {
+            _ = group.client.execute(&alice(), bulky()).await;
+            pass(50).await;
+        }
+    };
+    _ = timeout(Duration::from_secs(30), keep_sending).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_is_slow_but_never_stands_still_is_replaced() {
+    let group = Group::home().await;
+    let slow = group.leader().await;
+    crawl(&group, [slow]).await;
+    assert_ne!(group.leader().await, slow);
+}
+
+#[tokio::test(start_paused = true)]
+async fn five_replicas_that_are_all_as_slow_keep_their_leader() {
+    let group = Group::home().await;
+    let before = terms(&group).await;
+    crawl(&group, 0..KEYS).await;
+    assert_eq!(terms(&group).await, before);
+}
