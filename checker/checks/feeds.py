@@ -110,9 +110,10 @@ class Prices:
         """An asset's price, or else the mark of the checker's market."""
         return self._prices.at(block).get(asset) if self._covered.at(block) else None
 
-    def is_unsure(self, block: int) -> bool:
-        """Whether some price was in doubt, or the venue may just have come back from an outage."""
-        return bool(self._doubts.at(block)) or self._grace.at(block)
+    def is_unsure(self, block: int, market: int, asset: int) -> bool:
+        """Whether either price was in doubt, or the venue may just have come back from an outage."""
+        own = {f"market {market}", f"asset {asset}"}
+        return bool(own & self._doubts.at(block)) or self._grace.at(block)
 
     def _note_doubts(self, message: Json) -> None:
         doubts = self._doubts.last

@@ -145,7 +145,8 @@ def _judge_seizure(
         return
     facts.judged["seizures valued"] += 1
     owed = account.cost - account.size * mark // ONE - account.cash
-    if seizure["reason"] == "lapse" and prices.is_unsure(block):
+    is_stuck = account.size and prices.is_unsure(block, facts.record.market, asset["id"])
+    if seizure["reason"] == "lapse" and is_stuck:
         # A lien that is about to expire also pays the margin of a position that cannot be closed.
         loss = max(0, account.cost - account.size * mark // ONE)
         owed = abs(account.size) * mark // ONE // INITIAL_MARGIN + loss - account.cash

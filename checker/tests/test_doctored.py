@@ -341,6 +341,20 @@ def seizures_take_a_cent_too_much(facts: Facts) -> None:
         bump(item["event"]["seizure"], "amount", 10_000)
 
 
+@caught_by(links.seized_only_what_is_owed)
+def lapses_take_margin_while_only_another_markets_price_is_in_doubt(facts: Facts) -> None:
+    prices = next(feed for feed in facts.record.feeds if feed.owner is None)
+    doubt = {"type": "doubt", "of": {"type": "market", "market": facts.record.market + 1}}
+    for message in prices.messages:
+        message.setdefault("events", []).append(doubt | {"doubt": {"type": "old"}})
+    for item, _ in items(facts, "seizure"):
+        seizure = item["event"]["seizure"]
+        if item["event"]["figures"]["markets"]:
+            seizure["reason"] = "lapse"
+            for name in ("amount", "value"):
+                bump(seizure, name, millionths(seizure[name]) // 100)
+
+
 @caught_by(links.payouts_arrive_once)
 def a_payout_arrives_twice(facts: Facts) -> None:
     repeat(facts, "paid")
