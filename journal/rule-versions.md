@@ -46,7 +46,8 @@ between old and new ledgers work. A ledger is still founded at version 2, since 
 
 The risk of branches is an edit that changes a replay. `crates/checks/corpus` guards that. The tests of the rules record their blocks
 under version 2, and commit 708256d, built beside the checkout, digests each block's record, checkpoints and state. Today's code must
-reach the same digests, also when it is saved and loaded after each block. One more case for each branch must differ when that branch alone is forced.
+reach the same digests, also when it is saved and loaded after each block. One more case for each changed rule must differ when that rule alone is forced.
+`scripts/record-corpus` also forces each single branch of a rule, adds a case that notices it, and lists those that no case can.
 
 ## The check
 

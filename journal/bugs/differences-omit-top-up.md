@@ -1,20 +1,19 @@
-# `differences` omits a lost top-up that a later one makes up for
+# `differences` omitted a lost top-up that a later one made up for
 
-**Found by:** the journal, and the independent check of known faults, script `known/j20-differences-omit-top-up`.
+**Found by.** The journal, and the independent check of known faults, script `known/j20-differences-omit-top-up`.
 
-**How it showed:** After a collateral ledger's restore, a second top-up of the same size hides the lost one, and the statement
-agrees. The lost units are their owner's free funds, so no money is lost.
+**How it showed.** After a collateral ledger's restore, a second top-up of the same size hid the lost one, and the statement agreed. A
+seizure in flight could hide it too. No money was lost.
 
-**Cause:** A statement gives each lien only as it is at the repair.
+**Cause.** A statement gave each lien only as it was at the repair, and the venue compared that with the claim alone.
 
-**Fix:** Not fixed.
+**Fix.** A restored ledger adds up each lien's top-ups until its link is repaired, and states the sum as a `Locked`, which a venue of
+version 2 passes over. The venue compares the lien without it with the claim and its seizures in flight.
 
-**Cost:** None.
+**Cost.** Both ends store those sums. They are stated once, so if that statement is refused, only its own list has such a loss.
 
-**What failed on the way:** Three designs were worked through, and none was built. Sending the later top-ups ahead of the
-statement needs somewhere to keep them at the venue, whose stored layout cannot change. Applying them as they arrive counts credit
-that no lien backs until the statement ends. Stating the lien as it was at the restore, with the top-ups after it, can liquidate
-the owner in between, and puts them through the supply cap.
+**What failed on the way.** Applying the later top-ups as they arrive would count credit that no lien backs until the statement ends.
+Stating the lien as it was at the restore could liquidate its owner in between.
 
-**Test:** `a_lost_top_up_is_listed_even_if_a_later_one_makes_up_for_it` in crates/rules/venue/tests/repair, which is expected to
-fail.
+**Test.** `a_lost_top_up_is_listed_even_if_a_later_one_makes_up_for_it`,
+`a_lost_top_up_is_listed_even_if_a_seizure_in_flight_makes_up_for_it`, and `a_lost_top_up_that_a_later_one_hides_is_a_loss` in the audit.

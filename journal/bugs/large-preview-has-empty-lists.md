@@ -1,11 +1,16 @@
-# A large account's preview has empty lists
+# A large account's preview had empty lists
 
-**Found by:** the project's own journal, which listed it as a known fault.
+**Found by.** The project's own journal, which listed it as a known fault.
 
-**How it showed:** The preview of an account with more than 1,000 orders, claims and seizures shows none of them, and does not say so.
+**How it showed.** The preview of an account with more than 1,000 orders, claims and seizures showed none of them, and did not say so.
 
-**Cause:** A preview runs between blocks, so its work is limited. It has no field to say that the lists were left out.
+**Cause.** A preview runs between blocks, so its work is limited.
 
-**Fix:** None yet. Its margin and positions are whole, and a read of the account has the lists.
+**Fix.** Its orders are read over many turns, like those of any large account, and the few that the action changed are replaced. The answer
+has the same form as before.
 
-**Test:** `a_large_accounts_preview_does_not_show_it_without_orders` in `venue`, which is expected to fail.
+**Cost.** Such a preview takes as long as a read of the account, and is twice as large.
+
+**What failed on the way.** A field to say that the lists were left out would have broken programs on the binary stream.
+
+**Test.** `a_large_accounts_preview_is_read_slowly_and_shows_it_whole`.

@@ -8,14 +8,13 @@ paid $1,000 of debt with $51 of it. In the script, the last seizure bought such 
 
 **Cause.** The old price protects holders from a wrong report, and it was given to units that were bought after the report too.
 
-**Fix.** The venue remembers what an account held when it first locks during a doubt. Units beyond that count once, at the reported price if
-that is lower, and are seized at it. With no fall reported, they pay no margin.
+**Fix.** The venue remembers what an account held when it first locks during a doubt. Units beyond that count once against a breach, at the
+reported price if that is lower. [No debt can rest on them](bankruptcy-values-a-fallen-lock-at-its-old-price.md).
 
-**Cost.** If the reporters are wrong, a top-up in that asset helps little, and one that lapses with a debt is seized too cheaply. Bankruptcy
-still goes by the old price, so the fund bears a jump in marks past such an account's real worth. With no reports at all, they still pay
-debts at the old price. The audit accepts any price between the two.
+**Cost.** If the reporters are wrong, a top-up in that asset helps little.
 
 **What failed on the way.** Returning such locks, or holding them back until the doubt ends, would have cost honest traders their rescue in
 a real crash. Marking the new units, and not counting the old, would have closed a trader who only replaced a lien.
+Seizing them at the reported price let [a wrong report](absurd-price-seizes-a-top-up.md) take a whole top-up.
 
-**Test.** The tests in crates/rules/venue/tests/venue/falls.rs. The one for a jump is expected to fail.
+**Test.** The tests in crates/rules/venue/tests/venue/falls.rs.

@@ -9,7 +9,7 @@
 **Fix.** From version 3 the venue's half hands every link that is not frozen, and uses a retired key, over to the repair's keys. If the old keys are lost, that
 link could sign nothing anyway. A restored venue's links are frozen, so it can still give the same cards to each repair.
 
-**Cost.** To repair several links with the same cards, operators must suspend them all first.
+**Cost.** At first it [broke the repair of several links](repair-of-one-link-breaks-anothers.md) with the same cards.
 
 **What failed on the way.** Nothing.
 

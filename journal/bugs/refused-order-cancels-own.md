@@ -1,19 +1,20 @@
-# A refused order cancelled its owner's, and exited with 1
+# A refused order cancelled its owner's
 
 **Found by.** The independent check of clients, script `clients/exit-1-after-a-change`.
 
-**How it showed.** An IOC order whose only match was the trader's own got `no_liquidity`, and that order was gone.
+**How it showed.** An IOC order whose only match was the trader's own got `no_liquidity`, and that order was gone. A post-only order could
+do the same with `would_cross`.
 
-**Cause.** The venue cancels a self-trade before it knows that nothing will fill, and its refusal does not say so.
+**Cause.** The venue cancelled a self-trade before it knew that nothing would fill.
 
-**Fix.** `order` and `amend` read the open orders first. After a refusal they exit with 4 if any that faced the order has gone.
+**Fix.** An order that a trader sends passes over its account's own, and cancels them only when it fills or rests. A stop that has fired is
+never refused, and cancels them at once.
 
-**Cost.** One more read before each order, for at most 3 s. An order of the same account that is placed between that read and the command is
-not seen.
+**Cost.** An order with 1,000 of its own in its way is refused as `past_limit`, where retries once cleared them.
 
-**What failed on the way.** Nothing.
+**What failed on the way.** The command line first read the open orders before each order, and [guessed](slow-read-hides-own-cancel.md) from
+them. That helped no other client, and is gone. Accepting the order with nothing filled would have given programs a result that they have
+never seen.
 
-**Test.** `a_refused_order_that_cancelled_its_owners_does_not_say_that_nothing_changed`.
-
-**Still open.** Other clients get a plain refusal until the rule of the venue changes.
-`an_order_that_is_refused_leaves_its_accounts_resting_order_open` in `venue` is expected to fail.
+**Test.** `an_order_that_is_refused_leaves_its_accounts_resting_order_open`, `the_book_trades_exactly_as_a_naive_matcher_does`,
+`a_refused_order_that_met_its_owners_has_changed_nothing`.

@@ -6,10 +6,10 @@
 
 **Cause.** The read before it had 1 s, and without it only `no_liquidity` was doubted.
 
-**Fix.** The read has 3 s of the deadline, and without it any refusal by the venue gives status 4.
+**Fix.** A refused order [now cancels nothing of its owner's](refused-order-cancels-own.md), so the read is gone.
 
-**Cost.** After an outage of 3 s, a refused order exits with 4 even if it changed nothing.
+**Cost.** None.
 
-**What failed on the way.** Nothing.
+**What failed on the way.** Giving the read 3 s, and exit status 4 to any refusal without it, also doubted refusals that had changed nothing.
 
-**Test.** `an_order_that_could_not_look_first_does_not_say_that_nothing_changed`.
+**Test.** `an_order_that_is_refused_leaves_its_accounts_resting_order_open`.

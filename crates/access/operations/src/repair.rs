@@ -84,7 +84,9 @@ impl End {
     }
 
     fn require_new(&self, keys: &KeySet) -> Result<()> {
-        let Some(seat) = keys.0.iter().position(|key| self.link.own_keys.0.contains(key)) else {
+        let used = keys.0.iter().position(|key| self.link.own_keys.0.contains(key));
+        let Some(seat) = used.filter(|_| self.link.shared_keys(&self.view.links) != Some(*keys))
+        else {
             return Ok(());
         };
         let (name, how) = (self.ledger.name(), "`tidewater operator new-link-key` makes one");

@@ -53,7 +53,7 @@ fn forcing_any_changed_rule_on_version_2_is_noticed() {
     let is_noticed = |change: Change| {
         let case = cases.iter().find(|(name, _)| *name == format!("{change:?}"));
         let difference = |(_, case): &(_, Case)| Replay::first_difference(case, Restarts::Never);
-        with_forced(change, || case.and_then(difference)).is_some()
+        with_forced(move |it| it.0 == change, || case.and_then(difference)).is_some()
     };
     let unnoticed: Vec<_> = Change::ALL.iter().filter(|it| !is_noticed(**it)).collect();
     assert!(unnoticed.is_empty(), "{unnoticed:?}");

@@ -89,6 +89,10 @@ impl<R: Rules> Rules for InFaultyMemory<R> {
         self.rules.reindex()
     }
 
+    fn prepare(&mut self) {
+        self.rules.prepare();
+    }
+
     fn counted_rows(&self) -> u32 {
         self.rules.counted_rows()
     }

@@ -156,6 +156,7 @@ impl Collateral {
         self.funds.require_free(lien.owner, lien.asset, amount)?;
         self.admit_change(context, &lien, amount, expiry)?;
         self.funds.lock(context, lien.owner, lien.asset, amount)?;
+        self.totals.count_top_up(context, &lien, amount);
         Ok(self.add_to(context, Lien { expiry, ..lien }, amount, LienChange::ToppedUp))
     }
 

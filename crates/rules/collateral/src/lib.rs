@@ -69,6 +69,8 @@ impl Rules for Collateral {
     ) -> Vec<Outcome> {
         if context.restored {
             self.liens.skip_lost_serials(context.block.stamp);
+            // The lost blocks may have stated them.
+            self.totals.unheard.clear();
         }
         self.return_expired(context);
         if !self.is_backlogged(context) {

@@ -190,6 +190,11 @@ impl<R: Rules> Ledger<R> {
         ledger.reindex().map(|()| ledger)
     }
 
+    /// Keeps the first block short. Unlike loading, it trusts the state as a block does.
+    pub fn prepare(&mut self) {
+        self.rules.prepare();
+    }
+
     pub(crate) fn tables(&mut self) -> Vec<Listed<'_>> {
         [self.receipts.listed(), self.backlog.listed()]
             .into_iter()

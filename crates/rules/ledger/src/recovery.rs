@@ -57,7 +57,10 @@ impl<R: Rules> Ledger<R> {
         if self.version.has(Change::KeysRetireEverywhere) {
             self.require_unretired(&repair.own_keys)?;
         }
-        let old_lanes = self.links[index].repair(repair)?;
+        let views = Vec::from_iter(self.links.iter().map(|link| link.view(&self.last)));
+        let shared =
+            views[index].shared_keys(&views).filter(|_| self.version.has(Change::RepairsShareKeys));
+        let old_lanes = self.links[index].repair(repair, shared)?;
         if self.version.has(Change::KeysRetireEverywhere) {
             self.replace_retired_keys(repair.own_keys);
         }

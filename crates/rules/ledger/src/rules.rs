@@ -69,6 +69,9 @@ pub trait Rules: Clone + Send + Sync + BorshSerialize + BorshDeserialize + 'stat
         Ok(())
     }
 
+    /// Does ahead of time the work that the first block after a load would. It changes no result.
+    fn prepare(&mut self) {}
+
     /// The length of the table whose length the rules read, if they have one. The hash of the rows
     /// leaves out blanks at a table's end.
     fn counted_rows(&self) -> u32 {

@@ -89,13 +89,28 @@ impl Link {
 
     /// Gives both directions new keys and empty lanes, and returns the old lanes to the peer. The
     /// venue's end then waits for [`reopen`](Self::reopen).
-    pub fn repair(&mut self, repair: &Repair) -> Result<Vec<Lane>, Refusal> {
+    ///
+    /// The venue may keep its keys if they are `shared`: its repair of another link has put them in
+    /// force here. That trusts no key that the open link does not trust already.
+    pub fn repair(
+        &mut self,
+        repair: &Repair,
+        shared: Option<KeySet>,
+    ) -> Result<Vec<Lane>, Refusal> {
         let Repair { epoch, own_keys, peer_keys, .. } = *repair;
-        self.check_restart(epoch, &own_keys, &peer_keys)?;
+        self.check_restart(epoch, &own_keys, &peer_keys, shared)?;
         self.outbox.require_unretired(&own_keys)?;
         let shares = |old: &KeySet, new: &KeySet| old.0.iter().any(|key| new.0.contains(key));
-        let is_reused = shares(&self.outbox.keys, &own_keys)
-            || self.inbox.retired.iter().chain([&self.inbox.keys]).any(|it| shares(it, &peer_keys));
+        let is_kept = |old: KeySet, new: KeySet| old == new && shared == Some(old);
+        let is_reused = !is_kept(self.outbox.keys, own_keys)
+            && shares(&self.outbox.keys, &own_keys)
+            || !is_kept(self.inbox.keys, peer_keys)
+                && self
+                    .inbox
+                    .retired
+                    .iter()
+                    .chain([&self.inbox.keys])
+                    .any(|it| shares(it, &peer_keys));
         Refusal::unless(!is_reused, "a repair needs ten link keys that this link has never used")?;
         let old_lanes = self.outbox.restart(epoch, own_keys);
         self.inbox.restart(epoch, peer_keys);
@@ -130,6 +145,7 @@ impl Link {
         epoch: u32,
         own_keys: &KeySet,
         peer_keys: &KeySet,
+        shared: Option<KeySet>,
     ) -> Result<(), Refusal> {
         own_keys.check()?;
         peer_keys.check()?;
@@ -138,8 +154,9 @@ impl Link {
             used < epoch && epoch <= EPOCH_MAX,
             format_args!("the epoch must be above {used}"),
         )?;
+        let is_new = |keys: &KeySet, old: KeySet| *keys != old || shared == Some(old);
         Refusal::unless(
-            *own_keys != self.outbox.keys && *peer_keys != self.inbox.keys,
+            is_new(own_keys, self.outbox.keys) && is_new(peer_keys, self.inbox.keys),
             "both directions need new keys",
         )
     }

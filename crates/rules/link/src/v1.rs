@@ -35,7 +35,7 @@ impl Link {
 
     /// Gives both directions new keys and restarts them from the points that both sides agree on.
     pub fn rewind(&mut self, repair: &Rewind) -> Result<(), Refusal> {
-        self.check_restart(repair.epoch, &repair.own_keys, &repair.peer_keys)?;
+        self.check_restart(repair.epoch, &repair.own_keys, &repair.peer_keys, None)?;
         Refusal::unless(
             repair.inbound.len() == self.inbox.lanes.len()
                 && repair.outbound.len() == self.outbox.lanes.len(),

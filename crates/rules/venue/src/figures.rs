@@ -2,7 +2,6 @@
 
 use wire::{
     Amount, AssetFigures, AssetId, FIGURES_ASSETS_MAX, FIGURES_MARKETS_MAX, Figures, MarketFigures,
-    Price,
 };
 
 use crate::Venue;
@@ -12,7 +11,7 @@ use crate::state::holding::Holding;
 use crate::state::stake::NetPosition;
 
 impl Venue {
-    /// The asset that is being `seized` is listed however many the account has, at its seizure's price.
+    /// The asset that is being `seized` is listed however many the account has.
     pub(crate) fn figures(
         &self,
         account: &Account,
@@ -22,10 +21,6 @@ impl Venue {
         let (positions, exposure) = (account.positions(), &standing.exposure);
         let holdings = account.holdings.iter().enumerate();
         let listed = holdings.filter(|(i, it)| *i < FIGURES_ASSETS_MAX || Some(it.asset) == seized);
-        let price = |asset| match &self.listings[asset] {
-            it if Some(asset) == seized => it.seizure_price(&account.key, Amount::default).0,
-            it => it.pricing.price,
-        };
         Box::new(Figures {
             equity: standing.equity(),
             requirement: exposure.maintenance,
@@ -38,7 +33,7 @@ impl Venue {
             markets: (positions.nets().take(FIGURES_MARKETS_MAX))
                 .map(|position| self.market_figures(position))
                 .collect(),
-            assets: listed.map(|(_, it)| self.asset_figures(it, price(it.asset))).collect(),
+            assets: listed.map(|(_, it)| self.asset_figures(it)).collect(),
         })
     }
 
@@ -48,11 +43,11 @@ impl Venue {
         MarketFigures { market, price, size, maintenance_margin }
     }
 
-    fn asset_figures(&self, holding: &Holding, price: Price) -> AssetFigures {
+    fn asset_figures(&self, holding: &Holding) -> AssetFigures {
         let listed = &self.listings[holding.asset];
         AssetFigures {
             asset: holding.asset,
-            price,
+            price: listed.pricing.price,
             claimed: if holding.is_pending() { Amount::ZERO } else { holding.live() },
             haircut: listed.haircut(),
             conversion_fee: listed.terms.conversion_fee,

@@ -45,8 +45,6 @@ pub const MAKERS_ASSURED: u32 = 10;
 /// The most steps that a preview may take: one for each resting order that it meets or removes, and
 /// for each claim that it seizes.
 pub const PREVIEW_STEPS_MAX: u32 = 256;
-/// A preview leaves out the lists of an account with more orders, claims and seizures than this.
-pub const PREVIEW_LISTED_MAX: usize = 1_000;
 /// The most claims in one account. A lock past this is dropped as soon as it is proven.
 pub const ACCOUNT_CLAIMS_MAX: u32 = 1_000_000;
 /// The least that a new claim, a partial release or a partial payout may be worth.

@@ -3,7 +3,7 @@
 //! Upholds P2. Both read an account's holdings as staged. So new risk is checked only on a [`Staged`]
 //! account, and whatever acts on an account goes by its [`Venue::current_standing`].
 
-use wire::{Change, LedgerId, Priced, Rate, Refusal, Usd};
+use wire::{Change, Key, LedgerId, Priced, Rate, Refusal, Usd};
 
 use crate::Venue;
 use crate::math::worth_floor;
@@ -46,8 +46,14 @@ impl Venue {
         Staged { id, exposure: self.accounts[id].exposure(&self.listings) }
     }
 
-    /// Judges `holdings` and `net_cash`. `engaged` says whether there are positions or orders.
-    pub(crate) fn backing(&self, holdings: &[Holding], net_cash: Usd, engaged: bool) -> Backing {
+    /// Judges an owner's `holdings` and `net_cash`. `engaged` says whether there are positions or orders.
+    pub(crate) fn backing(
+        &self,
+        owner: &Key,
+        holdings: &[Holding],
+        net_cash: Usd,
+        engaged: bool,
+    ) -> Backing {
         debug_assert!(holdings.iter().all(|holding| self.is_staged(holding)));
         let mut backing = Backing { cash: net_cash, ..Backing::default() };
         for holding in holdings {
@@ -62,7 +68,7 @@ impl Venue {
                 let (mut low_credit, mut low_seized) = (credit, seized);
                 if asset.pricing.in_doubt() {
                     let haircut = if engaged { asset.haircut() } else { Rate::ZERO };
-                    low_credit = asset.credit_low(tally.claimed);
+                    low_credit = asset.credit_low(asset.held_before_fall(owner, tally.claimed));
                     low_seized =
                         seized.min(worth_floor(tally.seized, asset.pricing.low(), haircut));
                     backing.withheld += credit + seized - low_credit - low_seized;
@@ -154,7 +160,7 @@ impl Venue {
         exposure: &Exposure,
     ) -> Result<(), Refusal> {
         let account = &self.accounts[account.id];
-        let backing = self.backing(&account.holdings, exposure.net_cash(cash), true);
+        let backing = self.backing(&account.key, &account.holdings, exposure.net_cash(cash), true);
         match self.cover(account, &backing, exposure.required()) {
             Err(Refusal::MarginShort { .. })
                 if account.breached && !account.positions().is_empty() =>

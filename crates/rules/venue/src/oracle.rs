@@ -89,8 +89,12 @@ impl Venue {
         let markets = self.listings.markets.iter_mut();
         let markets = markets.filter(|it| it.takes_reports()).map(|it| &mut it.pricing);
         let pricings = markets.chain(self.listings.assets.iter_mut().map(|it| &mut it.pricing));
-        pricings
-            .fold(moved, |moved, pricing| pricing.read(self.now, &self.terms, self.version) | moved)
+        let read =
+            pricings.fold(false, |moved, it| it.read(self.now, &self.terms, self.version) | moved);
+        // A pause can keep a price old while the reports move its worse values.
+        let is_hidden = read && self.pause.is_some() && self.version.has(Change::HeldPrices);
+        self.listings.epoch += u64::from(is_hidden);
+        moved | read
     }
 
     fn read_halted_markets(&mut self) -> bool {

@@ -25,8 +25,10 @@ pub(crate) struct Standing {
     pub overdue: Usd,
     /// The part of `lapsed_credit` and `overdue` that a grace excuses.
     pub excused: Usd,
-    /// What seizing every claim would raise.
+    /// What seizing every claim would raise at the last accepted prices.
     pub fetch: Usd,
+    /// The part of `fetch` from units that were locked after a fall.
+    fallen_fetch: Usd,
     /// The part of `fetch` that is on stale links.
     pub stale_fetch: Usd,
     /// How far the rest of `fetch` would fall if prices in doubt took their worse values.
@@ -105,8 +107,13 @@ impl Standing {
         (self.owes() - self.exposure.unpriced).max(Usd::ZERO)
     }
 
-    /// What would be left if every claim were seized.
+    /// What would be left if every claim were seized, but for what was locked after a fall.
     pub fn solvency(&self) -> Usd {
+        self.accepted_solvency() - self.fallen_fetch
+    }
+
+    /// The same with all its claims, at the last accepted prices.
+    pub fn accepted_solvency(&self) -> Usd {
         self.fetch + self.balance
     }
 
@@ -164,7 +171,9 @@ impl Venue {
         standing.in_doubt |= asset.unpriced(claimed) > Usd::ZERO;
         let (added, fallen) = asset.added_after_fall(&account.key, live);
         standing.credit -= fallen;
-        standing.credit_at_risk += asset.at_risk(live, asset.haircut()) - fallen;
+        standing.fallen_fetch +=
+            asset.fetch(claimed) - asset.fetch(asset.held_before_fall(&account.key, claimed));
+        standing.credit_at_risk += asset.credit(live) - fallen - asset.credit_low(live - added);
         standing.claims_benefit += match self.version.has(Change::BenefitOfDoubt) {
             true => asset.credit(live - added) + asset.credit(self.excused_claims(holding)),
             false => asset.unpriced(claimed),
@@ -218,6 +227,7 @@ impl Venue {
                 claimed -= holding[Phase::Overdue].claimed;
                 late = holding[Phase::Overdue].seized_value;
             }
+            claimed = asset.held_before_fall(&account.key, claimed);
             asset.fetch(claimed) - asset.at_risk(claimed, asset.terms.conversion_fee) - late
         };
         let holdings = account.holdings.iter().filter(|holding| !holding.is_pending());

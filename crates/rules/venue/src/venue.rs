@@ -267,6 +267,10 @@ impl Rules for Venue {
         })
     }
 
+    fn prepare(&mut self) {
+        self.arm_all();
+    }
+
     fn counted_rows(&self) -> u32 {
         self.accounts.len()
     }

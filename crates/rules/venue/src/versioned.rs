@@ -96,6 +96,12 @@ impl Rules for Versioned {
         if let Self::Current(venue) = self { venue.reindex() } else { Ok(()) }
     }
 
+    fn prepare(&mut self) {
+        if let Self::Current(venue) = self {
+            venue.prepare();
+        }
+    }
+
     fn counted_rows(&self) -> u32 {
         if let Self::Current(venue) = self { venue.counted_rows() } else { 0 }
     }

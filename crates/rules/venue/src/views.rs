@@ -49,9 +49,7 @@ impl Venue {
             Query::Claims { from } => View::Claims(self.claim_page(&self.owners_from(*from))),
             Query::Listings => View::Listings(self.listings_view()),
             Query::Risk => View::Risk(Box::new(self.risk_view())),
-            Query::Preview { account, action } => {
-                View::Preview(Box::new(self.clone().preview(context, account, action)?))
-            }
+            Query::Preview { account, action } => self.clone().preview(context, account, action)?,
             Query::Totals { peer, after } => View::Totals(self.repairs.totals(*peer, *after)?),
             Query::Statement { ledger, skip } => {
                 View::Statement(self.repairs.last_statement(*ledger, *skip)?)
@@ -66,7 +64,7 @@ impl Venue {
         let exposure = account.exposure(&self.listings);
         let standing = self.last_standing(&account);
         let cash = exposure.net_cash(account.cash);
-        let backing = self.backing(&account.holdings, cash, account.is_engaged());
+        let backing = self.backing(&account.key, &account.holdings, cash, account.is_engaged());
         Margin {
             cash: account.cash,
             balance: standing.balance,

@@ -1,12 +1,15 @@
 //! The rules that version 3 changed. A block of version 2 must replay as it first ran, so each
 //! changed rule keeps both forms, and asks [`Version::has`] which one applies.
 
+use std::cell::RefCell;
+use std::panic::Location;
+
 use crate::Version;
 
 macro_rules! changes {
     ($($(#[$doc:meta])* $name:ident,)*) => {
         /// A rule that version 3 changed.
-        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
         pub enum Change {
             $($(#[$doc])* $name,)*
         }
@@ -45,6 +48,8 @@ changes! {
     FreeLapseInTheDark,
     /// Cash counts at what the pools would pay with stale links lost and prices at their worse.
     WorstDeficit,
+    /// The survey of debts goes on when the last claim on a stale link ends.
+    SurveyKeepsItsAim,
     /// A refusal may be retried if, and only if, waiting could cure it.
     TrueCauses,
     /// Each payout lowers the outflow limit to a quarter of what is left.
@@ -69,6 +74,8 @@ changes! {
     OldReports,
     /// A lapse passes over its account's orders, and a post-only order is not refused by its owner's.
     OwnOrders,
+    /// An order cancels those of its own account only if it fills or rests.
+    RefusalsCancelNothing,
     /// For funding, all of an account's orders that only reduce share its position.
     FirmDepth,
     /// A funding sample goes by this block's deficit, and none is taken in a pause.
@@ -79,6 +86,8 @@ changes! {
     StopsRememberDips,
     /// A block's assured makers are limited, and an account that must wait is not queued again.
     BoundedWork,
+    /// Restaging an account reads its claims in spans of expiries, and is charged for those.
+    RestagingBySpans,
 
     // Repairs and restores.
     /// A statement leaves each owner the units that were counted for it, whatever the supply cap.
@@ -91,6 +100,8 @@ changes! {
     RefusalProvesNothing,
     /// A repair lists lost renewals, and its row for a pool always adds up.
     RepairListsAll,
+    /// A repair lists a lost top-up even if a later one, or a seizure, has made up for it.
+    RepairListsTopUps,
     /// A statement sets the deposits that wait for their asset to be listed.
     RepairKeepsUnlistedPools,
     /// A command whose deadline passed before a restore is not said never to have run.
@@ -102,6 +113,8 @@ changes! {
     /// A link key that any link has retired is refused for a repair, begins no new link, and leaves every open one.
     /// A replica's identity that was replaced is never seated again.
     KeysRetireEverywhere,
+    /// An open link that one repair has handed over to its keys may be repaired with them too.
+    RepairsShareKeys,
     /// No other command can use up a proposal's request id.
     ProposalsKeepTheirIds,
 }
@@ -109,24 +122,32 @@ changes! {
 impl Version {
     /// Whether a block of this version runs under the changed rule.
     #[inline]
+    #[cfg_attr(debug_assertions, track_caller)]
     pub fn has(self, change: Change) -> bool {
-        self >= Self::V3 || self == Self::V2 && is_forced(change)
+        self >= Self::V3
+            || self == Self::V2 && cfg!(debug_assertions) && is_forced(change, Location::caller())
     }
 }
 
-thread_local! {
-    static FORCED: std::cell::Cell<Option<Change>> = const { std::cell::Cell::new(None) };
-}
-
-fn is_forced(change: Change) -> bool {
-    cfg!(debug_assertions) && FORCED.get() == Some(change)
-}
-
-/// Runs `work` with `change` applied to blocks of version 2 as well, to show that the corpus of
-/// released blocks would notice that mistake. It has no effect in a release build.
+/// One place in the code that asks about a change.
 #[doc(hidden)]
-pub fn with_forced<T>(change: Change, work: impl FnOnce() -> T) -> T {
-    FORCED.set(Some(change));
+pub type Branch = (Change, &'static Location<'static>);
+
+type Forcing = Box<dyn FnMut(Branch) -> bool>;
+
+thread_local! {
+    static FORCED: RefCell<Option<Forcing>> = const { RefCell::new(None) };
+}
+
+fn is_forced(change: Change, at: &'static Location<'static>) -> bool {
+    FORCED.with_borrow_mut(|forced| forced.as_mut().is_some_and(|it| it((change, at))))
+}
+
+/// Runs `work` with the branches that are `forced` taken in blocks of version 2 as well, to show that
+/// the corpus of released blocks would notice that mistake. It has no effect in a release build.
+#[doc(hidden)]
+pub fn with_forced<T>(forced: impl FnMut(Branch) -> bool + 'static, work: impl FnOnce() -> T) -> T {
+    FORCED.set(Some(Box::new(forced)));
     let result = work();
     FORCED.set(None);
     result

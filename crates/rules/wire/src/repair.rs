@@ -108,7 +108,8 @@ pub struct Difference {
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub enum Subject {
-    /// A claim that was larger than its lien, or else lasted longer. This moves no cash.
+    /// A claim that was larger than its lien, or else lasted longer. This moves no cash. If later
+    /// top-ups or seizures have made up for that, both figures are without them.
     Claim { lien: LienId },
     /// The total seized from the account.
     Seized,

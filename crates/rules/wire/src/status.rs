@@ -43,6 +43,22 @@ pub struct LinkView {
     pub retired: bool,
 }
 
+impl LinkView {
+    /// The venue's keys on this open link, if its repair of another may have handed it over to them.
+    /// A repair of this one may keep them. `links` are all this ledger's, and only the venue can be sure.
+    pub fn shared_keys(&self, links: &[Self]) -> Option<KeySet> {
+        let is_source = |it: &Self| {
+            it.own_keys == self.own_keys && it.lane_epoch > 0 && it.own_epoch == it.lane_epoch
+        };
+        match self.peer {
+            _ if self.frozen.is_some() => None,
+            LedgerId::VENUE => (self.peer_epoch > self.lane_epoch).then_some(self.peer_keys),
+            _ => (self.own_epoch > self.lane_epoch && links.iter().any(is_source))
+                .then_some(self.own_keys),
+        }
+    }
+}
+
 /// What a ledger knows of link keys, over all its links.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]

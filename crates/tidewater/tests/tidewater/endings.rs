@@ -58,16 +58,12 @@ async fn a_relay_or_a_refresh_that_missed_one_ledger_does_not_say_that_nothing_c
 }
 
 #[tokio::test]
-async fn a_refused_order_that_cancelled_its_owners_does_not_say_that_nothing_changed() {
+async fn a_refused_order_that_met_its_owners_has_changed_nothing() {
     let rig = Rig::start().await;
     let (shell, trader) = trader(&rig).await;
     persist(|| trader.place(limit(Side::Buy, 1, 99))).await.unwrap();
-    for (price, status, left) in [(100, 1, 1), (99, 4, 0)] {
-        shell
-            .fails(&format!("order sell BTC 1 --ioc --price {price}"), status, "no_liquidity")
-            .await;
-        assert_eq!(trader.account().await.unwrap().orders.len(), left);
-    }
+    shell.fails("order sell BTC 1 --ioc --price 99", 1, "no_liquidity").await;
+    assert_eq!(trader.account().await.unwrap().orders.len(), 1);
     rig.finish().await;
 }
 
@@ -138,21 +134,4 @@ async fn a_deadline_counts_from_the_start_of_a_command_that_reads_first() {
     assert_eq!(late.place(limit(Side::Buy, 1, 99)).await, Err(Refusal::DeadlinePassed.into()));
     assert_eq!(alice.account().await.unwrap().orders, []);
     rig.finish().await;
-}
-
-#[tokio::test]
-async fn an_order_that_could_not_look_first_does_not_say_that_nothing_changed() {
-    let rig = Rig::with(|plan| plan.protocol.stale_after = Span::seconds(60)).await;
-    let (shell, _) = trader(&rig).await;
-    let replicas = rig.leader_first(VENUE).await;
-    // A starved machine may start the command after the outage, or let its deadline pass.
-    let status_through_an_outage = async || {
-        replicas.iter().for_each(|it| rig.cluster.pause(*it));
-        let mut order = shell.command("order buy BTC 1000 --ioc --price 100");
-        let mut order = order.stderr(Stdio::null()).spawn().unwrap();
-        tokio::time::sleep(std::time::Duration::from_secs(4)).await;
-        replicas.iter().for_each(|it| rig.cluster.resume(*it));
-        order.wait().await.unwrap().code()
-    };
-    becomes(Some(4), status_through_an_outage).await;
 }

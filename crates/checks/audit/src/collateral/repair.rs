@@ -40,7 +40,16 @@ impl Collateral {
         };
         let due = liens.chain(totals).chain(pools).chain([end]).filter(counts);
         let due: BTreeSet<_> = due.map(|message| encode(&message)).collect();
-        let said = statement.iter().map(|sent| &sent.message).filter(|message| counts(message));
+        // It also tells what each lien has added since a restore, which the audit does not add up.
+        let is_top_up = |message: &Message| {
+            let Message::Locked { lien, owner, asset, added, expiry } = *message else {
+                return false;
+            };
+            let lien = self.liens.get(&lien).filter(|it| added <= it.remaining);
+            lien.is_some_and(|it| (it.owner, it.asset, it.expiry) == (owner, asset, expiry))
+        };
+        let said =
+            statement.iter().map(|sent| &sent.message).filter(|it| counts(it) && !is_top_up(it));
         let said: BTreeSet<_> = said.map(encode).collect();
         for (wrong, fault) in [(due.difference(&said), "omits"), (said.difference(&due), "has")] {
             for message in wrong.flat_map(|bytes| decode::<Message>(bytes)) {

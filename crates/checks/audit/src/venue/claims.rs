@@ -110,6 +110,7 @@ impl Venue {
                 return self.add_unused(account, claim.asset, amount);
             }
             ClaimChange::Locked | ClaimChange::Stage => return,
+            ClaimChange::Seized if !is_lapse => return self.seize_used_first(account, claim.asset),
             _ => self.take_unused(account, claim.asset, amount),
         };
         if is_lapse && !self.is_v1() && used > Amount::ZERO && self.book(account).has_positions() {

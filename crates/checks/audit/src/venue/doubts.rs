@@ -40,9 +40,9 @@ pub struct Doubts {
     /// When each doubt began, if the audit saw that.
     #[borsh(skip)]
     began: BTreeMap<Priced, Stamp>,
-    /// During such a doubt: the most units that have the old price, for each owner who has locked more.
+    /// During such a doubt: the units that have the old price, if known, for each owner who has locked more.
     #[borsh(skip)]
-    pub held_before: BTreeMap<(AssetId, Key), Amount>,
+    pub held_before: BTreeMap<(AssetId, Key), Option<Amount>>,
 }
 
 /// The lowest and highest prices that were taken in one minute, and in the minute before.

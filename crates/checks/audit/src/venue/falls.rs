@@ -1,12 +1,14 @@
 //! What is locked while its price is in doubt counts once, at the reported price if that is lower.
-//! An exported state does not say which units those are. So credit is allowed to be as low as if all
-//! of the owner's were, and only a seizure is held to the lower price.
+//! It backs no new risk, is no part of solvency, and pays only what no other claim could. An exported
+//! state does not say which units those are, so any of the owner's may be.
 
 use wire::*;
 
 use super::Venue;
 use super::account::{Book, Held};
+use super::links::Lean;
 use super::margin::Counting;
+use crate::Map;
 use crate::report::{Findings, require};
 use crate::wide::{Wide, ZERO, wide};
 
@@ -15,31 +17,70 @@ impl Venue {
     pub(super) fn note_lock_in_doubt(&mut self, account: Key, asset: AssetId) {
         if self.is_v3() && self.doubts.was_seen_to_begin(Priced::Asset { asset }) {
             let claims = self.book(account).claims.iter().filter(|it| it.asset == asset);
-            let held = match self.block.restated.is_empty() {
-                true => claims.fold(0, |sum: u64, it| sum.saturating_add(it.amount.0)),
-                // A statement may only be putting units back.
-                false => u64::MAX,
-            };
-            self.doubts.held_before.entry((asset, account)).or_insert(Amount(held));
+            // A statement may only be putting units back.
+            let held = (self.block.restated.is_empty())
+                .then(|| claims.fold(0, |sum: u64, it| sum.saturating_add(it.amount.0)));
+            self.doubts.held_before.entry((asset, account)).or_insert(held.map(Amount));
         }
     }
 
-    /// No more units fetch the old price than their owner held before the doubt.
-    pub(super) fn check_price_seized(&mut self, account: Key, it: &Seizure, out: &mut Findings) {
-        let Seizure { id, asset, amount, value, .. } = *it;
-        let Some(held) = self.doubts.held_before.get_mut(&(asset, account)) else { return };
-        let is_added = amount > *held;
-        *held -= amount.min(*held);
-        if is_added
-            && let Some(Doubt::Suspect { reported }) = self.doubts.of(Priced::Asset { asset })
-        {
+    /// The units of each asset that an account has added during a doubt, among its claims that count.
+    fn added_units(
+        &self,
+        account: Key,
+        lean: Lean,
+        counts: impl Fn(&Held) -> bool,
+    ) -> impl Iterator<Item = (AssetId, Amount)> {
+        let (book, mut units) = (self.book(account), Map::<AssetId, u64>::default());
+        for claim in book.claims.iter().filter(|it| self.has_any_doubt() && counts(it)) {
+            let sum = units.entry(claim.asset).or_default();
+            *sum = sum.saturating_add(claim.amount.0);
+        }
+        units.into_iter().map(move |(asset, units)| {
+            let may_be_added = lean == Lean::Maybe && self.fallen_price(book, asset).is_some();
+            let added = match self.doubts.held_before.get(&(asset, account)) {
+                Some(Some(held)) => units.saturating_sub(held.0),
+                _ if may_be_added => units,
+                _ => 0,
+            };
+            (asset, Amount(added))
+        })
+    }
+
+    /// The least and the most solvency that an account may have.
+    pub(super) fn solvency(&self, account: Key) -> (Wide, Wide) {
+        let (now, fetch) = (self.world.now(), |(asset, units)| self.world.fetches(asset, units));
+        let (least, most) = now.solvency(self.book(account));
+        let maybe: Wide =
+            self.added_units(account, Lean::Maybe, |it| now.is_live(it)).map(fetch).sum();
+        (least - maybe, most - self.added_units(account, Lean::Surely, |_| true).map(fetch).sum())
+    }
+
+    /// The part of an account's credit at the worse values that is surely from added units.
+    pub(super) fn added_credit(&self, account: Key, counting: Counting) -> Wide {
+        let Some(worse) = self.worse_scene(self.book(account)) else { return ZERO };
+        let then = self.world.under(&worse);
+        let added =
+            self.added_units(account, Lean::Surely, |it| then.counts(it.lien, it.expiry, counting));
+        added.map(|(asset, units)| then.after_haircut(asset, units)).sum()
+    }
+
+    /// Units that were added during a doubt pay no more than the account's shortfall.
+    pub(super) fn check_added_seized(&mut self, account: Key, it: &Seizure, out: &mut Findings) {
+        let Seizure { id, asset, amount, .. } = *it;
+        let Some(&Some(held)) = self.doubts.held_before.get(&(asset, account)) else { return };
+        if amount > held {
+            let one_less = self.world.fetches(asset, amount - held - Amount(1));
+            let short = -self.solvency(account).0 - self.cash_due(account);
             require!(
                 out,
-                wide(value) <= wide(amount).times(reported) + Wide(1),
-                NotConserved,
-                "seizure {id} is booked at ${value}, for units that were locked after a fall to {reported}"
+                one_less < short + self.book(account).rounding(),
+                SeizedTooMuch,
+                "seizure {id} takes ${one_less} that was locked after a fall, and the other claims lack ${}",
+                short.max(ZERO)
             );
         }
+        self.doubts.held_before.insert((asset, account), Some(held - amount.min(held)));
     }
 
     /// The lowest price that an account's units may have, if it may have locked some in doubt.

@@ -71,6 +71,9 @@ impl Venue {
         out: &mut Findings,
     ) {
         match *message {
+            Message::Locked { .. } if self.repairs.is_arriving(source) => {
+                self.repairs.take(source, message)
+            }
             Message::Locked { lien, owner, expiry, .. } => {
                 self.move_seizures(owner, lien, expiry);
                 self.block.locks.entry(lien).or_default().push_back(message.clone());

@@ -12,6 +12,9 @@ use crate::report::{Findings, require};
 /// After an outage the venue waits this long for top-ups and prices, or for a tenth of the window.
 const OUTAGE_WAIT: Span = Span::seconds(30);
 
+/// A link is awaited for `stale_after`, and for this many times its lag, up to that wait.
+const LAGS_AWAITED: u64 = 3;
+
 /// Which way to settle what the audit cannot tell.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Lean {
@@ -64,11 +67,11 @@ impl Venue {
         it.awaited.values_mut().for_each(|left| left.0 = left.0.saturating_sub(used));
         it.is_disturbed &= !it.awaited.is_empty();
         for ledger in self.world.scene.ledgers() {
-            if is_interrupted
-                && record.block.version >= Version::V3
-                && self.world.scene.bound(ledger).fresh
-            {
-                it.awaited.insert(ledger, stale_after);
+            let Bound { proven, upper, fresh } = self.world.scene.bound(ledger);
+            if is_interrupted && record.block.version >= Version::V3 && fresh {
+                let heights = proven.plus(2).until(upper.unwrap_or_default());
+                let lag = heights.saturating_mul(self.world.protocol.pace.0).min(stale_after.0);
+                it.awaited.insert(ledger, Span(stale_after.0 + wait.0.min(LAGS_AWAITED * lag)));
             }
             // This block may end the hold.
             if self.sweep.pause == Some(Pause::Restored) && record.block.version >= Version::V3 {
@@ -104,7 +107,9 @@ impl Venue {
         if !self.is_v3() || bound.fresh || bound.upper.is_none() {
             return false;
         }
-        let is_unknown = it.followed <= self.world.protocol.stale_after;
+        let stale_after = self.world.protocol.stale_after.0;
+        let is_unknown =
+            it.followed.0 <= stale_after + self.outage_wait().0.min(LAGS_AWAITED * stale_after);
         match lean {
             Lean::Surely => it.awaited.contains_key(&ledger) && !it.is_disturbed,
             Lean::Maybe => it.awaited.contains_key(&ledger) || is_unknown,

@@ -180,7 +180,13 @@ impl Venue {
                     && book.claims.iter().any(backs)
             }
             Duty::Close => self.can_be_closed(book),
-            Duty::SeizeBeforeExpiry => self.owes_before_expiry(book),
+            Duty::SeizeBeforeExpiry => {
+                // What was locked after a fall pays only a shortfall.
+                let is_old = |it: &Held| self.fallen_price(book, it.asset).is_none();
+                self.owes_before_expiry(book)
+                    && (self.ending_claims(book).any(is_old)
+                        || self.solvency(account).1 < -book.rounding())
+            }
             Duty::Back => self.is_v3() && self.is_unbacked(book, &outlook),
         }
     }

@@ -30,6 +30,9 @@ pub struct Stated {
     totals: Tally,
     pools: BTreeMap<AssetId, Amount>,
     end: Option<Height>,
+    /// What each lien has added since its ledger was restored. A saved audit does not keep it.
+    #[borsh(skip)]
+    unheard: Option<Map<LienId, Amount>>,
 }
 
 /// A difference without its cash: its account, asset and subject, as booked and as stated.
@@ -38,9 +41,13 @@ type Found = BTreeMap<(Key, AssetId, Vec<u8>), (Amount, Amount)>;
 impl Repairs {
     pub fn operate(&mut self, operation: &Operation) {
         if let Operation::RepairLink { repair } = operation {
-            self.statements
-                .insert(repair.peer, Stated { cash_max: repair.cash_max, ..Stated::default() });
+            let (cash_max, unheard) = (repair.cash_max, Some(Map::default()));
+            self.statements.insert(repair.peer, Stated { cash_max, unheard, ..Stated::default() });
         }
+    }
+
+    pub fn is_arriving(&self, source: LedgerId) -> bool {
+        self.statements.contains_key(&source)
     }
 
     pub fn take(&mut self, source: LedgerId, message: &Message) {
@@ -51,6 +58,9 @@ impl Repairs {
         match *message {
             Message::StatedLien { lien, owner, asset, remaining: amount, expiry } => {
                 stated.liens.insert(lien, (owner, Held { lien, asset, amount, expiry }));
+            }
+            Message::Locked { lien, added, .. } => {
+                stated.unheard.iter_mut().for_each(|it| _ = it.insert(lien, added))
             }
             Message::StatedTotals { totals } => stated.totals.set(totals),
             Message::StatedPool { asset, amount } => _ = stated.pools.insert(asset, amount),
@@ -141,11 +151,14 @@ impl Venue {
             "a statement that differs was taken to agree"
         );
         due.extend(lost);
+        let lacks_top_ups = self.is_v3() && stated.unheard.is_none();
         for &Difference { account, asset, subject, booked, stated, .. } in said {
             let model = due.remove(&(account, asset, encode(&subject)));
             require!(
                 out,
-                subject == Subject::Pool || model == Some((booked, stated)),
+                subject == Subject::Pool
+                    || model == Some((booked, stated))
+                    || lacks_top_ups && matches!(subject, Subject::Claim { .. }) && stated < booked,
                 WrongRepair,
                 "{account}'s {subject:?} in asset {asset} went from {booked} to {stated}, and the records give {model:?}"
             );
@@ -204,9 +217,20 @@ impl Venue {
             let held = lien.map_or(Amount::ZERO, |(_, lien)| lien.amount);
             let is_shorter =
                 self.version >= Version::V3 && lien.is_some_and(|(_, it)| it.expiry < claim.expiry);
-            if (claim.amount > held || is_shorter) && (claim.expiry > height || lien.is_some()) {
-                let subject = encode(&Subject::Claim { lien: claim.lien });
-                found.insert((owner, claim.asset, subject), (claim.amount, held));
+            let of = (owner, claim.asset, encode(&Subject::Claim { lien: claim.lien }));
+            if claim.expiry <= height && lien.is_none() {
+                continue;
+            } else if claim.amount > held || is_shorter {
+                found.insert(of, (claim.amount, held));
+            } else if self.is_v3() {
+                let unheard = stated.unheard.as_ref().and_then(|it| it.get(&claim.lien));
+                let heard = held - held.min(unheard.copied().unwrap_or_default());
+                let counted = wide(claim.amount) + self.in_flight(owner, claim.lien);
+                let [booked, seized] = [&self.repairs.totals, &stated.totals]
+                    .map(|it| it.get(owner, claim.asset).seized);
+                if claim.amount > heard || counted > wide(heard) && booked == seized {
+                    found.insert(of, (Amount(counted.0 as u64), heard));
+                }
             }
         }
         found

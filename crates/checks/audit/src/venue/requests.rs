@@ -1,5 +1,5 @@
 //! Releases that were asked on a lien's own ledger. Each may run until its deadline, at once or,
-//! from version 3, after it has waited for a link.
+//! from version 3, after it has waited for a link or a price.
 
 use wire::*;
 
@@ -78,6 +78,7 @@ impl Venue {
             }
         }
         let may_wait = self.awaits_a_link(Lean::Maybe)
+            || self.may_await_a_price()
             || !self.block.has_room
             || answers.values().any(|count| *count > 0);
         let may_wait = may_wait && self.is_v3();

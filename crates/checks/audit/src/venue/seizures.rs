@@ -29,7 +29,7 @@ impl Venue {
             );
         };
         self.check_amount_seized(account, &claim, &seizure, out);
-        self.check_price_seized(account, &seizure, out);
+        self.check_added_seized(account, &seizure, out);
         self.check_lien_seized(account, &claim, seizure.reason, out);
         self.check_reason(account, &seizure, out);
         self.note_cause(account, &seizure);
@@ -48,15 +48,42 @@ impl Venue {
         self.is_v3() && reason == SeizureReason::Lapse && self.is_ending(claim)
     }
 
+    /// Whether a last seizure may pay for positions too. Something must be holding up their close,
+    /// and a claim in doubt pays only if used credit has lapsed.
+    fn may_pay_margin(&self, account: Key, claim: &Held) -> bool {
+        let (book, now) = (self.book(account), self.world.now());
+        let is_stuck = |it: &Held| match now.stage(it.lien, it.expiry) {
+            Stage::Lapsed => {
+                self.is_excused(it.lien, it.expiry, Lean::Maybe)
+                    && !self.is_dark(it.lien.ledger, Lean::Surely)
+                    && !self.follows_outage(Lean::Surely)
+            }
+            _ => self.doubts.of(Priced::Asset { asset: it.asset }).is_some(),
+        };
+        let has_mark_in_doubt = book
+            .positions()
+            .any(|it| self.doubts.of(Priced::Market { market: it.market }).is_some());
+        book.has_positions()
+            && (has_mark_in_doubt || book.claims.iter().any(is_stuck))
+            && (!self.is_in_doubt(Priced::Asset { asset: claim.asset }, Lean::Surely)
+                || self.has_used_lapse(account)
+                || self.lapses.carried(account) > ZERO)
+    }
+
     /// The most that a seizure may raise.
     fn seizable_debt(&self, account: Key, claim: &Held, reason: SeizureReason) -> Wide {
         let book = self.book(account);
         let owed = -self.world.now().standing(book).balance();
         let most = if self.may_be_last(claim, reason) {
-            let is_stuck =
-                book.has_positions() && (self.has_price_in_doubt(book) || self.may_be_in_grace());
-            let gap =
-                is_stuck.then(|| self.gap_under(book, &self.reported_scene(book, claim.asset)));
+            let gap = self.may_pay_margin(account, claim).then(|| {
+                let mut scene = self.reported_scene(book, claim.asset);
+                let added =
+                    book.claims.iter().filter(|it| self.fallen_price(book, it.asset).is_some());
+                added.for_each(|it| {
+                    *scene.price_mut(Priced::Asset { asset: it.asset }) = Price::ZERO
+                });
+                self.gap_under(book, &scene)
+            });
             let unconfirmed = match self.is_dark(claim.lien.ledger, Lean::Surely) {
                 true => ZERO,
                 false => self.unconfirmed_in_the_dark(book, Lean::Maybe),
@@ -102,14 +129,6 @@ impl Venue {
             _ => self.world.fetches(asset, amount),
         };
         let one_less = fetches(Amount(amount.0.saturating_sub(1)));
-        // It may be booked at a lower price, which its value then gives.
-        let least = self.after_fall(book, asset, fetches(amount));
-        let booked = wide(value).clamp(least, fetches(amount));
-        let one_less = if least < fetches(amount) {
-            one_less.share(booked, fetches(amount))
-        } else {
-            one_less
-        };
         require!(
             out,
             one_less < owed + book.rounding(),
@@ -120,7 +139,7 @@ impl Venue {
         let fetches = fetches(amount);
         require!(
             out,
-            wide(value).is_near(booked, 2),
+            wide(value).is_near(fetches, 2),
             NotConserved,
             "seizure {id} is booked at ${value}, and fetches ${fetches}"
         );

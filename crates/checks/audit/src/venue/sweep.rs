@@ -127,24 +127,24 @@ impl Venue {
     }
 
     /// The least solvency that an account's present positions would have had where the sweep began.
-    fn solvency_at_start(&self, book: &Book) -> Wide {
-        let gains = book
+    fn solvency_at_start(&self, account: Key) -> Wide {
+        let gains = self
+            .book(account)
             .positions()
             .map(|it| self.beyond_mark(it.market, it.size, self.anchor_start(it.market)));
-        self.world.now().solvency(book).0 + gains.sum::<Wide>()
+        self.solvency(account).0 + gains.sum::<Wide>()
     }
 
     /// Once one leg of a hedge is gone, the rest no longer shows how the account began the sweep.
     pub(super) fn note_deleveraged(&mut self, account: Key) {
-        if self.sweep.is_under_way() && self.solvency_at_start(self.book(account)) < ZERO {
+        if self.sweep.is_under_way() && self.solvency_at_start(account) < ZERO {
             self.block.began_short.insert(account);
         }
     }
 
     fn check_ran_out(&self, account: Key, anchors: &[Anchor], out: &mut Findings) {
         let book = self.book(account);
-        let ((least, most), rounding) =
-            (self.world.now().solvency(book), book.rounding() * Wide(2));
+        let ((least, most), rounding) = (self.solvency(account), book.rounding() * Wide(2));
         require!(out, least < rounding, FalseBreach, "{account} is not bankrupt: it has ${least}");
         let gain = |it: &Anchor| {
             let position = book.positions().find(|held| held.market == it.market)?;
@@ -160,7 +160,7 @@ impl Venue {
         );
         // In a sweep that spans blocks, a late seizure may ruin an account part of the way.
         let began_solvent = self.sweep.pause.is_none()
-            && self.solvency_at_start(book) >= ZERO
+            && self.solvency_at_start(account) >= ZERO
             && !self.block.began_short.contains(&account);
         require!(
             out,

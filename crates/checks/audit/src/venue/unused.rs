@@ -140,6 +140,15 @@ impl Venue {
         Amount((wide(amount) - unused).max(ZERO).0 as u64)
     }
 
+    /// Follows a seizure from a claim that has not lapsed, which takes used units first.
+    pub(super) fn seize_used_first(&mut self, account: Key, asset: AssetId) {
+        let unused = self.unused.of(account, asset);
+        if unused > ZERO {
+            let left = units_in(self.book(account), |it| it.asset == asset).into_values().sum();
+            self.unused.set(account, asset, unused.min(left));
+        }
+    }
+
     /// The account has taken new risk or withdrawn, with all the credit that it has.
     pub(super) fn use_credit(&mut self, account: Key) {
         self.lapses.forget_freed(account);

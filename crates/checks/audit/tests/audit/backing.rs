@@ -230,15 +230,89 @@ fn a_payout_ignores_what_a_price_in_doubt_may_cost_the_pool() {
     assert_eq!(Vec::from_iter(report.counts.keys()), [&Check::UnbackedPayout], "{report}");
 }
 
+/// The reporters say that coins have fallen from 10 to 0.50, and "long" then locks 5,000.
+fn lock_after_a_fall(world: &mut World, life: Span) {
+    world.coin_price = Price(500_000);
+    world.pass(2);
+    world.lock(&trader("long"), COINS, 5_000, life);
+    world.pass(2);
+}
+
+#[test]
+fn new_risk_rests_on_what_was_locked_after_a_fall() {
+    version_2_is_caught(Check::UncoveredRisk, "a fill left", |world| {
+        lock_after_a_fall(world, HOUR);
+        world.place(&trader("short"), limit(MARKET, Side::Sell, 100, 100)).unwrap();
+        _ = world.place(&trader("long"), limit(MARKET, Side::Buy, 100, 100));
+    });
+}
+
 #[test]
 fn a_debt_is_paid_at_the_old_price_with_what_was_locked_after_a_fall() {
-    version_2_is_caught(Check::NotConserved, "locked after a fall", |world| {
-        world.coin_price = Price(500_000);
-        world.pass(2);
-        buy_on(world, COINS, 5_000, BRIEF);
+    version_2_is_caught(Check::SeizedTooMuch, "locked after a fall", |world| {
+        buy_on(world, DOLLARS, 2_000, HOUR);
         move_to(world, 95);
         world.trade(&trader("short"), &trader("long"), 100);
-        world.pass(50);
+        world.unreported.push(DOLLARS);
+        lock_after_a_fall(world, Span::seconds(20));
+        world.pass(200);
+    });
+}
+
+#[test]
+fn a_bankruptcy_counts_what_was_locked_after_a_fall() {
+    version_2_is_caught(Check::WrongLoss, "after its solvency ran out", |world| {
+        buy_on(world, DOLLARS, 1_100, HOUR);
+        world.coin_price = Price(500_000);
+        world.pass(2);
+        world.lock(&trader("long"), COINS, 50, HOUR);
+        world.pass(2);
+        move_to(world, 70);
+    });
+}
+
+/// Plants events before the first seizure, which is a last one that pays margin.
+#[track_caller]
+fn last_seizure_is_caught(mut world: World, planted: impl Fn(Seizure) -> Vec<Event>) {
+    assert_eq!(world.tape.audit().violations, []);
+    let events =
+        &mut world.tape.record_with(VENUE, |it| matches!(it, Event::Seizure { .. })).effects.events;
+    let seizure = events.iter().find_map(|event| match event {
+        Event::Seizure { seizure, .. } => Some(*seizure),
+        _ => None,
+    });
+    events.splice(..0, planted(seizure.unwrap()));
+    let report = world.tape.audit();
+    assert!(report.violations.iter().any(|it| it.check == Check::SeizedTooMuch), "{report}");
+}
+
+fn suspect_its_asset(seizure: Seizure) -> Vec<Event> {
+    let doubt = Some(Doubt::Suspect { reported: Price::whole(100) });
+    vec![Event::Doubt { of: Priced::Asset { asset: seizure.asset }, doubt }]
+}
+
+#[test]
+fn a_claim_in_doubt_pays_margin_though_no_used_credit_has_lapsed() {
+    let mut world = World::found(HOUR);
+    world.lock(&trader("short"), DOLLARS, 1_000_000, HOUR);
+    buy_on(&mut world, DOLLARS, 1_100, HOUR);
+    halt(&mut world, MARKET);
+    world.marks[0] = Price::whole(90);
+    world.lock(&trader("long"), COINS, 500, BRIEF);
+    world.pass(60);
+    last_seizure_is_caught(world, suspect_its_asset);
+}
+
+#[test]
+fn another_links_grace_lets_a_last_seizure_pay_margin() {
+    let mut world = World::found(HOUR);
+    world.lock(&trader("short"), DOLLARS, 1_000_000, HOUR);
+    buy_on(&mut world, DOLLARS, 2_000, BRIEF);
+    halt(&mut world, MARKET);
+    world.pass(60);
+    let reopened = Event::Doubt { of: Priced::Market { market: MARKET }, doubt: None };
+    last_seizure_is_caught(world, |_| {
+        vec![reopened.clone(), Event::Grace { ledger: SECOND, running: true }]
     });
 }
 
@@ -264,15 +338,5 @@ fn a_claim_in_doubt_pays_margin_that_a_sure_one_could() {
     buy_on(&mut world, DOLLARS, 2_000, BRIEF);
     halt(&mut world, MARKET);
     world.pass(60);
-    assert_eq!(world.tape.audit().violations, []);
-    let is_seizure = |event: &Event| matches!(event, Event::Seizure { .. });
-    let mut blocks = world.tape.of(VENUE).map(|record| &mut record.effects.events);
-    let events = blocks.find(|events| events.iter().any(is_seizure)).unwrap();
-    let Some(&Event::Seizure { seizure, .. }) = events.iter().find(|it| is_seizure(it)) else {
-        unreachable!()
-    };
-    let doubt = Some(Doubt::Suspect { reported: Price::whole(100) });
-    events.insert(0, Event::Doubt { of: Priced::Asset { asset: seizure.asset }, doubt });
-    drop(blocks);
-    assert!(world.tape.audit().violations.iter().any(|it| it.check == Check::SeizedTooMuch));
+    last_seizure_is_caught(world, suspect_its_asset);
 }

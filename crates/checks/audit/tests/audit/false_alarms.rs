@@ -184,22 +184,23 @@ fn a_ledger_is_restored_from_a_backup_of_version_1() {
 }
 
 #[test]
-fn collateral_that_is_locked_after_a_fall_counts_and_pays_at_the_reported_price() {
+fn collateral_that_is_locked_after_a_fall_counts_at_the_reported_price_and_for_no_solvency() {
     let (mut world, long) = (World::found(Span::hours(1)), trader("long"));
     world.lock(&trader("short"), DOLLARS, 1_000_000, Span::hours(1));
+    world.lock(&long, DOLLARS, 1_100, Span::hours(1));
+    world.pass(2);
+    world.trade(&long, &trader("short"), 100);
     world.coin_price = Price(500_000);
     world.pass(2);
     world.lock(&long, COINS, 3_000, Span::seconds(7));
     world.pass(2);
     let states = [VENUE, FIRST, SECOND].map(|ledger| world.export(ledger)).concat();
-    world.trade(&long, &trader("short"), 100);
-    world.marks[0] = Price::whole(91);
-    for _ in 0..50 {
+    for pace in 0..50 {
+        world.marks[0] = Price::whole(if pace < 10 { 91 } else { 85 });
         world.pass(1);
         world.read_all(&[long.public()]);
     }
-    let is_cheap = |it: &mut Event| matches!(it, Event::Seizure { seizure, .. } if 2 * seizure.value.0 < seizure.amount.wide());
-    assert!(world.tape.events(VENUE).any(is_cheap));
+    assert!(world.tape.events(VENUE).any(|it| matches!(it, Event::Bankruptcy { .. })));
     assert_eq!(world.tape.audit().violations, []);
     assert_eq!(world.tape.audit_from(&states).violations, []);
 }

@@ -72,6 +72,27 @@ fn a_claim_that_seemed_expired_is_cut_to_its_lien_when_a_repair_shows_that_it_wa
 }
 
 #[test]
+fn a_lost_top_up_that_a_later_one_hides_is_a_loss() {
+    let (mut world, owner) = (World::found(Span::hours(1)), trader("owner"));
+    let lien = world.lock(&owner, DOLLARS, 1_000, Span::hours(1));
+    world.mint(DOLLARS, &owner, 500);
+    let top_up = Action::TopUp { lien, amount: Amount::whole(500), life: None };
+    let backup = world.back_up(FIRST);
+    world.run(FIRST, &owner, top_up.clone()).unwrap();
+    world.pass(3);
+    world.restore(&backup);
+    world.run(FIRST, &owner, top_up).unwrap();
+    world.repair(FIRST, NO_LIMIT);
+    for report in reports(&world) {
+        let lost = Vec::from_iter(differences(&report).iter().map(|it| (it.booked, it.stated)));
+        assert_eq!(
+            (lost, report.violations),
+            (vec![(Amount::whole(1_500), Amount::whole(1_000))], vec![])
+        );
+    }
+}
+
+#[test]
 fn every_lost_lien_is_listed_and_the_audit_is_then_clean() {
     let (mut world, lost) = with_lost_liens();
     for report in reports(&world) {

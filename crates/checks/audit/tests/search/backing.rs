@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use wire::*;
 
 use crate::Counts;
-use crate::books::{Books, real};
+use crate::books::{Books, holding, real};
 use crate::bounds::{CENT, Change};
 
 /// The venue must have acted by the time that it has had this many blocks in which it could.
@@ -20,6 +20,8 @@ pub struct Backing {
     missed: BTreeMap<(Key, &'static str), u32>,
     /// The liens that their owners took risk or withdrew with, while their prices were not in doubt.
     relied_on: BTreeSet<LienId>,
+    /// What each owner who has locked an asset during a doubt held before, and has yet to pay with.
+    before_fall: BTreeMap<(Key, AssetId), Amount>,
 }
 
 /// What the judge knows beyond the books.
@@ -91,12 +93,18 @@ fn unconfirmed(books: &Books, account: &Account) -> f64 {
 
 impl Backing {
     pub fn new(protocol: Protocol) -> Self {
-        Self { protocol, missed: BTreeMap::new(), relied_on: BTreeSet::new() }
+        Self {
+            protocol,
+            missed: BTreeMap::new(),
+            relied_on: BTreeSet::new(),
+            before_fall: BTreeMap::new(),
+        }
     }
 
     pub fn judge(&mut self, scene: &Scene, key: Key, counts: &mut Counts) -> Verdict {
         let account = &scene.change.after.accounts[&key];
         let exposure = Exposure::of(scene.change.after, account);
+        self.follow_falls(scene.change, key);
         self.positions_have_collateral(scene, key, account, &exposure)?;
         self.liens_pay_before_they_expire(scene, key, account, &exposure)?;
         // Its own trades come after the venue's work, so the books would not show what that saw.
@@ -107,6 +115,31 @@ impl Backing {
             self.seizures_are_needed(scene, key, account, &exposure, counts)?;
         }
         nothing_is_lost_to_an_election(scene, key)
+    }
+
+    fn follow_falls(&mut self, change: &Change, key: Key) {
+        let in_doubt = |asset| change.after.doubt(Priced::Asset { asset }).is_some();
+        self.before_fall.retain(|(_, asset), _| in_doubt(*asset));
+        for (claim, why, amount) in change.claims(key).filter(|it| in_doubt(it.0.asset)) {
+            let entry = self.before_fall.entry((key, claim.asset));
+            if why == ClaimChange::Locked && amount > Amount::ZERO {
+                let before = change.before.accounts.get(&key);
+                entry.or_insert(before.map_or(Amount::ZERO, |it| holding(it, claim.asset)));
+            } else if why == ClaimChange::Seized {
+                entry.and_modify(|held| *held -= amount.min(*held));
+            }
+        }
+    }
+
+    /// What an account owes beyond all that it did not lock after a fall.
+    fn shortfall(&self, books: &Books, key: Key, account: &Account) -> f64 {
+        let added = self.before_fall.iter().filter(|((owner, _), _)| *owner == key).map(
+            |(&(_, asset), held)| {
+                let units = holding(account, asset);
+                books.fetch(asset, units - units.min(*held))
+            },
+        );
+        added.sum::<f64>() - books.solvency(account)
     }
 
     /// Fails once the venue has let too many chances pass while `is_due`.
@@ -168,6 +201,12 @@ impl Backing {
             is_sure(it) && !books.is_down(it.lien.ledger) && !ending.iter().any(|it| is_sure(it))
         });
         let debt = debt - first.map(|it| books.fetch(it.asset, it.amount)).sum::<f64>();
+        let is_added = |it: &&Claim| self.before_fall.get(&(key, it.asset)) == Some(&Amount::ZERO);
+        let debt = if ending.iter().all(is_added) {
+            debt.min(self.shortfall(books, key, account))
+        } else {
+            debt
+        };
         require(self.wait(scene, key, "debt", !ending.is_empty() && debt > CENT), || {
             format!("expiry past a debt: {key} owes {debt}, and {:?} is not seized", ending[0])
         })?;

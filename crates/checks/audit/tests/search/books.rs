@@ -57,12 +57,23 @@ impl Books {
     }
 
     /// Works out which links are awaited, `passed` after the books `before`.
-    pub fn await_links(&mut self, before: &Self, passed: Span, is_new_term: bool, longest: Span) {
+    pub fn await_links(
+        &mut self,
+        before: &Self,
+        passed: Span,
+        is_new_term: bool,
+        protocol: Protocol,
+    ) {
+        let longest = protocol.stale_after;
         let is_interrupted = is_new_term || passed.0 > longest.0 / 2;
         let used = if is_interrupted { passed.0.min(longest.0 / 4) } else { passed.0 };
         for link in &self.links {
             let left = match before.awaited.get(&link.peer) {
-                _ if is_interrupted && before.bound(link.peer).fresh => longest.0,
+                _ if is_interrupted && before.bound(link.peer).fresh => {
+                    let Bound { proven, upper, .. } = before.bound(link.peer);
+                    let lag = proven.plus(2).until(upper.unwrap()).saturating_mul(protocol.pace.0);
+                    longest.0 + (3 * lag.min(longest.0)).min(protocol.seizure_window.0 / 10)
+                }
                 left => left.map_or(0, |left| left.0.saturating_sub(used)),
             };
             self.awaited.extend((left > 0).then_some((link.peer, Span(left))));

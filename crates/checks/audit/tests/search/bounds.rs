@@ -208,7 +208,7 @@ impl Bounds {
     pub fn judge(&mut self, record: &Record, mut after: Books) {
         let is_new_term = std::mem::replace(&mut self.term, record.term) != record.term;
         let passed = record.block.stamp.since(self.now);
-        after.await_links(&self.books, passed, is_new_term, self.protocol.stale_after);
+        after.await_links(&self.books, passed, is_new_term, self.protocol);
         if record.block.stamp.since(self.now) > self.protocol.stale_after {
             self.came_back = record.block.stamp;
             self.sound_at = record.block.stamp;
@@ -568,16 +568,8 @@ impl Bounds {
         let fallen: f64 = old.claims.iter().map(|it| fall(it.asset, it.amount)).sum();
         let expired = change.claims(key).filter(|it| it.1 == ClaimChange::WrittenOff);
         let expired: f64 = expired.map(|(it, _, amount)| after.fetch(it.asset, amount)).sum();
-        // A seizure at a suspect price shows a fall that the price in force does not yet.
-        let shown = change.sum(|event| match *event {
-            Event::Seizure { account, seizure: Seizure { asset, amount, value, .. }, .. } => {
-                let is_in_doubt = after.doubt(Priced::Asset { asset }).is_some();
-                (account == key && is_in_doubt).then(|| after.fetch(asset, amount) - real(value.0))
-            }
-            _ => None,
-        });
         let trader = self.traders.entry(key).or_default();
-        trader.excused += fallen + shown + expired + change.taken_back(key);
+        trader.excused += fallen + expired + change.taken_back(key);
         if after.risk.pause.is_none() {
             let shortfall = after.shortfall(new);
             let excused = std::mem::replace(&mut trader.excused, shortfall);
@@ -603,8 +595,7 @@ impl Bounds {
         let claims = Vec::from_iter(old.claims.iter().chain(&new.claims).copied().chain(cut));
         let is_lapsed = |it: &&Claim| it.stage == Stage::Lapsed;
         let has_lapsed = claims.iter().any(|it| is_lapsed(&it));
-        let loses_used = change.claims(key).any(|it| it.1 == ClaimChange::Seized)
-            || trader.lapsed.values().sum::<f64>() > trader.freed
+        let loses_used = trader.lapsed.values().sum::<f64>() > trader.freed
             || claims.iter().filter(is_lapsed).any(|it| trader.used.contains(&it.lien));
         if loses_used && !trader.used.is_empty() {
             trader.used.extend(claims.iter().map(|it| it.lien));

@@ -211,9 +211,43 @@ fn an_identity_that_was_replaced_is_not_seated_again() {
 }
 
 #[test]
-#[should_panic(expected = "both directions need new keys")]
 fn two_open_links_are_repaired_with_the_same_cards() {
+    for hears_handover in [false, true] {
+        let (mut venue, mut home) = pair();
+        let [own, other] =
+            [venue.plan_repair(HOME, 100, Usd::ZERO), home.plan_repair(VENUE, 100, Usd::ZERO)];
+        let keys = repair(&mut venue, OTHER, 100);
+        if hears_handover {
+            round_trip(&mut venue, &mut home);
+            assert_eq!(home.link(VENUE).inbox().keys(), &keys);
+        }
+        venue.operate(own).unwrap();
+        round_trip(&mut venue, &mut home);
+        home.operate(other).unwrap();
+        round_trip(&mut venue, &mut home);
+        assert_eq!(
+            (home.link(VENUE).inbox().keys(), home.link(VENUE).inbox().epoch()),
+            (&keys, 100)
+        );
+        assert!(!is_frozen(&venue, HOME) && !is_frozen(&home, VENUE));
+    }
+}
+
+#[test]
+fn a_link_keeps_no_keys_in_a_repair_that_it_was_suspended_or_rotated_with() {
+    let refusal = |venue: &mut Solo<Puppet>| {
+        let (own_keys, peer_keys) = (*venue.link(HOME).outbox().keys(), key_set("fresh", HOME));
+        let repair =
+            Box::new(Repair { peer: HOME, epoch: 200, own_keys, peer_keys, cash_max: Usd::ZERO });
+        venue.operate(Operation::RepairLink { repair }).unwrap_err().to_string()
+    };
     let (mut venue, _) = pair();
     repair(&mut venue, OTHER, 100);
-    repair(&mut venue, HOME, 100);
+    let mut suspended = venue.clone();
+    suspended.operate(Operation::SuspendLink { peer: HOME }).unwrap();
+    let keys = hold(&mut venue, "next");
+    venue.operate(Operation::RotateKeys { keys }).unwrap();
+    for venue in [&mut suspended, &mut venue] {
+        assert!(refusal(venue).contains("new keys"));
+    }
 }

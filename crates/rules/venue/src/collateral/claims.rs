@@ -80,7 +80,7 @@ impl Venue {
         let before = self.claims.get(&place);
         let left = before.map_or(Amount::ZERO, |it| it.amount) - amount;
         let reserve = self.free_reserve(place.account, place.asset);
-        let used = amount - self.take_unused(place, amount);
+        let used = amount - self.take_unused(place, self.unused_at_most(place, amount, change));
         self.replace_claim(owner, place, before, left);
         self.set_reserve(place.account, place.asset, reserve);
         let claim = self.claim_view(place, left);

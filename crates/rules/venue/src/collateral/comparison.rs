@@ -134,7 +134,9 @@ impl Venue {
             let remaining = lien.map_or(Amount::ZERO, |it| it.remaining);
             let lasts = lien.is_some_and(|it| it.expiry >= place.expiry);
             let booked = self.claims.amount(&place);
-            comparison.agreed &= lasts && self.counted_on(place) <= remaining;
+            let unheard = stated.unheard.get(&serial).copied().unwrap_or_default();
+            let (counted, heard) = (self.counted_on(place), remaining - remaining.min(unheard));
+            comparison.agreed &= lasts && counted <= heard;
 
             // Version 2 cut a claim whole if its lien expired earlier, and then admitted it anew.
             let moves = self.version.has(Change::RepairMovesClaims) && lien.is_some();
@@ -151,6 +153,18 @@ impl Venue {
             let is_shorter = !lasts && booked > Amount::ZERO;
             if remaining < booked || is_shorter && self.version.has(Change::RepairListsAll) {
                 comparison.differences.push(lost);
+            } else if counted > heard && self.version.has(Change::RepairListsTopUps) {
+                // A seizure in flight that has run is missing from the lien, and shows in the totals.
+                let totals = &self.repairs.find(ledger).expect("a linked ledger").totals;
+                let [own, theirs] =
+                    [totals, &stated.totals].map(|it| it.get(account, asset).seized);
+                if booked > heard || own == theirs {
+                    comparison.differences.push(Difference {
+                        booked: counted,
+                        stated: heard,
+                        ..lost
+                    });
+                }
             }
         }
     }

@@ -1,9 +1,11 @@
 //! Collateral that is locked while its price is in doubt, and so may have fallen.
 //!
-//! The old price stays in force for what an account held already. Anyone could buy more at the true
-//! price, so whatever it adds counts only once, and at the reported price if that is lower.
+//! The old price stays in force for what an account held already. Whatever it adds has no price to go
+//! by: anyone could buy more at the true one, and the reported one may be a mistake. So no debt may
+//! come to rest on those units. They put off a liquidation, but back no new risk, are no part of
+//! solvency, and pay only what no other collateral could.
 
-use wire::{Amount, Change, Key, Price, Usd};
+use wire::{Amount, Change, Key, Usd};
 
 use crate::Venue;
 use crate::loss::watch::Moves;
@@ -12,38 +14,23 @@ use crate::state::claims::Place;
 use crate::state::listings::AssetState;
 
 impl AssetState {
-    /// How many of an owner's units keep the old price, if it has added any during the doubt.
-    pub fn held_before_fall(&self, owner: &Key) -> Option<Amount> {
-        self.supply.before_fall.get(owner).copied()
+    /// How many of an owner's `units` keep the old price.
+    #[inline]
+    pub fn held_before_fall(&self, owner: &Key, units: Amount) -> Amount {
+        self.supply.before_fall.get(owner).map_or(units, |held| units.min(*held))
     }
 
     /// The part of an owner's `live` claims that it added after a fall, and the credit that this
     /// lacks at the reported price.
     pub fn added_after_fall(&self, owner: &Key, live: Amount) -> (Amount, Usd) {
-        let added = self.held_before_fall(owner).map_or(Amount::ZERO, |it| live - it.min(live));
+        let added = live - self.held_before_fall(owner, live);
         let credit = worth_floor(added, self.pricing.reported_low(), self.haircut());
         (added, self.credit(added) - credit)
     }
 
-    /// The price at which an owner's next units are seized, after `planned` more, and the most
-    /// that have it. Those from before a fall go first.
-    pub fn seizure_price(&self, owner: &Key, planned: impl FnOnce() -> Amount) -> (Price, Amount) {
-        match self.held_before_fall(owner).map(|held| held - held.min(planned())) {
-            None => (self.pricing.price, Amount(u64::MAX)),
-            Some(Amount::ZERO) => (self.pricing.reported_low(), Amount(u64::MAX)),
-            Some(left) => (self.pricing.price, left),
-        }
-    }
-
-    /// How many of an owner's `claimed` units may be turned into margin. Those that it added with no
-    /// word of a fall backed nothing, and have only a price that may be far too high.
-    pub fn convertible(&self, owner: &Key, claimed: Amount) -> Amount {
-        let is_unheard = self.pricing.reported_low() == self.pricing.price;
-        self.held_before_fall(owner).filter(|_| is_unheard).map_or(claimed, |it| it.min(claimed))
-    }
-
+    /// The units from before a fall are seized first.
     pub fn count_seizure_after_fall(&mut self, owner: &Key, amount: Amount) {
-        if let Some(held) = self.held_before_fall(owner) {
+        if let Some(held) = self.supply.before_fall.get(owner).copied() {
             self.supply.before_fall.insert(*owner, held - held.min(amount));
         }
     }

@@ -131,13 +131,14 @@ impl Venue {
         let standing = self.current_standing(id);
         let account = &self.accounts[id];
         let (cash, engaged) = (standing.exposure.net_cash(account.cash), account.is_engaged());
-        let available = self.backing(&account.holdings, cash, engaged).cash.max(Usd::ZERO);
+        let available =
+            self.backing(&account.key, &account.holdings, cash, engaged).cash.max(Usd::ZERO);
         if value > available {
             let waits = value <= available + standing.exposure.at_risk;
             let doubt = self.doubt_in(account).filter(|_| waits);
             return Err(doubt.unwrap_or(Refusal::CashShort { needed: value, available }));
         }
-        let after = self.backing(&account.holdings, cash - value, engaged);
+        let after = self.backing(&account.key, &account.holdings, cash - value, engaged);
         self.cover(account, &after, self.withdrawal_margin(id, &standing.exposure)).map(drop)
     }
 

@@ -46,9 +46,7 @@ impl Venue {
         let standing = self.current_standing(id);
         let engaged = self.accounts[id].is_engaged();
         let owed = self.seizable_debt(&standing);
-        if let Some(limit) = seize_max.filter(|limit| owed > *limit) {
-            return Err(Refusal::SeizureTooLarge { owed, limit });
-        }
+        check_limit(owed, seize_max)?;
         if standing.exposure.net_cash(self.accounts[id].cash) > Usd::ZERO {
             self.reckon();
         }
@@ -61,6 +59,9 @@ impl Venue {
             });
             if is_cut && budget.is_spent() { Err(Refusal::Overloaded) } else { Ok(plan) }
         })?;
+        if self.version.has(Change::ExactPayments) {
+            check_limit(plan.seizures.iter().map(|(_, it)| it.value).sum(), seize_max)?;
+        }
         self.check_unconfirmed(&plan)?;
         let mut holdings = self.accounts[id].holdings.clone();
         let mut cash = standing.exposure.net_cash(self.accounts[id].cash);
@@ -80,7 +81,7 @@ impl Venue {
         let amount = match wanted {
             Some(wanted) => wanted.min(left),
             None => {
-                let backing = self.backing(&holdings, cash, engaged);
+                let backing = self.backing(owner, &holdings, cash, engaged);
                 let spare = self.cover(&self.accounts[id], &backing, required)?;
                 if !engaged && backing.cash < cash.min(Usd::ZERO) && self.expects_results(id) {
                     // A seizure that may be late is unconfirmed, so what is spare is not known yet.
@@ -91,7 +92,7 @@ impl Venue {
             }
         };
         self.retally(&mut holdings, place, Tally::default(), Tally::claim(amount));
-        self.cover(&self.accounts[id], &self.backing(&holdings, cash, engaged), required)?;
+        self.cover(&self.accounts[id], &self.backing(owner, &holdings, cash, engaged), required)?;
         let amount = self.without_dust(place, wanted, amount, left)?;
 
         self.issue_seizures(context, id, &plan);
@@ -161,13 +162,19 @@ impl Venue {
             return Amount(u64::MAX);
         };
         let (asset, total) = (&self.listings[place.asset], holding[Phase::Backing].claimed);
-        match asset.credit_low(total) - spare {
+        let counted = asset.held_before_fall(&self.accounts[place.account].key, total);
+        match asset.credit_low(counted) - spare {
             kept if kept > Usd::ZERO => {
                 total - amount_ceil(kept, asset.pricing.low(), asset.haircut())
             }
             _ => total,
         }
     }
+}
+
+fn check_limit(owed: Usd, seize_max: Option<Usd>) -> Result<(), Refusal> {
+    let passed = seize_max.filter(|limit| owed > *limit);
+    passed.map_or(Ok(()), |limit| Err(Refusal::SeizureTooLarge { owed, limit }))
 }
 
 pub(super) fn check_backlog(context: &Context, ledger: LedgerId) -> Result<(), Refusal> {

@@ -1,5 +1,5 @@
 //! Releases that were asked for on a collateral ledger. One that may be past its deadline is
-//! refused. The rest run with the block's commands, after its losses, or once no link is awaited.
+//! refused. The rest run with the block's commands, after its losses, or once nothing is awaited.
 
 use ledger::Context;
 use wire::{Height, LedgerId, Message, Refusal};
@@ -8,7 +8,7 @@ use super::release::Release;
 use crate::Venue;
 use crate::state::awaited::HomeRelease;
 
-/// With more than this waiting, the oldest are judged without the awaited links.
+/// With more than this waiting, the oldest are judged without what is awaited.
 const WAITING_MAX: usize = 10_000;
 /// How many of those that have waited run in one block.
 const RESUMED_MAX: usize = 256;
@@ -19,6 +19,7 @@ impl Venue {
         context: &mut Context,
         inbox: &[(LedgerId, Message)],
     ) {
+        self.refuse_late_home_releases(context);
         for _ in 0..RESUMED_MAX {
             if self.has_home_releases_due() {
                 self.resume_home_release(context);
@@ -27,7 +28,8 @@ impl Venue {
         }
         for request in inbox.iter().filter_map(|(source, message)| request_in(*source, message)) {
             let upper = self.links.upper_on_arrival(request.lien.ledger);
-            let must_wait = self.links.any_awaited() || self.links.awaited.releases_waiting() > 0;
+            let must_wait =
+                self.links.awaited.has_any() || self.links.awaited.releases_waiting() > 0;
             if !must_wait || is_late(&request, upper) {
                 self.run_home_release(context, request, upper);
                 continue;
@@ -40,7 +42,23 @@ impl Venue {
     }
 
     pub(crate) fn has_home_releases_due(&self) -> bool {
-        self.links.awaited.releases_waiting() > 0 && !self.links.any_awaited()
+        self.links.awaited.releases_waiting() > 0 && !self.links.awaited.has_any()
+    }
+
+    /// A bound that falls no longer shows the time that passed while its ledger was stalled.
+    fn refuse_late_home_releases(&mut self, context: &mut Context) {
+        let links = &self.links;
+        let has_fallen = |ledger| links.upper_on_arrival(ledger) > links.bound(ledger).upper;
+        if links.awaited.releases_waiting() == 0 || !links.ledgers().any(has_fallen) {
+            return;
+        }
+        let upper = |it: &HomeRelease| links.upper_on_arrival(it.lien.ledger);
+        let late = links.awaited.releases().filter(|(_, it)| is_late(it, upper(it)));
+        for (turn, request, upper) in Vec::from_iter(late.map(|(turn, it)| (turn, it, upper(&it))))
+        {
+            self.links.awaited.remove_release(turn);
+            self.run_home_release(context, request, upper);
+        }
     }
 
     fn resume_home_release(&mut self, context: &mut Context) {

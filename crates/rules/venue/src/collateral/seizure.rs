@@ -5,8 +5,8 @@
 use ledger::Context;
 use table::RowHint;
 use wire::{
-    Amount, CashReason, Change, ClaimChange, Event, Height, LedgerId, Message, Rate, Refusal,
-    Seizure, SeizureId, SeizureReason, Usd,
+    Amount, CashReason, Change, ClaimChange, Event, Height, LedgerId, Message, Priced, Rate,
+    Refusal, Seizure, SeizureId, SeizureReason, Usd,
 };
 
 use crate::Venue;
@@ -27,11 +27,13 @@ pub(crate) struct Plan {
     reason: SeizureReason,
     /// What they leave to raise.
     owed: Usd,
+    /// What they raise from units that were locked after a fall.
+    fallen: Usd,
 }
 
 impl Plan {
     pub fn new(owed: Usd, reason: SeizureReason) -> Self {
-        Self { seizures: vec![], reason, owed }
+        Self { seizures: vec![], reason, owed, fallen: Usd::ZERO }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -78,6 +80,7 @@ impl Venue {
             return plan;
         }
         let mut queues: Vec<_> = (self.accounts[id].holdings.iter())
+            .filter(|holding| self.may_pay(id, holding))
             .filter_map(|holding| self.seizable(id, holding))
             .flatten()
             .map(Iterator::peekable)
@@ -86,7 +89,9 @@ impl Venue {
             let heads = queues.iter_mut().filter_map(|it| Some((self.priority(it.peek()?.0), it)));
             let first = heads.min_by(|(one, _), (other, _)| one.cmp(other));
             let Some((place, claimed)) = first.and_then(|(_, queue)| queue.next()) else { break };
-            self.add_to_plan(&mut plan, place, claimed);
+            if self.add_to_plan(&mut plan, place, claimed) == Amount::ZERO {
+                break;
+            }
             budget.spend(1);
         }
         plan
@@ -102,9 +107,12 @@ impl Venue {
         let ledger = asset.terms.ledger;
         let (upper, _) = self.links.bound(ledger).upper.zip(asset.pricing.known_price())?;
         let [_, unlapsed, sure] = self.links.thresholds(Some(upper));
+        let priced = Priced::Asset { asset: holding.asset };
         let end = match asset.pricing.in_doubt() {
             false => Height(u64::MAX),
-            true if self.links.follows_outage() => return None,
+            true if self.links.follows_outage() || self.links.awaited.has_price(priced) => {
+                return None;
+            }
             // A lapsed claim cannot wait for a better price.
             true => Height(unlapsed.0 - 1),
         };
@@ -122,22 +130,42 @@ impl Venue {
         Priority { price_in_doubt, link_is_dark, may_have_expired: life <= 0, life }
     }
 
+    /// Whether a holding has units that may pay. Those locked after a fall pay only a shortfall.
+    pub(crate) fn may_pay(&self, id: AccountId, holding: &Holding) -> bool {
+        let account = &self.accounts[id];
+        self.listings[holding.asset].held_before_fall(&account.key, Amount(1)) > Amount::ZERO
+            || self.last_standing(account).shortfall() > Usd::ZERO
+    }
+
     /// Plans to take up to `most` of the claim at `place`, and returns how much.
-    pub(crate) fn add_to_plan(&self, plan: &mut Plan, place: Place, most: Amount) -> Amount {
-        let Plan { reason, owed, .. } = *plan;
-        let (asset, lien) = (place.asset, place.lien());
-        let planned = plan.seizures.iter().map(|(_, it)| it).filter(|it| it.asset == asset);
-        let (price, at_that_price) = self.listings[asset]
-            .seizure_price(&self.accounts[place.account].key, || planned.map(|it| it.amount).sum());
+    pub(crate) fn add_to_plan(&self, plan: &mut Plan, place: Place, mut most: Amount) -> Amount {
+        let Plan { reason, mut owed, .. } = *plan;
+        let (asset, lien, account) = (place.asset, place.lien(), &self.accounts[place.account]);
+        let listed = &self.listings[asset];
+        let mut is_fallen = false;
+        if let Some(&held) = listed.supply.before_fall.get(&account.key) {
+            let planned = plan.seizures.iter().filter(|(_, it)| it.asset == asset);
+            match held - held.min(planned.map(|(_, it)| it.amount).sum()) {
+                Amount::ZERO => is_fallen = true,
+                left => most = most.min(left),
+            }
+        }
+        if is_fallen {
+            owed = owed.min(self.last_standing(account).shortfall() - plan.fallen);
+            if owed <= Usd::ZERO {
+                return Amount::ZERO;
+            }
+        }
         let conversion_fee = match reason {
             // The units go to a winner who wants them, so nothing is converted.
             SeizureReason::PoolShort => Rate::ZERO,
-            _ => self.listings[asset].terms.conversion_fee,
+            _ => listed.terms.conversion_fee,
         };
-        let amount = amount_ceil(owed, price, conversion_fee).min(most).min(at_that_price);
-        let value = worth_floor(amount, price, conversion_fee);
+        let amount = amount_ceil(owed, listed.pricing.price, conversion_fee).min(most);
+        let value = worth_floor(amount, listed.pricing.price, conversion_fee);
         let id = SeizureId(self.counts.last_seizure + 1 + plan.seizures.len() as u64);
         plan.owed -= value;
+        plan.fallen += if is_fallen { value } else { Usd::ZERO };
         plan.seizures.push((place, Seizure { id, lien, asset, amount, value, reason }));
         amount
     }

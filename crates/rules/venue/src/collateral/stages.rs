@@ -126,7 +126,7 @@ impl Venue {
         let mut summed = 0;
         for line in if forwards { [0, 1, 2] } else { [2, 1, 0] } {
             let crossed = old[line].min(new[line])..old[line].max(new[line]);
-            let (sum, read) = self.claims.tally(id, asset, crossed);
+            let (sum, read) = self.claims.tally(id, asset, crossed, self.version);
             summed += read;
             let (from, to) = if forwards { (line, line + 1) } else { (line + 1, line) };
             tallies[from] -= sum;

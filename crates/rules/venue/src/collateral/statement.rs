@@ -3,14 +3,16 @@
 //!
 //! A statement changes nothing until its end, or an account could be judged on half of its liens.
 
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledger::stored::{read_flag_and, write_flag_and};
 use ledger::{Context, LinkState, Reading, TotalsByOwner};
 use table::RowHint;
 use wire::{
-    Amount, AssetId, Difference, Height, Key, LedgerId, Message, PAGE_MAX, Refusal, Seizure,
-    Statement, StatementPage, Totals, Usd,
+    Amount, AssetId, Change, Difference, Height, Key, LedgerId, Message, PAGE_MAX, Refusal,
+    Seizure, Statement, StatementPage, Totals, Usd,
 };
 
 use crate::Venue;
@@ -20,7 +22,7 @@ use crate::state::collections::Sorted;
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Repairs(Vec<LinkBooks>);
 
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default)]
 pub(super) struct LinkBooks {
     /// Seizures count once they are confirmed, and payouts once they are issued.
     pub totals: TotalsByOwner,
@@ -40,6 +42,29 @@ pub(super) struct Stated {
     /// Its table is not listed, so it is shared with previews and cuts.
     pub totals: Arc<TotalsByOwner>,
     pub pools: Sorted<AssetId, Amount>,
+    /// What each lien, by serial, has added since its ledger was restored. `LinkBooks` stores it.
+    #[borsh(skip)]
+    pub unheard: Sorted<u64, Amount>,
+}
+
+impl BorshSerialize for LinkBooks {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { totals, skips_seizures, arriving, last } = self;
+        let unheard = arriving.as_ref().map(|it| it.unheard.clone()).unwrap_or_default();
+        totals.serialize(writer)?;
+        write_flag_and(*skips_seizures, &unheard, writer)?;
+        (arriving, last).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for LinkBooks {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let totals = TotalsByOwner::deserialize_reader(reader)?;
+        let (skips_seizures, unheard) = read_flag_and(reader)?;
+        let (arriving, last): (Option<Stated>, _) = BorshDeserialize::deserialize_reader(reader)?;
+        let arriving = arriving.map(|stated| Stated { unheard, ..stated });
+        Ok(Self { totals, skips_seizures, arriving, last })
+    }
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -137,6 +162,13 @@ impl Venue {
                 if lien.ledger == source =>
             {
                 stated.liens.insert(lien.serial, StatedLien { owner, asset, remaining, expiry });
+            }
+            (&Message::Locked { lien, added, .. }, Some(stated))
+                if lien.ledger == source
+                    && stated.liens.contains_key(&lien.serial)
+                    && self.version.has(Change::RepairListsTopUps) =>
+            {
+                stated.unheard.insert(lien.serial, added);
             }
             (&Message::StatedTotals { totals }, Some(stated)) => {
                 Arc::make_mut(&mut stated.totals).set(totals)

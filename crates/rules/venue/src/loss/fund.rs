@@ -55,9 +55,9 @@ pub(crate) struct Survey {
 /// The claims that a survey is about.
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Aim {
-    /// A bit for each stale link that has claims.
+    /// A bit for each stale link that has claims, or has had since it went stale.
     ledgers: u64,
-    /// Whether any claims have a price in doubt.
+    /// The same for any price in doubt.
     prices: bool,
 }
 
@@ -236,7 +236,8 @@ impl Venue {
 
     /// Brings an account's part of the running totals up to date.
     pub(super) fn count_bad_debt(&mut self, id: AccountId, standing: &Standing) {
-        let mut solvency = standing.solvency();
+        // The fund is valued at the last accepted prices, and `unpriced` allows for any fall.
+        let mut solvency = standing.accepted_solvency();
         if solvency < Usd::ZERO || self.accounts[id].bad_debt.is_certain() {
             let gain = self.gain_from_anchors(&self.accounts[id]);
             if gain > Usd::ZERO {
@@ -296,11 +297,18 @@ impl Venue {
     }
 
     fn aim_survey(&mut self) {
-        let mut aim = Aim::default();
-        for asset in self.listings.assets.iter().filter(|it| it.claimed > Amount::ZERO) {
-            let ledger = asset.terms.ledger;
-            aim.ledgers |= u64::from(!self.links.bound(ledger).fresh) << (ledger.index() - 1);
-            aim.prices |= asset.pricing.low() < asset.pricing.price;
+        // An aim outlasts the last claim, or a sole holder could restart the survey with every lock.
+        let (mut aim, old) = (Aim::default(), self.fund.survey.aim);
+        for asset in &self.listings.assets {
+            let (bound, place) =
+                (self.links.bound(asset.terms.ledger), asset.terms.ledger.index() - 1);
+            let has_claims = asset.claimed > Amount::ZERO;
+            let had_claims = old.ledgers >> place & 1 == 1
+                && !bound.is_retired()
+                && self.version.has(Change::SurveyKeepsItsAim);
+            aim.ledgers |= u64::from(!bound.fresh && (has_claims || had_claims)) << place;
+            aim.prices |= asset.pricing.low() < asset.pricing.price
+                && (has_claims || !asset.supply.before_fall.is_empty());
         }
         if aim != self.fund.survey.aim {
             self.fund.survey = Survey { aim, ..Survey::default() };

@@ -1,7 +1,7 @@
 //! The last seizure. A lien expires without the venue's consent, so half-way through its window a
 //! lapsed claim also pays for all that is still unsure. The proceeds are its owner's cash.
 
-use wire::{Amount, Change, Doubt, Price, SeizureReason, Usd};
+use wire::{Amount, Change, Doubt, Price, Priced, SeizureReason, Usd};
 
 use crate::Venue;
 use crate::budget::Budget;
@@ -29,14 +29,16 @@ impl Venue {
         let account = &self.accounts[id];
         let holdings = &account.holdings;
         holdings.iter().find_map(|holding| self.half_way_claims(id, holding).next())?;
-        if self.links.follows_outage() && self.has_old_price(account) {
+        if self.waits_for_a_price(account) {
             return None;
         }
         let maybe_late = holdings.iter().filter(|it| self.is_dark(it)).map(Holding::seized_value);
         let maybe_late: Usd = maybe_late.sum();
         let turns = [(false, false), (false, true), (true, false), (true, true)];
         turns.into_iter().find_map(|turn @ (in_doubt, dark)| {
-            let has_turn = |it: &&Holding| (self.is_in_doubt(it), self.is_dark(it)) == turn;
+            let has_turn = |it: &&Holding| {
+                (self.is_in_doubt(it), self.is_dark(it)) == turn && self.may_pay(id, it)
+            };
             let claims =
                 holdings.iter().filter(has_turn).flat_map(|it| self.half_way_claims(id, it));
             let mut claims = claims.peekable();
@@ -53,7 +55,9 @@ impl Venue {
                 if plan.is_complete() || budget.is_spent() && !plan.seizures.is_empty() {
                     break;
                 }
-                self.add_to_plan(&mut plan, place, claimed);
+                if self.add_to_plan(&mut plan, place, claimed) == Amount::ZERO {
+                    break;
+                }
                 budget.spend(1);
             }
             (!plan.seizures.is_empty()).then_some(plan)
@@ -64,12 +68,15 @@ impl Venue {
         self.listings[holding.asset].pricing.in_doubt()
     }
 
-    /// Whether it waits for a report, which would not end a halt or clear a suspect price.
-    fn has_old_price(&self, account: &Account) -> bool {
-        let marks = account.positions().nets().map(|it| &self.listings[it.market].pricing);
+    /// Whether an outage has left it waiting for a report, which would not end a halt or clear a
+    /// suspect price. A short outage renews the wait for each price, though not the wait for all.
+    fn waits_for_a_price(&self, account: &Account) -> bool {
+        let marks = account.positions().nets().map(|it| Priced::Market { market: it.market });
         let held = account.holdings.iter().filter(|it| it.live() + it.lapsed() > Amount::ZERO);
-        let prices = held.map(|holding| &self.listings[holding.asset].pricing);
-        marks.chain(prices).any(|pricing| pricing.doubt() == Some(Doubt::Old))
+        marks.chain(held.map(|it| Priced::Asset { asset: it.asset })).any(|of| {
+            self.listings.pricing(of).doubt() == Some(Doubt::Old)
+                && (self.links.follows_outage() || self.links.awaited.has_price(of))
+        })
     }
 
     /// What the account's debt and margin lack, with its collateral at `value`.
@@ -86,17 +93,10 @@ impl Venue {
             sure.map(|it| self.listings[it.asset].fetch(claimed(it))).sum()
         };
         let lapsed = fetch(|it| it[Phase::Lapsed].claimed);
-        let debt = -standing.balance - lapsed - fetch(Holding::live);
-        if self.unexcused_margin_to_free(id) <= Usd::ZERO {
-            return debt;
+        match self.unexcused_margin_to_free(id) > Usd::ZERO {
+            true => self.unsure(id, standing, Pricing::reported_low) - lapsed,
+            false => -standing.balance - lapsed - fetch(Holding::live),
         }
-        let account = &self.accounts[id];
-        let convertible = account.holdings.iter().filter(|it| self.is_in_doubt(it)).map(|it| {
-            let asset = &self.listings[it.asset];
-            asset.fetch(asset.convertible(&account.key, it.lapsed()))
-        });
-        let most = debt.max(convertible.sum());
-        most.min(self.unsure(id, standing, Pricing::reported_low) - lapsed)
     }
 
     /// The claims that may have only half a window left, and are not known to have expired.
@@ -148,7 +148,8 @@ impl Venue {
     fn credit_at(&self, account: &Account, value: fn(&Pricing) -> Price) -> Usd {
         let credit = |holding: &Holding| {
             let asset = &self.listings[holding.asset];
-            worth_floor(holding.live(), value(&asset.pricing), asset.haircut())
+            let live = asset.held_before_fall(&account.key, holding.live());
+            worth_floor(live, value(&asset.pricing), asset.haircut())
         };
         account.holdings.iter().filter(|holding| !holding.is_pending()).map(credit).sum()
     }

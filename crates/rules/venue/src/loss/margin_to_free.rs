@@ -4,7 +4,7 @@
 //! follows drops and closes. Unused credit is counted in units, so that no price can turn it into
 //! margin to free, or into an excuse for another lapse.
 
-use wire::{Amount, Change, ClaimChange, Usd};
+use wire::{Amount, Change, ClaimChange, Stage, Usd};
 
 use crate::Venue;
 use crate::standing::Standing;
@@ -46,6 +46,24 @@ impl Venue {
             && let Some(holding) = self.accounts[place.account].holding_mut(place.asset)
         {
             holding.unused += amount;
+        }
+    }
+
+    /// How much of `amount` that leaves a claim may be unused. A seizure before a lapse takes used
+    /// units first, or the debt that they paid would make a spare lock count as used.
+    pub(crate) fn unused_at_most(
+        &self,
+        place: Place,
+        amount: Amount,
+        change: ClaimChange,
+    ) -> Amount {
+        let is_live = || self.links.stage(place.ledger, place.expiry) != Stage::Lapsed;
+        match self.accounts[place.account].holding(place.asset) {
+            Some(it) if change == ClaimChange::Seized && is_live() => {
+                let claimed = it.live() + it.lapsed();
+                amount - amount.min(claimed - claimed.min(it.unused))
+            }
+            _ => amount,
         }
     }
 

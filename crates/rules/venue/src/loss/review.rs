@@ -141,6 +141,14 @@ impl Venue {
         past
     }
 
+    /// Judges every account once, so that the first block after loading need not.
+    pub(crate) fn arm_all(&mut self) {
+        for id in (0..self.accounts.len()).map(AccountId) {
+            let standing = self.last_standing(&self.accounts[id]);
+            self.arm(id, &standing);
+        }
+    }
+
     fn arm(&mut self, id: AccountId, standing: &Standing) {
         let (account, exposure) = (&self.accounts[id], &standing.exposure);
         let parts = (account.positions().len() + account.holdings.len()) as i128;
@@ -240,4 +248,15 @@ fn slack(id: AccountId, account: &Account, standing: &Standing, line: Threshold)
         Threshold::Breach if account.breached => None,
         Threshold::Breach => Some(standing.equity() - standing.exposure.maintenance),
     }
+}
+
+#[test]
+fn the_first_block_after_a_load_need_not_value_every_account() {
+    use ledger::Rules;
+    let mut venue = Venue::found(&fixtures::deployment(1), wire::LedgerId::VENUE);
+    (1..=100).for_each(|byte| _ = venue.accounts.open(wire::Key([byte; 32])));
+    let suspects = |venue: &mut Venue| venue.watch.suspects(Threshold::Bankruptcy, 1..101).len();
+    assert_eq!(suspects(&mut venue), 100);
+    venue.prepare();
+    assert_eq!(suspects(&mut venue), 0);
 }

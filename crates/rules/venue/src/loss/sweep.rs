@@ -8,6 +8,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
+use ledger::stored::{read_flag_and, write_flag_and};
 use wire::{Anchor, Event, FinePrice, MICRO, MarketId, Pause, Rate, Side, Size, Usd};
 
 use super::backstop::Closing;
@@ -17,7 +18,6 @@ use crate::budget::{Budget, VISITS_PER_STEP};
 use crate::math::gap;
 use crate::math::{FINE_UNIT, fine, fine_value_floor, magnitude, mul_div_floor, value_floor};
 use crate::state::account::{Account, AccountId, FUND};
-use crate::state::added::{read_flag_and, write_flag_and};
 use crate::state::collections::Sorted;
 use crate::state::holders::Place;
 use crate::state::listings::MarketState;

@@ -6,7 +6,7 @@
 //! slack by at most `gross × (eᵗ − 1)`.
 //!
 //! It only saves time. An empty watch suspects everyone and leads to the same blocks, so it is no
-//! part of a snapshot, and a clone starts empty.
+//! part of a snapshot, and a clone starts empty. A replica fills it when it has loaded a state.
 
 use std::ops::Range;
 

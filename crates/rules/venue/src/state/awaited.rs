@@ -1,5 +1,5 @@
 //! The links and prices that are missing only because the venue itself was interrupted, and the home
-//! releases that wait for those links.
+//! releases that wait for them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::{Context, LinkState, Peer};
@@ -31,18 +31,19 @@ pub(crate) struct HomeRelease {
 impl Awaited {
     /// Follows one link into a block that comes `elapsed` after the last. The end of a restore's
     /// hold counts as an interruption of every link, since a repaired one needs a new echo.
+    /// `way_back` is what its relays may need to reach a new leader.
     pub fn follow(
         &mut self,
         context: &Context,
         peer: &Peer,
         (was_fresh, was_held): (bool, bool),
         elapsed: Span,
-        stale_after: Span,
+        (stale_after, way_back): (Span, Span),
     ) {
         let allowed = self.allowed.remove(&peer.ledger).unwrap_or_default().0;
         let left = match context.interrupted {
             _ if was_held && !context.held && !peer.bound.is_retired() => stale_after.0,
-            true if was_fresh => stale_after.0,
+            true if was_fresh => stale_after.0 + way_back.0,
             // Renewing this would let a dead link make the wait endless.
             true => allowed.saturating_sub(elapsed.0.min(stale_after.0 / 4)),
             false => allowed.saturating_sub(elapsed.0),
@@ -70,8 +71,16 @@ impl Awaited {
         self.prices.remove(&of);
     }
 
+    pub fn has_price(&self, of: Priced) -> bool {
+        self.prices.contains_key(&of)
+    }
+
     pub fn has_prices(&self) -> bool {
         !self.prices.is_empty()
+    }
+
+    pub fn has_any(&self) -> bool {
+        !self.links.is_empty() || self.has_prices()
     }
 
     pub fn first(&self) -> Option<LedgerId> {
@@ -89,6 +98,15 @@ impl Awaited {
     pub fn push_release(&mut self, release: HomeRelease) {
         let next = self.releases.get_max().map_or(0, |(last, _)| last + 1);
         self.releases.insert(next, release);
+    }
+
+    /// Each with its turn.
+    pub fn releases(&self) -> impl Iterator<Item = (u64, HomeRelease)> {
+        self.releases.iter().map(|(turn, release)| (*turn, *release))
+    }
+
+    pub fn remove_release(&mut self, turn: u64) {
+        self.releases.remove(&turn);
     }
 
     pub fn pop_release(&mut self) -> Option<HomeRelease> {

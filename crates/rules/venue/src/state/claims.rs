@@ -8,7 +8,7 @@ use std::{io, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use table::{Listed, Lookup};
-use wire::{Amount, AssetId, Height, LedgerId, LienId, Seizure, SeizureId, Stage};
+use wire::{Amount, AssetId, Change, Height, LedgerId, LienId, Seizure, SeizureId, Stage, Version};
 
 use super::account::AccountId;
 use super::calendar::Calendar;
@@ -216,14 +216,20 @@ impl Claims {
 
     /// All of an account's claims and seizures in one asset that expire within `expiries`, and how
     /// many entries were read for that.
-    pub fn tally(&self, id: AccountId, asset: AssetId, expiries: Range<Height>) -> (Tally, usize) {
+    pub fn tally(
+        &self,
+        id: AccountId,
+        asset: AssetId,
+        expiries: Range<Height>,
+        version: Version,
+    ) -> (Tally, usize) {
         let (mut sum, mut count) = (Tally::default(), 0);
         let add = |tally| {
             sum += tally;
             count += 1;
         };
         if self.sums.covers(id) {
-            self.sums.of(id, asset, expiries).for_each(add);
+            self.sums.add_up((id, asset), expiries, version.has(Change::RestagingBySpans), add);
         } else {
             self.tallies_between(Place::span(id, asset, expiries)).map(|it| it.1).for_each(add);
         }
@@ -331,9 +337,9 @@ mod tests {
         let (mut claims, mut covered) = (Claims::default(), vec![]);
         for share_kept in [0.05, 0.9, 0.5, 0.0] {
             for number in 0..3_000 {
-                let serial = random.random_range(0..200);
+                let serial = random.random_range(0..200_u64);
                 let (account, asset) = (AccountId(serial as u32 % 2), AssetId(serial as u16 % 3));
-                let (expiry, ledger) = (Height(serial % 7), LedgerId(1));
+                let (expiry, ledger) = (Height((serial % 90).pow(4)), LedgerId(1));
                 let place = Place { account, asset, expiry, ledger, serial };
                 for seizure in Vec::from_iter(claims.seizures_on(place)) {
                     claims.take_seizure(place, seizure.id);
@@ -345,11 +351,15 @@ mod tests {
                     let (value, reason) = (Usd(3), SeizureReason::Breach);
                     claims.add_seizure(place, Seizure { id, lien, asset, amount, value, reason });
                 }
-                let expiries = Height(number % 4)..Height(3 + number % 5);
+                let [one, other] = [(); 2]
+                    .map(|()| random.random_range(0..90_u64).pow(4) + random.random_range(0..2));
+                let expiries = Height(one.min(other))..Height(one.max(other));
                 let mut expected = Tally::default();
                 let span = Place::span(account, asset, expiries.clone());
                 claims.tallies_between(span).for_each(|(_, tally)| expected += tally);
-                assert!(claims.tally(account, asset, expiries).0 == expected);
+                for version in [Version::V2, Version::V3] {
+                    assert!(claims.tally(account, asset, expiries.clone(), version).0 == expected);
+                }
             }
             covered.push(claims.sums.covers(AccountId(1)));
             claims = Claims::read(&mut &wire::encode(&claims)[..], u32::MAX).unwrap();

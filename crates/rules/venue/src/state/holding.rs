@@ -4,10 +4,10 @@ use std::io;
 use std::ops::{AddAssign, Index, SubAssign};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledger::stored::{read_flag_and, write_flag_and};
 use table::RowHint;
 use wire::{Amount, AssetId, Height, Seizure, Usd};
 
-use super::added::{read_flag_and, write_flag_and};
 use super::collections::Inline;
 use super::links::{Links, Phase};
 use super::upgrade::same;

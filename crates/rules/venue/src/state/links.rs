@@ -9,14 +9,19 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
+use ledger::stored::{read_flag_and, write_flag_and};
 use wire::{Bound, Change, Event, Height, LedgerId, Protocol, Refusal, Span, Stage};
 
-use super::added::{read_flag_and, write_flag_and};
 use super::awaited::Awaited;
 
 /// How long after an outage liquidation waits for top-ups, and a lapse for prices. It is cut to a
 /// tenth of a short seizure window, which leaves the rest for seizures to arrive.
 const OUTAGE_WAIT: Span = Span::seconds(30);
+
+/// A relay finds a new leader, dials it and subscribes in about six round trips. A lag is two.
+const LAGS_TO_RECONNECT: u64 = 3;
+/// What an upper bound is ahead of the proven height on a link with no lag.
+const HEIGHTS_AHEAD: u64 = 2;
 
 /// How near a lien is to expiry. `Overdue` is the end of `Lapsed`: the lien may have expired.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -82,12 +87,12 @@ impl Links {
     pub fn advance(&mut self, context: &mut Context, elapsed: Span, was_held: bool) {
         for peer in &context.peers {
             let bound = peer.bound;
-            let link = &mut self.links[peer.ledger.index() - 1];
             if context.version.has(Change::AwaitedLinks) {
-                let stale_after = self.protocol.stale_after;
-                let before = (link.bound.fresh, was_held);
-                self.awaited.follow(context, peer, before, elapsed, stale_after);
+                let times = (self.protocol.stale_after, self.way_back(peer.ledger));
+                let before = (self.bound(peer.ledger).fresh, was_held);
+                self.awaited.follow(context, peer, before, elapsed, times);
             }
+            let link = &mut self.links[peer.ledger.index() - 1];
             let run_on = link.bound.upper.map(|it| it.plus(self.protocol.heights_ceil(elapsed)));
             link.upper_on_arrival = run_on.max(bound.upper);
             link.seen = peer.seen.max(bound.proven);
@@ -116,6 +121,14 @@ impl Links {
             let is_over = all_fresh || link.bound.is_retired() || link.bound.fresh && has_waited;
             if is_over { Span(0) } else { left }
         });
+    }
+
+    /// How long a link's relays may need to reach a new leader, going by the lag that its bound shows.
+    fn way_back(&self, ledger: LedgerId) -> Span {
+        let Bound { proven, upper, .. } = *self.bound(ledger);
+        let heights = proven.plus(HEIGHTS_AHEAD).until(upper.unwrap_or_default());
+        let lag = heights.saturating_mul(self.protocol.pace.0).min(self.protocol.stale_after.0);
+        Span(LAGS_TO_RECONNECT * lag).min(self.full_outage_wait())
     }
 
     /// For the rest of a block that refuses a statement, as the link itself does from the next.

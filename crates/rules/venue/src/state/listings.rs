@@ -129,6 +129,13 @@ impl Listings {
         markets.chain(assets)
     }
 
+    pub fn pricing(&self, of: Priced) -> &Pricing {
+        match of {
+            Priced::Market { market } => &self[market].pricing,
+            Priced::Asset { asset } => &self[asset].pricing,
+        }
+    }
+
     pub fn pricings(&mut self) -> impl Iterator<Item = &mut Pricing> {
         let markets = self.markets.iter_mut().map(|market| &mut market.pricing);
         markets.chain(self.assets.iter_mut().map(|asset| &mut asset.pricing))

@@ -6,7 +6,6 @@
 //! each ledger's height. The rest are containers.
 
 pub(crate) mod account;
-pub(crate) mod added;
 pub(crate) mod awaited;
 pub(crate) mod book;
 pub(crate) mod calendar;

@@ -1,7 +1,8 @@
 //! The claims and unconfirmed seizures of accounts that have many, added up by expiry.
 //!
-//! Restaging adds up all that crossed a threshold. With these sums it reads one entry for each
-//! height that was crossed, and not one for each claim. They are rebuilt on loading.
+//! Restaging adds up all that crossed a threshold. The sums are kept for spans of 1, 64, 4,096 and
+//! more heights, so it reads a few hundred at most, however many claims and heights that is. They
+//! are rebuilt on loading.
 
 use std::ops::Range;
 
@@ -12,11 +13,16 @@ use super::claims::Place;
 use super::collections::Sorted;
 use super::holding::Tally;
 
+/// Each level's spans are 64 times as wide as the last's. The widest is 19 days at the usual pace.
+const LEVEL_BITS: u8 = 6;
+const LEVELS: u8 = 5;
+
 #[derive(Clone, Default)]
 pub(super) struct Sums {
     /// Those that have any sums. It is far smaller, and every change to a claim asks it.
     accounts: Sorted<AccountId>,
-    by_expiry: Sorted<(AccountId, AssetId, Height), Tally>,
+    /// By level, and then by the number of the span.
+    spans: Sorted<(AccountId, AssetId, u8, u64), Tally>,
 }
 
 impl Sums {
@@ -28,36 +34,45 @@ impl Sums {
     /// An account that is not covered yet must then have all else that it holds added.
     pub fn change(&mut self, place: Place, added: Tally, removed: Tally) {
         let Place { account, asset, expiry, .. } = place;
-        let Some(sum) = self.by_expiry.get_mut(&(account, asset, expiry)) else {
-            return self.add(place, added);
-        };
-        *sum += added;
-        *sum -= removed;
-        if *sum != Tally::default() {
-            return;
-        }
-        self.by_expiry.remove(&(account, asset, expiry));
-        let next = self.by_expiry.get_next(&(account, AssetId(0), Height(0)));
-        if next.is_none_or(|((owner, ..), _)| *owner != account) {
-            self.accounts.remove(&account);
-        }
-    }
-
-    fn add(&mut self, Place { account, asset, expiry, .. }: Place, sum: Tally) {
-        if sum != Tally::default() {
-            self.by_expiry.insert((account, asset, expiry), sum);
-            if !self.covers(account) {
-                self.accounts.add(account);
+        for level in 0..LEVELS {
+            let key = (account, asset, level, expiry.0 >> (level * LEVEL_BITS));
+            let sum = self.spans.entry(key).or_default();
+            *sum += added;
+            *sum -= removed;
+            if *sum == Tally::default() {
+                self.spans.remove(&key);
             }
         }
+        let next = self.spans.get_next(&(account, AssetId(0), 0, 0));
+        match (next.is_some_and(|((owner, ..), _)| *owner == account), self.covers(account)) {
+            (true, false) => self.accounts.add(account),
+            (false, true) => _ = self.accounts.remove(&account),
+            _ => {}
+        }
     }
 
-    pub fn of(
+    /// Calls `add` with sums that together cover `expiries`. Unless `by_spans`, each is of one height.
+    pub fn add_up(
         &self,
-        account: AccountId,
-        asset: AssetId,
-        Range { start, end }: Range<Height>,
-    ) -> impl Iterator<Item = Tally> {
-        self.by_expiry.range((account, asset, start)..(account, asset, end)).map(|(_, sum)| *sum)
+        (account, asset): (AccountId, AssetId),
+        expiries: Range<Height>,
+        by_spans: bool,
+        mut add: impl FnMut(Tally),
+    ) {
+        let mut read = |level, Range { start, end }| {
+            let keys = (account, asset, level, start)..(account, asset, level, end);
+            self.spans.range(keys).for_each(|(_, sum)| add(*sum));
+        };
+        let (mut level, mut start, mut end) = (0, expiries.start.0, expiries.end.0);
+        while by_spans && level + 1 < LEVELS {
+            let wider = start.div_ceil(1 << LEVEL_BITS)..end >> LEVEL_BITS;
+            if wider.is_empty() {
+                break;
+            }
+            read(level, start..wider.start << LEVEL_BITS);
+            read(level, wider.end << LEVEL_BITS..end);
+            (level, start, end) = (level + 1, wider.start, wider.end);
+        }
+        read(level, start..end);
     }
 }

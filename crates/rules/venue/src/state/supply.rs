@@ -3,9 +3,9 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledger::stored::{read_flag_and, write_flag_and};
 use wire::{Amount, Key, LienId};
 
-use super::added::{read_flag_and, write_flag_and};
 use super::collections::Sorted;
 use super::listings::AssetState;
 use crate::math::clamp_unsigned;

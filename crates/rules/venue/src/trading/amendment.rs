@@ -76,7 +76,8 @@ impl Venue {
             (new, nothing)
         } else {
             self.on_demand(id, |venue, budget| {
-                let admitted = venue.admit(context, id, new, Some(slot), budget)?;
+                let own = venue.spare_own_orders();
+                let admitted = venue.admit(context, id, new, Some(slot), own, budget)?;
                 venue.close_order(context, slot);
                 Ok::<_, Refusal>(venue.run(context, id, admitted, budget))
             })?

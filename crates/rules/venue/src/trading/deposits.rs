@@ -34,7 +34,7 @@ impl Venue {
 
     /// Refuses unless the account is worth the deposit for `count` orders, or for that many agents.
     pub(super) fn check_deposit(&mut self, id: AccountId, count: usize) -> Result<(), Refusal> {
-        let (needed, available) = (deposit(count), self.current_standing(id).solvency());
+        let (needed, available) = (deposit(count), self.current_standing(id).accepted_solvency());
         if available < needed { Err(Refusal::MarginShort { needed, available }) } else { Ok(()) }
     }
 
@@ -47,7 +47,7 @@ impl Venue {
         id: AccountId,
         standing: &Standing,
     ) {
-        let worth = (standing.solvency() + standing.benefit()).max(Usd::ZERO);
+        let worth = (standing.accepted_solvency() + standing.benefit()).max(Usd::ZERO);
         let is_short = |count| worth + worth < deposit(count);
         if is_short(self.accounts[id].open_orders as usize) && !standing.in_breach() {
             self.void_orders(context, id, None, OrderChange::MarginShort, &mut Budget::new(0));

@@ -9,6 +9,7 @@ use ledger::Context;
 use wire::{Change, FillKind, MICRO, MarketId, NewOrder, OrderChange, Price, Refusal, Side, Size};
 
 use super::matching::{Offer, Taker};
+use super::own_orders::OwnOrders;
 use crate::budget::Budget;
 use crate::funding::IMPACT_NOTIONAL;
 use crate::math::mul_div_ceil;
@@ -46,19 +47,23 @@ impl Venue {
         id: AccountId,
         order: &NewOrder,
         limit: Price,
+        own: &mut OwnOrders,
         budget: &mut Budget,
     ) -> Result<(), Refusal> {
         let taker = if self.version.has(Change::OwnOrders) { id } else { FUND };
-        while let Some((price, slot)) = self.listings[order.market].book.best(order.side.opposite())
+        while let Some((price, slot)) =
+            own.next(&self.listings[order.market].book, &self.orders, order.side.opposite())
             && is_within(order.side, price, limit)
         {
             let Err(change) = self.fillable(taker, slot, price, order.size) else {
                 return Err(Refusal::WouldCross);
             };
             if !budget.step() {
-                return Err(Refusal::MarketBusy);
+                return Err(own.out_of_steps());
             }
-            self.remove_maker(context, slot, change)?;
+            if !own.pass((price, slot), change) {
+                self.remove_maker(context, slot, change)?;
+            }
         }
         Ok(())
     }

@@ -9,6 +9,7 @@ use wire::{
 use super::amendment::Changes;
 use super::form::{check_form, trigger_mark};
 use super::matching::{Taken, Taker, change_for};
+use super::own_orders::OwnOrders;
 use crate::budget::Budget;
 use crate::margin::Staged;
 use crate::math::{share_ceil, value_ceil, value_floor};
@@ -27,6 +28,7 @@ pub(super) type Answer = Result<InstructionResult, Refusal>;
 pub(super) struct Admitted {
     ticket: Ticket,
     limit: Price,
+    own: OwnOrders,
 }
 
 impl Venue {
@@ -100,7 +102,8 @@ impl Venue {
             (held, Taken::default())
         } else {
             self.on_demand(id, |venue, budget| {
-                let mut admitted = venue.admit(context, id, unnumbered, None, budget)?;
+                let own = venue.spare_own_orders();
+                let mut admitted = venue.admit(context, id, unnumbered, None, own, budget)?;
                 if can_rest(&order) {
                     venue.check_room(id)?;
                 }
@@ -125,6 +128,7 @@ impl Venue {
         id: AccountId,
         mut ticket: Ticket,
         replaced: Option<Slot>,
+        mut own: OwnOrders,
         budget: &mut Budget,
     ) -> Result<Admitted, Refusal> {
         let order = &mut ticket.order;
@@ -141,9 +145,9 @@ impl Venue {
             self.check_margin(id, &order, limit, replaced)?;
         }
         if matches!(order.kind, OrderKind::PostOnly { .. }) {
-            self.check_no_cross(context, id, &order, limit, budget)?;
+            self.check_no_cross(context, id, &order, limit, &mut own, budget)?;
         }
-        Ok(Admitted { ticket, limit })
+        Ok(Admitted { ticket, limit, own })
     }
 
     /// The worst price that `order` may fill at, if the market can take it now.
@@ -220,13 +224,13 @@ impl Venue {
         &mut self,
         context: &mut Context,
         id: AccountId,
-        Admitted { ticket, limit }: Admitted,
+        Admitted { ticket, limit, mut own }: Admitted,
         budget: &mut Budget,
     ) -> (Ticket, Taken) {
         let NewOrder { market, side, size, reduce_only, client_id, .. } = ticket.order;
         let order = Some((ticket.id, client_id));
         let taker = Taker { id, order, kind: FillKind::Order, market, side, size, limit };
-        let mut taken = self.take(context, &taker, budget);
+        let mut taken = self.take_past(context, &taker, &mut own, budget);
         let filled = ticket.filled + taken.filled;
         let rest = Ticket { filled, ..ticket.with_size(size - taken.filled) };
         let waits = can_rest(&rest.order) && rest.order.size > Size::ZERO;
@@ -236,6 +240,7 @@ impl Venue {
         if !waits || taken.stopped.is_some() {
             return (rest.with_size(Size::ZERO), taken);
         }
+        self.cancel_own_orders(context, &mut own);
         self.open_order(context, id, rest);
         (rest, taken)
     }

@@ -7,6 +7,7 @@ use wire::{
 };
 
 use super::fills::{Deal, OrderIds, Party};
+use super::own_orders::OwnOrders;
 use crate::Venue;
 use crate::budget::Budget;
 use crate::margin::Staged;
@@ -77,19 +78,30 @@ impl Venue {
         taker: &Taker,
         budget: &mut Budget,
     ) -> Taken {
+        self.take_past(context, taker, &mut OwnOrders::default(), budget)
+    }
+
+    pub(super) fn take_past(
+        &mut self,
+        context: &mut Context,
+        taker: &Taker,
+        own: &mut OwnOrders,
+        budget: &mut Budget,
+    ) -> Taken {
         let mut taken = Taken::default();
         while taken.filled < taker.size
-            && let Some((price, slot)) = self.next_maker(taker)
+            && let Some((price, slot)) = self.next_maker(taker, own)
             && is_within(taker.side, price, taker.limit)
         {
             if !budget.step() {
-                taken.stopped = Some(Refusal::MarketBusy);
+                taken.stopped = Some(own.out_of_steps());
                 break;
             }
             let wanted = taker.size - taken.filled;
             let next = self.warm_maker(slot, price, wanted);
             let deal = match self.offer(taker, wanted, slot, price) {
                 Ok(Offer { deal, .. }) => deal,
+                Err(change) if own.pass((price, slot), change) => continue,
                 Err(change) => match self.remove_maker(context, slot, change) {
                     Ok(()) => continue,
                     Err(refusal) => {
@@ -103,6 +115,7 @@ impl Venue {
                 break;
             }
             next.inspect(|next| self.accounts.warm_row(self.orders[*next].account));
+            self.cancel_own_orders(context, own);
             self.settle_deal(context, &deal);
             self.orders[slot].filled += deal.size;
             let order = self.shrink_order(context, slot, deal.size);
@@ -116,9 +129,9 @@ impl Venue {
     }
 
     /// The best resting order that `taker` may meet. A lapse cancels none of its account's orders.
-    fn next_maker(&self, taker: &Taker) -> Option<(Price, Slot)> {
+    fn next_maker(&self, taker: &Taker, own: &OwnOrders) -> Option<(Price, Slot)> {
         let book = &self.listings[taker.market].book;
-        let best = book.best(taker.side.opposite());
+        let best = own.next(book, &self.orders, taker.side.opposite());
         if taker.kind != FillKind::Lapse || !self.version.has(Change::OwnOrders) {
             return best;
         }

@@ -10,6 +10,7 @@ pub(crate) mod fees;
 pub(crate) mod fills;
 mod form;
 pub(crate) mod matching;
+mod own_orders;
 pub(crate) mod resting;
 pub(crate) mod switches;
 mod triggers;

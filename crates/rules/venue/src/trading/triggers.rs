@@ -8,6 +8,7 @@ use wire::{
 };
 
 use super::matching::change_for;
+use super::own_orders::OwnOrders;
 use crate::budget::Budget;
 use crate::math::{clamp_unsigned, share_floor};
 use crate::state::account::AccountId;
@@ -121,7 +122,8 @@ impl Venue {
             order.kind = OrderKind::Market { slippage: market.terms.band };
         }
         let mut makers = Budget::new((budget.left() as u32).clamp(MAKERS_ASSURED, MAKERS_MAX));
-        let admitted = self.admit(context, id, Ticket { order, ..*rest }, None, &mut makers);
+        let (ticket, own) = (Ticket { order, ..*rest }, OwnOrders::default());
+        let admitted = self.admit(context, id, ticket, None, own, &mut makers);
         let ran = admitted.map(|admitted| self.run(context, id, admitted, &mut makers));
         budget.spend(makers.spent() as usize);
         match ran {

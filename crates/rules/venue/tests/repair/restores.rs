@@ -246,19 +246,42 @@ fn the_hold_lasts_until_every_link_is_restated_or_suspended_and_then_the_grace_b
     assert!(world.events.contains(&ended));
 }
 
-/// A known issue: a statement gives each lien only as it is at the repair.
 #[test]
-#[should_panic(expected = "the lost top-up is listed")]
 fn a_lost_top_up_is_listed_even_if_a_later_one_makes_up_for_it() {
+    for is_lost in [true, false] {
+        let mut world = World::new();
+        let earlier = world.clone();
+        world.top_up(ANN, ANNS, 500).unwrap();
+        world.relay();
+        let (backup, booked) = (if is_lost { earlier } else { world.clone() }, world.claimed(ANN));
+        world.restore_home(&backup);
+        [200, 400].into_iter().for_each(|whole| _ = world.top_up(ANN, ANNS, whole).unwrap());
+        world.repair(0);
+        world.assert_sound();
+        let listed = world.statement().1.into_iter().map(|it| (it.subject, it.booked, it.stated));
+        let lost = is_lost.then_some((Subject::Claim { lien: ANNS }, booked, booked - salt(500)));
+        assert_eq!(
+            (Vec::from_iter(listed), world.statement().0.agreed),
+            (Vec::from_iter(lost), !is_lost)
+        );
+        assert_eq!(world.claimed(ANN), world.locked(ANN));
+    }
+}
+
+#[test]
+fn a_lost_top_up_is_listed_even_if_a_seizure_in_flight_makes_up_for_it() {
     let mut world = World::new();
     let backup = world.clone();
-    world.top_up(ANN, ANNS, 500).unwrap();
+    world.top_up(ANN, ANNS, 1).unwrap();
     world.relay();
+    let booked = world.claimed(ANN);
+    world.ann_loses();
+    world.seize();
     world.restore_home(&backup);
-    world.top_up(ANN, ANNS, 500).unwrap();
     world.repair(0);
     world.assert_sound();
-    assert_eq!(world.statement().1.len(), 1, "the lost top-up is listed");
+    let listed = world.statement().1.into_iter().map(|it| (it.subject, it.booked, it.stated));
+    assert_eq!(Vec::from_iter(listed), [(Subject::Claim { lien: ANNS }, booked, booked - salt(1))]);
 }
 
 #[test]

@@ -96,3 +96,29 @@ fn a_sample_in_the_block_of_a_links_return_cancels_no_order_that_rests_on_cash()
         assert_eq!(desk.account('W').orders.len(), 1, "after {blocks} blocks");
     }
 }
+
+/// Whether `W` is ever paid while `X`, the only holder of ETH, locks and releases in every block.
+fn is_paid_beside_a_sole_holder(fault: impl FnOnce(&mut Desk)) -> bool {
+    let mut desk = usual().with_crowd(1_000, "1000");
+    desk.join(&[('L', USD, "100000"), ('W', USD, "100000")]);
+    hand_over(&mut desk, 'L', 'W', 5_000);
+    settle_up(&mut desk, 'L');
+    fault(&mut desk);
+    desk.wait(Span::seconds(12));
+    let payout = Action::Payout { asset: USD, value: n("100"), cut_max: Rate::ZERO };
+    (0..50).any(|_| {
+        let lien = desk.queue_lock(key('X'), ETH, n("1000"), DAY);
+        desk.block_after(Span(1), vec![]);
+        let release = Action::Release { lien, amount: None };
+        let outcomes =
+            desk.block_after(Span(1), vec![(key('W'), payout.clone()), (key('X'), release)]);
+        assert!(outcomes[1].is_ok(), "{outcomes:?}");
+        outcomes[0].is_ok()
+    })
+}
+
+#[test]
+fn a_sole_holder_cannot_keep_the_survey_from_ending() {
+    assert!(is_paid_beside_a_sole_holder(|desk| desk.dead_feeds = true), "with no price");
+    assert!(is_paid_beside_a_sole_holder(|desk| desk.set_link(ETH, false)), "on a stale link");
+}

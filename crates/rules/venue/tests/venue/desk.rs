@@ -95,6 +95,8 @@ pub struct Desk {
     pub held: bool,
     /// How long the collateral ledgers turn out to have been stopped for.
     pub stalled: Span,
+    /// How many heights ago each fresh link's echo set out.
+    pub lag: u64,
     pub peers: Vec<Peer>,
     /// What three reporters say in every block, while `reporting`.
     pub marks: Vec<Price>,
@@ -146,6 +148,7 @@ impl Desk {
             interrupted: false,
             held: false,
             stalled: Span(0),
+            lag: 0,
             peers: deployment.peers_of(LedgerId::VENUE).map(peer).collect(),
             marks: vec![n("100"); deployment.markets.len()],
             prices: ["1", "2000", "1", "1"].map(n).to_vec(),
@@ -210,8 +213,11 @@ impl Desk {
         for (peer, fresh) in self.peers.iter_mut().zip(&self.fresh) {
             let Bound { proven, upper, .. } = peer.bound;
             let upper = (*fresh || upper.is_some()).then_some(height.plus(2));
-            peer.bound =
-                Bound { proven: if *fresh { height } else { proven }, upper, fresh: *fresh };
+            peer.bound = Bound {
+                proven: if *fresh { Height(height.0 - self.lag) } else { proven },
+                upper,
+                fresh: *fresh,
+            };
             peer.backlogged = self.backlogged;
         }
         let asked = actions.len();

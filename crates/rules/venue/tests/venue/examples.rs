@@ -151,6 +151,30 @@ fn j_nothing_is_released_against_a_seizure_that_may_be_late() {
     }
 }
 
+#[test]
+fn j_a_lien_on_a_dark_link_pays_only_what_the_others_cannot() {
+    let mut desk = Desk::new();
+    let dark = desk.lock_for('A', USD, "1000", Span::hours(1));
+    let other = desk.lock('A', USD2, "1000");
+    desk.lose('A', 1_200);
+    desk.set_link(USD, false);
+    desk.block_after(Span::seconds(3_598), vec![]);
+    let seized = desk.account('A').seizures.into_iter().map(|it| (it.lien, it.amount));
+    assert_eq!(Vec::from_iter(seized), [(dark, n("200")), (other, n("1000"))]);
+
+    // A top-up does not leave while the seizure in the dark may be late.
+    let top_up = desk.lock('A', USD2, "500");
+    assert_eq!(code(desk.release('A', top_up, Some("500"))), "link_stale");
+    desk.wait(Span::seconds(2));
+    desk.set_link(USD, true);
+    let results = desk.account('A').seizures.into_iter().map(|it| {
+        (it.lien.ledger, Message::SeizureResult { seizure: it.id, executed: it.lien != dark })
+    });
+    desk.inbox = results.collect();
+    assert_eq!(desk.release('A', top_up, None), Ok(n("300")));
+    assert_eq!((desk.claimed('A'), desk.margin('A').cash), (n("0"), n("0")));
+}
+
 /// `A` locks `amount`, and is long 500 against each of `C` and `D`.
 fn against_two_winners(mut desk: Desk, asset: AssetId, amounts: &[&str]) -> Desk {
     for amount in amounts {

@@ -87,6 +87,21 @@ fn an_order_stops_at_an_awaited_maker_and_cancels_it_only_once_its_link_is_dark(
 }
 
 #[test]
+fn a_link_whose_relays_are_far_is_awaited_for_longer() {
+    let mut desk = long_over_a_book();
+    desk.mark("96");
+    // Its echoes take 0.8 s, so a relay needs over 2 s to find a new leader and bring one.
+    desk.lag = 8;
+    desk.tick();
+    fail_over(&mut desk, PACE);
+    desk.set_link(USD, true);
+    desk.wait(Span::millis(4_200));
+    assert_eq!(code(desk.place('A', market_order(Sell, "1"))), "link_stale");
+    assert_eq!(desk.account('M').orders.len(), 20);
+    assert_eq!(code(desk.place('A', market_order(Sell, "1"))), "no_liquidity");
+}
+
+#[test]
 fn elections_cannot_keep_a_dead_link_awaited() {
     let mut desk = long_over_a_book();
     desk.marks[0] = n("92");
@@ -111,6 +126,39 @@ fn home_releases_wait_for_every_link_and_run_in_order_within_their_deadlines() {
     let drop = |amount| Message::Drop { lien, amount: n(amount) };
     assert_eq!((&desk.sent[0], &desk.sent[2]), (&drop("10"), &drop("30")));
     assert_eq!(refusals(&desk), ["release_expired"]);
+}
+
+#[test]
+fn a_waiting_home_release_stays_late_when_its_stalled_ledger_comes_back() {
+    let mut desk = usual().with_long(FERRO, "12500", "1000", DAY);
+    let lien = desk.lock('A', USD, "100");
+    ask_at_home(&mut desk, lien, "10", Span::seconds(5));
+    ask_at_home(&mut desk, lien, "20", minutes(1));
+    fail_over(&mut desk, PACE);
+    fail_over(&mut desk, Span::seconds(30));
+    desk.stalled = Span::seconds(30);
+    desk.set_link(USD, true);
+    desk.tick();
+    hear_echoes(&mut desk);
+    assert_eq!((desk.dropped(lien), refusals(&desk)), (n("20"), vec!["release_expired"]));
+}
+
+#[test]
+fn a_home_release_waits_for_the_prices_that_a_slow_election_made_old() {
+    let mut desk = usual().with_long(FERRO, "25000", "1000", DAY);
+    let lien = desk.account('A').claims[0].lien;
+    desk.reporting = false;
+    ask_at_home(&mut desk, lien, "10", minutes(1));
+    fail_over(&mut desk, Span::seconds(3));
+    hear_echoes(&mut desk);
+    ask_at_home(&mut desk, lien, "20", minutes(1));
+    desk.wait(Span::seconds(2));
+    let mut unreported = desk.clone();
+    desk.reporting = true;
+    desk.tick();
+    assert_eq!((desk.dropped(lien), refusals(&desk)), (n("30"), vec![]));
+    unreported.wait(Span::seconds(8));
+    assert_eq!(refusals(&unreported), ["prices_stale"; 2]);
 }
 
 #[test]

@@ -26,25 +26,48 @@ fn it_shelters_no_position_beyond_its_reported_value() {
 
 #[test]
 fn a_further_fall_is_a_breach_though_no_price_is_accepted() {
-    let mut desk = usual();
+    let mut desk = usual().with_long(USD, "10300", "1000", DAY);
     collapse(&mut desk);
-    let mut desk = desk.with_long(FERRO, "250000", "1000", DAY);
+    desk.lock('A', FERRO, "100000");
+    desk.report_marks(&["91"]);
     desk.wait(Span::seconds(2));
+    assert_eq!(desk.position('A'), n("1000"));
     desk.report_price(FERRO, "0.01");
     desk.finish_work();
     assert_eq!(desk.position('A'), n("0"));
 }
 
 #[test]
-fn it_pays_a_debt_at_its_reported_value() {
+fn it_backs_no_new_risk_and_no_release_until_the_doubt_ends() {
     let mut desk = usual();
-    let before = desk.lock_for('A', FERRO, "100", minutes(50));
+    let dollars = desk.lock('A', USD, "1030");
+    desk.lock('A', FERRO, "1000");
+    desk.lock('B', USD, "100000");
+    desk.cross('A', 'B', "100");
     collapse(&mut desk);
-    let after = desk.lock_for('A', FERRO, "1000000", minutes(50));
+    let added = desk.lock('A', FERRO, "1000000");
+    assert_eq!(desk.margin('A').free, n("49.4"), "40 of that is from the first 1,000");
+    assert_eq!(code(desk.place('A', limit(Side::Buy, "100", "100"))), "price_in_doubt");
+    assert_eq!(code(desk.release('A', dollars, Some("100"))), "price_in_doubt");
+    assert_eq!(desk.clone().release('A', added, None), Ok(n("1000000")));
+    desk.price(FERRO, "0.051");
+    desk.release('A', dollars, Some("1030")).unwrap();
+}
+
+/// The report may be a wrong unit, and then the owner would have paid twenty times its debt.
+#[test]
+fn it_is_never_seized_at_the_reported_price() {
+    let mut desk = usual();
+    desk.lock('A', FERRO, "3600");
     desk.lose('A', 1_000);
+    collapse(&mut desk);
+    let added = desk.lock_for('A', FERRO, "1000000", minutes(50));
+    let terms = desk.deployment.assets[FERRO.index()].clone();
+    let asset = Asset { haircut: n("0.75"), conversion_fee: n("0.75"), ..terms };
+    desk.operate(Operation::SetAsset { asset }).unwrap();
     desk.pass(minutes(21));
-    assert_eq!(seized(&desk), [(before, n("100")), (after, n("18512.820513"))]);
-    assert_eq!((desk.margin('A').balance, desk.claimed('A')), (n("0"), n("0")));
+    assert_eq!(seized(&desk), [(added, n("3600")), (added, n("400"))]);
+    assert_eq!(desk.margin('A').balance, n("0"));
 }
 
 #[test]
@@ -106,14 +129,70 @@ fn it_is_not_bought_at_the_old_price_as_margin_for_another_liens_lapse() {
     }
 }
 
-/// A known issue: bankruptcy goes by the last accepted price of all collateral.
 #[test]
-#[should_panic = "the jump left a debt"]
-fn a_jump_closes_it_where_its_reported_value_runs_out() {
-    let mut desk = usual();
+fn a_jump_closes_its_account_where_the_other_collateral_runs_out() {
+    let doubts: [fn(Desk) -> Desk; 2] = [without_eth, |mut desk| {
+        desk.report_price(ETH, "100");
+        desk
+    }];
+    for doubt in doubts {
+        let mut desk = doubt(usual().with_long(USD, "10300", "1000", DAY));
+        desk.lock('A', ETH, "500");
+        desk.venue = reload(&desk.venue);
+        desk.report_marks(&["91"]);
+        assert_eq!(desk.position('A'), n("1000"), "it puts off the liquidation");
+        let mut priced = desk.clone();
+        desk.report_marks(&["80"]);
+        assert_eq!((desk.position('A'), desk.margin('A').balance), (n("0"), n("-10300")));
+
+        (priced.dead_feeds, priced.prices[ETH.index()]) = (false, n("2000"));
+        priced.report_marks(&["80"]);
+        assert_eq!(priced.position('A'), n("1000"));
+    }
+}
+
+#[test]
+fn a_sound_lien_that_it_replaces_pays_the_margin_before_it_expires() {
+    let mut desk = usual().with_long(USD, "10300", "1000", minutes(50));
     collapse(&mut desk);
-    let mut desk = desk.with_long(FERRO, "250000", "1000", DAY);
-    desk.mark("80");
-    desk.finish_work();
-    assert!(desk.margin('A').balance >= n("-12500"), "the jump left a debt");
+    desk.lock('A', FERRO, "1000000");
+    desk.pass(minutes(51));
+    assert_eq!((desk.position('A'), desk.margin('A').cash), (n("1000"), n("10000")));
+}
+
+#[test]
+fn it_pays_no_debt_that_other_collateral_could_pay_once_there_are_prices() {
+    let mut desk = usual();
+    let sound = desk.lock('A', USD, "10000");
+    desk.lose('A', 1_000);
+    desk.reporting = false;
+    desk.wait(Span::seconds(12));
+    desk.lock_for('A', FERRO, "1000000", minutes(46));
+    desk.allowance = 1;
+    desk.pass(minutes(47));
+    assert_eq!(seized(&desk), []);
+    (desk.reporting, desk.prices[FERRO.index()]) = (true, n("0.05"));
+    desk.pass(minutes(15));
+    assert_eq!((seized(&desk)[0].0, desk.margin('A').balance), (sound, n("0")));
+}
+
+#[test]
+fn it_pays_what_no_other_collateral_could_before_it_expires() {
+    let mut desk = usual();
+    desk.lock('A', FERRO, "10000");
+    desk.lose('A', 1_000);
+    desk.reporting = false;
+    desk.wait(Span::seconds(12));
+    let asset = Asset {
+        haircut: n("1"),
+        conversion_fee: n("0.92"),
+        ..desk.deployment.assets[FERRO.index()].clone()
+    };
+    desk.operate(Operation::SetAsset { asset }).unwrap();
+    let late = desk.lock_for('A', QUILL, "1000000", minutes(46));
+    desk.pass(minutes(47));
+    assert_eq!(
+        (seized(&desk), desk.margin('A').balance),
+        (vec![(late, n("205.128206"))], n("-800"))
+    );
 }

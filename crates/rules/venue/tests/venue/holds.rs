@@ -42,3 +42,15 @@ fn an_offer_that_nobody_could_take_sets_no_funding() {
     desk.wait(minutes(70));
     assert_eq!(desk.margin('A').balance, n("0"));
 }
+
+#[test]
+fn a_restart_changes_nothing_while_the_reports_run_away_from_a_held_mark() {
+    let mut desk = held_long();
+    for mark in ["120", "500", "900"] {
+        desk.report_marks(&[mark]);
+        let mut restarted = desk.clone();
+        restarted.venue = reload(&desk.venue);
+        assert_eq!(restarted.margin('B'), desk.margin('B'));
+        desk.lock('B', USD, "1");
+    }
+}

@@ -296,3 +296,18 @@ fn a_lapsed_claim_that_its_owner_released_closes_nothing_later() {
     desk.pass(minutes(1));
     assert_eq!(desk.position('A'), n("1000"));
 }
+
+#[test]
+fn a_seizure_from_a_used_lien_does_not_make_a_spare_lock_used() {
+    let mut desk = usual_with(2, |it| it.venue.settlement_interval = minutes(1));
+    let used = desk.lock_for('A', USD, "10300", minutes(49));
+    desk.lock('B', USD, "100000");
+    desk.cross('A', 'B', "1000");
+    desk.mark("97");
+    desk.lock_for('A', USD, "3000", minutes(50));
+    desk.pass(minutes(2));
+    assert_eq!(seized(&desk)[0].0, used);
+    desk.queue_top_up('A', used, "0", DAY);
+    desk.pass(minutes(20));
+    assert_eq!((desk.position('A'), desk.account('A').claims.len()), (n("1000"), 1));
+}

@@ -35,20 +35,19 @@ impl Naive {
         if order.reduce_only { all.min(order.size) } else { order.size }
     }
 
-    fn best_against(&self, taker: &Resting) -> Option<usize> {
+    fn best_against(&self, taker: &Resting, among: impl Fn(&Resting) -> bool) -> Option<usize> {
         let cost = |price: Price| taker.side.signed(Size(price.0 as i64));
-        let crossing = |it: &Resting| it.side != taker.side && cost(it.price) <= cost(taker.price);
+        let crossing = |it: &Resting| {
+            among(it) && it.side != taker.side && cost(it.price) <= cost(taker.price)
+        };
         let indices = (0..self.orders.len()).filter(|index| crossing(&self.orders[*index]));
         indices.min_by_key(|index| cost(self.orders[*index].price))
     }
 
-    fn is_refused(&mut self, order: &Resting) -> bool {
-        if self.reducible(order) == Size::ZERO {
-            return true;
-        }
-        while let Some(index) = self.best_against(order).filter(|_| order.post_only) {
-            let maker = &self.orders[index];
-            if maker.owner != order.owner && self.reducible(maker) > Size::ZERO {
+    /// Removes the other accounts' orders that cannot fill, and says whether one that can is met.
+    fn meets_another(&mut self, order: &Resting) -> bool {
+        while let Some(index) = self.best_against(order, |maker| maker.owner != order.owner) {
+            if self.reducible(&self.orders[index]) > Size::ZERO {
                 return true;
             }
             self.orders.remove(index);
@@ -56,12 +55,20 @@ impl Naive {
         false
     }
 
+    fn is_refused(&mut self, order: &Resting, rests: bool) -> bool {
+        self.reducible(order) == Size::ZERO
+            || order.post_only && self.meets_another(order)
+            || !rests && !self.meets_another(order)
+    }
+
     fn place(&mut self, mut taker: Resting, rests: bool) {
-        if self.is_refused(&taker) {
+        if self.is_refused(&taker, rests) {
             return;
         }
         taker.size = self.reducible(&taker);
-        while let Some(index) = self.best_against(&taker).filter(|_| taker.size > Size::ZERO) {
+        while let Some(index) =
+            self.best_against(&taker, |_| true).filter(|_| taker.size > Size::ZERO)
+        {
             let maker = self.orders[index];
             let size = self.reducible(&maker).min(taker.size);
             if maker.owner == taker.owner || size == Size::ZERO {
@@ -86,7 +93,7 @@ impl Naive {
         let new = Resting { price, size, ..old };
         if price == old.price && size <= old.size {
             self.orders[index] = new;
-        } else if !self.is_refused(&new) {
+        } else if !self.is_refused(&new, true) {
             self.orders.retain(|order| order.name != old.name);
             self.place(new, true);
         }

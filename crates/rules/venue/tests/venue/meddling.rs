@@ -9,7 +9,7 @@ use fixtures::{Meddler, Solo, saved};
 use ledger::{Context, Listed, Reading, Rules};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use tidewater_venue::{PREVIEW_LISTED_MAX, PREVIEW_STEPS_MAX, Venue};
+use tidewater_venue::{PREVIEW_STEPS_MAX, Venue};
 use wire::*;
 
 use crate::desk::*;
@@ -159,27 +159,31 @@ fn a_preview_past_its_steps_is_refused_and_the_order_itself_still_runs() {
 }
 
 #[test]
-fn a_preview_leaves_out_the_lists_of_a_large_account() {
+fn a_large_accounts_preview_is_read_slowly_and_shows_it_whole() {
     let mut desk = Desk::new();
-    desk.lock('W', USD, "100000");
-    desk.block_after(PACE, bids(PREVIEW_LISTED_MAX - 1));
-    let listed = preview(&desk, 'W', bids(1).remove(0).1).unwrap();
-    assert_eq!((listed.before.orders.len(), listed.after.orders.len()), (999, 1_000));
-
-    desk.block_after(PACE, bids(1));
-    let Preview { before, after, .. } = preview(&desk, 'W', bids(1).remove(0).1).unwrap();
-    assert_eq!(before, Account { orders: vec![], claims: vec![], ..listed.after });
-    assert_eq!((after.orders, after.margin.initial - before.margin.initial), (vec![], n("1")));
-}
-
-/// A known issue: nothing in a preview says that its lists were left out.
-#[test]
-#[should_panic(expected = "the account seems to have no orders")]
-fn a_large_accounts_preview_does_not_show_it_without_orders() {
-    let mut desk = Desk::new();
-    desk.lock('W', USD, "100000");
-    desk.block_after(PACE, bids(PREVIEW_LISTED_MAX));
-    assert_eq!(desk.account('W').orders.len(), 1_000);
-    let shown = preview(&desk, 'W', bids(1).remove(0).1).unwrap().before.orders;
-    assert!(!shown.is_empty(), "the account seems to have no orders");
+    let lien = desk.lock('W', USD, "100000");
+    (0..300).for_each(|_| _ = desk.queue_lock(key('W'), ALT, n("1"), DAY));
+    desk.lose('W', 100);
+    desk.block_after(PACE, bids(5_000));
+    desk.place('W', NewOrder { market: SOL, ..limit(Side::Sell, "1", "101") }).unwrap();
+    let open = desk.account('W').orders;
+    let order = |place: usize| OrderRef::Id(open[place].id);
+    let requeue =
+        Instruction::Modify { order: order(1), price: Some(n("98")), total: None, trigger: None };
+    let bid = Instruction::Place { order: limit(Side::Buy, "1", "99") };
+    for action in [
+        trade([Instruction::Cancel { order: order(0) }, requeue, bid]),
+        trade([Instruction::CancelAll { market: Some(BTC) }, bid]),
+        Action::Release { lien, amount: Some(n("1")) },
+    ] {
+        let (query, context) =
+            (Query::Preview { account: key('W'), action: action.clone() }, desk.context());
+        let reading = desk.venue.read(context, &query);
+        assert!(matches!(reading, ledger::Reading::Slow(_)));
+        let mut ran = desk.clone();
+        let done = ran.block_after(Span(0), vec![(key('W'), action)]).remove(0).unwrap();
+        let (before, after) = (desk.account('W'), ran.account('W'));
+        let whole = Preview { before, after, done: Some(done), refusal: None };
+        assert!(reading.finish(&mut desk.venue) == Ok(View::Preview(Box::new(whole))));
+    }
 }

@@ -43,17 +43,32 @@ fn each_kind_meets_the_book_in_its_own_way() {
     assert_eq!(attempt(OrderKind::Market { slippage: n("1") }), Ok((n("3"), n("0"))));
 }
 
-/// A known issue: a self-trade is cancelled before it is known that nothing will fill.
 #[test]
-#[should_panic(expected = "the refused order cancelled another")]
 fn an_order_that_is_refused_leaves_its_accounts_resting_order_open() {
     let mut desk = traders();
     desk.place('A', limit(Sell, "1", "101")).unwrap();
+    desk.place('B', limit(Sell, "1", "102")).unwrap();
     let before = desk.account('A').orders;
-    let kind = OrderKind::ImmediateOrCancel { price: n("101") };
-    let is_refused = desk.place('A', of_kind(Buy, "1", kind)) == Err(Refusal::NoLiquidity);
-    let is_unchanged = desk.account('A').orders == before;
-    assert!(!is_refused || is_unchanged, "the refused order cancelled another");
+    let immediate = |price| of_kind(Buy, "1", OrderKind::ImmediateOrCancel { price: n(price) });
+    let quote = of_kind(Buy, "1", OrderKind::PostOnly { price: n("102") });
+    for (order, refusal) in [(immediate("101"), "no_liquidity"), (quote, "would_cross")] {
+        assert_eq!(code(desk.place('A', order)), refusal);
+        assert_eq!(desk.account('A').orders, before);
+    }
+    assert_eq!(desk.place('A', immediate("102")).unwrap().1, n("1"));
+    assert_eq!(desk.order_changes('A'), [OrderChange::SelfTrade]);
+}
+
+#[test]
+fn more_own_orders_in_the_way_than_one_order_can_cancel_are_no_reason_to_retry() {
+    let mut desk = traders();
+    let asks = trade([Instruction::Place { order: limit(Sell, "1", "101") }; 100]);
+    desk.block_after(PACE, vec![(key('B'), asks); 10]);
+    desk.place('A', limit(Sell, "1", "102")).unwrap();
+    assert_eq!(code(desk.place('B', limit(Buy, "1", "102"))), "past_limit");
+    assert_eq!(desk.account('B').orders.len(), 1_000);
+    desk.place('B', limit(Buy, "1", "101")).unwrap();
+    assert_eq!(desk.account('B').orders.len(), 1);
 }
 
 #[test]

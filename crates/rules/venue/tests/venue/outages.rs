@@ -126,3 +126,41 @@ fn a_debt_is_paid_after_an_outage_that_outlasts_its_lien() {
     desk.finish_work();
     assert_eq!(desk.margin('A').balance, n("0"), "the debtor's lien expired unseized");
 }
+
+#[test]
+fn a_short_outage_at_the_end_of_the_wait_gives_no_last_seizure_at_missing_prices() {
+    let mut desk = usual();
+    desk.lock_for('A', FERRO, "100000", minutes(55));
+    let mut desk = desk.with_long(ETH, "10", "1000", DAY);
+    desk.set_link(QUILL, false);
+    desk.block_after(minutes(45), vec![]);
+    desk.wait(Span::seconds(29));
+    desk.dead_feeds = true;
+    desk.block_after(Span::seconds(3), vec![]);
+    desk.wait(Span::seconds(4));
+    let mut unreported = desk.clone();
+    desk.dead_feeds = false;
+    desk.pass(minutes(4));
+    assert_eq!((seized(&desk), desk.claimed('A')), (vec![], n("10")));
+    unreported.wait(Span::seconds(8));
+    assert_eq!(
+        unreported.margin('A').cash,
+        n("10000"),
+        "it waits only as long as a report may last"
+    );
+}
+
+#[test]
+fn a_short_outage_at_the_end_of_the_wait_has_no_debt_seized_at_an_old_price() {
+    let mut desk = usual();
+    desk.lock_for('A', FERRO, "100000", minutes(50));
+    desk.lose('A', 3_900);
+    desk.block_after(Span::seconds(19 * 60 + 28), vec![]);
+    desk.wait(Span::seconds(29));
+    desk.reporting = false;
+    desk.block_after(Span::seconds(3), vec![]);
+    desk.wait(Span::seconds(4));
+    (desk.reporting, desk.prices[FERRO.index()]) = (true, n("2"));
+    desk.wait(Span::seconds(2));
+    assert_eq!(seized(&desk)[0].1, n("2000"));
+}

@@ -154,3 +154,18 @@ fn a_claim_whose_price_is_in_doubt_is_seized_only_once_it_lapses() {
     desk.wait(minutes(1));
     assert_eq!((seized(&desk), desk.margin('A').cash), (vec![(lien, n("2"))], n("0")));
 }
+
+#[test]
+fn rounding_up_to_a_whole_unit_takes_no_release_past_its_limit() {
+    let mut desk = usual();
+    desk.price(ETH, "3000");
+    let lien = desk.lock('A', ETH, "10");
+    desk.lose('A', 1_000);
+    let mut release = |limit| {
+        let (amount, seize_max) = (Some(n("1")), Some(limit));
+        desk.run('A', Action::ReleaseWithLimits { lien, amount, seize_max, within: None })
+    };
+    let (owed, limit) = (n("1000.001925"), n("1000"));
+    assert_eq!(release(limit), Err(Refusal::SeizureTooLarge { owed, limit }));
+    release(owed).unwrap();
+}

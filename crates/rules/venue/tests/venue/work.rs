@@ -120,15 +120,10 @@ fn restaging(expiries: u64) -> (usize, u32) {
 }
 
 #[test]
-fn restaging_an_account_is_charged_by_its_expiries_however_many_claims_share_them() {
-    assert_eq!([1, 6_400].map(restaging), [(60, 60), (1, 101)]);
-}
-
-/// A known issue: an account cannot be judged while it is partly restaged.
-#[test]
-#[should_panic = "it passed the allowance"]
-fn one_accounts_restaging_stays_within_the_allowance() {
-    assert!(restaging(12_800).1 <= 101, "it passed the allowance");
+fn one_accounts_restaging_stays_within_the_allowance_however_many_expiries_it_has() {
+    for (told, steps) in [1, 6_400, 12_800].map(restaging) {
+        assert!(told >= 45 && steps <= 100, "{told} claims were told in {steps} steps");
+    }
 }
 
 /// The steps, and the void orders removed, in a block in which BTC falls to `mark`. Twenty accounts
@@ -202,7 +197,7 @@ fn nor_can_many_accounts() {
 }
 
 #[test]
-fn restaging_an_account_is_charged_for_its_unconfirmed_seizures_too() {
+fn restaging_an_account_with_many_unconfirmed_seizures_takes_few_steps_too() {
     let mut desk = Desk::with(|it| it.venue.settlement_interval = minutes(1));
     desk.shadow = None;
     for number in 0..6_400 {
@@ -216,7 +211,7 @@ fn restaging_an_account_is_charged_for_its_unconfirmed_seizures_too() {
     assert_eq!((account.claims.len(), account.seizures.len()), (1, 6_400));
     desk.allowance = 1;
     desk.block_after(minutes(26), vec![]);
-    assert!(desk.work.background > 100, "adding them up alone takes 100 steps");
+    assert!(desk.work.background <= 2, "adding them up one by one takes 100 steps");
 }
 
 /// A known issue: void orders stay in their levels until each has been removed.

@@ -70,8 +70,9 @@ impl<R: Rules> Executor<R> {
 
     pub fn restore(&mut self, saved: Saved, cuts: Cuts) -> io::Result<()> {
         let position = saved.position;
-        let (ledger, recorder) = load(saved)?;
+        let (mut ledger, recorder) = load(saved)?;
         require_agreement(&self.file.0, self.file.1, &ledger).map_err(io::Error::other)?;
+        ledger.prepare();
         let outputs = &self.outputs;
         outputs.history.reopen(*ledger.last(), !outputs.diverged.load(Relaxed));
         (outputs.publish)(Progress::Restored(ledger.last().number));

@@ -1,15 +1,12 @@
 //! Commands on orders: `order`, `amend`, `cancel` and `dead-mans-switch`.
 
-use std::collections::BTreeSet;
-
 use client::{Placed, Trader};
 use serde_json::json;
-use tokio::time::timeout;
 use wire::*;
 
 use super::preview::preview;
-use super::{READ_WAIT, Signer, names};
-use crate::failure::{Failure, Outcome};
+use super::{Signer, names};
+use crate::failure::Outcome;
 use crate::output::Output;
 
 /// A signer that may be another account's agent.
@@ -87,8 +84,7 @@ impl Order {
                 Action::Trade { account: None, instructions: vec![Instruction::Place { order }] };
             return preview(&trader, action, output).await;
         }
-        let placing = trader.place(order);
-        report(meeting_own_orders(&trader, |_| Some(order), placing).await?, order.size, output)
+        report(trader.place(order).await?, order.size, output)
     }
 
     fn in_market(&self, market: MarketId) -> NewOrder {
@@ -107,41 +103,6 @@ impl Order {
         let Self { size, reduce_only, client_id, .. } = *self;
         NewOrder { market, side, size, kind, reduce_only, trigger, client_id }
     }
-}
-
-/// Sends an order. The venue cancels any of its account's own that it meets, even if it is then
-/// refused, and that must not pass for a refusal that changed nothing.
-async fn meeting_own_orders(
-    trader: &Trader,
-    taker: impl FnOnce(&[OpenOrder]) -> Option<NewOrder>,
-    send: impl Future<Output = client::Result<Placed>>,
-) -> Outcome<Placed> {
-    let open_orders = async || Some(timeout(READ_WAIT, trader.account()).await.ok()?.ok()?.orders);
-    let before = open_orders().await;
-    let refusal = match send.await {
-        Err(client::Error::Refused(refusal)) => refusal,
-        sent => return Ok(sent?),
-    };
-    let may_have_cancelled = match before {
-        // Almost any refusal can come in the middle of matching.
-        None => !matches!(refusal, Refusal::DeadlinePassed | Refusal::Overloaded),
-        Some(mut met) => {
-            let facing = taker(&met).map(|it| (it.market, it.side.opposite()));
-            met.retain(|it| Some((it.order.market, it.order.side)) == facing);
-            !met.is_empty() && {
-                let after = open_orders().await.unwrap_or_default();
-                let open = BTreeSet::from_iter(after.iter().map(|it| it.id));
-                met.iter().any(|it| !open.contains(&it.id))
-            }
-        }
-    };
-    Err(match may_have_cancelled {
-        true => Failure::unknown(
-            refusal.code(),
-            format_args!("{refusal}. It may have met orders of your own, and cancelled them"),
-        ),
-        false => refusal.into(),
-    })
 }
 
 fn report(placed: Placed, asked: Size, output: Output) -> Outcome {
@@ -188,18 +149,10 @@ impl Amend {
     pub async fn run(self, output: Output) -> Outcome {
         let trader = self.dealer.trader()?;
         let Self { order, price, total, trigger, size, .. } = self;
-        let amending = async {
-            match price.zip(size) {
-                Some((price, size)) => trader.amend(order, price, size).await,
-                None => trader.modify(order, price, total, trigger).await,
-            }
+        let placed = match price.zip(size) {
+            Some((price, size)) => trader.amend(order, price, size).await?,
+            None => trader.modify(order, price, total, trigger).await?,
         };
-        let is_named = |it: &&OpenOrder| {
-            order == OrderRef::Id(it.id)
-                || it.order.client_id.map(OrderRef::ClientId) == Some(order)
-        };
-        let amended = |open: &[OpenOrder]| open.iter().find(is_named).map(|it| it.order);
-        let placed = meeting_own_orders(&trader, amended, amending).await?;
         report(placed, placed.filled + placed.open, output)
     }
 }
