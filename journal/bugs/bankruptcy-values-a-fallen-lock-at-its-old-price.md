@@ -7,11 +7,12 @@ debt at the old price, although sound collateral could have paid it later.
 
 **Cause.** Margin counted those units at the reported price, and solvency at the last accepted one. An `old` price shows no fall at all.
 
-**Fix.** No debt can come to rest on units that were locked during a doubt. They back no new risk, are no part of solvency, and pay only
-what no other claim could. They still count against a breach.
+**Cost.** Until the doubt ends, a lock in that asset opens no position and does not save its owner from a bankruptcy. Just after an outage
+it does, while its price is awaited. If the asset has collapsed meanwhile and the marks come back first, the fund can bear that one jump.
 
 **Cost.** Until the doubt ends, a lock in that asset opens no position and does not save its owner from a bankruptcy. That includes a top-up
-just after an outage, if the marks come back before its price.
+just after an outage, if the marks come back before its price. The second version had no exception for awaited prices, and the independent
+check of the core closed a trader with $97,980 of equity that way (script `outage-top-up-does-not-stop-a-bankruptcy`).
 
 **What failed on the way.** The first version valued them at the reported price, and kept a second count for units locked with no reports.
 It passed its tests, but [a wrong report](absurd-price-seizes-a-top-up.md) then cost the owner. Counting them for nothing against a breach

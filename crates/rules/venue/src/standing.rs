@@ -4,7 +4,7 @@
 //! An account is closed only if it is short with the prices in doubt at their better values. Value
 //! leaves it only if it is covered at the worse.
 
-use wire::{Amount, Change, Usd};
+use wire::{Amount, Change, Priced, Usd};
 
 use crate::Venue;
 use crate::math::mul_div_floor;
@@ -29,6 +29,8 @@ pub(crate) struct Standing {
     pub fetch: Usd,
     /// The part of `fetch` from units that were locked after a fall.
     fallen_fetch: Usd,
+    /// What more would be in `fallen_fetch`, if its price were not about to come back after an outage.
+    pub awaited_fetch: Usd,
     /// The part of `fetch` that is on stale links.
     pub stale_fetch: Usd,
     /// How far the rest of `fetch` would fall if prices in doubt took their worse values.
@@ -171,8 +173,12 @@ impl Venue {
         standing.in_doubt |= asset.unpriced(claimed) > Usd::ZERO;
         let (added, fallen) = asset.added_after_fall(&account.key, live);
         standing.credit -= fallen;
-        standing.fallen_fetch +=
+        let fetch =
             asset.fetch(claimed) - asset.fetch(asset.held_before_fall(&account.key, claimed));
+        match self.links.awaited.has_price(Priced::Asset { asset: holding.asset }) {
+            true => standing.awaited_fetch += fetch,
+            false => standing.fallen_fetch += fetch,
+        }
         standing.credit_at_risk += asset.credit(live) - fallen - asset.credit_low(live - added);
         standing.claims_benefit += match self.version.has(Change::BenefitOfDoubt) {
             true => asset.credit(live - added) + asset.credit(self.excused_claims(holding)),

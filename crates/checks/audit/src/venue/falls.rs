@@ -53,7 +53,13 @@ impl Venue {
         let (least, most) = now.solvency(self.book(account));
         let maybe: Wide =
             self.added_units(account, Lean::Maybe, |it| now.is_live(it)).map(fetch).sum();
-        (least - maybe, most - self.added_units(account, Lean::Surely, |_| true).map(fetch).sum())
+        let is_awaited = |it: &Held| {
+            self.may_await_a_price()
+                && self.doubts.of(Priced::Asset { asset: it.asset }) == Some(Doubt::Old)
+        };
+        let surely: Wide =
+            self.added_units(account, Lean::Surely, |it| !is_awaited(it)).map(fetch).sum();
+        (least - maybe, most - surely)
     }
 
     /// The part of an account's credit at the worse values that is surely from added units.

@@ -155,7 +155,9 @@ impl Venue {
         let rounding = Usd(parts * ROUNDING_ALLOWANCE);
         let gross = exposure.notional + exposure.maintenance + standing.fetch;
         for line in [Threshold::Breach, Threshold::Bankruptcy] {
-            let slack = slack(id, account, standing, line).map(|slack| slack - rounding);
+            // The wait for a price can end with no move.
+            let slack =
+                slack(id, account, standing, line).map(|it| it - rounding - standing.awaited_fetch);
             self.watch.arm(id, line, slack, gross + rounding);
         }
     }

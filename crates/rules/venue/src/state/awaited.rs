@@ -7,6 +7,10 @@ use wire::{Amount, Height, Key, LedgerId, LienId, Priced, Span, Usd};
 
 use super::collections::Sorted;
 
+/// A link must be fresh this many times as long as it was stale, so one that comes and goes cannot
+/// hold up a book for more than a small share of the time.
+const FRESH_PER_STALE: u64 = 10;
+
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Awaited {
     /// For each link that was fresh before a recent interruption: how much longer it may be awaited.
@@ -15,6 +19,8 @@ pub(crate) struct Awaited {
     links: Sorted<LedgerId>,
     /// For each price that an outage has made old: how much longer it may be awaited.
     prices: Sorted<Priced, Span>,
+    /// How much each link has used of the time for which it may be stale and keep its resting orders.
+    stale_for: Sorted<LedgerId, Span>,
     /// In order of arrival.
     releases: Sorted<u64, HomeRelease>,
 }
@@ -55,6 +61,25 @@ impl Awaited {
                 self.links.add(peer.ledger);
             }
         }
+    }
+
+    /// Counts a link's stale time, up to `most`, or lets fresh time win some of it back. It must be
+    /// called after [`follow`](Self::follow). A link that outlasts its wait has none left.
+    pub fn count_stale_time(&mut self, peer: &Peer, was_awaited: bool, elapsed: Span, most: Span) {
+        let used = self.stale_for.remove(&peer.ledger).unwrap_or_default().0;
+        let used = match peer.bound.fresh {
+            true => used.saturating_sub(elapsed.0 / FRESH_PER_STALE),
+            false if self.contains(peer.ledger) => used,
+            false if was_awaited || peer.state != LinkState::Open || peer.bound.is_retired() => {
+                most.0
+            }
+            false => used.saturating_add(elapsed.0).min(most.0),
+        };
+        self.stale_for.extend((used > 0).then_some((peer.ledger, Span(used))));
+    }
+
+    pub fn stale_for(&self, ledger: LedgerId) -> Span {
+        self.stale_for.get(&ledger).copied().unwrap_or_default()
     }
 
     pub fn await_price(&mut self, of: Priced, wait: Span) {

@@ -90,7 +90,10 @@ impl Links {
             if context.version.has(Change::AwaitedLinks) {
                 let times = (self.protocol.stale_after, self.way_back(peer.ledger));
                 let before = (self.bound(peer.ledger).fresh, was_held);
+                let (was_awaited, most) =
+                    (self.awaited.contains(peer.ledger), self.brief_staleness());
                 self.awaited.follow(context, peer, before, elapsed, times);
+                self.awaited.count_stale_time(peer, was_awaited, elapsed, most);
             }
             let link = &mut self.links[peer.ledger.index() - 1];
             let run_on = link.bound.upper.map(|it| it.plus(self.protocol.heights_ceil(elapsed)));
@@ -171,6 +174,17 @@ impl Links {
     /// Whether a link is neither fresh nor awaited.
     pub fn is_dark(&self, ledger: LedgerId) -> bool {
         !self.bound(ledger).fresh && !self.awaited.contains(ledger)
+    }
+
+    /// How long a link can be stale because its own ledger is replacing a sick leader.
+    fn brief_staleness(&self) -> Span {
+        Span(2 * self.protocol.stale_after.0).min(self.full_outage_wait())
+    }
+
+    /// Whether a link has gone stale so lately that it may be about to come back.
+    pub fn is_briefly_stale(&self, ledger: LedgerId) -> bool {
+        let stale_for = self.awaited.stale_for(ledger);
+        !self.bound(ledger).fresh && stale_for > Span(0) && stale_for < self.brief_staleness()
     }
 
     pub fn any_awaited(&self) -> bool {

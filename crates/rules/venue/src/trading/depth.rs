@@ -62,7 +62,7 @@ impl Venue {
                 return Err(own.out_of_steps());
             }
             if !own.pass((price, slot), change) {
-                self.remove_maker(context, slot, change)?;
+                self.remove_maker(context, slot, change, FillKind::Order)?;
             }
         }
         Ok(())

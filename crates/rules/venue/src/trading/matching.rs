@@ -102,7 +102,7 @@ impl Venue {
             let deal = match self.offer(taker, wanted, slot, price) {
                 Ok(Offer { deal, .. }) => deal,
                 Err(change) if own.pass((price, slot), change) => continue,
-                Err(change) => match self.remove_maker(context, slot, change) {
+                Err(change) => match self.remove_maker(context, slot, change, taker.kind) {
                     Ok(()) => continue,
                     Err(refusal) => {
                         taken.stopped = Some(refusal);
@@ -143,13 +143,23 @@ impl Venue {
     }
 
     /// Cancels a resting order that could not fill, unless it may lack only what the venue is about
-    /// to learn: an awaited link or price, or the debts that a survey has yet to count.
+    /// to learn: an awaited link or price, or the debts that a survey has yet to count. Only a forced
+    /// close, which never waits for a relay, cancels one whose link has just gone stale.
     pub(super) fn remove_maker(
         &mut self,
         context: &mut Context,
         slot: Slot,
         change: OrderChange,
+        met_by: FillKind,
     ) -> Result<(), Refusal> {
+        if change == OrderChange::LinkStale && met_by == FillKind::Order {
+            let holdings = self.accounts[self.orders[slot].account].holdings.iter();
+            let ledgers = holdings.map(|it| self.listings[it.asset].terms.ledger);
+            let stale = ledgers
+                .chain(self.stale_link_in_fund())
+                .find(|it| self.links.is_briefly_stale(*it));
+            stale.map_or(Ok(()), |ledger| Err(Refusal::LinkStale { ledger }))?;
+        }
         if matches!(change, OrderChange::LinkStale | OrderChange::PricesStale) {
             self.links.require_none_awaited()?;
             if self.links.awaited.has_prices() {

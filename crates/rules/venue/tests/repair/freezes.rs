@@ -138,3 +138,20 @@ fn a_delisting_that_was_left_over_does_not_run_once_the_market_has_reopened() {
         assert_eq!(world.venue.submit(proposal), Err(Refusal::ProposalOutdated));
     }
 }
+
+#[test]
+fn a_link_is_repaired_with_the_keys_that_anothers_repair_handed_it_over_to() {
+    let mut world = World::of(&terms(2));
+    let other = world.venue.plan_repair(LedgerId(2), 10, Usd::ZERO);
+    world.operate_venue(other).unwrap();
+    // Version 2 left the handover to the operators.
+    let keys = key_set("repair 10", VENUE);
+    if world.venue.link(HOME).outbox().keys() != &keys {
+        world.operate_venue(Operation::RotateKeys { keys }).unwrap();
+    }
+    (0..2).for_each(|_| world.relay());
+    assert_eq!(world.home.link(VENUE).inbox().keys(), &keys);
+    world.repair(0);
+    world.assert_sound();
+    assert_eq!((world.freezes(), world.is_fresh()), ([None, None], true));
+}

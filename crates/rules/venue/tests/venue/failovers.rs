@@ -102,6 +102,28 @@ fn a_link_whose_relays_are_far_is_awaited_for_longer() {
 }
 
 #[test]
+fn a_collateral_ledger_that_replaces_a_sick_leader_costs_no_maker_its_orders() {
+    let mut desk = long_over_a_book();
+    desk.mark("96");
+    let stale_for = |desk: &mut Desk, millis| {
+        desk.set_link(FERRO, false);
+        desk.wait(Span::millis(millis));
+        desk.venue = reload(&desk.venue);
+        let answer = code(desk.place('A', market_order(Sell, "1")));
+        desk.set_link(FERRO, true);
+        (answer, desk.account('M').orders.len())
+    };
+    let (spared, cancelled) = (("link_stale", 20), ("no_liquidity", 0));
+    assert_eq!(stale_for(&mut desk.clone(), 3_900), cancelled);
+    assert_eq!(stale_for(&mut desk, 3_000), spared);
+    desk.wait(Span::seconds(10));
+    assert_eq!(stale_for(&mut desk.clone(), 3_000), cancelled, "it is stale too often");
+    desk.wait(Span::seconds(20));
+    assert_eq!(stale_for(&mut desk, 3_000), spared);
+    desk.place('A', market_order(Sell, "1")).unwrap();
+}
+
+#[test]
 fn elections_cannot_keep_a_dead_link_awaited() {
     let mut desk = long_over_a_book();
     desk.marks[0] = n("92");

@@ -152,6 +152,20 @@ fn a_jump_closes_its_account_where_the_other_collateral_runs_out() {
 }
 
 #[test]
+fn a_top_up_that_waited_out_an_outage_counts_while_its_price_is_on_its_way() {
+    let mut desk = usual().with_long(USD, "10300", "1000", DAY);
+    desk.queue_lock(key('A'), ETH, n("50"), DAY);
+    (desk.dead_feeds, desk.marks[0]) = (true, n("85"));
+    desk.block_after(Span::seconds(5), vec![]);
+    desk.wait(Span::seconds(8));
+    assert_eq!(desk.position('A'), n("1000"));
+    let mut reported = desk.clone();
+    reported.dead_feeds = false;
+    [&mut desk, &mut reported].into_iter().for_each(|it| it.wait(Span::seconds(4)));
+    assert_eq!((reported.position('A'), desk.position('A')), (n("1000"), n("0")));
+}
+
+#[test]
 fn a_sound_lien_that_it_replaces_pays_the_margin_before_it_expires() {
     let mut desk = usual().with_long(USD, "10300", "1000", minutes(50));
     collapse(&mut desk);

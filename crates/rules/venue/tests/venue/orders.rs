@@ -196,8 +196,9 @@ fn makers_that_fail_at_the_fill_are_cancelled_and_matching_goes_on() {
     for (maker, price) in [('A', "95"), ('D', "100"), ('E', "100"), ('B', "101")] {
         desk.place(maker, limit(Sell, "100", price)).unwrap();
     }
-    (desk.marks[0], desk.prices[2]) = (n("101"), n("0.5"));
     desk.set_link(USD2, false);
+    desk.wait(Span::seconds(4));
+    (desk.marks[0], desk.prices[2]) = (n("101"), n("0.5"));
     desk.place('C', market_order(Buy, "100")).unwrap();
     let changes = ['A', 'D', 'E', 'B'].map(|maker| desk.order_changes(maker)[0]);
     use OrderChange::*;

@@ -126,6 +126,19 @@ fn one_accounts_restaging_stays_within_the_allowance_however_many_expiries_it_ha
     }
 }
 
+#[test]
+fn restaging_reads_an_accounts_expiries_in_spans() {
+    let mut desk = Desk::new();
+    desk.shadow = None;
+    for number in 0..640 {
+        desk.queue_lock(key('A'), USD, n("1"), Span(minutes(46).0 + number * PACE.0));
+    }
+    desk.tick();
+    desk.allowance = 1;
+    desk.block_after(minutes(3), vec![]);
+    assert!(desk.work.background < 10, "adding them up one by one takes ten steps");
+}
+
 /// The steps, and the void orders removed, in a block in which BTC falls to `mark`. Twenty accounts
 /// are long with little margin, and there are more void orders than the block can remove.
 fn fall_to(mark: &str, allowance: u32) -> (u32, u64) {
