@@ -111,7 +111,7 @@ class Prices:
         return self._prices.at(block).get(asset) if self._covered.at(block) else None
 
     def is_unsure(self, block: int, market: int, asset: int) -> bool:
-        """Whether either price was in doubt, or the venue may just have come back from an outage."""
+        """Whether either price was in doubt, or an outage may have left a link in a grace."""
         own = {f"market {market}", f"asset {asset}"}
         return bool(own & self._doubts.at(block)) or self._grace.at(block)
 
