@@ -16,5 +16,6 @@ peer its snapshot.
 **What failed on the way.** The first fix handled only the shorter backup. Letting the survivors always win would lose what only a sound backup holds.
 
 **Test.** In the consensus crate: `a_backup_whose_terms_an_earlier_release_gave_out_twice_yields_to_the_survivors`,
-`one_that_is_no_shorter_than_their_log_waits_until_a_survivors_backup_replaces_it` and
+`one_that_is_no_shorter_than_their_log_waits_until_a_survivors_backup_replaces_it`,
+`a_survivor_with_a_long_log_does_not_start_from_a_waiting_backups_snapshot` and
 `a_longer_backup_of_the_survivors_own_history_is_taken_though_its_terms_may_be_shared`.

@@ -9,7 +9,7 @@ use tidewater_consensus::{Readiness, Seat, Tuning, mark_backup, override_doubt, 
 use tokio::time::sleep;
 
 use crate::folders::as_released;
-use crate::group::{ALL, FOLDER, Group, fill, ms, others};
+use crate::group::{ALL, FOLDER, Group, fill, ms, others, short_log};
 
 /// What a ledger takes for the sign of a restore.
 const NOTICED: u64 = 1_000_000;
@@ -233,6 +233,28 @@ async fn a_longer_backup_of_the_survivors_own_history_is_taken_though_its_terms_
     group.start(3).await;
     group.start(4).await;
     group.settle(&["first", "kept", "later"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_survivor_with_a_long_log_does_not_start_from_a_waiting_backups_snapshot() {
+    let mut group = Group::tuned(9, short_log()).await;
+    let first = group.machine(0).disk_image();
+    branch_as_released(&mut group, &first, &["given up"]).await;
+    fill(&group, &mut Vec::new(), 30).await;
+    let newest = group.machine(0).disk_image();
+    group.cut_every = u64::MAX;
+    branch_as_released(&mut group, &first, &["kept"]).await;
+    let mut blocks = vec!["first".to_owned(), "kept".to_owned()];
+    fill(&group, &mut blocks, 10).await;
+    [3, 4].into_iter().for_each(|seat| group.kill(seat));
+    restore(&mut group, &[0, 1, 2], &newest).await;
+    group.start(3).await;
+    group.start(4).await;
+    sleep(ms(2_000)).await;
+
+    let survivor = group.machine(4).disk_image();
+    restore(&mut group, &[0, 1, 2], &survivor).await;
+    group.settle(&blocks).await;
 }
 
 async fn restore_a_twin_history(given_up: &[&str]) -> (Group, Vec<Host>) {
