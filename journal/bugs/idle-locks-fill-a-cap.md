@@ -10,9 +10,11 @@
 
 **Cost.** None.
 
-**What failed on the way.** Two ideas were dropped on paper. A limit for each account is avoided with more keys. Returning unused claims
-to make room is avoided with one small trade, and would let a stranger push out an honest trader's rescue. Keeping part of the cap
-for small locks is avoided with many small locks. Keys cost nothing, so the venue cannot tell one party from many newcomers, and any cap
-that bounds the loss can be filled.
+**What failed on the way.** Making room by releasing the claims of accounts with no position, order or debt was built, and passed the test. One bid of $10
+defeated it, and a stranger's lock then pushed out an honest trader who had yet to trade. A limit for each account is avoided with more keys, and keeping part
+of the cap for small locks with many small locks.
+
+No rule can do better. At a full cap the venue must refuse the newcomer, take credit from a holder, or pass the bound. Keys cost nothing, so one party can look
+exactly like many honest holders with spare margin, or like many honest newcomers.
 
 **Test.** `idle_locks_do_not_shut_a_newcomer_out_of_an_asset`, which is expected to fail.
