@@ -71,7 +71,7 @@ impl Group {
         Self::tuned(seed, Tuning::default()).await
     }
 
-    /// Founded and running, with the block "first" on every replica.
+    /// Founded and running, with the block "first" executed and synced on every replica.
     pub async fn tuned(seed: u64, tuning: Tuning) -> Self {
         let mut group = Self::unfounded(seed, tuning);
         for seat in ALL {
@@ -80,6 +80,13 @@ impl Group {
         }
         group.commit("first").await;
         group.settle(&["first"]).await;
+        // A replica may execute a block that three others have committed before its own disk has it.
+        let leader = group.leader().await;
+        let is_synced = |group: &Self| {
+            let progress = group.consensus(leader).progress();
+            progress.matched == [Some(progress.last_index); 5]
+        };
+        group.until("every disk holds it", is_synced).await;
         group
     }
 
