@@ -7,14 +7,16 @@
 **Cause.** Notices were checked from the founding keys, and no handover leads across a repair.
 
 **Fix.** A client then takes the link's present keys from three replicas of the linked ledger. It believes a holder under those only if a listed replica of
-the ledger names it too, and three do not contradict it.
+the ledger names it too, or the ledger's operators have signed for it, and three listed replicas do not contradict it.
+The first fix lacked the operators' signatures, so simulator seed 6844 later hung with all five founders gone.
 
-**Cost.** A file that lists no running replica of the ledger still fails after a repair. So does one that lists fewer than three, between
-a repair's halves, when no notice is accepted.
+**Cost.** A file that lists fewer than three running replicas of the ledger still fails between a repair's halves, when no notice is accepted. One that lists none
+also fails after a repair if the replacements predate version 3. Three replicas of the linked ledger can mislead a client if they also hold the keys of three retired
+operators in its file, as they already could with three retired link keys.
 
 **What failed on the way.** The linked ledger's word alone would have let one party redirect another's clients and replicas.
 Once the simulator replaced any seat, seed 257 hung with three founders gone. The likely cause, which was not confirmed, is that its operators could
 not finish a repair from the founding file. They now keep their file up to date, as the runbook says.
 
 **Test.** `a_client_with_the_founding_file_finds_a_ledger_that_has_moved_since_a_repair` in the replica crate.
-`it_does_so_even_if_all_five_have_moved` is expected to fail.
+Also `it_does_so_even_if_all_five_have_moved` and `a_linked_ledger_that_makes_up_a_repair_leads_no_client_astray`.

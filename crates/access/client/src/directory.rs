@@ -10,7 +10,8 @@ use link::Signers;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use wire::stream::{Consistency, Request, Response};
-use wire::{Deployment, KEYS, LedgerId, Notice, QUORUM, Query, ReplicaInfo, View, check_replicas};
+use wire::{Deployment, KEYS, KeySet, LedgerId, Notice, QUORUM, Query, ReplicaInfo, View};
+use wire::{check_replicas, mandated_holders};
 
 use crate::Endpoint;
 use crate::finder::Dialer;
@@ -22,6 +23,20 @@ const GUIDES_MIN: usize = 2;
 /// Asks a replica who holds its ledger's seats.
 pub(crate) const LIST_REPLICAS: Request =
     Request::Query { query: Query::Ledger, consistency: Consistency::Committed };
+
+/// The keys that news of a ledger's replicas is checked from.
+#[derive(Clone, Copy)]
+pub struct KnownKeys {
+    pub signers: Signers,
+    pub operators: KeySet,
+}
+
+impl KnownKeys {
+    pub fn founding(deployment: &Deployment, ledger: LedgerId) -> Self {
+        let operators = deployment.ledgers[ledger.index()].operators;
+        Self { signers: Signers::founding(deployment, ledger), operators }
+    }
+}
 
 /// Shared by the ledgers of one client.
 pub(crate) struct Directory {
@@ -50,8 +65,8 @@ impl Directory {
 
     /// Asks the replicas of one linked ledger where those of the `dialer`'s own are. Notices are
     /// checked from the `known` keys on, or else from the founding.
-    pub async fn consult(&self, dialer: &Dialer, known: Option<Signers>) -> Vec<ReplicaInfo> {
-        let founders = |ledger| Signers::founding(&self.deployment, ledger);
+    pub async fn consult(&self, dialer: &Dialer, known: Option<KnownKeys>) -> Vec<ReplicaInfo> {
+        let founders = |ledger| KnownKeys::founding(&self.deployment, ledger);
         let peer_of =
             |ledger| *dialer.host.random.pick(&Vec::from_iter(self.deployment.peers_of(ledger)));
         let (ledger, peer) = (dialer.ledger, peer_of(dialer.ledger));
@@ -64,7 +79,7 @@ impl Directory {
 
     /// Reads what the ledger of the `known` keys has left with the ledger `at`. Retired keys can sign
     /// anything, and only three replicas of that ledger can say that they are not retired.
-    async fn read_notices(&self, dialer: &Dialer, known: Signers, at: LedgerId) {
+    async fn read_notices(&self, dialer: &Dialer, known: KnownKeys, at: LedgerId) {
         let (peer, keepers) = (Dialer { ledger: at, ..dialer.clone() }, self.holders(at));
         let answered = self.read_boards(&peer, &keepers, known, true).await;
         if !(1..QUORUM).contains(&answered) {
@@ -84,7 +99,7 @@ impl Directory {
         &self,
         peer: &Dialer,
         keepers: &[ReplicaInfo],
-        known: Signers,
+        KnownKeys { signers: known, operators }: KnownKeys,
         are_known: bool,
     ) -> usize {
         let boards = ask(peer, keepers, Request::Notices { ledger: known.ledger }).await;
@@ -106,7 +121,11 @@ impl Directory {
         if !is_proven && !holders.is_empty() {
             let own = Dialer { ledger: known.ledger, ..peer.clone() };
             let lists = ask(&own, &self.holders(known.ledger), LIST_REPLICAS).await;
-            holders = borne_out(holders, &Vec::from_iter(lists.filter_map(replicas_in)));
+            let lists = Vec::from_iter(lists.filter_map(replicas_in));
+            // Retired operators can sign anything too, so they count only beside three known keepers.
+            let mandated =
+                if are_known { mandated(&own, &holders, known, operators).await } else { vec![] };
+            holders = borne_out(holders, &lists, &mandated);
         }
         self.roster(known.ledger).send_if_modified(|roster| roster.seat(&holders));
         boards.len()
@@ -128,11 +147,35 @@ async fn accepted_signers(
     said_by(QUORUM, &Vec::from_iter(accepted)).copied()
 }
 
-/// Those of `holders` that one of their own ledger's `lists` names, and that three do not contradict.
-fn borne_out(mut holders: Vec<Holder>, lists: &[Vec<ReplicaInfo>]) -> Vec<Holder> {
-    holders.retain(|(seat, holder)| {
+/// The holders that the ledger's `operators` have signed for, by the proofs that the `named` keep.
+async fn mandated(own: &Dialer, named: &[Holder], of: Signers, operators: KeySet) -> Vec<Holder> {
+    let mut replicas = Vec::new();
+    for (_, holder) in named {
+        if !replicas.contains(holder) {
+            replicas.push(holder.clone());
+        }
+    }
+    let request = Request::Query { query: Query::Mandates, consistency: Consistency::Committed };
+    let holders_in = move |answer| match answer {
+        Response::View { view: View::Mandates(mandates), .. } => {
+            mandated_holders(&mandates, (of.deployment, of.ledger), operators)
+        }
+        _ => vec![],
+    };
+    let holders = ask(own, &replicas, request).await.flat_map(holders_in);
+    own.host.compute(|| holders.map(|(seat, holder)| (seat.index(), holder)).collect()).await
+}
+
+/// Those of `holders` that are `mandated` or named in one of their own ledger's `lists`, and that three
+/// do not contradict.
+fn borne_out(
+    mut holders: Vec<Holder>,
+    lists: &[Vec<ReplicaInfo>],
+    mandated: &[Holder],
+) -> Vec<Holder> {
+    holders.retain(|named @ (seat, holder)| {
         let namers = lists.iter().filter(|listed| listed[*seat] == *holder).count();
-        namers > 0 && lists.len() - namers < QUORUM
+        (namers > 0 || mandated.contains(named)) && lists.len() - namers < QUORUM
     });
     holders
 }
@@ -206,7 +249,7 @@ mod tests {
         new[0].generation += 1;
         let is_taken = |namers, others| {
             let lists = [vec![new.clone(); namers], vec![old.clone(); others]].concat();
-            !borne_out(vec![(0, new[0].clone())], &lists).is_empty()
+            !borne_out(vec![(0, new[0].clone())], &lists, &[]).is_empty()
         };
         assert_eq!([is_taken(0, 0), is_taken(1, 2), is_taken(2, 3)], [false, true, false]);
     }

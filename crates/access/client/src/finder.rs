@@ -10,14 +10,13 @@ use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use host::Host;
-use link::Signers;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use wire::stream::{Request, Response};
 use wire::{DeploymentId, KEYS, LedgerId, ReplicaInfo, ReplicaStatus, Role, Span};
 
-use crate::directory::{Directory, LIST_REPLICAS, replicas_in};
+use crate::directory::{Directory, KnownKeys, LIST_REPLICAS, replicas_in};
 use crate::roster::{Holder, Roster};
 use crate::{Connection, Endpoint};
 
@@ -103,7 +102,7 @@ impl Finder {
         leader.as_ref().is_some_and(|it| it.endpoint == self.endpoints()[seat])
     }
 
-    pub async fn consult(&self, known: Option<Signers>) -> Vec<ReplicaInfo> {
+    pub async fn consult(&self, known: Option<KnownKeys>) -> Vec<ReplicaInfo> {
         self.known.directory.consult(&self.known.dialer, known).await
     }
 

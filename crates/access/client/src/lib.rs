@@ -60,6 +60,7 @@ use wire::{Deployment, Key, LedgerId, Refusal, SecretKey, Span};
 pub use account::{AccountChange, AccountFollower};
 pub use backoff::Backoff;
 pub use connection::{Connection, Endpoint, NOT_UPGRADED, Overflow, Subscription};
+pub use directory::KnownKeys;
 pub use error::{Error, Result};
 pub use export::Export;
 pub use feed::{Feed, FeedItem};

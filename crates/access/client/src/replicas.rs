@@ -3,13 +3,12 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use link::Signers;
 use tokio::time::timeout;
 use wire::stream::{Consistency, Request, Response};
 use wire::{Notice, Query, Refusal, ReplicaInfo, ReplicaStatus};
 
 use crate::redial::Access;
-use crate::{Endpoint, Ledger, Result};
+use crate::{Endpoint, KnownKeys, Ledger, Result};
 
 impl Ledger {
     /// Waits until three replicas, or their notices, confirm holders as late as those that one of
@@ -64,7 +63,7 @@ impl Ledger {
 
     /// The replicas by the latest news, after asking a linked ledger for notices under the `known`
     /// keys or their successors. Empty through a gateway.
-    pub async fn announced_replicas(&self, known: Signers) -> Vec<ReplicaInfo> {
+    pub async fn announced_replicas(&self, known: KnownKeys) -> Vec<ReplicaInfo> {
         match self.redialer().access() {
             Access::Replicas(finder, _) => finder.consult(Some(known)).await,
             Access::Gateway(_) => vec![],

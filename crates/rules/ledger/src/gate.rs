@@ -93,7 +93,6 @@ fn require_quorum(operators: &KeySet, signed: &Signed) -> Result<(), Refusal> {
     if signed.command.action.operation().is_none() {
         return Ok(());
     }
-    let count =
-        operators.0.iter().filter(|key| signed.signers().any(|(by, _)| by == **key)).count();
+    let count = signed.signers_among(operators);
     if count >= QUORUM { Ok(()) } else { Err(Refusal::QuorumShort { signed: count as u8 }) }
 }

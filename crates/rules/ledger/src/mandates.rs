@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{Operation, ReplicaId, ReplicaInfo, Signed, Verified};
+use wire::{Operation, ReplicaId, ReplicaInfo, Signed, mandated_holders};
 
 use crate::Gate;
 
@@ -34,21 +34,7 @@ impl Mandates {
 
     /// The holders that `gate`'s operators, or their successors, have named for each seat. The
     /// list may come from anyone.
-    pub fn holders(&self, mut gate: Gate) -> Vec<(ReplicaId, ReplicaInfo)> {
-        let mut holders = vec![];
-        for signed in self.0.iter() {
-            let is_theirs = (signed.command.deployment, signed.command.ledger)
-                == (gate.deployment, gate.ledger)
-                && gate.check_quorum(signed).is_ok()
-                && Verified::check(signed.clone()).is_ok();
-            match signed.command.action.operation().filter(|_| is_theirs) {
-                Some(Operation::SetOperators { operators }) => gate.operators = *operators,
-                Some(Operation::ReplaceReplica { replica, with }) => {
-                    holders.push((*replica, with.clone()))
-                }
-                _ => {}
-            }
-        }
-        holders
+    pub fn holders(&self, gate: Gate) -> Vec<(ReplicaId, ReplicaInfo)> {
+        mandated_holders(&self.0, (gate.deployment, gate.ledger), gate.operators)
     }
 }

@@ -42,6 +42,11 @@ impl Signed {
         [(self.command.signer, self.signature)].into_iter().chain(cosigners)
     }
 
+    /// How many of `keys` claim to have signed.
+    pub fn signers_among(&self, keys: &KeySet) -> usize {
+        keys.0.iter().filter(|key| self.signers().any(|(by, _)| by == **key)).count()
+    }
+
     fn check_size(&self) -> Result<(), Refusal> {
         let by_operators = self.command.action.operation().is_some();
         // New operators sign beside the old.

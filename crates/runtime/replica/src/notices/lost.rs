@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::{Client, Connection};
+use client::{Client, Connection, KnownKeys};
 use consensus::{Readiness, Seat};
 use futures::future::join_all;
 use ledger::{Gate, Mandates};
@@ -39,7 +39,7 @@ pub async fn find_peers(node: Arc<Node>) {
             // Fewer may be replaced replicas that are as lost as this one.
             let has_peers = matches!(&node.status.borrow().readiness,
                 Readiness::InDoubt { waiting_for } if KEYS - 1 - waiting_for.len() >= QUORUM);
-            if !has_peers && let Some(known) = latest_signers(&node).await {
+            if !has_peers && let Some(known) = latest_keys(&node).await {
                 let own = &client.ledgers()[node.config.ledger.index()];
                 node.seat(&own.announced_replicas(known).await);
             }
@@ -63,7 +63,7 @@ pub async fn find_signers(node: Arc<Node>, answers: watch::Sender<BTreeMap<Seat,
                 trust_mandates(&node, answers.send_replace(BTreeMap::new())).await;
             };
             let by_notices = async {
-                let Some(known) = latest_signers(&node).await else { return };
+                let Some(known) = latest_keys(&node).await else { return };
                 let replicas = (0..).zip(own.announced_replicas(known).await);
                 replicas.for_each(|(seat, replica)| consensus.trust(seat, &member(&replica)));
             };
@@ -128,20 +128,21 @@ async fn views_of_listed_peers(node: &Node) -> Vec<LedgerView> {
 }
 
 /// This ledger's latest keys by this replica's disk, or `None` while that has yet to be loaded.
-async fn latest_signers(node: &Node) -> Option<Signers> {
+async fn latest_keys(node: &Node) -> Option<KnownKeys> {
     let (deployment, ledger) = (&node.config.deployment, node.config.ledger);
     let head = node.head.borrow().clone();
     let Some(head) = head else {
-        return is_stateless(node).await.then(|| Signers::founding(deployment, ledger));
+        return is_stateless(node).await.then(|| KnownKeys::founding(deployment, ledger));
     };
     let latest =
         head.links.iter().map(|link| link.view(&head.block)).max_by_key(|it| it.own_epoch)?;
-    Some(Signers {
+    let signers = Signers {
         deployment: deployment.id,
         ledger,
         epoch: latest.own_epoch,
         keys: latest.own_keys,
-    })
+    };
+    Some(KnownKeys { signers, operators: head.gate.operators })
 }
 
 /// Whether the data folder is known to hold no state.

@@ -249,7 +249,6 @@ async fn a_client_with_the_founding_file_finds_a_ledger_that_has_moved_since_a_r
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the ledger was not found")]
 async fn it_does_so_even_if_all_five_have_moved() {
     find_after_a_repair_and_replacements(KEYS).await;
 }
@@ -274,8 +273,8 @@ async fn find_after_a_repair_and_replacements(replaced: usize) {
     assert_eq!(read.expect("the ledger was not found").value, counter(3));
 }
 
-/// Has the founding keys of `HOME` tell the `venue` that a stranger holds the seat `place`.
-async fn announce_a_stranger(venue: &Group, place: usize) {
+/// Has the set of `keys` for `HOME` tell the `venue` that a stranger holds the seat `place`.
+async fn announce_a_stranger(venue: &Group, place: usize, keys: &str) {
     let deployment = deployment(1);
     let mut replicas = deployment.ledgers[HOME.index()].replicas.clone();
     replicas[place].identity = SecretKey::from_phrase("stranger").public();
@@ -283,13 +282,33 @@ async fn announce_a_stranger(venue: &Group, place: usize) {
     let body = NoticeBody { deployment: deployment.id, ledger: HOME, replicas, handovers: vec![] };
     for keeper in 0..KEYS {
         for seat in 0..QUORUM {
-            let signature = key("link", HOME, seat).sign(&body.signing_bytes());
+            let signature = key(keys, HOME, seat).sign(&body.signing_bytes());
             let signer = Attestation { replica: ReplicaId(seat as u8), signature };
             let request = Request::Announce(Box::new(Notice { body: body.clone(), signer }));
             let answer = venue.connect(keeper).await.call(&request).await;
             assert_eq!(answer, Some(Response::Notices(vec![])));
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_linked_ledger_that_makes_up_a_repair_leads_no_client_astray() {
+    let mut home = Group::home().await;
+    let venue = Group::start(&home.world, VENUE, Options::default()).await;
+    home.seats[2..].iter_mut().for_each(Seat::kill);
+    let (own_keys, peer_keys) = (key_set("new", VENUE), key_set("made up", HOME));
+    (0..KEYS)
+        .for_each(|seat| venue.seats[seat].ring.0.lock().unwrap().push(key("new", VENUE, seat)));
+    let repair =
+        Box::new(Repair { peer: HOME, epoch: 1, own_keys, peer_keys, cash_max: Usd::ZERO });
+    assert_eq!(venue.operate(Operation::RepairLink { repair }).await, Ok(Done::Accepted));
+    pass(500).await;
+    announce_a_stranger(&venue, 4, "made up").await;
+    let (file, host) = (deployment(1), home.world.machine("latecomer").start());
+    let founders = client::KnownKeys::founding(&file, HOME);
+    let found =
+        Client::new(host, file.clone()).ledgers()[HOME.index()].announced_replicas(founders).await;
+    assert_eq!(found, file.ledgers[HOME.index()].replicas);
 }
 
 #[tokio::test(start_paused = true)]
@@ -301,9 +320,9 @@ async fn two_replicas_of_a_linked_ledger_and_retired_keys_lead_no_client_astray(
     for seat in 0..QUORUM {
         replace(&mut venue, seat).await;
     }
-    announce_a_stranger(&venue, 4).await;
+    announce_a_stranger(&venue, 4, "link").await;
     let (file, host) = (deployment(1), home.world.machine("latecomer").start());
-    let founders = link::Signers::founding(&file, HOME);
+    let founders = client::KnownKeys::founding(&file, HOME);
     let found =
         Client::new(host, file.clone()).ledgers()[HOME.index()].announced_replicas(founders).await;
     assert_eq!(found, file.ledgers[HOME.index()].replicas);
@@ -325,7 +344,7 @@ async fn retired_keys_cannot_unseat_a_replica_that_is_slow_to_load() {
     while home.metric(slow, "snapshot_index").await < rotated {
         home.run(&alice(), add(alice().public(), 1)).await;
     }
-    announce_a_stranger(&venue, slow).await;
+    announce_a_stranger(&venue, slow, "link").await;
 
     // It loads as a sound replica after the first, and in doubt after the second.
     for stop in [Seat::kill, Seat::power_off] {
