@@ -179,13 +179,14 @@ impl Term {
     }
 
     fn demand(&self, now: u64) -> Demand {
-        let has_proofs = self.inboxes.has_pressing();
+        let (has_proofs, backlog) = (self.inboxes.has_pressing(), self.inboxes.has_backlog());
         let has_commands =
             self.intake.has_privileged() || (self.intake.has_traders() && !self.is_holding(now));
         Demand {
             any: has_proofs || has_commands || self.blocks_cut == 0 || !self.handovers.is_empty(),
             hurried: self.awaits_proofs && self.inboxes.has_hurried(),
-            pressure: if self.inboxes.has_backlog() { 1.0 } else { self.intake.pressure() },
+            backlog,
+            pressure: if backlog { 1.0 } else { self.intake.pressure() },
         }
     }
 

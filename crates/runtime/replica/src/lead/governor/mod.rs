@@ -72,6 +72,8 @@ pub struct Demand {
     pub any: bool,
     /// A proof that a trader's margin is waiting for, on a link that is keeping up.
     pub hurried: bool,
+    /// A link is not keeping up.
+    pub backlog: bool,
     /// How near traders' commands are to being refused, from 0 to 1. A link's backlog counts as 1,
     /// since its proofs are late already.
     pub pressure: f64,
@@ -193,6 +195,9 @@ impl Governor {
             work += more;
             commands[class as usize].steps += steps as f64;
             steps_left = steps_left.saturating_sub(steps);
+        }
+        if let Some(before) = self.cut_at.filter(|_| !demand.backlog) {
+            self.shares.rest((now - before) as f64);
         }
         (self.cut_at, self.left) = (Some(now), room - work);
         // A price in this block may make work that nobody knows of yet.

@@ -146,7 +146,8 @@ impl Setup {
                 }
             }
             let hurried = !waiting[Class::Proofs as usize].is_empty();
-            let demand = Demand { any: true, hurried, pressure: self.pressure };
+            let backlog = is_on[Class::Backlog as usize];
+            let demand = Demand { any: true, hurried, backlog, pressure: self.pressure };
             if governor.due(demand, now) > Some(now) {
                 continue;
             }

@@ -21,9 +21,16 @@ pub enum Class {
 
 pub const CLASSES: usize = Class::VARIANTS.len();
 
+/// New proofs wait behind their link's backlog, and are promised to land in two seconds. So a backlog has
+/// this many times its weight, for a burst of this many microseconds of work.
+const BURST_FACTOR: f64 = 12.0;
+const BURST_MAX: f64 = 3_000_000.0;
+/// The part of the time without a backlog that is saved for the next burst. So no ledger can starve orders.
+const BURST_REFILL: f64 = 0.1;
+
 impl Class {
     /// Its share while every class has work. Margin depends on prices and proofs, which need little.
-    /// Traders keep three quarters of the thread beside liquidation, and two thirds beside a backlog.
+    /// Traders keep three quarters of the thread beside liquidation, and two thirds beside a lasting backlog.
     pub(super) fn weight(self) -> f64 {
         match self {
             Self::Prices | Self::Proofs => 4.0,
@@ -39,6 +46,8 @@ pub struct Shares {
     served: [f64; CLASSES],
     /// Where the newest turn began on that scale.
     virtual_now: f64,
+    /// How much of a burst is used up.
+    burst: f64,
 }
 
 impl Shares {
@@ -60,7 +69,17 @@ impl Shares {
 
     /// Counts work out of turn, for which the class will sit out later turns.
     pub fn borrow(&mut self, class: Class, work: f64) {
-        self.served[class as usize] = self.start_of(class) + work / class.weight();
+        let mut weight = class.weight();
+        if class == Class::Backlog && self.burst < BURST_MAX {
+            self.burst += work;
+            weight *= BURST_FACTOR;
+        }
+        self.served[class as usize] = self.start_of(class) + work / weight;
+    }
+
+    /// No link has had a backlog for this `time`.
+    pub fn rest(&mut self, time: f64) {
+        self.burst = (self.burst - time * BURST_REFILL).max(0.0);
     }
 
     /// Where a class's next turn begins. One that was idle has saved nothing up.
