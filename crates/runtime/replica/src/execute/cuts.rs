@@ -21,6 +21,10 @@ const EFFORT_DIVISOR: u64 = 16;
 /// Or after this many bytes of blocks, since only a cut lets the log be purged, and a long command
 /// may take no effort.
 const BYTES_MAX: usize = 16 << 20;
+/// A period with more proven messages than this was draining a backlog. A cut would take processors from
+/// the rest of it, for which new proofs wait, so it is put off for up to this long.
+const DRAIN_MESSAGES_MIN: usize = 20_000;
+const PUT_OFF_MAX: Span = Span::seconds(3);
 /// How many turns of copying may wait for the recorder. More would only fill memory.
 const TURNS_AHEAD_MAX: usize = 8;
 
@@ -48,17 +52,30 @@ fn is_due(before: u64, after: u64) -> bool {
 
 #[derive(Default)]
 struct Schedule {
-    /// The ledger's effort when this period began.
+    /// The ledger's effort when this period began, or the first of those that put a cut off.
     effort: u64,
     /// Of the blocks since a cut was last due. A snapshot is such a cut, so every replica counts alike.
     bytes: usize,
+    /// The proven messages in this period's blocks.
+    messages: usize,
+    /// How long the next cut has been put off.
+    put_off: Span,
 }
 
 impl Schedule {
-    /// Begins a period, at which the ledger has this `effort`, and tells whether a cut is due.
-    fn begin_period(&mut self, effort: u64) -> bool {
+    fn starting_at(effort: u64) -> Self {
+        Self { effort, ..Self::default() }
+    }
+
+    /// Begins a `period`, at which the ledger has this `effort`, and tells whether a cut is due.
+    fn begin_period(&mut self, period: Span, effort: u64) -> bool {
+        let put_off = Span(self.put_off.0 + period.0);
+        if std::mem::take(&mut self.messages) > DRAIN_MESSAGES_MIN && put_off <= PUT_OFF_MAX {
+            self.put_off = put_off;
+            return false;
+        }
         let is_due = is_due(self.effort, effort) || self.bytes >= BYTES_MAX;
-        *self = Self { effort, bytes: if is_due { 0 } else { self.bytes } };
+        *self = Self { bytes: if is_due { 0 } else { self.bytes }, ..Self::starting_at(effort) };
         is_due
     }
 }
@@ -87,7 +104,7 @@ impl Cutter {
 
     /// Goes on with the chain of a state that has just been loaded, and has this `effort`.
     pub fn restart(&mut self, effort: u64, recorder: Recorder, cuts: Cuts) {
-        (self.schedule, self.next_number) = (Schedule { effort, bytes: 0 }, recorder.next_number());
+        (self.schedule, self.next_number) = (Schedule::starting_at(effort), recorder.next_number());
         (self.running, self.cuts) = (None, Some(cuts));
         self.recorder.submit(|old| *old = (recorder, Packer::default()));
     }
@@ -97,16 +114,18 @@ impl Cutter {
         self.schedule.bytes = BYTES_MAX;
     }
 
-    /// Begins a cut if `ledger`'s last block is due for it. That had `bytes`, and followed one stamped `previous`.
+    /// Begins a cut if `ledger`'s last block is due for it. That had `bytes` and proven `messages`,
+    /// and followed one stamped `previous`.
     pub fn after_block<R: Rules>(
         &mut self,
         previous: Stamp,
-        (position, bytes): (Position, usize),
+        (position, bytes, messages): (Position, usize, usize),
         ledger: &mut Ledger<R>,
     ) {
         self.schedule.bytes += bytes;
+        self.schedule.messages += messages;
         if starts_period(previous, ledger.last().stamp, self.period)
-            && self.schedule.begin_period(ledger.effort())
+            && self.schedule.begin_period(self.period, ledger.effort())
             && let Some(slot) = self.cuts.as_ref().and_then(Cuts::reserve)
         {
             self.running = Some((ledger.begin_cut(self.next_number), position, slot));
@@ -156,12 +175,26 @@ fn a_large_state_is_cut_every_period_when_busy_and_seldom_when_idle() {
 fn long_commands_that_take_no_effort_bring_cuts_at_the_same_blocks_on_every_replica() {
     const EFFORT: u64 = 1 << 23;
     let cuts_after = |start: u64| {
-        let mut schedule = Schedule { effort: EFFORT + 50 * start, bytes: 0 };
+        let mut schedule = Schedule::starting_at(EFFORT + 50 * start);
         Vec::from_iter((start + 1..=60).filter(|period| {
             schedule.bytes += 1 << 20;
-            schedule.begin_period(EFFORT + 50 * period)
+            schedule.begin_period(Span::seconds(1), EFFORT + 50 * period)
         }))
     };
     assert_eq!(cuts_after(0), [16, 32, 48]);
     assert_eq!(cuts_after(16), [32, 48], "as after a restart from the first");
+}
+
+#[test]
+fn a_drain_puts_cuts_off_for_three_seconds_at_most() {
+    let cuts = |period: Span, draining: std::ops::Range<u64>| {
+        let mut schedule = Schedule::starting_at(1 << 23);
+        Vec::from_iter((1..=9).filter(|number| {
+            schedule.messages += if draining.contains(number) { 100_000 } else { 3_000 };
+            schedule.begin_period(period, (1 << 23) + number * EFFORT_MAX)
+        }))
+    };
+    assert_eq!(cuts(Span::seconds(1), 3..5), [1, 2, 5, 6, 7, 8, 9]);
+    assert_eq!(cuts(Span::seconds(1), 1..10), [4, 8]);
+    assert_eq!(cuts(Span::seconds(4), 1..10), [1, 2, 3, 4, 5, 6, 7, 8, 9]);
 }

@@ -123,7 +123,9 @@ impl<R: Rules> Executor<R> {
             metrics.takings.count(&executed.effects.events, state.ledger.last().stamp, now);
         }
         self.exports.after_block(previous, &mut state.ledger);
-        self.cutter.after_block(previous, (position, executed.bytes.len()), &mut state.ledger);
+        let messages = block.proofs.iter().map(|it| it.proof().run.messages.len()).sum();
+        let last = (position, executed.bytes.len(), messages);
+        self.cutter.after_block(previous, last, &mut state.ledger);
         self.copy_rows(executed.took / COPYING_SHARE);
     }
 

@@ -287,7 +287,6 @@ async fn no_order_waits_long_while_a_backlog_drains_at_nearly_full_speed() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the backlog took")]
 async fn a_large_backlog_lands_within_two_seconds_beside_a_flood_of_orders() {
     // The backlog is 1.5 s of work, and the orders are as much again.
     let (venue, _home, leader, backlog) = slow_venue_and_backlog(50_000).await;
