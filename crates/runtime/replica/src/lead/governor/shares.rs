@@ -51,6 +51,11 @@ pub struct Shares {
 }
 
 impl Shares {
+    #[cfg(test)]
+    pub fn after_burst() -> Self {
+        Self { burst: BURST_MAX, ..Self::default() }
+    }
+
     /// Which of the classes that are `waiting` goes next.
     pub fn next(&self, waiting: impl Fn(Class) -> bool) -> Option<Class> {
         let waiting = Class::VARIANTS.iter().copied().filter(|class| waiting(*class));
@@ -86,4 +91,22 @@ impl Shares {
     fn start_of(&self, class: Class) -> f64 {
         self.served[class as usize].max(self.virtual_now)
     }
+}
+
+#[test]
+fn a_backlog_has_most_turns_until_its_burst_is_spent_and_again_after_a_rest() {
+    // Of the next 130 turns of 10 ms, beside orders.
+    let turns = |shares: &mut Shares| {
+        let classes = std::iter::repeat_with(|| {
+            let class = shares.next(|it| matches!(it, Class::Backlog | Class::Orders)).unwrap();
+            shares.take_turn(class, 10_000.0);
+            class
+        });
+        classes.take(130).filter(|class| *class == Class::Backlog).count()
+    };
+    let mut shares = Shares::default();
+    let [first, second, _, fourth] = [(); 4].map(|()| turns(&mut shares));
+    assert_eq!([first, second, fourth], [120, 120, 65]);
+    shares.rest(60_000_000.0);
+    assert!(turns(&mut shares) >= 120);
 }
