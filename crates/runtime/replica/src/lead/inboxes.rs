@@ -117,8 +117,9 @@ impl Inboxes {
         self.inboxes.iter().any(|inbox| inbox.class() == Some(Class::Proofs) && !inbox.can_wait)
     }
 
-    pub fn has_backlog(&self) -> bool {
-        self.inboxes.iter().any(|inbox| inbox.class() == Some(Class::Backlog))
+    pub fn backlog_steps(&self) -> usize {
+        let behind = self.inboxes.iter().filter(|inbox| inbox.class() == Some(Class::Backlog));
+        behind.map(Inbox::steps).sum()
     }
 
     /// The next proof of `class`, for the term's block number `block`.

@@ -179,14 +179,14 @@ impl Term {
     }
 
     fn demand(&self, now: u64) -> Demand {
-        let (has_proofs, backlog) = (self.inboxes.has_pressing(), self.inboxes.has_backlog());
+        let (has_proofs, backlog) = (self.inboxes.has_pressing(), self.inboxes.backlog_steps());
         let has_commands =
             self.intake.has_privileged() || (self.intake.has_traders() && !self.is_holding(now));
         Demand {
             any: has_proofs || has_commands || self.blocks_cut == 0 || !self.handovers.is_empty(),
             hurried: self.awaits_proofs && self.inboxes.has_hurried(),
             backlog,
-            pressure: if backlog { 1.0 } else { self.intake.pressure() },
+            pressure: if backlog > 0 { 1.0 } else { self.intake.pressure() },
         }
     }
 

@@ -72,8 +72,8 @@ pub struct Demand {
     pub any: bool,
     /// A proof that a trader's margin is waiting for, on a link that is keeping up.
     pub hurried: bool,
-    /// A link is not keeping up.
-    pub backlog: bool,
+    /// The steps that wait on links which are not keeping up.
+    pub backlog: usize,
     /// How near traders' commands are to being refused, from 0 to 1. A link's backlog counts as 1,
     /// since its proofs are late already.
     pub pressure: f64,
@@ -161,6 +161,7 @@ impl Governor {
     ) -> u32 {
         let window = self.window(demand, now);
         let room = self.room(&window, demand, now);
+        self.shares.note_backlog(demand.backlog, self.cut_at.map_or(0, |at| now - at) as f64);
         // Some background work never calls for a block. It competes for twice what it last used.
         let wanted = if self.has_background { usize::MAX } else { 2 * self.background_steps };
         let (mut work, mut steps_left, mut allowance) = (0.0, BLOCK_STEPS_MAX, 0);
@@ -195,9 +196,6 @@ impl Governor {
             work += more;
             commands[class as usize].steps += steps as f64;
             steps_left = steps_left.saturating_sub(steps);
-        }
-        if let Some(before) = self.cut_at.filter(|_| !demand.backlog) {
-            self.shares.rest((now - before) as f64);
         }
         (self.cut_at, self.left) = (Some(now), room - work);
         // A price in this block may make work that nobody knows of yet.

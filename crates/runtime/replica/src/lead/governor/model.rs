@@ -7,7 +7,7 @@ use ledger::Work;
 use strum::VariantArray;
 use wire::Stamp;
 
-use super::{CLASSES, Class, Demand, Governor, Reports, Shares};
+use super::{CLASSES, Class, Demand, Governor, Reports};
 
 const TICK: u64 = 50;
 /// Until then each class comes and goes, as in any real traffic, which tells their costs apart.
@@ -35,8 +35,6 @@ struct Setup {
     /// Each follower's time for a block as a percentage of the leader's, and its distance.
     followers: [(u64, u64); 4],
     pressure: f64,
-    /// Whether a backlog begins with its burst, or has used it up.
-    has_burst: bool,
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -91,8 +89,7 @@ impl Setup {
         // Background work that is quicker than this is overcharged on purpose.
         costs[2] = costs[2].max(1 + costs[1].max(4) / 2);
         let pressure = (seed % 2) as f64;
-        let followers = [(100, round_trip / 2); 4];
-        Self { loads, costs, round_trip, followers, pressure, has_burst: true }
+        Self { loads, costs, round_trip, followers: [(100, round_trip / 2); 4], pressure }
     }
 
     /// The work that may wait for execution.
@@ -112,9 +109,6 @@ impl Setup {
 
     fn run(&self) -> Outcome {
         let (mut governor, mut outcome) = (Governor::new(0, true), Outcome::default());
-        if !self.has_burst {
-            governor.shares = Shares::after_burst();
-        }
         let mut waiting: [VecDeque<u64>; CLASSES] = Default::default();
         let mut threads: [Thread; 5] = Default::default();
         let mut commits = VecDeque::new();
@@ -152,8 +146,7 @@ impl Setup {
                 }
             }
             let hurried = !waiting[Class::Proofs as usize].is_empty();
-            let backlog = is_on[Class::Backlog as usize];
-            let demand = Demand { any: true, hurried, backlog, pressure: self.pressure };
+            let demand = Demand { any: true, hurried, backlog: 0, pressure: self.pressure };
             if governor.due(demand, now) > Some(now) {
                 continue;
             }
@@ -236,8 +229,7 @@ fn a_proof_is_cut_within_a_gap_and_waits_little_beside_floods_of_orders_and_liqu
 
 #[test]
 fn busy_classes_share_the_thread_by_weight_and_light_ones_are_taken_at_once() {
-    for_seeds(|mut setup| {
-        setup.has_burst = false;
+    for_seeds(|setup| {
         let outcome = setup.run();
         let busy = Class::VARIANTS.iter().filter(|it| setup.loads[**it as usize] == Load::Endless);
         let of_orders = outcome.time[Class::Orders as usize] as f64 / Class::Orders.weight();

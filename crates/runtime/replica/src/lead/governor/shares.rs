@@ -21,12 +21,14 @@ pub enum Class {
 
 pub const CLASSES: usize = Class::VARIANTS.len();
 
-/// New proofs wait behind their link's backlog, and are promised to land in two seconds. So a backlog has
-/// this many times its weight, for a burst of this many microseconds of work.
-const BURST_FACTOR: f64 = 12.0;
-const BURST_MAX: f64 = 3_000_000.0;
-/// The part of the time without a backlog that is saved for the next burst. So no ledger can starve orders.
-const BURST_REFILL: f64 = 0.1;
+/// New proofs wait behind their link's backlog, and are promised to land in two seconds. So from when this
+/// many steps wait until none does, orders have their weight divided by `GIVE_WAY`.
+const LARGE_BACKLOG_STEPS: usize = 1 << 15;
+const GIVE_WAY: f64 = 12.0;
+/// They give way to this many microseconds of the backlog's work at most. That allowance comes back
+/// at `REFILL` of the time without a backlog, so no ledger can starve orders.
+const GIVEN_MAX: f64 = 3_000_000.0;
+const REFILL: f64 = 0.1;
 
 impl Class {
     /// Its share while every class has work. Margin depends on prices and proofs, which need little.
@@ -46,16 +48,12 @@ pub struct Shares {
     served: [f64; CLASSES],
     /// Where the newest turn began on that scale.
     virtual_now: f64,
-    /// How much of a burst is used up.
-    burst: f64,
+    has_large_backlog: bool,
+    /// The backlogs' work to which orders have lately given way.
+    given: f64,
 }
 
 impl Shares {
-    #[cfg(test)]
-    pub fn after_burst() -> Self {
-        Self { burst: BURST_MAX, ..Self::default() }
-    }
-
     /// Which of the classes that are `waiting` goes next.
     pub fn next(&self, waiting: impl Fn(Class) -> bool) -> Option<Class> {
         let waiting = Class::VARIANTS.iter().copied().filter(|class| waiting(*class));
@@ -75,16 +73,23 @@ impl Shares {
     /// Counts work out of turn, for which the class will sit out later turns.
     pub fn borrow(&mut self, class: Class, work: f64) {
         let mut weight = class.weight();
-        if class == Class::Backlog && self.burst < BURST_MAX {
-            self.burst += work;
-            weight *= BURST_FACTOR;
+        if self.has_large_backlog && self.given < GIVEN_MAX {
+            match class {
+                Class::Backlog => self.given += work,
+                Class::Orders => weight /= GIVE_WAY,
+                _ => {}
+            }
         }
         self.served[class as usize] = self.start_of(class) + work / weight;
     }
 
-    /// No link has had a backlog for this `time`.
-    pub fn rest(&mut self, time: f64) {
-        self.burst = (self.burst - time * BURST_REFILL).max(0.0);
+    /// Backlogs hold this many `steps`, at that `time` since the last block.
+    pub fn note_backlog(&mut self, steps: usize, time: f64) {
+        self.has_large_backlog =
+            steps >= LARGE_BACKLOG_STEPS || self.has_large_backlog && steps > 0;
+        if steps == 0 {
+            self.given = (self.given - time * REFILL).max(0.0);
+        }
     }
 
     /// Where a class's next turn begins. One that was idle has saved nothing up.
@@ -94,19 +99,26 @@ impl Shares {
 }
 
 #[test]
-fn a_backlog_has_most_turns_until_its_burst_is_spent_and_again_after_a_rest() {
-    // Of the next 130 turns of 10 ms, beside orders.
-    let turns = |shares: &mut Shares| {
-        let classes = std::iter::repeat_with(|| {
-            let class = shares.next(|it| matches!(it, Class::Backlog | Class::Orders)).unwrap();
-            shares.take_turn(class, 10_000.0);
-            class
-        });
-        classes.take(130).filter(|class| *class == Class::Backlog).count()
+fn orders_alone_give_way_to_a_large_backlog_and_only_for_a_while() {
+    use Class::{Backlog, Cancels, Orders};
+    // The percentage that each has of the next 2 s, in turns of 1 ms.
+    let percentages = |shares: &mut Shares| {
+        let mut turns = [0; CLASSES];
+        for _ in 0..2_000 {
+            let class = shares.next(|it| [Backlog, Cancels, Orders].contains(&it)).unwrap();
+            shares.take_turn(class, 1_000.0);
+            turns[class as usize] += 1;
+        }
+        [Backlog, Cancels, Orders].map(|class| (turns[class as usize] + 10) / 20)
     };
     let mut shares = Shares::default();
-    let [first, second, _, fourth] = [(); 4].map(|()| turns(&mut shares));
-    assert_eq!([first, second, fourth], [120, 120, 65]);
-    shares.rest(60_000_000.0);
-    assert!(turns(&mut shares) >= 120);
+    shares.note_backlog(LARGE_BACKLOG_STEPS - 1, 0.0);
+    assert_eq!(percentages(&mut shares), [33, 33, 33]);
+    shares.note_backlog(LARGE_BACKLOG_STEPS, 0.0);
+    shares.note_backlog(1, 0.0);
+    let [first, .., fifth] = [(); 5].map(|()| percentages(&mut shares));
+    assert_eq!([first, fifth], [[48, 48, 4], [33, 33, 33]]);
+    shares.note_backlog(0, 30_000_000.0);
+    shares.note_backlog(LARGE_BACKLOG_STEPS, 0.0);
+    assert_eq!(percentages(&mut shares), [48, 48, 4]);
 }
