@@ -11,5 +11,6 @@
 **Cost.** None.
 
 **What failed on the way.** With the limits unchanged `long-sleep` failed, with 46% of its market orders filled, and `pile-up` was close. Most of the unfilled ones met `no_liquidity`.
+The first fix let one stale refusal excuse all that was shed or unanswered too, as a second independent review found. Each now excuses one operation at most.
 
-**Test.** `a_stale_refusal_does_not_excuse_the_rest_of_the_traffic`.
+**Test.** `a_stale_refusal_does_not_excuse_the_rest_of_the_traffic` and `nor_does_it_excuse_what_was_shed_or_never_answered`.

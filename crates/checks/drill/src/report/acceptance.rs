@@ -1,8 +1,8 @@
 //! Whether enough of the traffic was accepted for a drill to have tested what it set out to.
 //!
 //! A stale link or price rightly puts off new risk. So in a drill that met one, the shares are of
-//! the operations that were judged on their merits. Staleness also empties the books, so the limits
-//! fall with the square of the share that was judged. One stale refusal excuses next to nothing.
+//! the operations that were not put off, and each stale refusal excuses one at most. Staleness also
+//! empties the books, so the limits fall with the square of the share that is left.
 
 use super::{share, text};
 use crate::measure::Count::*;
@@ -15,10 +15,11 @@ const JUDGED_MIN: u64 = 200;
 
 pub fn troubles(tally: &Tally, had_stale_link: bool) -> Vec<String> {
     let codes = ["link_stale", "prices_stale", "price_in_doubt"];
-    let met_stale = had_stale_link || codes.iter().any(|it| tally.refusals().contains_key(*it));
+    let stale: u64 = codes.iter().filter_map(|it| tally.refusals().get(*it)).sum();
+    let met_stale = had_stale_link || stale > 0;
     let sum = |counts: &[Count]| counts.iter().map(|it| tally.get(*it)).sum();
     let shortfall = |what: &str, least: f64, [part, all, judged]: [u64; 3]| {
-        let judged = if met_stale { judged } else { all };
+        let judged = judged.max(all.saturating_sub(stale));
         let (reached, least) = (share(part, judged)?, least * share(judged, all)?.powi(2));
         let aside = if met_stale { ", leaving out what was put off" } else { "" };
         (reached < least && (!met_stale || judged >= JUDGED_MIN))
@@ -57,6 +58,18 @@ mod tests {
         assert_eq!([0, 1].map(|stale| troubles_with(stale, 400)), [2, 2]);
         assert_eq!([0, 1].map(|stale| troubles_with(stale, 700)), [1, 1]);
         assert_eq!([0, 1].map(|stale| troubles_with(stale, 800)), [0, 0]);
+    }
+
+    #[test]
+    fn nor_does_it_excuse_what_was_shed_or_never_answered() {
+        for stale in [0, 1] {
+            let mut tally = Tally::default();
+            tally.count(OrdersDue, 1_000);
+            [OrdersServed, OrdersAccepted].into_iter().for_each(|it| tally.count(it, 150));
+            tally.refused("overloaded", 400);
+            tally.refused("link_stale", stale);
+            assert_eq!(troubles(&tally, true).len(), 1);
+        }
     }
 
     #[test]
