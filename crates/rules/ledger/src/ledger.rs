@@ -7,9 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use link::{Link, Received, Unsigned};
 use table::Listed;
 use wire::{
-    AddedLedger, Basis, BlockInfo, Bound, Change, Command, Delivery, Deployment, Done, Effects,
-    Event, KeySet, LedgerId, LedgerView, LinkView, Message, Operation, Outcome, Payload, Protocol,
-    Query, Receipt, Refusal, ReplicaInfo, Restore, Sent, Span, Verified, Version, View,
+    AddedLedger, Basis, BlockInfo, Bound, Change, Command, Delivery, Deployment, Done, Downtime,
+    Effects, Event, KeySet, LedgerId, LedgerView, LinkView, Message, Operation, Outcome, Payload,
+    Protocol, Query, Receipt, Refusal, ReplicaInfo, Restore, Sent, Span, Verified, Version, View,
     latest_keys,
 };
 
@@ -302,7 +302,12 @@ impl<R: Rules> Ledger<R> {
         // A restored venue's links are frozen, and their liens must last until the repair.
         if self.gate.ledger == LedgerId::VENUE && !restored {
             let elapsed = now.stamp.since(self.last.stamp);
-            self.links.iter_mut().for_each(|link| link.begin_block(term, elapsed, block.downtime));
+            let downtime = match block.downtime {
+                // Earlier versions noted no boot time, so nothing can measure an upgrade's stop.
+                Downtime::Estimated if block.version > self.version => Downtime::Measured,
+                downtime => downtime,
+            };
+            self.links.iter_mut().for_each(|link| link.begin_block(term, elapsed, downtime));
         }
         let upgraded_from = (block.version > self.version).then_some(self.version);
         (self.last, self.version, self.clock_offset) = (now, block.version, block.clock_offset);

@@ -161,6 +161,19 @@ fn wall_clocks_are_trusted_with_an_outage_for_half_a_window_of_running_time() {
 }
 
 #[test]
+fn an_upgrade_takes_the_wall_clocks_at_their_word_unless_they_went_back() {
+    for (downtime, is_distrusted) in [(Downtime::Estimated, false), (Downtime::Unknown, true)] {
+        let (mut venue, mut home) = pair();
+        (venue.version, home.version) = (Version::V2, Version::V2);
+        round_trip(&mut venue, &mut home);
+        venue.version = Version::CURRENT;
+        resume(&mut venue, Span::seconds(5), downtime);
+        (0..1_000).for_each(|_| _ = idle(&mut venue, Span::seconds(1)));
+        assert_eq!(is_past_every_expiry(bound(&venue)), is_distrusted);
+    }
+}
+
+#[test]
 fn after_such_an_outage_messages_wait_for_an_echo_which_may_be_too_late_to_be_fresh() {
     let (mut venue, mut home) = pair();
     round_trip(&mut venue, &mut home);
