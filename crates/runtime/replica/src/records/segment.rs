@@ -32,14 +32,18 @@ pub enum Format {
 impl Format {
     /// `None` if the file's start is damaged, or names a later version.
     pub fn of(file: &dyn File) -> Option<Self> {
+        Self::read(file).ok()?
+    }
+
+    fn read(file: &dyn File) -> io::Result<Option<Self>> {
         let mut magic = [0; MAGIC.len()];
-        file.read_at(0, &mut magic).ok()?;
-        match &magic {
+        file.read_at(0, &mut magic)?;
+        Ok(match &magic {
             MAGIC => Some(Self::Current),
             MAGIC_RELEASED => Some(Self::Compressed),
             MAGIC_PLAIN => Some(Self::Plain),
             _ => None,
-        }
+        })
     }
 
     /// The record in today's encoding, which a replica that has executed its block again holds too.
@@ -105,7 +109,7 @@ pub fn read(
     wanted: u64,
 ) -> io::Result<impl Iterator<Item = Stored> + use<>> {
     let damaged = || io::Error::new(io::ErrorKind::InvalidData, "a record is damaged");
-    let format = Format::of(file).ok_or_else(damaged)?;
+    let format = Format::read(file)?.ok_or_else(damaged)?;
     let mut header = [0; HEADER_BYTES];
     file.read_at(offset, &mut header)?;
     let first = HEADER_BYTES as u64 + u64::from((&header[8..]).get_u32_le());

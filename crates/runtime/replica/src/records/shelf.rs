@@ -244,18 +244,29 @@ impl Contents {
     /// Reads about `wanted` bytes onward from a `bookmark` that is behind `last`, and moves it. The
     /// list is empty while it looks for its place. An error names the block to ask after instead.
     pub fn read(&self, bookmark: &mut Bookmark, wanted: u64) -> Result<Vec<bytes::Bytes>, u64> {
+        self.read_or_explain(bookmark, wanted).map_err(|(resumes_after, _)| resumes_after)
+    }
+
+    /// The same, with the disk's error if the records may still be there.
+    pub fn read_or_explain(
+        &self,
+        bookmark: &mut Bookmark,
+        wanted: u64,
+    ) -> Result<Vec<bytes::Bytes>, (u64, Option<io::Error>)> {
+        use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
         let following = self.segments.partition_point(|segment| segment.after <= bookmark.after);
-        let segment = &self.segments[following.checked_sub(1).ok_or(self.oldest())?];
+        let segment = &self.segments[following.checked_sub(1).ok_or((self.oldest(), None))?];
         let place = bookmark.place.filter(|(after, _)| *after == segment.after);
         let offset = place.map_or(START, |(_, offset)| offset);
         let (name, next) = (segment::name(segment.after), self.segments.get(following));
         let records = (self.folder.open(&name))
             .and_then(|file| segment::read(&*file, offset, segment.size, wanted))
             .map_err(|error| {
-                if offset < segment.size && error.kind() != io::ErrorKind::NotFound {
+                if offset < segment.size && error.kind() != NotFound {
                     tracing::warn!(%error, file = name, "cannot read records");
                 }
-                next.map_or(self.last, |next| next.after)
+                let are_gone = matches!(error.kind(), InvalidData | NotFound | UnexpectedEof);
+                (next.map_or(self.last, |next| next.after), (!are_gone).then_some(error))
             })?;
         let (mut unseen, mut taken) = (Vec::new(), 0);
         for record in records {

@@ -90,20 +90,29 @@ impl Summaries {
         let bytes_max = self.bytes_max.unwrap_or(usable / DISK_ONE_IN);
         shelf.set_bytes_max(bytes_max);
         shelf.drop_before(shelf.contents().start_within(bytes_max))?;
-        if let Some((last, summaries)) = summarise(records, through) {
+        let mut read = Ok(());
+        if let Some((last, summaries)) = summarise(records, through, &mut read) {
             shelf.append(after, last, &summaries)?;
             shelf.sync()?;
         }
+        // What could be read is kept first, in case the rest never can be.
+        read?;
         Ok(Held { contents: self.shelf.insert(shelf).contents().into(), bytes_max })
     }
 }
 
 /// The stored summaries of the oldest file of `records`, if it ends by block `through`, and the
-/// last block that they cover. They stop short at any damage.
-fn summarise(records: &Contents, through: u64) -> Option<(u64, Vec<u8>)> {
+/// last block that they cover. They stop short at any damage, and at a `read` that fails.
+fn summarise(
+    records: &Contents,
+    through: u64,
+    read: &mut io::Result<()>,
+) -> Option<(u64, Vec<u8>)> {
     let (mut bookmark, mut stored) = (Bookmark::new(records.oldest()), vec![]);
     let batches = std::iter::from_fn(|| {
-        (bookmark.after < through).then(|| records.read(&mut bookmark, READ_BYTES).ok()).flatten()
+        let batch = (bookmark.after < through)
+            .then(|| records.read_or_explain(&mut bookmark, READ_BYTES))?;
+        batch.map_err(|(_, error)| *read = error.map_or(Ok(()), Err)).ok()
     });
     let mut blocks = batches.flatten().map_while(|bytes| decode(&bytes).ok()).peekable();
     let mut previous = records.oldest();
@@ -163,6 +172,29 @@ mod tests {
     use wire::{Action, Key, LedgerId, Operation, SecretKey};
 
     use super::*;
+
+    #[test]
+    fn records_that_cannot_be_read_do_not_count_as_summarised_but_damaged_ones_do() {
+        for is_unreadable in [true, false] {
+            let machine = host::simulated::World::stepped(1).machine("replica");
+            let disk = machine.start().disk;
+            let folder = disk.folder("records".as_ref()).unwrap();
+            let (mut records, mut stored) = (Shelf::open(folder, u64::MAX, 0).unwrap(), vec![]);
+            let (block, effects) = Default::default();
+            segment::put(&mut stored, 1, &encode(&Record { number: 1, term: 1, block, effects }));
+            records.append(0, 1, &stored).unwrap();
+            records.sync().unwrap();
+            let path = PathBuf::from("records").join(segment::name(0));
+            match is_unreadable {
+                true => machine.make_unreadable(&path),
+                false => {
+                    machine.flip_bit(&path, 8 * (segment::MAGIC.len() + stored.len() - 1) as u64)
+                }
+            }
+            let added = Summaries::new(disk, "summaries".into(), None).add(&records.contents(), 1);
+            assert_eq!(added.is_err(), is_unreadable);
+        }
+    }
 
     #[test]
     fn a_summary_keeps_the_commands_that_operators_ran_and_no_others() {
