@@ -72,10 +72,17 @@ impl Round {
         SYMPTOMS.into_iter().filter(|&it| self.stands_still(it) && self.is_own_fault(it))
     }
 
-    /// The follower with the longest log, of those that are fit and could do better.
+    /// A follower that is fit and could do better, and as a rule the one with the longest log.
     pub fn successor(&self, symptom: Symptom) -> Option<Seat> {
         let able = self.followers().filter(|(_, it)| it.is_fit() && self.does_better(it, symptom));
-        able.max_by_key(|(seat, it)| (!it.sits_out, it.last, *seat)).map(|(seat, _)| *seat)
+        let chosen = match symptom {
+            // Nobody sits out for this, so the seats take turns until one is missed by no client.
+            Symptom::Missed => {
+                able.min_by_key(|(seat, it)| (it.sits_out, *seat < self.now.seat, *seat))
+            }
+            _ => able.max_by_key(|(seat, it)| (!it.sits_out, it.last, *seat)),
+        };
+        chosen.map(|(seat, _)| *seat)
     }
 
     fn followers(&self) -> impl Iterator<Item = &(Seat, Health)> {

@@ -317,6 +317,25 @@ async fn a_leader_that_one_relay_reaches_makes_way_for_clients_that_cannot() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn two_broken_routes_leave_the_leadership_with_a_replica_that_both_clients_reach() {
+    let group = Group::home().await;
+    let to = wire::ReplicaId(4);
+    assert_eq!(group.operate(wire::Operation::HandOver { to }).await, Ok(wire::Done::Accepted));
+    pass(1_000).await;
+    let mut leaders = vec![];
+    for _ in 0..30 {
+        // Each client calls the leader, or the followers if it misses that one.
+        let leader = group.leader().await;
+        let is_missed = leader >= 3;
+        let _callers = keep_calling(&group, (0..KEYS).filter(|it| is_missed || *it == leader));
+        leaders.push(leader);
+        pass(5_000).await;
+    }
+    leaders.dedup();
+    assert!(matches!(leaders[..], [4, 0..3]), "{leaders:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stranger_ends_no_term_of_a_leader_that_relays_reach_within_half_a_minute() {
     let group = Group::home().await;
     let (before, _stranger) = (terms(&group).await[0], keep_calling(&group, 0..KEYS));
