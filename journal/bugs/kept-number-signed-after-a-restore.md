@@ -15,6 +15,9 @@ call `confirm_names` or `adopt_names`.
 
 **What failed on the way:** Taking the newest listings as the meaning would let a program that only reads prices lose the check.
 
+An independent check then found that the first fix also refused a keeper's revocation, and left a running Python client no way to use the
+numbers in its own positions. Revocations are now not checked, and Python has `adopt_names` too.
+
 **Test:** `a_kept_number_is_not_signed_once_it_has_gone_to_another_market`,
 `a_running_client_does_not_find_an_asset_by_a_number_that_has_gone_to_another` and
 `test_a_number_that_a_program_has_kept_is_not_signed_for_another`.

@@ -364,3 +364,13 @@ def test_a_slow_answer_is_not_given_up_because_the_last_gateway_is_down(start_ga
     down.answers[f"{ACCOUNT}/collateral"] = 502, {}, b""
     with Client([first.url, second.url, down.url], KEY, patience=2) as client:
         assert client.collateral().ledgers[1].error == "ferrow is silent"
+
+
+def test_a_list_from_a_history_that_is_not_current_comes_with_a_warning(gateway):
+    class Pages(dict):
+        def __missing__(self, path):
+            return 200, {"tidewater-history-only": "true"}, json.dumps(page(7)).encode()
+
+    gateway.answers = Pages()
+    with Client(gateway.url, KEY) as client, pytest.warns(RuntimeWarning, match="may be missing"):
+        assert [it.block for it in client.history()] == [7]

@@ -56,7 +56,9 @@ def test_a_number_that_a_program_has_kept_is_not_signed_for_another(gateway, set
             with pytest.raises(Refused, match="market 1 is now PEPE, and no longer DOGE"):
                 use()
         client.order(orders.place(2, "buy", 1, 1))
-    assert ordered(gateway) == [1, 1, 2]
+        client.adopt_names()
+        client.order(orders.place(client.market(1), "buy", 1, 1))
+    assert ordered(gateway) == [1, 1, 2, 1]
 
 
 def test_a_number_means_what_the_file_says_even_to_a_new_client(gateway, file):

@@ -87,6 +87,7 @@ class Client:
     preview = _call(AsyncClient.preview)
     preview_release = _call(AsyncClient.preview_release)
     listings = _call(AsyncClient.listings)
+    adopt_names = _call(AsyncClient.adopt_names)
     market = _call(AsyncClient.market)
     asset = _call(AsyncClient.asset)
     book = _call(AsyncClient.book)

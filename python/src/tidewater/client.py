@@ -266,6 +266,10 @@ class AsyncClient:
     async def listings(self) -> models.Listings:
         return await self._directory.listings()
 
+    async def adopt_names(self) -> None:
+        """After a restore: takes every bare id, such as a position's, to mean what it now does."""
+        await self._directory.adopt_names()
+
     async def market(self, name: str | int) -> models.Market:
         """A market's terms, by name or id. They may be as old as the last call of `listings`."""
         return await self._directory.market(name)

@@ -83,6 +83,10 @@ class Directory:
         self._note_names(0, asked, _by_id(markets, assets))
         return listings
 
+    async def adopt_names(self) -> None:
+        await self.listings()
+        self._first_names |= self._names[0][1]
+
     async def market(self, name: str | int) -> Market:
         return await self._find("market", name, lambda it: [m.market for m in it.markets])
 
@@ -154,7 +158,7 @@ class Directory:
     def _check_name(self, kind: Kind, id: int, name: str) -> None:
         meant = id.name if isinstance(id, NamedId) else self._first_names.get((kind, id), name)
         if name.lower() != meant.lower():
-            message = f"{kind} {id} is now {name}, and no longer {meant}; look it up by its name"
+            message = f"{kind} {id} is now {name}, and no longer {meant}; see `adopt_names`"
             raise Refused({"code": f"unknown_{kind}", "message": message})
 
     async def _names_at(self, ledger: int) -> dict[tuple[Kind, int], str]:

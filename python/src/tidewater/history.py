@@ -63,11 +63,16 @@ class Pages(Generic[Item]):
         self._before: int | None = None
         self._gaps: list[Gap] | None = None
         self.is_finished = False
+        self._may_be_short = False
 
     async def items(self, on_gap: OnGap, undone: bool = False) -> AsyncGenerator[Item, None]:
         """Every item, newest first, with each gap reported in its place."""
         while not self.is_finished:
-            for item in await self.next():
+            is_newest, page = self._before is None, await self.next()
+            if is_newest and self._may_be_short:
+                message = "no gateway's history is current, so the newest entries may be missing"
+                warnings.warn(message, RuntimeWarning, stacklevel=1)
+            for item in page:
                 # The block of an undone entry says nothing about its place among the others.
                 for gap in [] if item.undone else self.take_gaps(newer_than=item):
                     on_gap(gap)
@@ -80,7 +85,8 @@ class Pages(Generic[Item]):
         query = {"limit": limit, **self._query, "before": self._before}
         given = {name: value for name, value in query.items() if value is not None}
         path = f"{self._path}?{urlencode(given)}"
-        self.gateway, page = await self._transport.call(path, self._read, gateway=self.gateway)
+        answer = await self._transport.call(path, self._read, gateway=self.gateway)
+        self.gateway, page, self._may_be_short = answer
         self._before, self.is_finished = page["next"], page["next"] is None
         if self._gaps is None:
             self._gaps = [
@@ -105,13 +111,15 @@ class Pages(Generic[Item]):
         is_venues = self._query.get("kind", "fill") not in KINDS_ON_EVERY_LEDGER
         return [it for it in page["coverage"] if it["ledger"] == 0 or not is_venues]
 
-    async def _read(self, gateway: str, response: aiohttp.ClientResponse) -> tuple[str, Json]:
+    async def _read(self, gateway: str, response: aiohttp.ClientResponse) -> tuple[str, Json, bool]:
         page = await read_json(response, "items")
         if response.headers.get(STORED_ONLY_HEADER) != "true":
-            return gateway, page
+            return gateway, page, False
         if self._must_be_current:
             raise Unreachable("it cannot hear the venue, so its list may be short")
-        raise Incomplete((gateway, page), sum(it.get("stamp", 0) for it in self._coverage(page)))
+        raise Incomplete(
+            (gateway, page, True), sum(it.get("stamp", 0) for it in self._coverage(page))
+        )
 
 
 async def write_statement(

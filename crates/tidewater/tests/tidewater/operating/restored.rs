@@ -74,6 +74,9 @@ async fn a_running_client_does_not_find_an_asset_by_a_number_that_has_gone_to_an
         issuer.mint(id, issuer.key(), Amount::whole(1)).await
     };
     assert_eq!(mint().await, Err(Refusal::UnknownAsset { asset: id }.into()));
+    let (owner, revoke) =
+        (SecretKey::from_phrase("ann"), Action::ApproveKeeper { asset: id, terms: None });
+    rig.ledger(SALTMARSH).sign(&owner, revoke).await.unwrap();
     assert_eq!(find("GOLD").await, None);
     assert_eq!(find("SILVER").await.unwrap().id, id);
     // The number is signed again, and the ledger holds mints until its link is repaired.
