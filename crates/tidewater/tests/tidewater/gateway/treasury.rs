@@ -178,6 +178,8 @@ async fn the_keeper_renews_and_tops_up_until_its_budget_is_spent() {
     let locked = async || alice.holdings(SALTMARSH).await.unwrap().liens[0].locked;
     rig.move_price(Price::whole(94)).await;
     becomes(Amount(155_561_225), locked).await;
+    // Without that top-up, the next fall would be a breach.
+    becomes(Amount(205_561_225), || claimed(&alice)).await;
     rig.move_price(Price::whole(88)).await;
     becomes(Amount::whole(200), locked).await;
     keeper.kill().await.unwrap();
