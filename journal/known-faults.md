@@ -1,7 +1,7 @@
 # What became of the faults that were known at `708256d`
 
 Two independent readings of that release listed its admitted limits (W), the faults in its journal (J), and the pages that contradicted each other
-(X for the core, E for clients and tools). This is a third reading, of the code, tests and docs after the fixes. Nothing was run for it.
+(X for the core, E for clients and tools). This is a third reading, of the code, tests and docs after the fixes.
 A name in brackets is a file in [bugs](bugs), which names the test.
 
 *Granted* means that the project's brief allows it. *Known issue* means that an attempt failed, or that no fix exists. *Not settled* means neither.
@@ -14,7 +14,7 @@ A name in brackets is a file in [bugs](bugs), which names the test.
 | W3, J4, J18 | One peer's word for a snapshot's signers | Fixed | (snapshot-signers-on-one-peers-word). Two narrower cases are known issues (retired-operators-mislead-an-empty-replica, operators-replaced-before-upgrade) |
 | W4, J29 | A long outage frees a debtor | Granted | Collateral returns at expiry if no seizure is proven (outage-outlasts-a-lien) |
 | W5, J6 | Clocks that go back hide an outage | Known issue | Narrowed to a power cut, a dark link and half a window. What is left is a choice: ending credit after every unmeasured outage would keep P2, and close out sound traders whose relays return late (clocks-back-credit-outlives-lien) |
-| W6, J19 | An old file finds no ledger after a repair | Fixed in part | The file must still list enough running replicas (founding-file-after-repair) |
+| W6, J19 | An old file finds no ledger after a repair | Fixed | For replacements from version 3 on. Earlier ones left no signatures (founding-file-after-repair) |
 | W7, J7 | MACs split the followers | Fixed | (macs-split-the-followers) |
 | W8 | A minted asset drains a pool | Known issue | Minted units look like any others, so the loss can only be capped and slowed (outflow-limit-inflated) |
 | W9, J37 | A lapse counts twice | Fixed | (lapse-counted-twice) |
@@ -25,9 +25,9 @@ A name in brackets is a file in [bugs](bugs), which names the test.
 | W14, J45 | CI times no proof | Fixed | In simulated time, with a backlog of only 0.2 s of work (no-test-held-proofs-to-two-seconds) |
 | W15, J31 | Releases fail at a change of leader | Fixed | (failover-refuses-home-releases, slow-election-refuses-home-releases) |
 | W16, J34 | 10% of orders are stale at 300 ms | Not there | Three trials had 0.9%, 0.1% and none |
-| W17 | One stale refusal excuses a drill | **Not settled** | Mended for orders that are refused for good (one-stale-refusal-excused-a-drill). But after one stale refusal, shed and unanswered ones are left out too, so a drill that sheds 70% passes |
+| W17 | One stale refusal excuses a drill | Fixed | Each now excuses one operation at most (one-stale-refusal-excused-a-drill) |
 | W18, J16 | Parts of a snapshot are unsigned | Fixed | (snapshot-label-and-blank-rows-unsigned) |
-| W19, J10 | A sudden turn to sweeps stalls everyone for 0.3 s | **Not settled** | Orders that meet ten makers are now bounded (sweeping-orders-stall-a-ledger). Those that meet a thousand are not, and their test still allows 380 ms |
+| W19, J10 | A sudden turn to sweeps stalls everyone for 0.3 s | **Not settled** | Orders that meet ten makers are now bounded (sweeping-orders-stall-a-ledger). Those that meet a thousand are not: their test allows 380 ms, and fails the earlier 300 with 344 |
 | W20, J22 | A lying gateway gets a command signed twice | Fixed | (j22-lying-gateway-in-rust). Reads, and Python with no file and one gateway, are known issues (j22-lying-gateway-in-python) |
 | W21, J28 | A dead price hides a bankruptcy | Not there | Since version 2 it is judged at the last accepted prices, as two trials showed |
 | W22 | Three old disks; a copy joins the real ledger | Granted; fixed | Only a minority of faults is promised (rehearsal-joins-real, rehearsal-folder-rolls-back-the-ledger) |
@@ -37,7 +37,7 @@ A name in brackets is a file in [bugs](bugs), which names the test.
 | W26, J9 | A read after a sleep is old | Fixed | (read-after-sleep) |
 | W27, J8 | Damage hides receipts | Fixed | (damage-hides-rows) |
 | W28 | A refused command runs later | Fixed | (w28-refused-then-runs) |
-| W29, J26 | Void orders block takers | **Not settled** | A design that would work was dropped on paper (void-orders-block-takers) |
+| W29, J26 | Void orders block takers | Known issue | Passing over them was built, and left each taker's work unbounded (void-orders-block-takers) |
 | W30, J23 | Free keys and connections get many turns | Known issue | One attempt helped and one failed (fresh-keys-delay-a-batch). The public can also fill a gateway |
 | W31, J25 | Work escapes a block's bound | Fixed | (restaging-escapes-a-blocks-bound) |
 | W31, J11 | A price's search starves liquidation | Not there | 3,000 breaches among 40,000 accounts took under 0.2 s. The rule is unchanged, and a venue that cuts only heights was not tried |
