@@ -7,17 +7,20 @@ debt at the old price, although sound collateral could have paid it later.
 
 **Cause.** Margin counted those units at the reported price, and solvency at the last accepted one. An `old` price shows no fall at all.
 
-**Cost.** Until the doubt ends, a lock in that asset opens no position and does not save its owner from a bankruptcy. Just after an outage
-it does, while its price is awaited. If the asset has collapsed meanwhile and the marks come back first, the fund can bear that one jump.
+**Fix.** Units that were locked during a doubt back no new risk, and pay only what no other claim could. Once a fall has been reported they
+are no part of solvency, so no debt can come to rest on them. They still count against a breach.
 
-**Cost.** Until the doubt ends, a lock in that asset opens no position and does not save its owner from a bankruptcy. That includes a top-up
-just after an outage, if the marks come back before its price. The second version had no exception for awaited prices, and the independent
-check of the core closed a trader with $97,980 of equity that way (script `outage-top-up-does-not-stop-a-bankruptcy`).
+**Cost.** Until the doubt ends, a lock in that asset opens no position. After a report of a fall, even a wrong one, it does not save its
+owner from a bankruptcy.
 
-**What failed on the way.** The first version valued them at the reported price, and kept a second count for units locked with no reports.
-It passed its tests, but [a wrong report](absurd-price-seizes-a-top-up.md) then cost the owner. Counting them for nothing against a breach
-too would have liquidated traders whose top-up arrived a moment before the first price after an outage.
+**What failed on the way.** The first version valued them at the reported price, and [a wrong report](absurd-price-seizes-a-top-up.md) then
+cost the owner. The second left them out of solvency in any doubt, and the third in any but the first 10 s after an outage. Independent
+checks then had a trader with $97,980 of equity closed as bankrupt, because the marks came back a second before its collateral's price
+(scripts `outage-top-up-does-not-stop-a-bankruptcy` and `top-up-in-doubt-is-bankrupt`).
+
+**Still open.** If an asset collapses while nobody reports it, a lock in it still holds a position open, and the fund bears the debt beyond
+the other collateral. The venue sees exactly what it sees of an honest top-up, and old prices must close nobody whom they could save.
 
 **Test.** `a_jump_closes_its_account_where_the_other_collateral_runs_out`,
-`it_pays_no_debt_that_other_collateral_could_pay_once_there_are_prices` and the others in crates/rules/venue/tests/venue/falls.rs. The audit
-catches each half in crates/checks/audit/tests/audit/backing.rs.
+`it_pays_no_debt_that_other_collateral_could_pay_once_there_are_prices` and the others in crates/rules/venue/tests/venue/falls.rs.
+`an_asset_that_collapsed_while_nobody_reported_it_leaves_the_fund_no_debt` is expected to fail.

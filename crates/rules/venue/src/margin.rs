@@ -144,6 +144,14 @@ impl Venue {
         markets.chain(assets).find_map(|of| self.listings.doubt_about(of))
     }
 
+    /// A link that has just gone stale, and that an account's claims or its cash may rest on.
+    pub(crate) fn briefly_stale_link(&self, id: AccountId) -> Option<LedgerId> {
+        let own = self.accounts[id].holdings.iter().map(|it| self.listings[it.asset].terms.ledger);
+        let has_cash = self.cash_share().of(self.accounts[id].cash) < self.accounts[id].cash;
+        let in_fund = self.stale_link_in_fund().filter(|_| has_cash);
+        own.chain(in_fund).find(|it| self.links.is_briefly_stale(*it))
+    }
+
     /// Whether the claims of `holding` that are far enough from expiry back new risk now.
     pub(crate) fn backs_new_risk(&self, holding: &Holding) -> bool {
         let asset = &self.listings[holding.asset];

@@ -4,7 +4,7 @@
 //! An account is closed only if it is short with the prices in doubt at their better values. Value
 //! leaves it only if it is covered at the worse.
 
-use wire::{Amount, Change, Priced, Usd};
+use wire::{Amount, Change, Usd};
 
 use crate::Venue;
 use crate::math::mul_div_floor;
@@ -27,10 +27,10 @@ pub(crate) struct Standing {
     pub excused: Usd,
     /// What seizing every claim would raise at the last accepted prices.
     pub fetch: Usd,
-    /// The part of `fetch` from units that were locked after a fall.
+    /// The part of `fetch` from units that were locked during a doubt, if a fall has been reported.
     fallen_fetch: Usd,
-    /// What more would be in `fallen_fetch`, if its price were not about to come back after an outage.
-    pub awaited_fetch: Usd,
+    /// The same if none has.
+    pub unpriced_fetch: Usd,
     /// The part of `fetch` that is on stale links.
     pub stale_fetch: Usd,
     /// How far the rest of `fetch` would fall if prices in doubt took their worse values.
@@ -124,6 +124,11 @@ impl Standing {
         (-self.solvency()).max(Usd::ZERO)
     }
 
+    /// What it owes beyond all that it did not lock during a doubt.
+    pub fn left_for_added_units(&self) -> Usd {
+        (self.unpriced_fetch - self.solvency()).max(Usd::ZERO)
+    }
+
     /// The share of `value` that stands behind `notional` of its positions.
     pub fn share_behind(&self, value: Usd, notional: Usd) -> Usd {
         Usd(mul_div_floor(value.0, notional.0, self.exposure.notional.0))
@@ -175,9 +180,9 @@ impl Venue {
         standing.credit -= fallen;
         let fetch =
             asset.fetch(claimed) - asset.fetch(asset.held_before_fall(&account.key, claimed));
-        match self.links.awaited.has_price(Priced::Asset { asset: holding.asset }) {
-            true => standing.awaited_fetch += fetch,
-            false => standing.fallen_fetch += fetch,
+        match asset.pricing.reported_low() < asset.pricing.price {
+            true => standing.fallen_fetch += fetch,
+            false => standing.unpriced_fetch += fetch,
         }
         standing.credit_at_risk += asset.credit(live) - fallen - asset.credit_low(live - added);
         standing.claims_benefit += match self.version.has(Change::BenefitOfDoubt) {

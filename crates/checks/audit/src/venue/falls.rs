@@ -1,6 +1,6 @@
 //! What is locked while its price is in doubt counts once, at the reported price if that is lower.
-//! It backs no new risk, is no part of solvency, and pays only what no other claim could. An exported
-//! state does not say which units those are, so any of the owner's may be.
+//! It backs no new risk, pays only what no other claim could, and after a reported fall is no part of
+//! solvency. An exported state does not say which units those are, so any of the owner's may be.
 
 use wire::*;
 
@@ -53,12 +53,11 @@ impl Venue {
         let (least, most) = now.solvency(self.book(account));
         let maybe: Wide =
             self.added_units(account, Lean::Maybe, |it| now.is_live(it)).map(fetch).sum();
-        let is_awaited = |it: &Held| {
-            self.may_await_a_price()
-                && self.doubts.of(Priced::Asset { asset: it.asset }) == Some(Doubt::Old)
+        let has_fallen = |it: &Held| {
+            let doubt = self.doubts.of(Priced::Asset { asset: it.asset });
+            matches!(doubt, Some(Doubt::Suspect { reported }) if reported < self.world.scene.price(it.asset))
         };
-        let surely: Wide =
-            self.added_units(account, Lean::Surely, |it| !is_awaited(it)).map(fetch).sum();
+        let surely: Wide = self.added_units(account, Lean::Surely, has_fallen).map(fetch).sum();
         (least - maybe, most - surely)
     }
 

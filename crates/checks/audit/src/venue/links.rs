@@ -32,6 +32,8 @@ pub struct Interruptions {
     wait_left: Span,
     /// For how much longer each link is awaited whenever it is not fresh.
     awaited: BTreeMap<LedgerId, Span>,
+    /// For how long each link that is stale has been.
+    stale_for: BTreeMap<LedgerId, Span>,
     /// Whether a link has frozen or been repaired during these waits, which may have ended one.
     is_disturbed: bool,
 }
@@ -68,6 +70,10 @@ impl Venue {
         it.is_disturbed &= !it.awaited.is_empty();
         for ledger in self.world.scene.ledgers() {
             let Bound { proven, upper, fresh } = self.world.scene.bound(ledger);
+            match fresh {
+                true => _ = it.stale_for.remove(&ledger),
+                false => it.stale_for.entry(ledger).or_default().0 += used,
+            }
             if is_interrupted && record.block.version >= Version::V3 && fresh {
                 let heights = proven.plus(2).until(upper.unwrap_or_default());
                 let lag = heights.saturating_mul(self.world.protocol.pace.0).min(stale_after.0);
@@ -104,7 +110,7 @@ impl Venue {
 
     fn is_awaited(&self, ledger: LedgerId, lean: Lean) -> bool {
         let (it, bound) = (&self.interruptions, self.world.scene.bound(ledger));
-        if !self.is_v3() || bound.fresh || bound.upper.is_none() {
+        if !self.is_v3() || bound.fresh || bound.upper.is_none() && lean == Lean::Surely {
             return false;
         }
         let stale_after = self.world.protocol.stale_after.0;
@@ -127,6 +133,19 @@ impl Venue {
             && self.follows_outage(Lean::Maybe)
             && since_outage < self.world.terms.price_age_max
             && self.doubts.any_is_old()
+    }
+
+    /// Whether a link may have gone stale so lately that its makers and home releases are waited for.
+    pub(super) fn may_be_briefly_stale(&self) -> bool {
+        let (it, stale_after) = (&self.interruptions, self.world.protocol.stale_after.0);
+        let most = self.outage_wait().0.min(2 * stale_after);
+        let is_brief = |ledger| it.stale_for.get(&ledger).is_none_or(|it| it.0 <= most);
+        self.is_v3()
+            && self
+                .world
+                .scene
+                .ledgers()
+                .any(|it| !self.world.scene.bound(it).fresh && is_brief(it))
     }
 
     /// Whether a link is neither fresh nor awaited.

@@ -79,10 +79,15 @@ impl Venue {
         }
         let may_wait = self.awaits_a_link(Lean::Maybe)
             || self.may_await_a_price()
+            || self.may_be_briefly_stale()
             || !self.block.has_room
             || answers.values().any(|count| *count > 0);
         let may_wait = may_wait && self.is_v3();
         self.requests.are_known |= !may_wait;
+        // One that the audit has seen may be waiting for any link or price that is missing.
+        let is_stale = |ledger| !self.world.scene.bound(ledger).fresh;
+        let lacks_any = self.doubts.any_is_old() || self.world.scene.ledgers().any(is_stale);
+        let may_wait = may_wait || lacks_any && self.is_v3();
         let Requests { waiting, answered, .. } = &mut self.requests;
         answers
             .into_iter()

@@ -1,9 +1,9 @@
 //! Collateral that is locked while its price is in doubt, and so may have fallen.
 //!
 //! The old price stays in force for what an account held already. Whatever it adds has no price to go
-//! by: anyone could buy more at the true one, and the reported one may be a mistake. So no debt may
-//! come to rest on those units. They put off a liquidation, but back no new risk, are no part of
-//! solvency, and pay only what no other collateral could.
+//! by: anyone could buy more at the true one, and the reported one may be a mistake. So those units
+//! put off a liquidation, but back no new risk, and pay only what no other collateral could. Once a
+//! fall has been reported, they are no part of solvency either.
 
 use wire::{Amount, Change, Key, Usd};
 

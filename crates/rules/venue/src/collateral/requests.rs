@@ -28,8 +28,7 @@ impl Venue {
         }
         for request in inbox.iter().filter_map(|(source, message)| request_in(*source, message)) {
             let upper = self.links.upper_on_arrival(request.lien.ledger);
-            let must_wait =
-                self.links.awaited.has_any() || self.links.awaited.releases_waiting() > 0;
+            let must_wait = self.must_wait(&request) || self.links.awaited.releases_waiting() > 0;
             if !must_wait || is_late(&request, upper) {
                 self.run_home_release(context, request, upper);
                 continue;
@@ -42,7 +41,13 @@ impl Venue {
     }
 
     pub(crate) fn has_home_releases_due(&self) -> bool {
-        self.links.awaited.releases_waiting() > 0 && !self.links.awaited.has_any()
+        self.links.awaited.releases().next().is_some_and(|(_, first)| !self.must_wait(&first))
+    }
+
+    fn must_wait(&self, request: &HomeRelease) -> bool {
+        let owner = self.accounts.find(&request.owner);
+        self.links.awaited.has_any()
+            || owner.is_some_and(|id| self.briefly_stale_link(id).is_some())
     }
 
     /// A bound that falls no longer shows the time that passed while its ledger was stalled.

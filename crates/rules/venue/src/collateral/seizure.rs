@@ -130,11 +130,11 @@ impl Venue {
         Priority { price_in_doubt, link_is_dark, may_have_expired: life <= 0, life }
     }
 
-    /// Whether a holding has units that may pay. Those locked after a fall pay only a shortfall.
+    /// Whether a holding has units that may pay. Those locked during a doubt pay only what no others could.
     pub(crate) fn may_pay(&self, id: AccountId, holding: &Holding) -> bool {
         let account = &self.accounts[id];
         self.listings[holding.asset].held_before_fall(&account.key, Amount(1)) > Amount::ZERO
-            || self.last_standing(account).shortfall() > Usd::ZERO
+            || self.last_standing(account).left_for_added_units() > Usd::ZERO
     }
 
     /// Plans to take up to `most` of the claim at `place`, and returns how much.
@@ -151,7 +151,7 @@ impl Venue {
             }
         }
         if is_fallen {
-            owed = owed.min(self.last_standing(account).shortfall() - plan.fallen);
+            owed = owed.min(self.last_standing(account).left_for_added_units() - plan.fallen);
             if owed <= Usd::ZERO {
                 return Amount::ZERO;
             }

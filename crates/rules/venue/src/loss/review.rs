@@ -155,9 +155,9 @@ impl Venue {
         let rounding = Usd(parts * ROUNDING_ALLOWANCE);
         let gross = exposure.notional + exposure.maintenance + standing.fetch;
         for line in [Threshold::Breach, Threshold::Bankruptcy] {
-            // The wait for a price can end with no move.
-            let slack =
-                slack(id, account, standing, line).map(|it| it - rounding - standing.awaited_fetch);
+            // The first report of a fall takes all of that, however small the fall.
+            let slack = slack(id, account, standing, line)
+                .map(|it| it - rounding - standing.unpriced_fetch);
             self.watch.arm(id, line, slack, gross + rounding);
         }
     }

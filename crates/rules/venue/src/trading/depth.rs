@@ -36,12 +36,13 @@ impl Venue {
             side: side.opposite(),
             size: wanted,
             limit: price,
+            is_urgent: false,
         };
         self.offer(&taker, wanted, slot, price)
     }
 
-    /// Refuses a post-only order that would fill. Makers in its way that could not fill are cancelled.
-    pub(super) fn check_no_cross(
+    /// Whether an order would meet one that can fill. Makers in its way that could not are cancelled.
+    pub(super) fn would_fill(
         &mut self,
         context: &mut Context,
         id: AccountId,
@@ -49,23 +50,23 @@ impl Venue {
         limit: Price,
         own: &mut OwnOrders,
         budget: &mut Budget,
-    ) -> Result<(), Refusal> {
+    ) -> Result<bool, Refusal> {
         let taker = if self.version.has(Change::OwnOrders) { id } else { FUND };
         while let Some((price, slot)) =
             own.next(&self.listings[order.market].book, &self.orders, order.side.opposite())
             && is_within(order.side, price, limit)
         {
             let Err(change) = self.fillable(taker, slot, price, order.size) else {
-                return Err(Refusal::WouldCross);
+                return Ok(true);
             };
             if !budget.step() {
                 return Err(own.out_of_steps());
             }
             if !own.pass((price, slot), change) {
-                self.remove_maker(context, slot, change, FillKind::Order)?;
+                self.remove_maker(context, slot, change, false)?;
             }
         }
-        Ok(())
+        Ok(false)
     }
 
     /// Makes a sample of every market's premium due, unless the last round is still going on.

@@ -2,8 +2,8 @@
 
 use ledger::Context;
 use wire::{
-    FillKind, Instruction, InstructionResult, MarketId, NewOrder, OrderChange, OrderId, OrderKind,
-    OrderRef, Price, Rate, Refusal, Side, Size, Usd,
+    Change, FillKind, Instruction, InstructionResult, MarketId, NewOrder, OrderChange, OrderId,
+    OrderKind, OrderRef, Price, Rate, Refusal, Side, Size, Usd,
 };
 
 use super::amendment::Changes;
@@ -144,8 +144,17 @@ impl Venue {
         if !order.reduce_only {
             self.check_margin(id, &order, limit, replaced)?;
         }
-        if matches!(order.kind, OrderKind::PostOnly { .. }) {
-            self.check_no_cross(context, id, &order, limit, &mut own, budget)?;
+        let is_post_only = matches!(order.kind, OrderKind::PostOnly { .. });
+        // An amendment that would stop before its first fill is refused while its order is still there.
+        let is_amended = replaced.is_some() && self.version.has(Change::RefusalsCancelNothing);
+        if (is_post_only || is_amended)
+            && self.would_fill(context, id, &order, limit, &mut own, budget)?
+        {
+            if is_post_only {
+                return Err(Refusal::WouldCross);
+            } else if budget.is_spent() {
+                return Err(own.out_of_steps());
+            }
         }
         Ok(Admitted { ticket, limit, own })
     }
@@ -229,7 +238,8 @@ impl Venue {
     ) -> (Ticket, Taken) {
         let NewOrder { market, side, size, reduce_only, client_id, .. } = ticket.order;
         let order = Some((ticket.id, client_id));
-        let taker = Taker { id, order, kind: FillKind::Order, market, side, size, limit };
+        let taker =
+            Taker { id, order, kind: FillKind::Order, market, side, size, limit, is_urgent: false };
         let mut taken = self.take_past(context, &taker, &mut own, budget);
         let filled = ticket.filled + taken.filled;
         let rest = Ticket { filled, ..ticket.with_size(size - taken.filled) };

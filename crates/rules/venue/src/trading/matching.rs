@@ -32,6 +32,8 @@ pub(crate) struct Taker {
     pub side: Side,
     pub size: Size,
     pub limit: Price,
+    /// Whether it is a forced close that cannot wait for a link that has just gone stale.
+    pub is_urgent: bool,
 }
 
 #[derive(Default)]
@@ -102,7 +104,7 @@ impl Venue {
             let deal = match self.offer(taker, wanted, slot, price) {
                 Ok(Offer { deal, .. }) => deal,
                 Err(change) if own.pass((price, slot), change) => continue,
-                Err(change) => match self.remove_maker(context, slot, change, taker.kind) {
+                Err(change) => match self.remove_maker(context, slot, change, taker.is_urgent) {
                     Ok(()) => continue,
                     Err(refusal) => {
                         taken.stopped = Some(refusal);
@@ -143,21 +145,17 @@ impl Venue {
     }
 
     /// Cancels a resting order that could not fill, unless it may lack only what the venue is about
-    /// to learn: an awaited link or price, or the debts that a survey has yet to count. Only a forced
-    /// close, which never waits for a relay, cancels one whose link has just gone stale.
+    /// to learn: an awaited link or price, or the debts that a survey has yet to count. Only a close
+    /// that `is_urgent` cancels one whose link has just gone stale.
     pub(super) fn remove_maker(
         &mut self,
         context: &mut Context,
         slot: Slot,
         change: OrderChange,
-        met_by: FillKind,
+        is_urgent: bool,
     ) -> Result<(), Refusal> {
-        if change == OrderChange::LinkStale && met_by == FillKind::Order {
-            let holdings = self.accounts[self.orders[slot].account].holdings.iter();
-            let ledgers = holdings.map(|it| self.listings[it.asset].terms.ledger);
-            let stale = ledgers
-                .chain(self.stale_link_in_fund())
-                .find(|it| self.links.is_briefly_stale(*it));
+        if change == OrderChange::LinkStale && !is_urgent {
+            let stale = self.briefly_stale_link(self.orders[slot].account);
             stale.map_or(Ok(()), |ledger| Err(Refusal::LinkStale { ledger }))?;
         }
         if matches!(change, OrderChange::LinkStale | OrderChange::PricesStale) {

@@ -124,6 +124,39 @@ fn a_collateral_ledger_that_replaces_a_sick_leader_costs_no_maker_its_orders() {
 }
 
 #[test]
+fn a_mild_breach_and_a_home_release_wait_for_a_link_that_has_just_gone_stale() {
+    for (mark, left, orders) in [("93.5", "1000", 20), ("92", "0", 0)] {
+        let mut desk = long_over_a_book();
+        desk.set_link(FERRO, false);
+        desk.mark(mark);
+        desk.wait(Span::seconds(2));
+        assert_eq!((desk.position('A'), desk.account('M').orders.len()), (n(left), orders));
+        hear_echoes(&mut desk);
+        desk.finish_work();
+        assert_eq!(desk.position('A'), n("0"));
+    }
+
+    let mut desk = usual().with_long(FERRO, "25000", "1000", DAY);
+    let lien = desk.account('A').claims[0].lien;
+    desk.set_link(FERRO, false);
+    ask_at_home(&mut desk, lien, "10", minutes(1));
+    desk.wait(Span::seconds(2));
+    hear_echoes(&mut desk);
+    assert_eq!((desk.dropped(lien), refusals(&desk)), (n("10"), vec![]));
+}
+
+#[test]
+fn an_amendment_that_meets_a_spared_maker_is_refused_and_leaves_its_order() {
+    let mut desk = long_over_a_book();
+    desk.mark("96");
+    let (order, ..) = desk.place('A', limit(Sell, "1", "99")).unwrap();
+    let before = desk.account('A').orders;
+    desk.set_link(FERRO, false);
+    assert_eq!(code(desk.instruct('A', crate::orders::amend(order, "1", "91.9"))), "link_stale");
+    assert_eq!(desk.account('A').orders, before);
+}
+
+#[test]
 fn elections_cannot_keep_a_dead_link_awaited() {
     let mut desk = long_over_a_book();
     desk.marks[0] = n("92");
