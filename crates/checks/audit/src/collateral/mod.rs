@@ -36,6 +36,8 @@ pub struct Collateral {
     /// A ledger that was upgraded counts payouts only from the venue's marker on.
     counts_payouts: bool,
     #[borsh(skip)]
+    top_ups: repair::TopUps,
+    #[borsh(skip)]
     changed: Changed,
 }
 
@@ -80,6 +82,7 @@ impl Collateral {
             last_return: Height(0),
             totals: Tally::default(),
             counts_payouts: true,
+            top_ups: repair::TopUps::NotRestored,
             changed: Changed::default(),
         }
     }
@@ -87,7 +90,7 @@ impl Collateral {
     pub fn read_v1(bytes: &mut &[u8]) -> std::io::Result<Self> {
         let (id, protocol, block, height, assets, free, liens, by_expiry, newest_lien, last_return) =
             BorshDeserialize::deserialize(bytes)?;
-        let (keepers, totals, counts_payouts, changed) = Default::default();
+        let (keepers, totals, counts_payouts, top_ups, changed) = Default::default();
         Ok(Self {
             id,
             protocol,
@@ -102,6 +105,7 @@ impl Collateral {
             last_return,
             totals,
             counts_payouts,
+            top_ups,
             changed,
         })
     }
@@ -137,6 +141,7 @@ impl Collateral {
         if is_repaired == Some(true) {
             self.check_statement(repair::statement_in(&block.record.effects.sent), out);
         }
+        self.top_ups.follow(block.record, is_repaired == Some(true));
         for (_, message) in &block.arrived {
             self.apply_message(message, out);
         }

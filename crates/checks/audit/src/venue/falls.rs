@@ -7,7 +7,7 @@ use wire::*;
 use super::Venue;
 use super::account::{Book, Held};
 use super::links::Lean;
-use super::margin::Counting;
+use super::margin::{Counting, Scene};
 use crate::Map;
 use crate::report::{Findings, require};
 use crate::wide::{Wide, ZERO, wide};
@@ -24,6 +24,16 @@ impl Venue {
         }
     }
 
+    /// How many of an account's units keep the old price, if the audit can tell.
+    pub(super) fn held_before_fall(&self, account: Key, asset: AssetId) -> Option<Amount> {
+        let has_added_none = || {
+            self.doubts.was_seen_to_begin(Priced::Asset { asset })
+                || self.fallen_price(self.book(account), asset).is_none()
+        };
+        let known = self.doubts.held_before.get(&(asset, account)).copied();
+        known.unwrap_or_else(|| has_added_none().then_some(Amount(u64::MAX)))
+    }
+
     /// The units of each asset that an account has added during a doubt, among its claims that count.
     fn added_units(
         &self,
@@ -37,11 +47,10 @@ impl Venue {
             *sum = sum.saturating_add(claim.amount.0);
         }
         units.into_iter().map(move |(asset, units)| {
-            let may_be_added = lean == Lean::Maybe && self.fallen_price(book, asset).is_some();
-            let added = match self.doubts.held_before.get(&(asset, account)) {
-                Some(Some(held)) => units.saturating_sub(held.0),
-                _ if may_be_added => units,
-                _ => 0,
+            let added = match self.held_before_fall(account, asset) {
+                Some(held) => units.saturating_sub(held.0),
+                None if lean == Lean::Maybe => units,
+                None => 0,
             };
             (asset, Amount(added))
         })
@@ -61,12 +70,16 @@ impl Venue {
         (least - maybe, most - surely)
     }
 
-    /// The part of an account's credit at the worse values that is surely from added units.
-    pub(super) fn added_credit(&self, account: Key, counting: Counting) -> Wide {
-        let Some(worse) = self.worse_scene(self.book(account)) else { return ZERO };
-        let then = self.world.under(&worse);
-        let added =
-            self.added_units(account, Lean::Surely, |it| then.counts(it.lien, it.expiry, counting));
+    /// The part of an account's credit under `scene` that is from added units.
+    pub(super) fn added_credit(
+        &self,
+        account: Key,
+        scene: &Scene,
+        counting: Counting,
+        lean: Lean,
+    ) -> Wide {
+        let then = self.world.under(scene);
+        let added = self.added_units(account, lean, |it| then.counts(it.lien, it.expiry, counting));
         added.map(|(asset, units)| then.after_haircut(asset, units)).sum()
     }
 

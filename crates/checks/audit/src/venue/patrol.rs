@@ -183,7 +183,8 @@ impl Venue {
             Duty::Close => self.can_be_closed(book),
             Duty::SeizeBeforeExpiry => {
                 // What was locked after a fall pays only a shortfall.
-                let is_old = |it: &Held| self.fallen_price(book, it.asset).is_none();
+                let is_old =
+                    |it: &Held| self.held_before_fall(account, it.asset) > Some(Amount::ZERO);
                 self.owes_before_expiry(book)
                     && (self.ending_claims(book).any(is_old)
                         || self.solvency(account).1 < -book.rounding())

@@ -76,13 +76,9 @@ impl Venue {
         let owed = -self.world.now().standing(book).balance();
         let most = if self.may_be_last(claim, reason) {
             let gap = self.may_pay_margin(account, claim).then(|| {
-                let mut scene = self.reported_scene(book, claim.asset);
-                let added =
-                    book.claims.iter().filter(|it| self.fallen_price(book, it.asset).is_some());
-                added.for_each(|it| {
-                    *scene.price_mut(Priced::Asset { asset: it.asset }) = Price::ZERO
-                });
+                let scene = self.reported_scene(book, claim.asset);
                 self.gap_under(book, &scene)
+                    + self.added_credit(account, &scene, Counting::Credit, Lean::Maybe)
             });
             let unconfirmed = match self.is_dark(claim.lien.ledger, Lean::Surely) {
                 true => ZERO,

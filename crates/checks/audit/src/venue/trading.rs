@@ -269,9 +269,10 @@ impl Venue {
         let now = worse.as_ref().map_or(now, |scene| self.world.under(scene));
         let standing = if worse.is_some() { now.standing(book) } else { standing };
         let balance = standing.without_gain() + self.cash_due(account);
-        let cover = |counting| {
-            now.cover(book, balance - self.added_credit(account, counting), needed, counting)
+        let added = |counting| {
+            worse.as_ref().map_or(ZERO, |it| self.added_credit(account, it, counting, Lean::Surely))
         };
+        let cover = |counting| now.cover(book, balance - added(counting), needed, counting);
         let is_enough = |cover| cover + book.rounding() >= needed;
         let had = cover(Counting::Backing);
         if is_enough(had) {

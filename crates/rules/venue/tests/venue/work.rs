@@ -121,9 +121,10 @@ fn restaging(expiries: u64) -> (usize, u32) {
 
 #[test]
 fn one_accounts_restaging_stays_within_the_allowance_however_many_expiries_it_has() {
-    for (told, steps) in [1, 6_400, 12_800].map(restaging) {
+    for (told, steps) in [6_400, 12_800].map(restaging) {
         assert!(told >= 45 && steps <= 100, "{told} claims were told in {steps} steps");
     }
+    assert_eq!(restaging(1), (60, 60));
 }
 
 #[test]
