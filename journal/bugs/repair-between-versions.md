@@ -10,8 +10,9 @@ had not run its half. The older program also refused the newer one's file.
 **Fix:** `plan-repair` asks both ledgers which version they run. If either runs version 2, it takes the next epoch, and writes that ledger's half as version 2
 does. `evidence` says when two halves came from different plans.
 
-**Cost:** Between versions, a repair has no room for a rotation by another link's repair, as under version 2.
+**Cost:** Between versions, a repair has no room for a rotation by another link's repair, so an upgraded venue must suspend the link first.
 
-**What failed on the way:** Nothing.
+**What failed on the way:** At first it did not require that. The independent attempt to break this fix repaired two open links with the same cards.
+The first half used up the second's epoch, and that link froze. `plan-repair` now refuses such a plan.
 
 **Test:** `a_repair_with_a_party_on_version_2_is_planned_as_that_version_does` in `tidewater`.

@@ -102,7 +102,7 @@ pub async fn plan(
     ends: &[End; 2],
     cards: &[Card],
     cash_max: Usd,
-    has_version_2: bool,
+    run_version_2: [bool; 2],
 ) -> Result<[Repair; 2]> {
     let [venue, home] = ends;
     Refusal::unless(cash_max >= Usd::ZERO, "the limit on cash cannot be negative")?;
@@ -114,7 +114,14 @@ pub async fn plan(
     } else {
         venue.require_new(&venue_keys)?;
         home.require_new(&home_keys)?;
-        let ahead = if has_version_2 { 1 } else { EPOCHS_AHEAD };
+        // Version 2 takes the very next epoch, which another link's repair could use up on this one.
+        let may_be_rotated = venue.link.frozen.is_none() && venue.view.links.len() > 1;
+        let cause = format_args!(
+            "{} runs version 2, so the venue's operators must first propose `suspend-link`",
+            home.ledger.name()
+        );
+        Refusal::unless(!(run_version_2 == [false, true] && may_be_rotated), cause)?;
+        let ahead = if run_version_2.contains(&true) { 1 } else { EPOCHS_AHEAD };
         venue.last_epoch().max(home.last_epoch()).saturating_add(ahead)
     };
     let half = |end: &End, own_keys, peer_keys| Repair {

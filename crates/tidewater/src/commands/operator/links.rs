@@ -152,7 +152,7 @@ impl PlanRepair {
         files::require_absent(&self.out)?;
         let (cards, ends) = (read_cards(&self.cards)?, self.link.ends().await?);
         let are_old = [ends[0].runs_version_2().await?, ends[1].runs_version_2().await?];
-        let halves = repair::plan(&ends, &cards, self.cash_max, are_old.contains(&true)).await?;
+        let halves = repair::plan(&ends, &cards, self.cash_max, are_old).await?;
         let (at_stake, limit) = (repair::cash_at_stake(&ends).await?, self.cash_max);
         cluster::files::create_folder(&self.out)?;
         let mut text =

@@ -2,11 +2,12 @@
 
 use client::{Placed, Trader};
 use serde_json::json;
+use tokio::time::timeout;
 use wire::*;
 
 use super::preview::preview;
-use super::{Signer, names};
-use crate::failure::Outcome;
+use super::{READ_WAIT, Signer, names};
+use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 
 /// A signer that may be another account's agent.
@@ -84,7 +85,7 @@ impl Order {
                 Action::Trade { account: None, instructions: vec![Instruction::Place { order }] };
             return preview(&trader, action, output).await;
         }
-        report(trader.place(order).await?, order.size, output)
+        report(judge(&trader, trader.place(order).await).await?, order.size, output)
     }
 
     fn in_market(&self, market: MarketId) -> NewOrder {
@@ -103,6 +104,18 @@ impl Order {
         let Self { size, reduce_only, client_id, .. } = *self;
         NewOrder { market, side, size, kind, reduce_only, trigger, client_id }
     }
+}
+
+/// A venue of version 2 cancels the orders of its own account that an order meets, even if it then
+/// refuses that order. It shows itself by being unable to read a later query.
+async fn judge(trader: &Trader, sent: client::Result<Placed>) -> Outcome<Placed> {
+    let Err(client::Error::Refused(refusal)) = sent else { return Ok(sent?) };
+    let later_query = timeout(READ_WAIT, trader.client().venue().link_keys()).await;
+    if let Ok(Err(client::Error::Refused(Refusal::Malformed { .. }))) = later_query {
+        let note = "The venue runs version 2, so this may have cancelled orders of your own";
+        return Err(Failure::unknown(refusal.code(), format_args!("{refusal}. {note}")));
+    }
+    Err(refusal.into())
 }
 
 fn report(placed: Placed, asked: Size, output: Output) -> Outcome {
@@ -150,9 +163,10 @@ impl Amend {
         let trader = self.dealer.trader()?;
         let Self { order, price, total, trigger, size, .. } = self;
         let placed = match price.zip(size) {
-            Some((price, size)) => trader.amend(order, price, size).await?,
-            None => trader.modify(order, price, total, trigger).await?,
+            Some((price, size)) => trader.amend(order, price, size).await,
+            None => trader.modify(order, price, total, trigger).await,
         };
+        let placed = judge(&trader, placed).await?;
         report(placed, placed.filled + placed.open, output)
     }
 }

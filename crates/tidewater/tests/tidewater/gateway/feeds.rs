@@ -270,20 +270,30 @@ async fn a_reader_whose_place_is_too_old_costs_no_other_its_updates() {
     let old = socket.next().await;
     // A replica replays 10 s.
     let mut last = mark_after(&mut socket, &old, Span::seconds(11)).await;
+    let mut sequence = old["sequence"].clone();
     drop(socket);
-    for size in 1..=5 {
+    for _ in 0..5 {
         becomes(0.0, || web.metric("topics")).await;
         persist(|| alice.place(limit(Side::Buy, 1, 99))).await.unwrap();
         let mut socket = web.socket_at("/v1/feeds").await;
         for (id, at) in [(8, json!({"block": 1, "stamp": 1})), (7, last)] {
-            let resume = json!({"sequence": size - 1, "block": at["block"], "stamp": at["stamp"]});
+            let resume = json!({"sequence": sequence, "block": at["block"], "stamp": at["stamp"]});
             socket
                 .send(json!({"type": "subscribe", "id": id, "topic": book(), "resume": resume}))
                 .await;
         }
-        let mut firsts = [socket.next().await, socket.next().await];
-        firsts.sort_by_key(|it| it["id"].as_u64());
-        assert_eq!([&firsts[0]["type"], &firsts[1]["type"]], ["update", "snapshot"]);
+        // One reader may get several updates before the other's snapshot.
+        let mut firsts = [Value::Null, Value::Null];
+        while firsts.contains(&Value::Null) {
+            let item = socket.next().await;
+            let first = &mut firsts[usize::from(item["id"] == 8)];
+            if first.is_null() {
+                *first = item;
+            }
+        }
+        assert_eq!([&firsts[0]["type"], &firsts[1]["type"]], ["update", "snapshot"], "{firsts:?}");
+        assert_eq!(firsts[0]["sequence"], sequence.as_u64().unwrap() + 1);
+        sequence = firsts[0]["sequence"].clone();
         last = json!({"block": firsts[0]["at"]["number"], "stamp": firsts[0]["at"]["stamp"]});
     }
     rig.finish().await;

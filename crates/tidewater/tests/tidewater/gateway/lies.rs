@@ -279,3 +279,18 @@ async fn a_refusal_is_signed_by_whichever_replica_the_file_still_lists() {
         becomes("funds_short", pay).await;
     }
 }
+
+#[tokio::test]
+async fn an_order_that_version_2_refuses_is_not_said_to_have_changed_nothing() {
+    let rig = Rig::start().await;
+    let as_version_2 = Liar::start(&rig, |response| {
+        if let Response::View { view: View::LinkKeys(_), .. } = response {
+            *response = Response::Refused(Refusal::Malformed { cause: "unknown query".into() });
+        }
+    })
+    .await;
+    rig.shell.text("keys new").await;
+    let order = format!("order buy BTC 1 --gateway {}", as_version_2.address);
+    becomes(Some(4), async || rig.shell.run(&order).await.status.code()).await;
+    assert_eq!(rig.shell.run("order buy BTC 1").await.status.code(), Some(1));
+}

@@ -371,7 +371,7 @@ async fn a_history_and_feeds_go_on_by_themselves_after_the_venue_is_restored() {
 #[tokio::test]
 async fn a_repair_with_a_party_on_version_2_is_planned_as_that_version_does() {
     use operations::repair::{self, End};
-    let rig = Rig::start().await;
+    let rig = Rig::with(|plan| plan.collateral_ledgers = 2).await;
     let make_key = r#"tidewater operator new-link-key --keys "$KEYS" --out "$LEDGER-$SEAT.card""#;
     let mut cards = vec![];
     for (ledger, seat) in [VENUE, SALTMARSH].into_iter().flat_map(|it| (0..5).map(move |n| (it, n)))
@@ -382,8 +382,10 @@ async fn a_repair_with_a_party_on_version_2_is_planned_as_that_version_does() {
     }
     let ends = End::both(rig.ledger(VENUE), rig.ledger(SALTMARSH)).await.unwrap();
     assert!(!ends[1].runs_version_2().await.unwrap());
-    let [own, _] = repair::plan(&ends, &cards, Usd::ZERO, false).await.unwrap();
-    let [_, old] = repair::plan(&ends, &cards, Usd::ZERO, true).await.unwrap();
+    let [own, _] = repair::plan(&ends, &cards, Usd::ZERO, [false; 2]).await.unwrap();
+    let open = repair::plan(&ends, &cards, Usd::ZERO, [false, true]).await.unwrap_err();
+    assert!(open.to_string().contains("suspend-link"), "{open}");
+    let [_, old] = repair::plan(&ends, &cards, Usd::ZERO, [true, false]).await.unwrap();
     assert_eq!((own.epoch, old.epoch), (100, 1));
     let path = rig.shell.path().join("half.json");
     repair::write_half(&path, None, &old).unwrap();

@@ -56,8 +56,9 @@ struct Column {
     change: Option<(String, String)>,
 }
 
-/// Whether a cell could be a market's name, such as `Ether` or `1INCH`, but not `1.2K` or a date.
+/// Whether a cell could be a market's name, such as `Ether`, `1INCH` or `^GSPC`, but not `1.2K` or a date.
 fn is_name(cell: &str) -> bool {
+    let cell = cell.trim_start_matches(|c: char| c.is_ascii_punctuation());
     let letters =
         cell.trim_start_matches(char::is_numeric).chars().take_while(|c| c.is_alphabetic());
     let is_time = |order: &DateOrder| TimeReader::new(*order).read(cell).is_ok();

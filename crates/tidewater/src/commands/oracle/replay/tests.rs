@@ -118,7 +118,13 @@ fn a_file_that_mixes_two_markets_of_much_the_same_price_is_refused() {
         |heading| read(&format!("time,{heading},price\n1,Bitcoin,90\n2,Ether,80\n"), &btc());
     assert!(read_under("symbol").unwrap_err().contains("there are rows for both"));
     assert!(read_under("wer").is_err(), "two markets were read as one");
-    for names in [["Bitcoin Cash", "Ether Classic"], ["1INCH", "XRP"], ["NYSE:A", "NYSE:B"]] {
+    for names in [
+        ["Bitcoin Cash", "Ether Classic"],
+        ["1INCH", "XRP"],
+        ["NYSE:A", "NYSE:B"],
+        [".BXBT", ".BETH"],
+        ["/ES", "^GSPC"],
+    ] {
         let text = format!("1760128200,5,9,1,6,{}\n1760128260,5,9,1,6,{}\n", names[0], names[1]);
         assert!(read(&text, &btc()).unwrap_err().contains("there are rows for both"), "{text}");
     }
