@@ -25,3 +25,4 @@ numbers in its own positions. Revocations are now not checked, and Python has `a
 **Still open:** A new process that is given a bare number, with no file or one that was refreshed since, cannot know what it once meant: the
 same call is right for a program that means the new market. Nor can the ledger avoid the number, since its restored state is the same
 whatever it has forgotten.
+`test_a_number_that_was_kept_between_runs_is_not_signed_for_another` is expected to fail.

@@ -1,6 +1,7 @@
 """A restore gives out again the ids of what was listed after its backup."""
 
 import copy
+from contextlib import suppress
 
 import ccxt
 import pytest
@@ -119,3 +120,12 @@ def test_ccxt_trades_and_reports_a_symbol_by_its_present_id(gateway, settings):
         exchange.create_order("DOGE/USD:USD", "limit", "buy", 1, 1)
     exchange.close()
     assert ordered(gateway) == [3]
+
+
+@pytest.mark.xfail(strict=True, reason="a new client cannot know what a bare number once meant")
+def test_a_number_that_was_kept_between_runs_is_not_signed_for_another(gateway, settings):
+    for name in ("DOGE", "PEPE"):
+        list_later(gateway, name)
+        with Client(gateway.url, KEY) as client, suppress(Refused):
+            client.order(orders.place(1, "buy", 1, 1))
+    assert ordered(gateway) == [1]
