@@ -18,7 +18,7 @@ was counted, as when a machine's clock is reset. It then counts as 30 days on ea
 **Still open.** Wall clocks that go back by less than the time for which the machines were off. Credit can then outlive a lien on a dark link for half a window, where there was no limit.
 On real processes, with a window of 10 s and the replicas' `clock` files deleted in place of a reboot, credit lasted 5 s where it lasted 18. With clocks set back by an hour, there was none where it lasted 21 s.
 
-**Cost.** After clocks were reset, positions on a link that is not back within 30 s are closed, with no fee. After any other start with no measure of the outage, as after a power cut or the upgrade,
+**Cost.** After clocks were reset, positions on a link that is not back within 30 s are closed, with no fee. After any other start with no measure of the outage, as after a power cut,
 that happens to a link that is not back within half a window, however long its liens. Such a start waits up to a second for all five clocks. Blocks of version 3 have one more byte.
 
 One small synced write every 28 s with the default window. The notes between replicas change. If two folders move to machines that

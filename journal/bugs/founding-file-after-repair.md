@@ -15,8 +15,8 @@ also fails after a repair if the replacements predate version 3. Three replicas 
 operators in its file, as they already could with three retired link keys.
 
 **What failed on the way.** The linked ledger's word alone would have let one party redirect another's clients and replicas.
-Once the simulator replaced any seat, seed 257 hung with three founders gone. The likely cause, which was not confirmed, is that its operators could
-not finish a repair from the founding file. They now keep their file up to date, as the runbook says.
+Once the simulator replaced any seat, seed 257 hung with three founders gone. A trace at 63d188c4 shows why: only the venue's half of a repair had run, so no notice
+was accepted, and its operators could not reach the other ledger from the founding file. Given a current file, they finished the repair within a second. They now keep their file up to date, as the runbook says.
 
 **Test.** `a_client_with_the_founding_file_finds_a_ledger_that_has_moved_since_a_repair` in the replica crate.
 Also `it_does_so_even_if_all_five_have_moved` and `a_linked_ledger_that_makes_up_a_repair_leads_no_client_astray`.
