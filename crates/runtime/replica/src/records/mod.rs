@@ -344,7 +344,8 @@ impl History for Archive {
             {
                 drop(shelf::drop_torn_end(&*folder, saved));
             }
-            shelf::last_in(&*folder)
+            // The blocks of a file that cannot be read are executed again.
+            shelf::last_in(&*folder).or_else(|_| shelf::newest_in(&*folder)).ok()?
         }))
     }
 

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
 use std::sync::Arc;
 
 use host::{File, Folder};
@@ -51,7 +52,9 @@ impl Shelf {
         }
         if let Some(newest) = shelf.segments.back_mut() {
             let file = shelf.folder.open(&segment::name(newest.after))?;
-            let (number, end) = end_by(&*file, newest.size, last).unwrap_or((newest.after, 0));
+            // A file that cannot be read is left as it is, like a damaged one.
+            let sound = end_by(&*file, newest.size, last).ok().flatten();
+            let (number, end) = sound.unwrap_or((newest.after, 0));
             if number < last && newest.size > end.max(START) {
                 tracing::warn!(
                     file = segment::name(newest.after),
@@ -161,10 +164,10 @@ impl Shelf {
 /// Cuts off what cannot be read at the end of the newest file, unless that was synced with block
 /// `saved`. A shelf that is opened at a later block would take it for damage.
 pub fn drop_torn_end(folder: &dyn Folder, saved: u64) -> io::Result<()> {
-    let Some(after) = newest_in(folder) else { return Ok(()) };
+    let Some(after) = newest_in(folder)? else { return Ok(()) };
     let file = folder.open(&segment::name(after))?;
     let size = file.size()?;
-    let (number, end) = end_by(&*file, size, u64::MAX).unwrap_or((after, START));
+    let (number, end) = end_by(&*file, size, u64::MAX)?.unwrap_or((after, START));
     if number >= saved && end < size && Format::of(&*file).is_some() {
         file.resize(end)?;
         file.sync()?;
@@ -172,24 +175,32 @@ pub fn drop_torn_end(folder: &dyn Folder, saved: u64) -> io::Result<()> {
     Ok(())
 }
 
-fn newest_in(folder: &dyn Folder) -> Option<u64> {
-    folder.list().ok()?.iter().filter_map(|name| segment::parse_name(name)).max()
+/// The block that the newest file in `folder` follows.
+pub fn newest_in(folder: &dyn Folder) -> io::Result<Option<u64>> {
+    Ok(folder.list()?.iter().filter_map(|name| segment::parse_name(name)).max())
 }
 
 /// The newest block that a shelf in `folder` could be opened at and keep its records.
-pub fn last_in(folder: &dyn Folder) -> Option<u64> {
-    let after = newest_in(folder)?;
-    let newest = || {
-        let file = folder.open(&segment::name(after)).ok()?;
-        Some(end_by(&*file, file.size().ok()?, u64::MAX)?.0)
-    };
-    newest().or(Some(after))
+pub fn last_in(folder: &dyn Folder) -> io::Result<Option<u64>> {
+    let Some(after) = newest_in(folder)? else { return Ok(None) };
+    let file = folder.open(&segment::name(after))?;
+    Ok(Some(end_by(&*file, file.size()?, u64::MAX)?.map_or(after, |(number, _)| number)))
 }
 
 /// The last sound record of a file that is not past block `last`: its number, and where it ends.
-fn end_by(file: &dyn File, size: u64, last: u64) -> Option<(u64, u64)> {
-    let records = segment::read(file, START, size, size).ok()?;
-    records.take_while(|record| record.number <= last).last().map(|it| (it.number, it.end))
+fn end_by(file: &dyn File, size: u64, last: u64) -> io::Result<Option<(u64, u64)>> {
+    match segment::read(file, START, size, size) {
+        Ok(records) => {
+            Ok(records.take_while(|it| it.number <= last).last().map(|it| (it.number, it.end)))
+        }
+        Err(error) if are_gone(&error) => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
+/// Whether a failed read shows that the records are not there, so that no retry could find them.
+fn are_gone(error: &io::Error) -> bool {
+    matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
 }
 
 /// What a shelf held at one moment.
@@ -253,7 +264,6 @@ impl Contents {
         bookmark: &mut Bookmark,
         wanted: u64,
     ) -> Result<Vec<bytes::Bytes>, (u64, Option<io::Error>)> {
-        use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
         let following = self.segments.partition_point(|segment| segment.after <= bookmark.after);
         let segment = &self.segments[following.checked_sub(1).ok_or((self.oldest(), None))?];
         let place = bookmark.place.filter(|(after, _)| *after == segment.after);
@@ -265,8 +275,7 @@ impl Contents {
                 if offset < segment.size && error.kind() != NotFound {
                     tracing::warn!(%error, file = name, "cannot read records");
                 }
-                let are_gone = matches!(error.kind(), InvalidData | NotFound | UnexpectedEof);
-                (next.map_or(self.last, |next| next.after), (!are_gone).then_some(error))
+                (next.map_or(self.last, |next| next.after), Some(error).filter(|it| !are_gone(it)))
             })?;
         let (mut unseen, mut taken) = (Vec::new(), 0);
         for record in records {

@@ -54,7 +54,7 @@ impl Summaries {
 
     /// Opens them, without any past block `last`.
     fn open_through(&self, folder: Arc<dyn Folder>, last: u64) -> io::Result<Shelf> {
-        let shelf = Shelf::open(folder.clone(), 0, last_in(&*folder).unwrap_or(0))?;
+        let shelf = Shelf::open(folder.clone(), 0, last_in(&*folder)?.unwrap_or(0))?;
         if shelf.last() <= last {
             return Ok(shelf);
         }
@@ -194,6 +194,22 @@ mod tests {
             let added = Summaries::new(disk, "summaries".into(), None).add(&records.contents(), 1);
             assert_eq!(added.is_err(), is_unreadable);
         }
+    }
+
+    #[test]
+    fn summaries_that_cannot_be_read_are_not_taken_for_an_empty_file() {
+        let machine = host::simulated::World::stepped(1).machine("replica");
+        let disk = machine.start().disk;
+        let folder = disk.folder("summaries".as_ref()).unwrap();
+        let (mut shelf, mut stored) = (Shelf::open(folder.clone(), u64::MAX, 0).unwrap(), vec![]);
+        segment::put(&mut stored, 1, b"a summary");
+        shelf.append(0, 1, &stored).unwrap();
+        machine.make_unreadable(&PathBuf::from("summaries").join(segment::name(0)));
+
+        let records = Shelf::open(disk.folder("records".as_ref()).unwrap(), u64::MAX, 1).unwrap();
+        let added = Summaries::new(disk, "summaries".into(), None).add(&records.contents(), 1);
+        assert_eq!(folder.list().unwrap(), [segment::name(0)]);
+        assert!(added.is_err());
     }
 
     #[test]
