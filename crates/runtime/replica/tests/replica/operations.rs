@@ -69,6 +69,12 @@ async fn replace(group: &mut Group, place: usize) -> Operation {
     replace
 }
 
+/// Gives the operators the current deployment file, which they need while no linked ledger has a majority.
+fn refresh_file(group: &mut Group) {
+    let client = Client::new(group.host.clone(), group.seats[4].config.deployment.clone());
+    group.client = client.ledger(group.client.id()).unwrap().clone();
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_replica_is_replaced_on_a_new_address_and_the_old_one_stops() {
     let (mut group, me) = (Group::home().await, alice().public());
@@ -228,8 +234,7 @@ async fn wipe_a_founder_after_three_replacements(file: Deployment) -> Group {
     home.seats[0].kill();
     for seat in 1..KEYS - 1 {
         replace(&mut home, seat).await;
-        let client = Client::new(home.host.clone(), home.seats[4].config.deployment.clone());
-        home.client = client.ledger(HOME).unwrap().clone();
+        refresh_file(&mut home);
     }
     let replaced_at = home.metric(4, "executed_index").await;
     while home.metric(4, "snapshot_index").await <= replaced_at {
@@ -319,6 +324,7 @@ async fn two_replicas_of_a_linked_ledger_and_retired_keys_lead_no_client_astray(
     // To a client with the founding file, three newcomers look as three impostors would.
     for seat in 0..QUORUM {
         replace(&mut venue, seat).await;
+        refresh_file(&mut venue);
     }
     announce_a_stranger(&venue, 4, "link").await;
     let (file, host) = (deployment(1), home.world.machine("latecomer").start());
