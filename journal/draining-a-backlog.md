@@ -63,9 +63,24 @@ And `708256d`, with the usual weights:
   links then finish together. That shortens `drain_max`, but not `proof_p99`, since the results all wait for it.
 - **A deeper queue gains nothing.** The quorum's lag grows to 50 to 70 ms and takes the room back, so followers are as slow as the leader.
 
+## A third attempt: giving way
+
+A backlog had twelve times its weight for 3 s of work, and replicas put off their cuts while over 20,000 messages came in a second. Each pair of rows ran alternately on one machine of the same kind.
+
+| Build | `proof_p99`, s | `order_p99`, s |
+| --- | --- | --- |
+| The weight alone | 2.83, 2.41, 2.59 | 2.11, 0.67, 1.47 |
+| With cuts put off | 2.44, 1.68, 1.93 | 0.82, 0.42, 0.33 |
+| | | |
+| The same, on later rules | 2.70, 2.77, 2.74 | 1.28, 0.89, 1.44 |
+| The same, with every signature checked | 2.18, 3.21, 2.64 | 0.22, 1.79, 1.56 |
+
+That weight also took the share of liquidations and cancels, which an overload test caught. So in what is **kept**, only orders give way, and only to a backlog of 32,768 steps. That form has not been timed.
+
+Most timed proofs are results of seizures because each account is seized about fifteen times. A falling price puts it in breach again after each close, and each breach seizes first.
+A profile of the drain at a quarter of full size is flat: adding up positions takes 12% of the venue's thread, and nothing else in the rules over 7%.
+
 ## What is left to try
 
-1. Profile the first 1.6 s, and make those messages and their matching cheaper. With the weights of 24 and 32, a fifth off the whole drain might be enough.
-2. Send fewer seizures for one breach or release, which shortens both halves and the collateral ledgers' burst. It needs a versioned rule.
-3. Put off the venue's cut during a rush.
-4. Then keep the mildest rush that passes. The weights of 24 and 32, with links in turn, cost orders least, but had one run only.
+1. Time what is kept, and find whether the later rules or the machine made the second pair slower.
+2. Seize less often in a run of breaches. That needs a versioned rule, and leaves debts unseized for longer.
