@@ -15,3 +15,6 @@ units](bankruptcy-values-a-fallen-lock-at-its-old-price.md).
 of accounts, and the units would still be gone.
 
 **Test.** `it_is_never_seized_at_the_reported_price`, `it_backs_no_new_risk_and_no_release_until_the_doubt_ends`.
+
+**Still open.** A wrong report of a fall also keeps such a top-up from saving its owner from a bankruptcy (script `top-up-in-doubt-is-bankrupt`). The venue
+sees the same as in a real collapse, where counting it leaves the fund a debt. `a_wrong_report_of_a_fall_does_not_bankrupt_a_trader_who_has_topped_up` is expected to fail.

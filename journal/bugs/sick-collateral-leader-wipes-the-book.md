@@ -20,3 +20,5 @@ which an independent check showed with `sick-leader-and-a-liquidation`.
 
 **Test.** `a_collateral_ledger_that_replaces_a_sick_leader_costs_no_maker_its_orders`,
 `a_mild_breach_and_a_home_release_wait_for_a_link_that_has_just_gone_stale`.
+
+**Still open.** For a close that cannot wait, `a_deep_breach_costs_no_maker_its_orders_on_a_link_that_has_just_gone_stale` is expected to fail. Making it wait too was not tried.

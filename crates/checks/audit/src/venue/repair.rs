@@ -209,7 +209,16 @@ impl Venue {
 
     fn claims_that_differ(&self, ledger: LedgerId, stated: &Stated, height: Height) -> Found {
         let mut found = Found::new();
-        for (owner, claim) in self.unexpired_claims(ledger, Height(0)) {
+        let seized_whole = self.accounts.iter().flat_map(|(owner, book)| {
+            let seizures = book
+                .seizures
+                .iter()
+                .filter(|(it, _)| it.lien.ledger == ledger && book.claim(it.lien).is_none());
+            seizures.map(|&(Seizure { lien, asset, .. }, expiry)| {
+                (*owner, Held { lien, asset, amount: Amount::ZERO, expiry })
+            })
+        });
+        for (owner, claim) in self.unexpired_claims(ledger, Height(0)).chain(seized_whole) {
             let lien = stated
                 .liens
                 .get(&claim.lien)
@@ -220,7 +229,7 @@ impl Venue {
             let of = (owner, claim.asset, encode(&Subject::Claim { lien: claim.lien }));
             if claim.expiry <= height && lien.is_none() {
                 continue;
-            } else if claim.amount > held || is_shorter {
+            } else if claim.amount > held || is_shorter && claim.amount > Amount::ZERO {
                 found.insert(of, (claim.amount, held));
             } else if self.is_v3() {
                 let unheard = stated.unheard.as_ref().and_then(|it| it.get(&claim.lien));

@@ -93,6 +93,28 @@ fn a_lost_top_up_that_a_later_one_hides_is_a_loss() {
 }
 
 #[test]
+fn a_lost_lien_is_a_loss_even_if_all_of_it_is_being_seized() {
+    let (mut world, [long, short]) = (World::found(Span::hours(1)), ["long", "short"].map(trader));
+    world.lock(&long, COINS, 1_000, Span::hours(1));
+    world.lock(&short, COINS, 1_000, Span::hours(1));
+    let backup = world.back_up(FIRST);
+    let lien = world.lock(&long, DOLLARS, 100, Span::hours(1));
+    world.pass(2);
+    world.trade(&long, &short, 100);
+    world.marks[0] = Price::whole(95);
+    world.pass(2);
+    world.relayed[0] = (false, true);
+    world.run(VENUE, &long, Action::PayDebt { lien, value: None }).unwrap();
+    world.restore(&backup);
+    world.relayed[0] = (true, true);
+    world.repair(FIRST, NO_LIMIT);
+    for report in reports(&world) {
+        let lost = Vec::from_iter(differences(&report).iter().map(|it| (it.booked, it.stated)));
+        assert_eq!((lost, report.violations), (vec![(Amount::whole(100), Amount::ZERO)], vec![]));
+    }
+}
+
+#[test]
 fn every_lost_lien_is_listed_and_the_audit_is_then_clean() {
     let (mut world, lost) = with_lost_liens();
     for report in reports(&world) {

@@ -145,6 +145,16 @@ fn a_mild_breach_and_a_home_release_wait_for_a_link_that_has_just_gone_stale() {
     assert_eq!((desk.dropped(lien), refusals(&desk)), (n("10"), vec![]));
 }
 
+/// A known issue: a close that is near bankruptcy waits for no link.
+#[test]
+#[should_panic = "the maker lost its orders"]
+fn a_deep_breach_costs_no_maker_its_orders_on_a_link_that_has_just_gone_stale() {
+    let mut desk = long_over_a_book();
+    desk.set_link(FERRO, false);
+    desk.mark("92");
+    assert_eq!(desk.account('M').orders.len(), 20, "the maker lost its orders");
+}
+
 #[test]
 fn an_amendment_that_meets_a_spared_maker_is_refused_and_leaves_its_order() {
     let mut desk = long_over_a_book();

@@ -163,6 +163,14 @@ fn it_saves_its_owner_from_a_bankruptcy_until_a_fall_is_reported() {
     assert_eq!(desk.position('A'), n("0"));
 }
 
+/// A known issue: the venue cannot tell a wrong report from a collapse.
+#[test]
+#[should_panic = "the solvent trader was closed"]
+fn a_wrong_report_of_a_fall_does_not_bankrupt_a_trader_who_has_topped_up() {
+    let desk = jump_after_a_top_up(eth_at("100"));
+    assert_eq!(desk.position('A'), n("1000"), "the solvent trader was closed");
+}
+
 /// A known issue: the venue cannot tell it from an honest top-up, which must count.
 #[test]
 #[should_panic = "the jump left a debt"]
