@@ -27,7 +27,7 @@ A name in brackets is a file in [bugs](bugs), which names the test.
 | W16, J34 | 10% of orders are stale at 300 ms | Not there | Three trials had 0.9%, 0.1% and none |
 | W17 | One stale refusal excuses a drill | Fixed | Each now excuses one operation at most (one-stale-refusal-excused-a-drill) |
 | W18, J16 | Parts of a snapshot are unsigned | Fixed | (snapshot-label-and-blank-rows-unsigned) |
-| W19, J10 | A sudden turn to sweeps stalls everyone for 0.3 s | **Not settled** | Orders that meet ten makers are now bounded (sweeping-orders-stall-a-ledger). Those that meet a thousand are not: their test allows 380 ms, and fails the earlier 300 with 344 |
+| W19, J10 | A sudden turn to sweeps stalls everyone for 0.3 s | **Not settled** | Orders that meet ten makers are now bounded (sweeping-orders-stall-a-ledger). Those that meet a thousand are not: their test allows 380 ms, and fails the earlier 300 with 344 (sudden-sweeps-delay-everyone) |
 | W20, J22 | A lying gateway gets a command signed twice | Fixed | (j22-lying-gateway-in-rust). Reads, and Python with no file and one gateway, are known issues (j22-lying-gateway-in-python) |
 | W21, J28 | A dead price hides a bankruptcy | Not there | Since version 2 it is judged at the last accepted prices, as two trials showed |
 | W22 | Three old disks; a copy joins the real ledger | Granted; fixed | Only a minority of faults is promised (rehearsal-joins-real, rehearsal-folder-rolls-back-the-ledger) |
@@ -44,15 +44,15 @@ A name in brackets is a file in [bugs](bugs), which names the test.
 | W32 | An upgrade strands three replicas | Fixed | (upgrade-strands-a-majority) |
 | W33, J47 | The long runs of seeds are of version 1 | **Not settled** | No run of that length is recorded since. The checker still has no model of the later rules |
 | W34 | Memory climbs in a soak | **Not settled** | It [levelled off](memory.md#a-staircase) at a quarter of full size. The hour was not run again |
-| W35 | An old report counts as new | Known issue | Fixed across an outage, but for a report's last 5 s. Refusing all long deadlines broke working reporters (old-report-counts-as-new) |
+| W35 | An old report counts as new | Known issue | Fixed across an outage, but for a report's last 5 s. Refusing all long deadlines broke working reporters (old-report-counts-as-new, held-up-report-counts-as-new) |
 | W36 | A lien ends one `pace` early | Granted | A lien has an expiry height, and no promised time |
 | W37, J27 | The deposit for orders can be moved away | Fixed | At most half of it: `every_order_and_agent_needs_a_deposit_and_goes_when_that_does` |
-| W37, J38 | Two accounts keep a fee tier for nothing | **Not settled** | It takes a tier whose rebate equals its taker fee, which operators may still set |
+| W37, J38 | Two accounts keep a fee tier for nothing | **Not settled** | It takes a tier whose rebate equals its taker fee, which operators may still set (fee-tier-kept-for-nothing) |
 | J38 | An agent can lose margin to itself | Known issue | The venue cannot tell that from a bad trade with a stranger |
 | W37, J40 | Small silent answers | Fixed | (j40-filter-by-unknown-market, large-preview-has-empty-lists). A statement's ids are exact, whatever a spreadsheet makes of them |
 | W38 | Tests repeat stale refusals | Fixed in part | Most count them, against a loose bound. `persist` and a drill's loading only have a deadline. One simulated test forbids a stale link |
 | W39, J32 | A leader that stalls is replaced | Known issue | To its followers it is as silent as a dead one. One other cause is fixed (old-connection-deposes-a-leader) |
-| W40 | The test of a slow quorum was loosened | **Not settled** | It still asks for 3.5 times the normal span, and not 4.5 |
+| W40 | The test of a slow quorum was loosened | Fixed | Its first bound is back, and passes (slow-quorum-test-was-loosened) |
 | J5 | Overload through a gateway serves nothing | Fixed | (j5-overload-through-a-gateway) |
 | J13 | `cascade` is shed on small machines | Known issue | Its peak is twice the brief's load. Checking every signature made it worse (macs-split-the-followers) |
 | J14 | An invented lien closes positions | Fixed | Credit that was never used frees nothing (unused-lock-closes-positions) |

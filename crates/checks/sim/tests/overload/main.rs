@@ -100,21 +100,35 @@ fn reducing_orders_that_each_meet_ten_makers_leave_other_orders_their_half() {
     });
 }
 
+async fn turn_to_sweeps(rig: &Rig, traders: &[SecretKey]) {
+    rest(rig, 1_200, DUST).await;
+    let sweeps = rig.sign(each(traders, 300, trade(1, taking(Buy, 1_000, false)))).await;
+    // Four to a block use all the matching that the rules allow.
+    for half in sweeps.chunks(150) {
+        send(rig.connect().await, half.to_vec(), millis(1));
+    }
+}
+
 #[test]
 fn orders_that_each_sweep_a_thousand_makers_surprise_the_leader_once() {
     simulate(async |rig, traders| {
-        rest(rig, 1_200, DUST).await;
-        let sweeps = rig.sign(each(traders, 300, trade(1, taking(Buy, 1_000, false)))).await;
-        // Four to a block use all the matching that the rules allow.
-        for half in sweeps.chunks(150) {
-            send(rig.connect().await, half.to_vec(), millis(1));
-        }
+        turn_to_sweeps(rig, traders).await;
         let first = watch(rig, 500).await;
         first.require_waits(SURPRISED_WAIT_MAX);
         let then = watch(rig, 200).await;
         then.require_shares(0..200, [0, 0, 0, 45]);
         then.require_blocks(0..200, 6 + 10);
         then.require_waits(WAIT_MAX);
+    });
+}
+
+/// An open bug: `journal/bugs/sudden-sweeps-delay-everyone.md`.
+#[test]
+#[should_panic(expected = "a quiet sender waited")]
+fn a_sudden_turn_to_sweeps_delays_nobody_by_more_than_300_ms() {
+    simulate(async |rig, traders| {
+        turn_to_sweeps(rig, traders).await;
+        watch(rig, 500).await.require_waits(300);
     });
 }
 

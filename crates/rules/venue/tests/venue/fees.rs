@@ -50,6 +50,25 @@ fn a_rebate_is_at_most_the_takers_fee() {
     assert_eq!(fees(&mut desk, 'C', 'B', "100"), [n("5"), n("-3")]);
 }
 
+/// An open bug: `journal/bugs/fee-tier-kept-for-nothing.md`.
+#[test]
+#[should_panic(expected = "they kept the tier for nothing")]
+fn two_accounts_cannot_keep_a_tier_for_nothing_by_trading_with_each_other() {
+    let mut desk = desk_with(&["10000:0.0001:-0.0001"]);
+    fees(&mut desk, 'A', 'B', "50");
+    fees(&mut desk, 'B', 'A', "50");
+    let mut paid = Usd::ZERO;
+    for _ in 0..3 {
+        desk.block_after(VOLUME_PERIOD, vec![]);
+        for (taker, maker) in [('A', 'B'), ('B', 'A')] {
+            paid += fees(&mut desk, taker, maker, "50").into_iter().sum::<Usd>();
+        }
+    }
+    assert_eq!([desk.position('A'), desk.position('B')], [Size::ZERO; 2]);
+    let is_kept = desk.account('A').fee_tier.is_some();
+    assert!(!is_kept || paid > Usd::ZERO, "they kept the tier for nothing");
+}
+
 #[test]
 fn a_tier_lasts_through_the_next_period() {
     let mut desk = desk_with(&["10000:0.0001:0"]);

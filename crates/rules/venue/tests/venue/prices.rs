@@ -358,3 +358,33 @@ fn a_report_that_waited_out_an_outage_is_refused_and_a_new_one_is_not() {
         assert_eq!(desk.btc(), (n("99"), None));
     }
 }
+
+/// The mark after reports of 92 arrive `late`, from reporters that always give theirs 30 s.
+fn mark_after_late_reports(late: Span, pass: fn(&mut Desk, Span)) -> Price {
+    let mut desk = usual();
+    let life = Span::seconds(30);
+    desk.command_life = life;
+    desk.tick();
+    desk.reporting = false;
+    pass(&mut desk, late);
+    (desk.marks[0], desk.command_life, desk.reporting) = (n("92"), Span(life.0 - late.0), true);
+    desk.tick();
+    desk.btc().0
+}
+
+/// An open bug, like the next: `journal/bugs/held-up-report-counts-as-new.md`.
+#[test]
+#[should_panic(expected = "an old report set the mark")]
+fn a_report_that_was_held_up_while_the_venue_ran_sets_no_mark() {
+    let mark = mark_after_late_reports(Span::seconds(20), Desk::wait);
+    assert_ne!(mark, n("92"), "an old report set the mark");
+}
+
+#[test]
+#[should_panic(expected = "an old report set the mark")]
+fn a_report_that_waited_out_an_outage_until_its_last_seconds_sets_no_mark() {
+    let outage = |desk: &mut Desk, span| drop(desk.block_after(span, vec![]));
+    assert_eq!(mark_after_late_reports(Span::seconds(20), outage), n("100"));
+    let mark = mark_after_late_reports(Span::seconds(28), outage);
+    assert_ne!(mark, n("92"), "an old report set the mark");
+}

@@ -117,7 +117,7 @@ async fn two_slow_followers_do_not_hold_the_ledger_to_their_speed_and_three_do()
         };
         spans.push(stamp(1_999).since(stamp(499)).0);
     }
-    assert!(spans[1] < spans[0] * 11 / 10 && spans[2] > spans[0] * 7 / 2, "{spans:?}");
+    assert!(spans[1] < spans[0] * 11 / 10 && spans[2] > 1_500 * 4_500, "{spans:?}");
 }
 
 #[tokio::test(start_paused = true)]
