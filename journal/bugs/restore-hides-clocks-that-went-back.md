@@ -13,4 +13,4 @@ The bound is then low by the time that went uncounted. The restored venue is pau
 
 **What failed on the way.** Nothing was tried.
 
-**Test.** None yet.
+**Test.** `the_bound_holds_if_a_venue_is_restored_while_its_clocks_go_back` in the ledger crate is expected to fail.

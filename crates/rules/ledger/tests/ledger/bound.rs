@@ -173,6 +173,37 @@ fn an_upgrade_takes_the_wall_clocks_at_their_word_unless_they_went_back() {
     }
 }
 
+/// A known issue. The venue warns of a claim once the bound enters its lien's backing window.
+#[test]
+#[should_panic(expected = "lapsed after 0 s of warning")]
+fn a_claim_is_warned_of_before_it_lapses_after_a_power_cut() {
+    let ((mut venue, mut home), protocol) = (pair(), Protocol::default());
+    round_trip(&mut venue, &mut home);
+    let expiry = home.now.height.plus(protocol.heights_ceil(Span::hours(72)));
+    resume(&mut venue, Span::seconds(3), Downtime::Estimated);
+    let mut warned_seconds = 0;
+    for _ in 0..1_000 {
+        let left = idle(&mut venue, Span::seconds(1)).upper.unwrap().until(expiry);
+        if left <= protocol.heights_ceil(protocol.seizure_window) {
+            return assert!(warned_seconds >= 899, "lapsed after {warned_seconds} s of warning");
+        }
+        warned_seconds += u64::from(left <= protocol.backing_window());
+    }
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the bound is below the real height")]
+fn the_bound_holds_if_a_venue_is_restored_while_its_clocks_go_back() {
+    let (mut venue, mut home) = pair();
+    round_trip(&mut venue, &mut home);
+    let backup = venue.clone();
+    home.wait(Span::hours(1));
+    venue.restore(&backup);
+    let upper = resume(&mut venue, Span::seconds(3), Downtime::Unknown).upper;
+    assert!(upper >= Some(home.now.height), "the bound is below the real height");
+}
+
 #[test]
 fn after_such_an_outage_messages_wait_for_an_echo_which_may_be_too_late_to_be_fresh() {
     let (mut venue, mut home) = pair();
