@@ -38,7 +38,7 @@ A name in brackets is a file in [bugs](bugs), which names the test.
 | W27, J8 | Damage hides receipts | Fixed | (damage-hides-rows) |
 | W28 | A refused command runs later | Fixed | (w28-refused-then-runs) |
 | W29, J26 | Void orders block takers | Known issue | Passing over them was built, and left each taker's work unbounded (void-orders-block-takers) |
-| W30, J23 | Free keys and connections get many turns | Known issue | One attempt helped and one failed (fresh-keys-delay-a-batch). The public can also fill a gateway |
+| W30, J23 | Free keys and connections get many turns | Known issue | One attempt helped and one failed (fresh-keys-delay-a-batch). The public can also fill a gateway (strangers-shut-relays-out-of-a-gateway) |
 | W31, J25 | Work escapes a block's bound | Fixed | (restaging-escapes-a-blocks-bound) |
 | W31, J11 | A price's search starves liquidation | Not there | 3,000 breaches among 40,000 accounts took under 0.2 s. The rule is unchanged, and a venue that cuts only heights was not tried |
 | W32 | An upgrade strands three replicas | Fixed | (upgrade-strands-a-majority) |

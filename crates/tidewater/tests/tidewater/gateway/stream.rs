@@ -183,6 +183,26 @@ async fn one_connection_cannot_take_every_stream() {
     rig.finish().await;
 }
 
+/// An open bug: `journal/bugs/strangers-shut-relays-out-of-a-gateway.md`.
+#[tokio::test]
+#[should_panic(expected = "the relay was shut out")]
+async fn strangers_who_deliver_nothing_leave_room_for_a_relay() {
+    let (rig, _) = open().await;
+    let ask_for_cursor = async || {
+        let (mut reader, mut writer) = raw(&rig).await;
+        let request = Request::Cursor { source: SALTMARSH, lane: 0 };
+        writer.send(&encode(&Call { id: 1, request })).await.unwrap();
+        (read(&mut reader).await.response, reader, writer)
+    };
+    let overloaded = Response::Refused(Refusal::Overloaded);
+    let strangers = (0..gateway::limits::RELAY_CONNECTIONS_MAX).map(|_| ask_for_cursor());
+    let strangers = futures::future::join_all(strangers).await;
+    assert!(strangers.iter().any(|(answer, ..)| *answer != overloaded));
+    let (answer, ..) = ask_for_cursor().await;
+    rig.finish().await;
+    assert_ne!(answer, overloaded, "the relay was shut out");
+}
+
 #[tokio::test]
 async fn a_set_of_feeds_may_be_larger_than_one_connection_takes() {
     let (rig, _web) = open().await;
