@@ -45,15 +45,24 @@ pub struct Writer {
     saving: Option<Saving>,
     traded_ids: TradedIds,
     id_floor: u64,
-    _lock: File,
+    _lock: Lock,
+}
+
+/// Closing the file would not be enough to unlock it, since a child that is just starting shares it.
+struct Lock(File);
+
+impl Drop for Lock {
+    fn drop(&mut self) {
+        drop(self.0.unlock());
+    }
 }
 
 impl Writer {
     /// Opens the history in `folder`. It makes one if there is none, and upgrades an old one.
     pub fn open(folder: &Path, deployment: &Deployment) -> Result<Self, Error> {
         std::fs::create_dir_all(folder)?;
-        let lock = File::create(folder.join("history.lock"))?;
-        lock.try_lock().map_err(|error| match error {
+        let lock = Lock(File::create(folder.join("history.lock"))?);
+        lock.0.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => Error::InUse(folder.to_owned()),
             TryLockError::Error(error) => Error::Io(error),
         })?;

@@ -50,3 +50,12 @@ fn a_ledger_is_added_and_retired_amid_faults() {
     assert_eq!(summary.failures.first_key_value(), None);
     assert_eq!(summary.counts["operation RetireLedger"], 5);
 }
+
+#[test]
+#[should_panic(expected = "every replica of ledger2 to be sound and up to date")]
+fn seed_35109_is_not_swamped_by_last_seizures_of_dust() {
+    let summary = run_many([35109].into_iter(), 1, |_| true);
+    if let Some(why) = summary.failures.get(&35109) {
+        panic!("{why}");
+    }
+}
