@@ -12,4 +12,5 @@
 
 **What failed on the way.** Nothing.
 
-**Test.** `an_order_is_followed_through_fills_an_amendment_and_restarts` showed it. No test forces the race.
+**Test.** `an_order_is_followed_through_fills_an_amendment_and_restarts` showed it.
+`a_history_opens_again_while_a_starting_child_still_shares_its_lock_file` forces the race.

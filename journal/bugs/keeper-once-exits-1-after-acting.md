@@ -13,5 +13,6 @@ messages, `operator refresh` after rewriting its file, and `set-price` after sen
 
 **What failed on the way:** The guarantee had first been reworded to allow it.
 
-**Test:** `a_keeper_says_when_the_venue_has_not_heard_of_a_renewal` and
-`a_relay_or_a_refresh_that_missed_one_ledger_does_not_say_that_nothing_changed`.
+**Test:** `a_keeper_says_when_the_venue_has_not_heard_of_a_renewal`,
+`a_relay_or_a_refresh_that_missed_one_ledger_does_not_say_that_nothing_changed` and
+`set_price_does_not_say_that_nothing_changed_once_it_has_reported`.

@@ -317,3 +317,18 @@ fn require_deployment(database: &Connection, deployment: &Deployment) -> Result<
         other => Err(Error::OtherDeployment(other)),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_history_opens_again_while_a_starting_child_still_shares_its_lock_file() {
+        let (folder, deployment) = (tempfile::tempdir().unwrap(), fixtures::deployment(1));
+        let writer = Writer::open(folder.path(), &deployment).unwrap();
+        // A child has such a copy of every open file, until it executes its program.
+        let _shared = writer._lock.0.try_clone().unwrap();
+        drop(writer);
+        Writer::open(folder.path(), &deployment).unwrap();
+    }
+}

@@ -1,6 +1,6 @@
 //! The seeds that every change must pass.
 
-use tidewater_sim::{REPEATABLE, command_to_repeat, run, run_many};
+use tidewater_sim::{command_to_repeat, run, run_many};
 
 /// Every seed that ever failed. `journal/simulator.md` or `journal/bugs` says what each one found.
 const ONCE_FAILED: &[u64] = &[
@@ -32,10 +32,8 @@ fn the_first_seeds_and_every_seed_that_ever_failed_pass() {
 }
 
 #[test]
+#[cfg_attr(not(tokio_unstable), ignore = "needs `--cfg tokio_unstable`")]
 fn a_seed_repeats_byte_for_byte() {
-    if !REPEATABLE {
-        return eprintln!("skipped: this build lacks `--cfg tokio_unstable`");
-    }
     let elsewhere = std::thread::spawn(|| run(7));
     let (other, outcome) = (run(8), run(7));
     assert_eq!(outcome, elsewhere.join().unwrap());

@@ -58,6 +58,23 @@ async fn a_relay_or_a_refresh_that_missed_one_ledger_does_not_say_that_nothing_c
 }
 
 #[tokio::test]
+async fn set_price_does_not_say_that_nothing_changed_once_it_has_reported() {
+    let rig = Rig::start().await;
+    // The cluster's own reporter becomes one of three, so its reports run and do not move the mark.
+    let mut terms = rig.site().deployment().venue.clone();
+    terms.reporters.extend(["second", "third"].map(|name| SecretKey::from_phrase(name).public()));
+    rig.operate(VENUE, Operation::SetTerms { terms }).await.unwrap();
+    assert!(
+        rig.shell.fails("set-price BTC 101", 4, "price_held").await.starts_with("done in part")
+    );
+
+    let halt = Operation::SetMarketStatus { market: BTC, status: MarketStatus::Halted };
+    rig.operate(VENUE, halt).await.unwrap();
+    rig.shell.fails("set-price BTC 101", 1, "price_held").await;
+    rig.finish().await;
+}
+
+#[tokio::test]
 async fn a_refused_order_that_met_its_owners_has_changed_nothing() {
     let rig = Rig::start().await;
     let (shell, trader) = trader(&rig).await;

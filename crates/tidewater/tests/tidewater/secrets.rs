@@ -80,16 +80,19 @@ async fn a_command_that_cannot_write_leaves_no_key_behind() {
     shell.text(&format!("{init} a.card")).await;
 }
 
-#[tokio::test]
-async fn each_new_folder_above_a_key_is_synced() {
-    let shell = Shell::new();
-    if !shell.program("strace").arg("true").output().await.is_ok_and(|it| it.status.success()) {
-        return eprintln!("skipped: strace cannot run here");
-    }
-    let words = "-fy -e trace=fsync tidewater keys new --key a/b/trader.key".split(' ');
-    let trace = shell.program("strace").args(words).output().await.unwrap().stderr;
-    let (trace, top) = (String::from_utf8(trace).unwrap(), shell.path().canonicalize().unwrap());
-    for folder in ["", "/a", "/a/b"] {
-        assert!(trace.contains(&format!("<{}{folder}>", top.display())), "{folder}: {trace}");
+mod traced {
+    use super::*;
+
+    #[tokio::test]
+    #[ignore = "needs strace"]
+    async fn each_new_folder_above_a_key_is_synced() {
+        let shell = Shell::new();
+        let words = "-fy -e trace=fsync tidewater keys new --key a/b/trader.key".split(' ');
+        let trace = shell.program("strace").args(words).output().await.expect("strace runs").stderr;
+        let (trace, top) =
+            (String::from_utf8(trace).unwrap(), shell.path().canonicalize().unwrap());
+        for folder in ["", "/a", "/a/b"] {
+            assert!(trace.contains(&format!("<{}{folder}>", top.display())), "{folder}: {trace}");
+        }
     }
 }

@@ -9,6 +9,7 @@ mod orders;
 mod receipts;
 mod restores;
 mod statements;
+mod traced;
 mod upgrade;
 
 use tempfile::TempDir;

@@ -107,39 +107,6 @@ fn a_converted_history_states_a_range_that_ended_before_its_gap() {
     assert!(is_stated(&converted), "a range before the gap was refused");
 }
 
-/// The calls that name or sync a file while one of these tests runs, if `strace` can show them.
-fn disk_calls_of(test: &str) -> Option<Vec<String>> {
-    let trace = Command::new("strace")
-        .args(["-fy", "-e", "trace=/^(unlink|rename|f(data)?sync|pwrite)"])
-        .arg(std::env::current_exe().unwrap())
-        .args(["--exact", test])
-        .output();
-    let Some(trace) = trace.ok().filter(|it| it.status.success()) else {
-        eprintln!("skipped: strace is missing, or may not trace");
-        return None;
-    };
-    Some(String::from_utf8_lossy(&trace.stderr).lines().map(str::to_owned).collect())
-}
-
-#[test]
-fn the_old_files_journal_is_gone_from_the_disk_before_the_new_file_takes_its_name() {
-    let test = "upgrade::a_history_of_format_1_opens_once_a_ledger_has_been_added";
-    let Some(calls) = disk_calls_of(test) else { return };
-    let renamed = calls.iter().position(|call| call.contains("rename")).unwrap();
-    let before = &calls[renamed - 1];
-    assert!(before.contains("fsync") && !before.contains("/history."), "{before}");
-}
-
-#[test]
-fn every_batch_is_on_the_disk_before_it_is_served() {
-    let Some(calls) = disk_calls_of("lists::a_trader_pages_through_its_own_entries_newest_first")
-    else {
-        return;
-    };
-    let syncs = calls.iter().filter(|call| call.contains("sync(") && call.contains("-wal>"));
-    assert!(syncs.count() >= 6, "that test stores six batches");
-}
-
 /// A released history, its deployment, and the trader in it.
 fn of_format_2() -> (tempfile::TempDir, Deployment, Key) {
     let folder = tempfile::tempdir().unwrap();
