@@ -22,13 +22,13 @@ use crate::sharing::Held;
 const MARK_WAIT_MIN: Duration = Duration::from_millis(5);
 const MARK_WAIT_MAX: Duration = Duration::from_millis(500);
 
-/// A reader's place. Dropping the sender tells it to look at the log again.
+/// A reader's place, and how to tell it that the log has covered that.
 pub(super) type Behind = (Resume, oneshot::Sender<()>);
 
 type Shared = Arc<Held<Topic, Channel>>;
 
 impl Upstream {
-    /// The answer comes once the topic's log covers `place`, or never will.
+    /// The answer comes once the topic's log covers `place`. It is an error if no replay can be had.
     pub(super) fn catch_up(
         self: &Arc<Self>,
         shared: &Shared,
@@ -51,9 +51,10 @@ impl Upstream {
                 let is_hopeless = |place: &Resume| {
                     failed.is_some_and(|it| place.block <= it.block && place.stamp <= it.stamp)
                 };
-                behind.retain(|(place, done)| {
-                    !(done.is_closed() || log.covers(*place) || is_hopeless(place))
-                });
+                for (_, done) in behind.extract_if(.., |(place, _)| log.covers(*place)) {
+                    _ = done.send(());
+                }
+                behind.retain(|(place, done)| !(done.is_closed() || is_hopeless(place)));
                 behind.sort_by_key(|(place, _)| (place.block, place.stamp));
                 // Once a place has proved too old, each try settles half of those that are left.
                 let next = if failed.is_some() { behind.len() / 2 } else { 0 };

@@ -89,8 +89,9 @@ enum Start {
         opened_topic: bool,
     },
     CatchingUp(oneshot::Receiver<()>),
-    /// The log covers its position, perhaps only on the word of the reader who opened the topic.
-    Covered,
+    /// It is owed a replay whenever the log does not cover its position. The log may begin on the word
+    /// of the reader who opened the topic, and start again when a replica refutes that.
+    Resuming,
     NeedsSnapshot,
     Done,
 }
@@ -273,24 +274,18 @@ impl Subscriber {
 
     /// The place to go on from, which is `None` if the reader needs a snapshot.
     async fn start(&mut self) -> Result<Option<Resume>, Refusal> {
-        let shared = &self.progress.shared;
         if let (Start::Claimed { opened_topic }, Some(claimed)) = (&self.start, self.position) {
             self.start = if !self.upstream.has_reached(claimed.block).await? {
                 Start::NeedsSnapshot
             } else {
                 *self.progress.place.lock() = Some(claimed);
-                if *opened_topic { Start::Done } else { Start::Covered }
+                if *opened_topic { Start::Done } else { Start::Resuming }
             };
         }
-        let is_behind = || self.position.filter(|place| !shared.log.borrow().covers(*place));
-        if let (Start::Covered, Some(place)) = (&self.start, is_behind()) {
-            self.start = Start::CatchingUp(self.upstream.catch_up(shared, place));
+        if let Start::CatchingUp(covered) = &mut self.start {
+            self.start = if covered.await.is_ok() { Start::Resuming } else { Start::Done };
         }
-        if let Start::CatchingUp(done) = &mut self.start {
-            _ = done.await;
-            self.start = if is_behind().is_none() { Start::Covered } else { Start::Done };
-        }
-        Ok(self.position.filter(|_| matches!(self.start, Start::Covered | Start::Done)))
+        Ok(self.position.filter(|_| matches!(self.start, Start::Resuming | Start::Done)))
     }
 
     /// Its rare queries are boxed, or they would make up most of every subscriber's memory.
@@ -301,8 +296,16 @@ impl Subscriber {
                 Start::Done => self.position,
                 _ => Box::pin(self.start()).await?,
             };
-            let next = log.borrow_and_update().next(after, self.seen)?;
-            match next {
+            let (next, behind) = {
+                let log = log.borrow_and_update();
+                (log.next(after, self.seen), after.filter(|place| !log.covers(*place)))
+            };
+            if let (Start::Resuming, Some(place)) = (&self.start, behind) {
+                self.start =
+                    Start::CatchingUp(self.upstream.catch_up(&self.progress.shared, place));
+                continue;
+            }
+            match next? {
                 Next::Step(step) => return Ok(step),
                 Next::Wait => _ = log.changed().await,
                 Next::Snapshot => match Box::pin(self.upstream.snapshot(topic)).await {
@@ -321,9 +324,41 @@ fn sequence_after(position: Option<Resume>) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use wire::Span;
+    use futures::FutureExt;
+    use wire::{BlockInfo, Margin, Span, View};
 
     use super::*;
+    use crate::Gateway;
+
+    #[tokio::test]
+    async fn a_reader_is_still_owed_its_replay_if_the_log_starts_again_before_it_wakes() {
+        let mute = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut deployment = fixtures::deployment(1);
+        for replica in deployment.ledgers.iter_mut().flat_map(|it| &mut it.replicas) {
+            replica.client_address = mute.local_addr().unwrap().to_string();
+        }
+        let gateway = Gateway::new(host::Host::real(), deployment, 1_024);
+        let at = |number| BlockInfo { number, ..BlockInfo::default() };
+        let place = |number| Resume::after(0, at(number));
+        let topic = Topic::Account { account: Key::FUND };
+        let mut reader =
+            gateway.upstream(LedgerId::VENUE).unwrap().subscribe(topic, Some(place(10))).unwrap();
+        reader.start = Start::Resuming;
+        let shared = reader.progress.shared.clone();
+        assert!(reader.next().now_or_never().is_none());
+
+        shared.log.send_modify(|log| log.start_after(place(1)));
+        while !shared.behind.lock().is_empty() {
+            tokio::task::yield_now().await;
+        }
+        let snapshot = Step::snapshot(At { at: at(20), value: View::Margin(Margin::default()) });
+        shared.log.send_modify(|log| log.restart(snapshot));
+        assert!(reader.next().now_or_never().is_none(), "it was given a snapshot");
+
+        let missed = [Step::update(at(12), vec![])];
+        shared.log.send_if_modified(|log| log.extend_back(place(10), &missed, place(20)));
+        assert_eq!(reader.next().await.unwrap().1.place(0), place(12));
+    }
 
     #[test]
     fn a_long_stale_after_does_not_keep_a_silent_feed_past_the_replay() {

@@ -268,7 +268,12 @@ async fn a_reader_whose_place_is_too_old_costs_no_other_its_updates() {
     let alice = rig.margined("alice", 10_000).await.0;
     let mut socket = web.socket(subscribe(book())).await;
     let old = socket.next().await;
-    // A replica replays 10 s.
+    // A replica replays 10 s of heights, which fall behind the clock on a busy machine.
+    let too_old_from = old["at"]["height"].as_u64().unwrap() + 110;
+    let is_past = |it: &client::Result<wire::ReplicaStatus>| {
+        it.as_ref().is_ok_and(|it| it.executed.height.0 > too_old_from)
+    };
+    becomes(true, async || rig.ledger(VENUE).statuses(PATIENCE).await.iter().all(is_past)).await;
     let mut last = mark_after(&mut socket, &old, Span::seconds(11)).await;
     let mut sequence = old["sequence"].clone();
     drop(socket);
