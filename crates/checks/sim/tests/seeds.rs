@@ -7,7 +7,7 @@ const ONCE_FAILED: &[u64] = &[
     25, 45, 47, 52, 69, 87, 92, 96, 236, 46, 98, 174, 175, 190, 212, 215, 228, 258, 263, 275, 3842,
     257, 4519, 5035, 5816, 5857, 8393, 3939, 6844, 7250, 1839, 2532, 8428, 7337, 3, 5957, 6493,
     4954, 148, 249, 331, 157, 266, 20366, 20420, 30052, 30098, 31145, 31252, 31265, 31671, 31787,
-    31822, 31945, 32222, 32301, 33203, 33387, 33228,
+    31822, 31945, 32222, 32301, 33203, 33387, 33228, 35109,
 ];
 
 #[test]
@@ -47,13 +47,4 @@ fn a_ledger_is_added_and_retired_amid_faults() {
     let summary = run_many([17, 49, 81, 113, 561].into_iter(), cores, |_| true);
     assert_eq!(summary.failures.first_key_value(), None);
     assert_eq!(summary.counts["operation RetireLedger"], 5);
-}
-
-#[test]
-#[should_panic(expected = "every replica of ledger2 to be sound and up to date")]
-fn seed_35109_is_not_swamped_by_last_seizures_of_dust() {
-    let summary = run_many([35109].into_iter(), 1, |_| true);
-    if let Some(why) = summary.failures.get(&35109) {
-        panic!("{why}");
-    }
 }

@@ -83,6 +83,22 @@ impl Venue {
         added.map(|(asset, units)| then.after_haircut(asset, units)).sum()
     }
 
+    /// The credit under `scene` of the live units that lose the old price when lapsed ones are `seized`.
+    pub(super) fn credit_that_falls(
+        &self,
+        account: Key,
+        scene: &Scene,
+        asset: AssetId,
+        seized: Amount,
+    ) -> Wide {
+        let Some(held) = self.held_before_fall(account, asset) else { return ZERO };
+        let claims = self.book(account).claims.iter();
+        let live = claims.filter(|it| it.asset == asset && self.world.now().is_live(it));
+        let live = Amount(live.fold(0, |sum: u64, it| sum.saturating_add(it.amount.0)));
+        let fallen = live.min(held) - live.min(held - held.min(seized));
+        self.world.under(scene).after_haircut(asset, fallen)
+    }
+
     /// Units that were added during a doubt pay no more than the account's shortfall.
     pub(super) fn check_added_seized(&mut self, account: Key, it: &Seizure, out: &mut Findings) {
         let Seizure { id, asset, amount, .. } = *it;

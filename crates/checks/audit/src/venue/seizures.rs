@@ -71,7 +71,8 @@ impl Venue {
     }
 
     /// The most that a seizure may raise.
-    fn seizable_debt(&self, account: Key, claim: &Held, reason: SeizureReason) -> Wide {
+    fn seizable_debt(&self, account: Key, claim: &Held, seizure: &Seizure) -> Wide {
+        let Seizure { reason, asset, amount, .. } = *seizure;
         let book = self.book(account);
         let owed = -self.world.now().standing(book).balance();
         let most = if self.may_be_last(claim, reason) {
@@ -79,6 +80,7 @@ impl Venue {
                 let scene = self.reported_scene(book, claim.asset);
                 self.gap_under(book, &scene)
                     + self.added_credit(account, &scene, Counting::Credit, Lean::Maybe)
+                    + self.credit_that_falls(account, &scene, asset, amount)
             });
             let unconfirmed = match self.is_dark(claim.lien.ledger, Lean::Surely) {
                 true => ZERO,
@@ -119,7 +121,7 @@ impl Venue {
     ) {
         let Seizure { id, lien, asset, amount, value, .. } = *seizure;
         let book = self.book(account);
-        let owed = self.seizable_debt(account, claim, seizure.reason);
+        let owed = self.seizable_debt(account, claim, seizure);
         let fetches = |amount| match seizure.reason {
             SeizureReason::PoolShort if !self.is_v1() => self.world.scene.worth(asset, amount),
             _ => self.world.fetches(asset, amount),

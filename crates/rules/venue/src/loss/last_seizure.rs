@@ -4,7 +4,6 @@
 use wire::{Amount, Change, Doubt, Price, Priced, SeizureReason, Usd};
 
 use crate::Venue;
-use crate::budget::Budget;
 use crate::collateral::seizure::Plan;
 use crate::math::{value_floor, worth_floor};
 use crate::standing::Standing;
@@ -15,14 +14,31 @@ use crate::state::links::Phase;
 use crate::state::pricing::Pricing;
 use crate::state::stake::NetPosition;
 
+/// How a claim that gives credit is valued.
+type Valuation = fn(&Pricing) -> Price;
+
+/// The cash that an account lacks. A negative sum is cash to spare.
+#[derive(Clone, Copy)]
+struct Lack {
+    debt: Usd,
+    /// For its debt and for positions that no close will deal with in time, if it has any.
+    margin: Option<Usd>,
+}
+
+impl Lack {
+    fn plus(self, more: Usd) -> Self {
+        Self { debt: self.debt + more, margin: self.margin.map(|it| it + more) }
+    }
+
+    /// What a seizure must raise, if it also takes `credit` from behind the positions.
+    fn without(self, credit: Usd) -> Usd {
+        self.margin.map_or(self.debt, |it| self.debt.max(it + credit))
+    }
+}
+
 impl Venue {
-    /// The last seizures that are due, or as many of them as `budget` allows and at least one.
-    pub(super) fn plan_last_seizures(
-        &self,
-        id: AccountId,
-        standing: &Standing,
-        budget: &mut Budget,
-    ) -> Option<Plan> {
+    /// The next last seizure, if one is due.
+    pub(super) fn plan_last_seizure(&self, id: AccountId, standing: &Standing) -> Option<Plan> {
         if !standing.has_lapsed || !self.version.has(Change::LastSeizure) {
             return None;
         }
@@ -39,28 +55,27 @@ impl Venue {
             let has_turn = |it: &&Holding| {
                 (self.is_in_doubt(it), self.is_dark(it)) == turn && self.may_pay(id, it)
             };
-            let claims =
-                holdings.iter().filter(has_turn).flat_map(|it| self.half_way_claims(id, it));
-            let mut claims = claims.peekable();
-            claims.peek()?;
-            let unsure = match in_doubt {
-                // Turning a sure claim into cash risks nothing, so the others count their least.
-                false => self.unsure(id, standing, Pricing::low),
-                true => self.left_for_claims_in_doubt(id, standing),
+            let (holding, (place, claimed)) = (holdings.iter().filter(has_turn))
+                .find_map(|it| Some((it, self.half_way_claims(id, it).next()?)))?;
+            // Turning a sure claim into cash risks nothing, so the others count their least.
+            let value: Valuation = if in_doubt { Pricing::reported_low } else { Pricing::low };
+            let lack = match in_doubt {
+                false => self.lack(id, standing, value),
+                true => self.left_for_claims_in_doubt(id, standing, value),
             };
             // A seizure on a dark link is itself unconfirmed, so it cannot stand in for another.
-            let owed = if dark { unsure } else { unsure + maybe_late };
-            let mut plan = Plan::new(owed, SeizureReason::Lapse);
-            for (place, claimed) in claims {
-                if plan.is_complete() || budget.is_spent() && !plan.seizures.is_empty() {
-                    break;
-                }
-                if self.add_to_plan(&mut plan, place, claimed) == Amount::ZERO {
-                    break;
-                }
-                budget.spend(1);
+            let lack = if dark { lack } else { lack.plus(maybe_late) };
+            let owed = |units| lack.without(self.credit_taken(holding, place, units, value));
+            if owed(Amount::ZERO) <= Usd::ZERO {
+                return None;
             }
-            (!plan.seizures.is_empty()).then_some(plan)
+            let is_enough = |units| self.listings[place.asset].fetch(units) >= owed(units);
+            let units = match owed(claimed) > owed(Amount::ZERO) {
+                true => fewest_units(claimed, is_enough),
+                false => claimed,
+            };
+            let mut plan = Plan::new(owed(units), SeizureReason::Lapse);
+            (self.add_to_plan(&mut plan, place, claimed) > Amount::ZERO).then_some(plan)
         })
     }
 
@@ -79,14 +94,18 @@ impl Venue {
         })
     }
 
-    /// What the account's debt and margin lack, with its collateral at `value`.
-    fn unsure(&self, id: AccountId, standing: &Standing, value: fn(&Pricing) -> Price) -> Usd {
-        self.margin_to_keep(id, standing, value).unwrap_or(-standing.balance)
+    fn lack(&self, id: AccountId, standing: &Standing, value: Valuation) -> Lack {
+        Lack { debt: -standing.balance, margin: self.margin_to_keep(id, standing, value) }
     }
 
     /// A claim in doubt is bought at a price that may be far too high. So it pays only what the
     /// other claims will not, and no margin unless used credit has lapsed.
-    fn left_for_claims_in_doubt(&self, id: AccountId, standing: &Standing) -> Usd {
+    fn left_for_claims_in_doubt(
+        &self,
+        id: AccountId,
+        standing: &Standing,
+        value: Valuation,
+    ) -> Lack {
         let fetch = |claimed: fn(&Holding) -> Amount| -> Usd {
             let holdings = self.accounts[id].holdings.iter();
             let sure = holdings.filter(|it| !self.is_in_doubt(it) && !self.is_dark(it));
@@ -94,8 +113,8 @@ impl Venue {
         };
         let lapsed = fetch(|it| it[Phase::Lapsed].claimed);
         match self.unexcused_margin_to_free(id) > Usd::ZERO {
-            true => self.unsure(id, standing, Pricing::reported_low) - lapsed,
-            false => -standing.balance - lapsed - fetch(Holding::live),
+            true => self.lack(id, standing, value).plus(-lapsed),
+            false => Lack { debt: -standing.balance - lapsed - fetch(Holding::live), margin: None },
         }
     }
 
@@ -112,46 +131,63 @@ impl Venue {
         expiries.into_iter().flat_map(move |expiries| self.claims.of(id, holding.asset, expiries))
     }
 
-    /// The cash that the account lacks for its debt and for positions that no close will deal with
-    /// in time, if it has any. That is negative if it has cash to spare.
-    fn margin_to_keep(
-        &self,
-        id: AccountId,
-        standing: &Standing,
-        value: fn(&Pricing) -> Price,
-    ) -> Option<Usd> {
+    fn margin_to_keep(&self, id: AccountId, standing: &Standing, value: Valuation) -> Option<Usd> {
         let account = &self.accounts[id];
-        let (mut counted, mut is_stuck) = (Usd::ZERO, standing.exposure.unpriced > Usd::ZERO);
+        let (mut equity, mut is_stuck) = (standing.balance, standing.exposure.unpriced > Usd::ZERO);
         for holding in account.holdings.iter().filter(|holding| !holding.is_pending()) {
             let asset = &self.listings[holding.asset];
             // Doubt about a lapsed claim's own price holds up no close.
             is_stuck |= asset.pricing.in_doubt() && asset.credit(holding.live()) > Usd::ZERO;
-            // On a dark link, an excused claim may only seem to have lapsed.
-            let excused = asset.credit(self.excused_claims(holding));
-            match self.is_dark(holding) || self.links.follows_outage() {
-                true => counted += excused,
-                false => is_stuck |= excused > Usd::ZERO,
-            }
+            let counted = self.counted_claims(holding);
+            is_stuck |= asset.credit(self.excused_claims(holding) - counted) > Usd::ZERO;
+            equity += asset.credit(counted);
+            equity += self.live_credit(account, holding, Amount::ZERO, value);
         }
         if !is_stuck || account.positions().is_empty() || self.lapse_close(id, standing).is_some() {
             return None;
         }
-        let equity = standing.balance + counted + self.credit_at(account, value);
         let loss = account.positions().nets().map(|it| self.reported_loss(it)).sum();
-        let lacking = match self.unexcused_margin_to_free(id) > Usd::ZERO {
+        Some(match self.unexcused_margin_to_free(id) > Usd::ZERO {
             true => standing.gap(equity, loss),
             false => standing.exposure.maintenance - (equity - loss),
-        };
-        Some(lacking.max(-standing.balance))
+        })
     }
 
-    fn credit_at(&self, account: &Account, value: fn(&Pricing) -> Price) -> Usd {
-        let credit = |holding: &Holding| {
-            let asset = &self.listings[holding.asset];
-            let live = asset.held_before_fall(&account.key, holding.live());
-            worth_floor(live, value(&asset.pricing), asset.haircut())
-        };
-        account.holdings.iter().filter(|holding| !holding.is_pending()).map(credit).sum()
+    /// The excused claims that may only seem to have lapsed, as their link has yet to answer.
+    fn counted_claims(&self, holding: &Holding) -> Amount {
+        match self.is_dark(holding) || self.links.follows_outage() {
+            true => self.excused_claims(holding),
+            false => Amount::ZERO,
+        }
+    }
+
+    /// The credit of a holding's live units from before any fall, once `seized` lapsed ones have gone.
+    fn live_credit(
+        &self,
+        account: &Account,
+        holding: &Holding,
+        seized: Amount,
+        value: Valuation,
+    ) -> Usd {
+        let asset = &self.listings[holding.asset];
+        let held = asset.held_before_fall(&account.key, holding.live() + seized);
+        worth_floor(held - held.min(seized), value(&asset.pricing), asset.haircut())
+    }
+
+    /// The credit that goes from behind the positions if `units` are seized at `place`.
+    fn credit_taken(
+        &self,
+        holding: &Holding,
+        place: Place,
+        units: Amount,
+        value: Valuation,
+    ) -> Usd {
+        let (asset, counted) = (&self.listings[place.asset], self.counted_claims(holding));
+        let is_overdue = self.links.phase(place.expiry, holding.staged_at) == Phase::Overdue;
+        let is_counted = counted == holding.lapsed() || counted > Amount::ZERO && !is_overdue;
+        let left = if is_counted { counted - units } else { counted };
+        let live = |seized| self.live_credit(&self.accounts[place.account], holding, seized, value);
+        asset.credit(counted) - asset.credit(left) + live(Amount::ZERO) - live(units)
     }
 
     /// What a position would lose if the reporters are right.
@@ -159,4 +195,14 @@ impl Venue {
         let pricing = &self.listings[market].pricing;
         (value_floor(size, pricing.price) - value_floor(size, pricing.reported())).max(Usd::ZERO)
     }
+}
+
+/// The fewest units that are enough, or else `most`. None at all must be too few.
+fn fewest_units(most: Amount, is_enough: impl Fn(Amount) -> bool) -> Amount {
+    let (mut too_few, mut enough) = (0, most.0);
+    while enough - too_few > 1 {
+        let middle = too_few.midpoint(enough);
+        *(if is_enough(Amount(middle)) { &mut enough } else { &mut too_few }) = middle;
+    }
+    Amount(enough)
 }

@@ -26,8 +26,7 @@ pub(super) enum Need {
 impl Venue {
     pub(super) fn need(&self, id: AccountId, standing: &Standing) -> Option<Need> {
         let seizure = self.reason_to_seize(standing).map(|_| Need::Seize);
-        let last =
-            || self.plan_last_seizures(id, standing, &mut Budget::new(1)).map(|_| Need::Seize);
+        let last = || self.plan_last_seizure(id, standing).map(|_| Need::Seize);
         seizure.or_else(last).or_else(|| self.need_after_seizing(id, standing))
     }
 
@@ -136,7 +135,8 @@ impl Venue {
         {
             return;
         }
-        if let Some(plan) = self.plan_last_seizures(id, &standing, budget) {
+        if let Some(plan) = self.plan_last_seizure(id, &standing) {
+            budget.spend(1);
             return self.issue_seizures(context, id, &plan);
         }
         match self.need_after_seizing(id, &standing) {

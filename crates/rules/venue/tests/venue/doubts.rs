@@ -1,5 +1,6 @@
 //! Prices in doubt, dark links and graces, where they meet lapses and debts.
 
+use ledger::Rules;
 use wire::Side::{Buy, Sell};
 use wire::*;
 
@@ -385,4 +386,31 @@ fn a_claim_with_no_price_does_not_let_a_healthy_lien_expire_behind_a_position() 
     let mut desk = desk.with_long(USD, "10000", "800", minutes(50));
     desk.pass(minutes(51));
     assert_eq!((desk.position('A'), desk.margin('A').cash), (n("800"), n("8000")));
+}
+
+#[test]
+fn one_last_seizure_allows_for_the_excused_credit_that_it_takes() {
+    let mut desk = usual().with_long(FERRO, "12500", "1000", minutes(50));
+    desk.mark("99");
+    desk.set_status(BTC, MarketStatus::Halted);
+    desk.set_link(FERRO, false);
+    desk.block_after(minutes(36), vec![]);
+    (0..3).for_each(|_| desk.tick());
+    // It lacks $900, and each unit turns 0.80 of credit into 0.975 of cash.
+    assert_eq!((seized(&desk).len(), total_seized(&desk).0 / 10_000), (1, 514_285));
+    assert!(!desk.venue.has_work());
+}
+
+#[test]
+fn one_last_seizure_allows_for_the_old_price_that_a_replacement_loses_by_it() {
+    let mut desk = usual();
+    let replaced = desk.lock_for('A', FERRO, "12500", minutes(50));
+    desk.report_price(FERRO, "0.09");
+    desk.lock('A', FERRO, "12500");
+    let mut desk = desk.with_long(USD, "10300", "1000", DAY);
+    desk.mark("95");
+    desk.pass(minutes(34));
+    desk.wait(Span::seconds(62));
+    // It lacks $3,406, and each unit takes 0.072 of the replacement's credit with it.
+    assert_eq!((seized(&desk).len(), seized_from(&desk, replaced).0 / 10_000), (2, 377_187));
 }
