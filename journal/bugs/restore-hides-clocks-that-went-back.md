@@ -1,16 +1,18 @@
-# A restore hides wall clocks that went back (open)
+# A restore hides wall clocks that went back
 
 **Found by** the simulator: seed 35086 at commit cb5b0e9c.
 
 **How it showed.** The venue stopped, its wall clocks were set back by 2.6 s, and it was restored from a backup. The audit found `bound_below_real_height`: the bound was 40, and height 52 was final.
 
-**Cause.** From the log and the code, not traced further: the leader saw that the outage's length was unknown, but a restore ignores that, so that liens on its frozen links last until the repair.
-The bound is then low by the time that went uncounted. The restored venue is paused until its links are repaired or suspended.
+**Cause.** The leader saw that the outage's length was unknown, but a restore ignored that, so that liens on its frozen links would last until the repair.
+The bound was then low by the time that went uncounted.
 
-**Fix.** None yet.
+**Fix.** A restore is [an outage that nothing measured](clocks-back-credit-outlives-lien.md), like a power cut. That holds even if boot-time clocks ran through it, since the lost blocks may have followed
+an outage that they did not. Nothing is closed or dropped during the hold, which uses up none of the half window, and the echo that comes with a repair's statement gives the claims their credit back.
 
-**Cost.** None.
+**Cost.** A restored venue shows every claim as `lapsed` until its link is repaired. If a link is suspended instead, it must be repaired within half a window of the end of the hold, or its positions are closed.
 
-**What failed on the way.** Nothing was tried.
+**What failed on the way.** Nothing.
 
-**Test.** `the_bound_holds_if_a_venue_is_restored_while_its_clocks_go_back` in the ledger crate is expected to fail.
+**Test.** `the_bound_holds_if_a_venue_is_restored_while_its_clocks_go_back` in the ledger crate, `the_time_before_a_restore_never_counts_as_measured` in the replica crate, and
+`a_restored_venue_gives_no_credit_until_the_repair_however_long_that_takes` and `a_link_that_is_suspended_instead_has_its_whole_grace_after_the_hold` in the venue crate.

@@ -299,15 +299,8 @@ impl<R: Rules> Ledger<R> {
         let restored = now.term.saturating_sub(self.last.term) >= TERMS_SKIPPED_BY_RESTORE;
         let interrupted = now.term != self.last.term
             || now.stamp.since(self.last.stamp).0 > self.protocol.stale_after.0 / 2;
-        // A restored venue's links are frozen, and their liens must last until the repair.
-        if self.gate.ledger == LedgerId::VENUE && !restored {
-            let elapsed = now.stamp.since(self.last.stamp);
-            let downtime = match block.downtime {
-                // Earlier versions noted no boot time, so nothing can measure an upgrade's stop.
-                Downtime::Estimated if block.version > self.version => Downtime::Measured,
-                downtime => downtime,
-            };
-            self.links.iter_mut().for_each(|link| link.begin_block(term, elapsed, downtime));
+        if self.gate.ledger == LedgerId::VENUE {
+            self.pass_time(&now, block, restored);
         }
         let upgraded_from = (block.version > self.version).then_some(self.version);
         (self.last, self.version, self.clock_offset) = (now, block.version, block.clock_offset);
@@ -374,6 +367,19 @@ impl<R: Rules> Ledger<R> {
             self.effort += BLOCK_EFFORT + proofs + refused + context.work.steps();
         }
         Executed { effects, checkpoints, work: context.work }
+    }
+
+    /// Tells the venue's links how far its clock can be trusted with the time since the last block.
+    fn pass_time(&mut self, now: &BlockInfo, block: &CheckedBlock, restored: bool) {
+        let downtime = match block.downtime {
+            // Earlier versions noted no boot time, so nothing can measure an upgrade's stop.
+            Downtime::Estimated if block.version > self.version && !restored => Downtime::Measured,
+            downtime => downtime,
+        };
+        // A restored venue's hold is part of its outage.
+        let is_held = self.links.iter().any(Link::is_held);
+        let elapsed = if is_held { Span(0) } else { now.stamp.since(self.last.stamp) };
+        self.links.iter_mut().for_each(|link| link.begin_block(now.term, elapsed, downtime));
     }
 
     /// Answers from the state after the last block.

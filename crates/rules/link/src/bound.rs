@@ -5,8 +5,8 @@
 //! proposed after that stamp was made, and raises are at least `pace` apart. That bounds the
 //! height from above by this ledger's clock alone.
 //!
-//! That clock may miss time for which this ledger's machines were off. Unless a new echo comes soon,
-//! such an outage counts as longer than any lien's life.
+//! That clock may miss time for which this ledger's machines were off. Until a new echo comes, such
+//! an outage counts as longer than any lien's life.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{BlockInfo, Bound, Checkpoint, Downtime, Echo, Height, LIEN_LIFE_MAX, Protocol, Span};
@@ -39,7 +39,7 @@ enum Pair {
 struct Doubt {
     /// The term that followed the last such outage.
     term: u64,
-    /// For how much more running time the pair is trusted.
+    /// For how much more running time the pair serves as an estimate.
     left: Span,
 }
 
@@ -60,16 +60,11 @@ impl Pair {
     fn doubt(self) -> Option<Doubt> {
         if let Self::InDoubt(.., doubt) = self { Some(doubt) } else { None }
     }
-
-    /// The doubt, once the pair is no longer trusted.
-    fn distrust(self) -> Option<Doubt> {
-        self.doubt().filter(|doubt| doubt.left == Span(0))
-    }
 }
 
 impl HeightBound {
-    /// Begins a block of `term` that is stamped `elapsed` after the last. Wall clocks are trusted for as
-    /// long as the grace that follows an outage, which a further outage neither renews nor uses up.
+    /// Begins a block of `term` that is stamped `elapsed` after the last. The wall clocks' estimate is kept
+    /// for as long as the grace that follows an outage, which a further outage neither renews nor uses up.
     pub fn pass(&mut self, term: u64, elapsed: Span, downtime: Downtime, protocol: &Protocol) {
         let ran = if elapsed > protocol.stale_after { 0 } else { elapsed.0 };
         let doubt =
@@ -85,9 +80,9 @@ impl HeightBound {
         }
     }
 
-    /// Whether any lien would count as expired, even after `checkpoint`.
+    /// Whether the bound would be past every expiry, even after `checkpoint`.
     pub fn stays_unknown_with(&self, checkpoint: &Checkpoint) -> bool {
-        self.pair.distrust().is_some_and(|doubt| !doubt.ends_with(checkpoint))
+        self.pair.doubt().is_some_and(|doubt| !doubt.ends_with(checkpoint))
     }
 
     /// Ends a doubt if `checkpoint` echoes a later time, however late it comes. That gives a true
@@ -143,9 +138,12 @@ impl HeightBound {
     }
 
     pub fn at(&self, now: &BlockInfo, protocol: &Protocol) -> Bound {
-        let uncounted = self.pair.distrust().map_or(0, |_| protocol.heights_ceil(LIEN_LIFE_MAX));
-        let upper =
-            self.pair.get().map(|it| run_on(it, now, protocol).max(self.seen).plus(uncounted));
+        let counted = self.pair.get().map(|it| run_on(it, now, protocol).max(self.seen));
+        let upper = counted.map(|height| match self.pair.doubt().map(|it| it.left) {
+            None => height,
+            Some(Span(0)) => height.plus(protocol.heights_ceil(LIEN_LIFE_MAX)),
+            Some(_) => height.unmeasured(),
+        });
         let fresh = self.pair.get().is_some_and(|(_, echo)| is_fresh(&echo, now, protocol));
         Bound { proven: self.proven, upper, fresh }
     }

@@ -108,7 +108,8 @@ pub struct Delivered {
 pub struct Bound {
     /// A height that the ledger has reached, with all that it had sent by then applied here.
     pub proven: Height,
-    /// A height that it cannot have passed. `None` until the link has had a fresh echo.
+    /// A height that it cannot have passed. `None` until the link has had a fresh echo. After an
+    /// outage that nothing measured, it is past every expiry until the next echo.
     pub upper: Option<Height>,
     /// Whether seizures are known to be getting through.
     pub fresh: bool,
@@ -122,6 +123,23 @@ impl Bound {
 
     pub fn is_retired(self) -> bool {
         self == self.retired()
+    }
+}
+
+/// Far above any real height, and small enough that a sum with one is exact in JSON.
+const UNMEASURED: u64 = 1 << 52;
+
+impl Height {
+    /// The upper bound after an outage that only wall clocks have timed, if this is their estimate. It
+    /// is past every expiry, so no claim gives credit.
+    pub fn unmeasured(self) -> Self {
+        self.plus(UNMEASURED)
+    }
+
+    /// The estimate in an [unmeasured](Self::unmeasured) upper bound. Any other bound is its own.
+    #[inline]
+    pub fn estimate(self) -> Self {
+        if self.0 / UNMEASURED == 1 { Self(self.0 - UNMEASURED) } else { self }
     }
 }
 

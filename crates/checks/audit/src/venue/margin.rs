@@ -198,6 +198,11 @@ impl Scene {
         self.bounds.get(ledger.index()).copied().unwrap_or_default()
     }
 
+    /// After an outage that nothing measured, this goes by the estimate.
+    pub fn may_have_expired(&self, lien: LienId, expiry: Height) -> bool {
+        self.bound(lien.ledger).upper.map(Height::estimate) >= Some(expiry)
+    }
+
     /// The collateral ledgers.
     pub fn ledgers(&self) -> impl Iterator<Item = LedgerId> + use<> {
         (1..self.bounds.len() as u16).map(LedgerId)
@@ -300,7 +305,7 @@ impl Valuer<'_> {
     pub fn doubtful_cash(self, book: &Book, counting: Counting) -> Wide {
         let doubt = |&(Seizure { lien, asset, amount, value, .. }, expiry): &(Seizure, Height)| {
             let worth = if counting == Counting::Credit {
-                let may_be_late = self.scene.bound(lien.ledger).upper >= Some(expiry);
+                let may_be_late = self.scene.may_have_expired(lien, expiry);
                 if may_be_late { ZERO } else { wide(value) }
             } else if !self.counts(lien, expiry, counting) {
                 ZERO

@@ -83,7 +83,7 @@ impl Venue {
             }
         }
         for &(Seizure { lien, value, .. }, expiry) in &book.seizures {
-            if scene.bound(lien.ledger).upper >= Some(expiry) && !counted(lien, expiry) {
+            if scene.may_have_expired(lien, expiry) && !counted(lien, expiry) {
                 credit -= wide(value);
             }
         }

@@ -144,17 +144,19 @@ fn an_outage_of_unknown_length_counts_as_longer_than_any_lien_until_an_echo_retu
 }
 
 #[test]
-fn wall_clocks_are_trusted_with_an_outage_for_half_a_window_of_running_time() {
+fn wall_clocks_give_only_an_estimate_of_an_outage_and_for_half_a_window_of_running_time() {
     let (mut venue, mut home) = pair();
+    let estimated = |bound: Bound| Bound { upper: bound.upper.map(Height::estimate), ..bound };
     round_trip(&mut venue, &mut home);
     for seconds in [500, 399] {
-        resume(&mut venue, Span::hours(1), Downtime::Estimated);
+        assert!(is_past_every_expiry(resume(&mut venue, Span::hours(1), Downtime::Estimated)));
         (0..seconds).for_each(|_| _ = idle(&mut venue, Span::seconds(1)));
-        assert!(!is_past_every_expiry(bound(&venue)));
+        assert!(is_past_every_expiry(bound(&venue)));
+        assert!(!is_past_every_expiry(estimated(bound(&venue))));
         let saved = fixtures::saved(&venue.ledger);
         venue.ledger = tidewater_ledger::Ledger::load(&mut &saved[..]).unwrap();
     }
-    assert!(is_past_every_expiry(idle(&mut venue, Span::seconds(1))));
+    assert!(is_past_every_expiry(estimated(idle(&mut venue, Span::seconds(1)))));
     round_trip(&mut venue, &mut home);
     (0..1_000).for_each(|_| _ = idle(&mut venue, Span::seconds(1)));
     assert!(!is_past_every_expiry(bound(&venue)), "the echo ended the doubt");
@@ -173,35 +175,17 @@ fn an_upgrade_takes_the_wall_clocks_at_their_word_unless_they_went_back() {
     }
 }
 
-/// A known issue. The venue warns of a claim once the bound enters its lien's backing window.
 #[test]
-#[should_panic(expected = "lapsed after 0 s of warning")]
-fn a_claim_is_warned_of_before_it_lapses_after_a_power_cut() {
-    let ((mut venue, mut home), protocol) = (pair(), Protocol::default());
-    round_trip(&mut venue, &mut home);
-    let expiry = home.now.height.plus(protocol.heights_ceil(Span::hours(72)));
-    resume(&mut venue, Span::seconds(3), Downtime::Estimated);
-    let mut warned_seconds = 0;
-    for _ in 0..1_000 {
-        let left = idle(&mut venue, Span::seconds(1)).upper.unwrap().until(expiry);
-        if left <= protocol.heights_ceil(protocol.seizure_window) {
-            return assert!(warned_seconds >= 899, "lapsed after {warned_seconds} s of warning");
-        }
-        warned_seconds += u64::from(left <= protocol.backing_window());
-    }
-}
-
-/// A known issue.
-#[test]
-#[should_panic(expected = "the bound is below the real height")]
 fn the_bound_holds_if_a_venue_is_restored_while_its_clocks_go_back() {
-    let (mut venue, mut home) = pair();
-    round_trip(&mut venue, &mut home);
-    let backup = venue.clone();
-    home.wait(Span::hours(1));
-    venue.restore(&backup);
-    let upper = resume(&mut venue, Span::seconds(3), Downtime::Unknown).upper;
-    assert!(upper >= Some(home.now.height), "the bound is below the real height");
+    for downtime in [Downtime::Estimated, Downtime::Unknown] {
+        let (mut venue, mut home) = pair();
+        round_trip(&mut venue, &mut home);
+        let backup = venue.clone();
+        home.wait(Span::hours(1));
+        venue.restore(&backup);
+        let upper = resume(&mut venue, Span::seconds(3), downtime).upper;
+        assert!(upper >= Some(home.now.height), "the bound is below the real height");
+    }
 }
 
 #[test]

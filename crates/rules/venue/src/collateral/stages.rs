@@ -122,9 +122,10 @@ impl Venue {
     fn restage_holding(&self, id: AccountId, holding: &mut Holding) -> usize {
         let (asset, upper) = (holding.asset, self.upper_for(holding));
         let (old, new) = (self.links.thresholds(holding.staged_at), self.links.thresholds(upper));
-        let (forwards, mut tallies) = (upper > holding.staged_at, holding.tallies());
-        let mut summed = 0;
-        for line in if forwards { [0, 1, 2] } else { [2, 1, 0] } {
+        let (mut tallies, mut summed) = (holding.tallies(), 0);
+        let rising = (0..3).filter(|&line| new[line] > old[line]);
+        for line in rising.chain((0..3).rev().filter(|&line| new[line] <= old[line])) {
+            let forwards = new[line] > old[line];
             let crossed = old[line].min(new[line])..old[line].max(new[line]);
             let (sum, read) = self.claims.tally(id, asset, crossed, self.version);
             summed += read;

@@ -239,10 +239,13 @@ impl Links {
         self.bound(ledger).fresh
     }
 
-    /// For each phase but the last, the least expiry that is still in it or an earlier one.
+    /// For each phase but the last, the least expiry that is still in it or an earlier one. An
+    /// outage that nothing measured lapses every claim, but only the estimate makes one overdue.
     #[inline]
     pub fn thresholds(&self, upper: Option<Height>) -> [Height; 3] {
-        self.leads.map(|lead| upper.map_or(Height(0), |upper| upper.plus(lead + 1)))
+        let Some(upper) = upper else { return [Height(0); 3] };
+        let [backing, expiring, lapsed] = self.leads;
+        [upper.plus(backing + 1), upper.plus(expiring + 1), upper.estimate().plus(lapsed + 1)]
     }
 
     /// The phase of a lien at `upper`. Without a bound it is `Backing`, though it counts nothing.

@@ -3,6 +3,7 @@
 mod freezes;
 mod histories;
 mod moves;
+mod power_cuts;
 mod restores;
 mod statements;
 mod upgrades;

@@ -52,21 +52,22 @@ impl LedgerClock {
         let median = wall_clocks[(wall_clocks.len() - 1) / 2];
         let by_wall = median.after(offset);
         let tolerance = Span(protocol.seizure_window.0 / TOLERANCES_PER_WINDOW).min(TOLERANCE_MAX);
-        let (downtime, least) = match is_measured {
-            true => (Downtime::Measured, last),
-            // The offset may be out by one tolerance already.
-            false if earliest.since(by_wall).0 <= 2 * tolerance.0 => (Downtime::Estimated, last),
+        let downtime = match is_measured {
+            true => Downtime::Measured,
+            // A smaller error is no worse than those that an estimate can hide.
+            false if earliest.since(by_wall).0 <= protocol.seizure_window.0 / 2 => {
+                Downtime::Estimated
+            }
             false => {
                 tracing::warn!(
                     "the wall clocks went back during an outage, so its length is unknown"
                 );
-                // The rules take only a gap of over `stale_after` for an outage.
-                (Downtime::Unknown, last.after(protocol.stale_after).after(Span(1)))
+                Downtime::Unknown
             }
         };
         Self {
             downtime,
-            stamp: least.max(earliest).max(by_wall),
+            stamp: last.max(earliest).max(by_wall),
             since: now,
             offset,
             tolerance,

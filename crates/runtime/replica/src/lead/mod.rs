@@ -15,12 +15,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use consensus::{Position, Seat};
-use ledger::Rules;
+use ledger::{Rules, TERMS_SKIPPED_BY_RESTORE};
 use tokio::sync::mpsc::{self, Receiver, Sender, UnboundedReceiver};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
-use wire::{Certificate, Cursor, KEYS, LedgerId, Proof, QUORUM, Refusal, Signed, Stamp};
+use wire::{Certificate, Cursor, KEYS, LedgerId, Proof, QUORUM, Refusal, Signed, Span, Stamp};
 
 use clock::{LedgerClock, Readings};
 use governor::Reports;
@@ -172,7 +172,12 @@ async fn lead<R: Rules>(
     let Some(head) = head else { return };
     let mut readings = read_clocks(node, number, &mut inputs.news).await;
     readings.earliest = readings.earliest.max(head.earliest_stamp(node.now()));
-    let last = (head.block.stamp, head.clock_offset);
+    // The blocks that a restore lost may have followed an outage that nothing measured.
+    readings.is_measured &= number.saturating_sub(head.block.term) < TERMS_SKIPPED_BY_RESTORE;
+    // Such an outage lapses the venue's claims, and only a gap of over `stale_after` brings a grace.
+    let needs_grace = !readings.is_measured && node.config.ledger == LedgerId::VENUE;
+    let gap = Span(if needs_grace { head.protocol.stale_after.0 + 1 } else { 0 });
+    let last = (head.block.stamp.after(gap), head.clock_offset);
     let clock = LedgerClock::new(&head.protocol, last, readings, node.now());
     let pacing = Pacing::new(head.protocol.pace, head.block.height, clock);
     tracing::info!(term = number, after = head.block.number, "leading");

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use host::{Clock, Host};
 use tidewater_replica::Error;
 use wire::stream::{Consistency, Request, Response};
-use wire::{Downtime, KEYS, Query, Record, Span, Stamp};
+use wire::{Downtime, KEYS, Protocol, Query, Record, Span, Stamp};
 
 use crate::group::{Group, Seat};
 use crate::held::Held;
@@ -293,14 +293,35 @@ async fn a_new_leader_says_whether_it_could_measure_the_outage() {
     assert_eq!(downtime_after(3, 3_600).await, Downtime::Measured);
     assert_eq!(downtime_after(4, 0).await, Downtime::Estimated);
     assert_eq!(downtime_after(KEYS, 0).await, Downtime::Estimated);
-    assert_eq!(downtime_after(KEYS, 60).await, Downtime::Unknown);
+    assert_eq!(downtime_after(KEYS, 890).await, Downtime::Estimated);
+    assert_eq!(downtime_after(KEYS, 960).await, Downtime::Unknown);
 }
 
-/// A known issue: no clock is left that could measure this outage.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the outage was not counted")]
-async fn the_time_for_which_all_five_are_off_is_counted_although_their_wall_clocks_go_back() {
-    assert!(seconds_missed(KEYS, 40).await <= 1, "the outage was not counted");
+async fn a_reboot_too_quick_for_the_wall_clocks_to_show_is_still_an_outage() {
+    let (mut group, _home) = crate::links::pair().await;
+    pass(1_000).await;
+    let term = group.serving(0).await.term;
+    group.seats.iter_mut().for_each(Seat::power_off);
+    group.seats.iter_mut().for_each(Seat::start);
+    let records = group.records().await;
+    let first = records.iter().position(|it| it.term > term).unwrap();
+    let [before, after] = [first - 1, first].map(|index| &records[index].block);
+    assert_eq!(after.downtime, Downtime::Estimated);
+    assert!(after.stamp.since(before.stamp) > Protocol::default().stale_after);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_time_before_a_restore_never_counts_as_measured() {
+    let mut group = Group::home().await;
+    pass(1_000).await;
+    let term = group.serving(0).await.term;
+    group.seats.iter_mut().for_each(Seat::kill);
+    for seat in &mut group.seats {
+        seat.start_restored().await;
+    }
+    let first = group.records().await.into_iter().find(|it| it.term > term).unwrap();
+    assert_eq!(first.block.downtime, Downtime::Estimated);
 }
 
 #[tokio::test(start_paused = true)]

@@ -56,6 +56,16 @@ impl Seat {
         self.running = Some((tokio::spawn(replica), stop));
     }
 
+    /// Starts as if its folder had been restored from a backup.
+    pub async fn start_restored(&mut self) {
+        consensus::skip_terms(&self.machine.start(), &self.config.folder).await.unwrap();
+        self.kill();
+        let host = self.machine.start();
+        self.start_on(host.clone());
+        crate::pass(500).await;
+        consensus::override_doubt(&host, &self.config.folder).unwrap();
+    }
+
     /// Cuts the power, so that whatever was not synced is lost.
     pub fn power_off(&mut self) {
         self.machine.power_off();

@@ -15,7 +15,7 @@ use crate::notebook::{RECEIVED, add, counter, send_ordinary, send_urgent};
 use crate::snapshots::ledger_holding;
 use crate::{HOME, VENUE, alice, pass, until};
 
-async fn pair() -> (Group, Group) {
+pub async fn pair() -> (Group, Group) {
     let world = World::new(3);
     let [venue, home] = [VENUE, HOME].map(|it| Group::start(&world, it, Options::default()));
     tokio::join!(venue, home)
@@ -420,9 +420,7 @@ async fn the_bound_holds_if_the_venues_clocks_are_reset_in_a_power_cut() {
     assert!(is_bound_true_after_power_cut(3_600).await);
 }
 
-/// A known issue: this leaves the same disks and clocks as a shorter power cut.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the bound is too low")]
 async fn the_bound_holds_if_the_venues_clocks_lose_part_of_a_power_cut() {
     assert!(is_bound_true_after_power_cut(60).await, "the bound is too low");
 }

@@ -63,12 +63,7 @@ async fn a_survivor_that_is_cut_off_serves_nothing_that_a_restore_gave_up() {
     group.seats[..4].iter_mut().for_each(Seat::power_off);
     for (seat, backup) in group.seats[..4].iter_mut().zip(&backups) {
         seat.machine.restore_disk(backup);
-        consensus::skip_terms(&seat.machine.start(), &seat.config.folder).await.unwrap();
-        seat.kill();
-        let host = seat.machine.start();
-        seat.start_on(host.clone());
-        pass(500).await;
-        consensus::override_doubt(&host, &seat.config.folder).unwrap();
+        seat.start_restored().await;
     }
     group.serving(0).await;
     assert_eq!(group.read(0, me, Linearizable).await, Ok(counter(0)));

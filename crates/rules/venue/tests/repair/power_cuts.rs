@@ -1,0 +1,124 @@
+//! Outages of the venue that only its wall clocks have timed.
+
+use wire::*;
+
+use crate::world::*;
+
+/// The venue's first block after an outage of which its clock has counted three seconds.
+fn start_again(world: &mut World, really: Span) {
+    world.home.wait(really);
+    world.home.commit(vec![], vec![]);
+    world.venue.wait(Span::seconds(3));
+    world.venue.now.term += 1;
+    let block = Block { downtime: Downtime::Estimated, ..world.venue.block(vec![], vec![]) };
+    world.events = world.venue.commit_block(block).events;
+}
+
+fn wait(world: &mut World, seconds: u64) {
+    (0..seconds).for_each(|_| world.pass(Span::seconds(1)));
+}
+
+/// Whether Ann has any credit, and how many positions she has.
+fn credit_and_positions(world: &World) -> (bool, usize) {
+    let account = world.account(ANN);
+    (account.margin.credit > usd(0), account.positions.len())
+}
+
+fn trading() -> World {
+    let mut world = World::new();
+    world.ann_buys(100);
+    assert_eq!(credit_and_positions(&world), (true, 1));
+    world
+}
+
+#[test]
+fn a_lien_that_expired_in_time_that_the_clocks_lost_gives_no_credit() {
+    let mut world = trading();
+    start_again(&mut world, Span::hours(25));
+    assert_eq!((world.locked(ANN), world.account(ANN).margin.credit), (salt(0), usd(0)));
+}
+
+#[test]
+fn a_link_that_is_back_within_half_a_window_of_a_power_cut_finds_its_claims_whole() {
+    let mut world = trading();
+    start_again(&mut world, Span::seconds(3));
+    wait(&mut world, 899);
+    assert_eq!(credit_and_positions(&world), (false, 1));
+    world.relay();
+    wait(&mut world, 1_000);
+    assert_eq!(credit_and_positions(&world), (true, 1));
+}
+
+#[test]
+fn after_a_power_cut_an_owner_is_told_half_a_window_before_a_dark_link_closes_it_out() {
+    let mut world = trading();
+    start_again(&mut world, Span::seconds(3));
+    let is_warning = |event: &Event| match event {
+        Event::Claim { claim, .. } => (claim.lien, claim.stage) == (ANNS, Stage::Lapsed),
+        _ => false,
+    };
+    assert!(world.events.iter().any(is_warning));
+    wait(&mut world, 899);
+    assert_eq!((world.account(ANN).positions.len(), world.claimed(ANN)), (1, salt(5_000)));
+    wait(&mut world, 2);
+    assert_eq!(world.account(ANN).positions, []);
+}
+
+#[test]
+fn a_lien_that_may_have_expired_by_the_wall_clocks_too_is_excused_for_only_30_s() {
+    let mut world = trading();
+    world.venue.wait(DAY);
+    start_again(&mut world, DAY);
+    wait(&mut world, 29);
+    assert_eq!(credit_and_positions(&world), (false, 1));
+    wait(&mut world, 2);
+    assert_eq!(credit_and_positions(&world), (false, 0));
+}
+
+#[test]
+fn an_echo_can_give_one_claim_its_credit_back_as_it_makes_another_overdue() {
+    let mut world = trading();
+    world.lock(ANN, 1_000, Span::hours(2)).unwrap();
+    world.relay();
+    start_again(&mut world, Span::hours(3));
+    world.relay();
+    assert_eq!(credit_and_positions(&world), (true, 1));
+    world.assert_sound();
+}
+
+#[test]
+fn a_restored_venue_gives_no_credit_until_the_repair_however_long_that_takes() {
+    let mut world = trading();
+    let backup = world.clone();
+    world.venue.restore(&backup.venue);
+    start_again(&mut world, Span::hours(1));
+    wait(&mut world, 1_000);
+    assert_eq!(credit_and_positions(&world), (false, 1));
+    world.repair(0);
+    wait(&mut world, 1_000);
+    assert_eq!(credit_and_positions(&world), (true, 1));
+}
+
+#[test]
+fn a_link_that_is_suspended_instead_has_its_whole_grace_after_the_hold() {
+    let mut world = trading();
+    let backup = world.clone();
+    world.venue.restore(&backup.venue);
+    start_again(&mut world, Span::hours(1));
+    wait(&mut world, 1_000);
+    world.operate_venue(Operation::SuspendLink { peer: HOME }).unwrap();
+    wait(&mut world, 899);
+    assert_eq!(credit_and_positions(&world), (false, 1));
+    wait(&mut world, 2);
+    assert_eq!(credit_and_positions(&world), (false, 0));
+}
+
+/// A known issue: until the link echoes, this looks like the power cut above that its trader survives.
+#[test]
+#[should_panic(expected = "the grace excuses an expired lien")]
+fn a_lien_that_expired_in_time_that_the_clocks_lost_is_excused_for_only_30_s() {
+    let mut world = trading();
+    start_again(&mut world, Span::hours(25));
+    wait(&mut world, 31);
+    assert_eq!(world.account(ANN).positions, [], "the grace excuses an expired lien");
+}
