@@ -92,6 +92,10 @@ pub(crate) enum Subject {
     ReusedIds,
     /// The changes to a ledger's link keys.
     Keys(LedgerId),
+    /// One entry, for the last block that may have been stored in format 1, which kept no funding rates.
+    RatesMissed,
+    /// The times when a ledger fell silent while the history was following it.
+    Silences(LedgerId),
 }
 
 impl Subject {

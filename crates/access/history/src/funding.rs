@@ -6,8 +6,8 @@ use wire::*;
 
 use crate::entry::Subject;
 use crate::list::List;
-use crate::row::Row;
-use crate::{Error, Filter, History, Page, Paging, Period};
+use crate::row::{Label, Row};
+use crate::{Blocks, Error, Filter, History, Page, Paging, Period};
 
 /// One charge of funding in a market.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -32,7 +32,19 @@ impl History {
         paging: Paging,
     ) -> Result<Page<FundingRate>, Error> {
         let filter = Filter { period, ..Filter::default() };
-        self.page(List { subject: Subject::Funding(market), filter }, paging, funding_rate)
+        let list = List { subject: Subject::Funding(market), filter };
+        let mut page = self.page(list, paging, funding_rate)?;
+        if let Some(missed) = self.rates_missed()?.filter(|it| !period.starts_after(it.stamp)) {
+            let gaps = &mut page.coverage[LedgerId::VENUE.index()].gaps;
+            gaps.retain(|gap| gap.through > missed.block);
+            gaps.insert(0, Blocks { after: 0, through: missed.block });
+        }
+        Ok(page)
+    }
+
+    fn rates_missed(&self) -> Result<Option<Label>, Error> {
+        let list = List::whole(Subject::RatesMissed);
+        Ok(self.read(|database| self.newest_row(database, list))?.map(|row| row.label))
     }
 }
 

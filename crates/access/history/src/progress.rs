@@ -26,7 +26,8 @@ pub struct Coverage {
     #[serde(default)]
     pub stamp: Stamp,
     /// Blocks that the replicas had discarded before this history could read them, or compare
-    /// them with its own after a restore.
+    /// them with its own after a restore. One that starts at `through` stands for the last blocks of
+    /// a retired ledger that is switched off, however many there were.
     pub gaps: Vec<Blocks>,
     /// Blocks that were stored, and then lost when the ledger was restored from a backup. Their
     /// entries are marked `undone`, and later blocks have taken their numbers.
@@ -66,6 +67,9 @@ pub(crate) struct Progress {
     pub uncompared: Option<At>,
     /// The last stamp that an earlier format stored. It kept no note of a client id's reuse.
     pub converted: Option<Stamp>,
+    /// Whether the ledger is gone, and may have had blocks after the last one stored.
+    #[borsh(skip)]
+    pub is_end_missed: bool,
 }
 
 /// Blocks that are missing, and when they were.
@@ -124,6 +128,7 @@ impl Progress {
             gap.next = next;
         }
         let uncompared = self.uncompared.take();
+        self.is_end_missed = false;
         if previous > self.through {
             // Just after a restore, the stamp is that of a lost block.
             let is_rewound = self.undone.last().is_some_and(|it| it.blocks.after == self.through);
@@ -232,11 +237,13 @@ impl Progress {
             .iter()
             .filter(|gap| !period.starts_after(gap.next.1) && !period.has_ended_by(gap.start));
         let summarised = self.summarised.iter().filter(|(_, end)| !period.starts_after(*end));
+        let end = Some(Blocks { after: through, through: through + 1 });
+        let end = end.filter(|_| self.is_end_missed && !period.has_ended_by(stamp));
         Coverage {
             ledger,
             through,
             stamp,
-            gaps: gaps.map(|gap| gap.blocks).collect(),
+            gaps: gaps.map(|gap| gap.blocks).chain(end).collect(),
             undone: self.undone.iter().map(|undone| undone.blocks).collect(),
             summarised: summarised.map(|(run, _)| *run).collect(),
         }

@@ -108,11 +108,6 @@ impl History {
         }
     }
 
-    /// Every account's breaches and forced fills.
-    pub fn liquidations(&self, paging: Paging) -> Result<Page<Entry>, Error> {
-        self.page(List::whole(Subject::Liquidations), paging, entry)
-    }
-
     /// The markets and assets of the founding, and those whose listing has been stored since.
     pub fn names(&self) -> Result<Names, Error> {
         let venue = self.progress(LedgerId::VENUE);
@@ -180,16 +175,22 @@ impl History {
     ) -> Result<Page<T>, Error> {
         self.read(|database| {
             let ledgers = self.ledgers();
-            let start = match paging.before {
-                None => self.head(database, list)?,
-                Some(id) => {
-                    let row = self.find(database, id)?.filter(|row| list.holds(row));
-                    list.after(database, &row.ok_or(Error::UnknownPage)?)?
-                }
-            };
+            let start = self.page_start(database, list, paging)?;
             let scanned = list.scan(database, start, 0, paging.size())?;
             scanned.into_page(&ledgers, list.filter.period, item)
         })
+    }
+
+    /// The first entry to look at for a page, or 0.
+    pub(crate) fn page_start(
+        &self,
+        database: &Connection,
+        list: List,
+        paging: Paging,
+    ) -> Result<u64, Error> {
+        let Some(id) = paging.before else { return self.head(database, list) };
+        let row = self.find(database, id)?.filter(|row| list.holds(row));
+        list.after(database, &row.ok_or(Error::UnknownPage)?)
     }
 
     /// The entry with an id that a caller gave, if there has ever been one.
@@ -200,6 +201,15 @@ impl History {
 
     pub(crate) fn head(&self, database: &Connection, list: List) -> Result<u64, Error> {
         Ok(self.0.index.read().heads.get(database, list.subject)?.newest(list.filter.kind))
+    }
+
+    pub(crate) fn newest_row(
+        &self,
+        database: &Connection,
+        list: List,
+    ) -> Result<Option<Row>, Error> {
+        let newest = Some(self.head(database, list)?).filter(|id| *id != 0);
+        newest.map(|id| list.row(database, id)).transpose()
     }
 
     /// `work` must be short and must not call this again, since a checkpoint may wait for it.
@@ -217,7 +227,7 @@ impl History {
     }
 }
 
-fn entry(Row { id, label, body, .. }: Row, undone: bool) -> Result<Entry, Error> {
+pub(crate) fn entry(Row { id, label, body, .. }: Row, undone: bool) -> Result<Entry, Error> {
     let (Label { ledger, block, stamp, .. }, event) = (label, decode(&body)?);
     let (_, kind) = filing(&event).ok_or_else(|| Refusal::invalid("it is nobody's event"))?;
     Ok(Entry { id, ledger, block, stamp, kind, event, undone })

@@ -48,4 +48,7 @@ CREATE TABLE candles (place BLOB PRIMARY KEY, sealed_candle BLOB NOT NULL) WITHO
 -- The fees that the fund has received since its last entry, by the venue's blocks.
 CREATE TABLE fees (block BLOB PRIMARY KEY, sealed_fees BLOB NOT NULL) WITHOUT ROWID;
 
+-- The accounts' entries that an earlier format left out of the list of liquidations.
+CREATE TABLE omitted_liquidations (entry BLOB PRIMARY KEY, sealed_listed BLOB NOT NULL) WITHOUT ROWID;
+
 PRAGMA user_version = 3;

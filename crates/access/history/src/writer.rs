@@ -9,21 +9,24 @@ use wire::*;
 
 use crate::candles::CANDLES;
 use crate::checkpoint::{Checkpointer, WAITING_PAGES};
+use crate::entry::Subject;
 use crate::extent::Extent;
 use crate::fees::FEES;
 use crate::filer::Filer;
 use crate::fork::{self, Fork, Outline};
 use crate::heads::{HEADS, Heads, SAVING_ENTRIES, Saving};
 use crate::keys::KeyChange;
+use crate::liquidations::OMITTED;
 use crate::orders::filing::{TradedIds, file_orders};
 use crate::orders::index::{ORDER_NAMES, OrderNames, names_in};
 use crate::orders::log::Log;
 use crate::orders::tracker::Tracker;
 use crate::progress::Progress;
 use crate::reader::Index;
+use crate::row::Label;
 use crate::seal::seal;
 use crate::undo::undo;
-use crate::{Error, History, upgrade};
+use crate::{Error, History, Kind, upgrade};
 
 const FORMAT: u32 = 3;
 
@@ -128,6 +131,14 @@ impl Writer {
         self.store_with(&[], |filer| {
             changes.try_for_each(|it| filer.file(label, encode(&it)).map(drop))
         })
+    }
+
+    /// Notes that `ledger` has fallen silent at `height`, and that the last block stored is its last.
+    pub fn store_silence(&mut self, ledger: LedgerId, height: Height) -> Result<(), Error> {
+        let Progress { through: block, stamp, .. } = self.history.progress(ledger);
+        let (subject, kind) = (Subject::Silences(ledger), Kind::Lien as u8);
+        let label = Label { subject, kind, ledger, block, stamp, market: None };
+        self.store_with(&[], |filer| filer.file(label, encode(&height)).map(drop))
     }
 
     fn store_with(
@@ -307,7 +318,7 @@ pub(crate) fn create_tables(batch: &Connection, deployment: &Deployment) -> Resu
     batch.execute_batch(include_str!("schema.sql"))?;
     let about = params![deployment.id.0, seal(&(), &0u64), seal(&(), &Extent::default())];
     batch.execute("INSERT INTO about VALUES (?, ?, ?)", about)?;
-    [HEADS, ORDER_NAMES, CANDLES, FEES].iter().try_for_each(|table| table.begin(batch))
+    [HEADS, ORDER_NAMES, CANDLES, FEES, OMITTED].iter().try_for_each(|table| table.begin(batch))
 }
 
 fn require_deployment(database: &Connection, deployment: &Deployment) -> Result<(), Error> {

@@ -1,18 +1,19 @@
 //! Whether the history keeps up, judged apart from the tasks that might be stuck.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use history::{Blocks, Coverage, History};
+use history::{Blocks, Coverage};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use utoipa::ToSchema;
-use wire::{BlockInfo, LedgerId, Span};
+use wire::{BlockInfo, Height, LedgerId, LinkView, Span};
 
-use super::Troubles;
+use super::Keeper;
+use crate::Upstream;
 use crate::metrics::of_ledger;
-use crate::{Gateway, Upstream};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// A history that is further behind than this makes statements wait.
@@ -64,36 +65,97 @@ impl Watch {
         let behind = newest.map_or(self.since.elapsed().into(), |it| it.stamp.since(stored.stamp));
         let state = match behind {
             _ if self.since.elapsed() >= STUCK_AFTER => HistoryState::Stuck,
-            behind if behind > CURRENT_WITHIN => HistoryState::Behind,
+            behind if newest.is_none() || behind > CURRENT_WITHIN => HistoryState::Behind,
             _ => HistoryState::Current,
         };
         (state, behind)
     }
 }
 
-/// Keeps the gateway's status and metrics up to date, for ever.
-pub(super) async fn report(gateway: Gateway, history: History, troubles: Troubles) {
-    let (inner, since) = (&gateway.0, Instant::now());
-    let mut watches: Vec<_> = inner.upstreams.iter().map(|_| Watch { through: 0, since }).collect();
-    let mut retired = BTreeSet::new();
-    loop {
-        let is_missed =
-            |it: &Arc<Upstream>| it.require_heard().is_err() && !retired.contains(&it.leader.id());
-        if inner.upstreams.iter().any(is_missed)
-            && gateway.venue().require_heard().is_ok()
-            && let Ok(Ok(venue)) = timeout(OVERVIEW_WAIT, gateway.venue().overview()).await
-        {
-            retired = gateway
-                .deployment()
-                .ledger_ids()
-                .filter(|id| venue.value.has_retired(*id))
-                .collect();
+impl Keeper {
+    /// Stores that the history had caught up with a ledger that has fallen silent, if so.
+    async fn note_silence(&self, upstream: &Upstream) {
+        let ledger = upstream.leader.id();
+        let stored = self.history.coverage(ledger);
+        let is_stored = |it: &BlockInfo| it.stamp.since(stored.stamp) <= CURRENT_WITHIN;
+        let Some(BlockInfo { height, .. }) = upstream.newest().filter(is_stored) else { return };
+        let store = move |writer: &mut history::Writer| match writer.history().silent_at(ledger)? {
+            Some(_) => Ok(()),
+            None => writer.store_silence(ledger, height),
+        };
+        if let Err(error) = self.writer.run(store).await {
+            tracing::error!(%ledger, %error, "the history cannot store that a ledger is silent");
         }
+    }
+
+    /// Whether the history saw the end of a retired ledger, which had `proven` a height to the venue.
+    async fn has_end(&self, ledger: LedgerId, proven: Height) -> bool {
+        let pace = self.gateway.deployment().protocol.pace;
+        let unseen = CURRENT_WITHIN.0.div_ceil(pace.0);
+        let end = self.writer.run(move |writer| writer.history().silent_at(ledger)).await;
+        end.ok().flatten().is_some_and(|end| end.until(proven) <= unseen)
+    }
+
+    /// Keeps track of which ledgers are `gone`, which is retired and silent, and of whether the history has their ends.
+    async fn watch_ends(&self, gone: &Mutex<BTreeSet<LedgerId>>) {
+        let (venue, homes) = (self.gateway.venue(), &self.gateway.0.upstreams[1..]);
+        let mut retired = BTreeMap::new();
+        loop {
+            let is_new = |it: &Arc<Upstream>| {
+                it.require_heard().is_err() && !retired.contains_key(&it.leader.id())
+            };
+            if homes.iter().any(is_new)
+                && venue.require_heard().is_ok()
+                && let Ok(Ok(overview)) = timeout(OVERVIEW_WAIT, venue.overview()).await
+            {
+                let links = overview.value.links.iter().filter(|link| link.retired);
+                let proven = |link: &LinkView| link.bound.map_or(Height(0), |it| it.proven);
+                retired = links.map(|link| (link.peer, proven(link))).collect();
+            }
+            for home in homes {
+                let (ledger, is_silent) = (home.leader.id(), home.require_heard().is_err());
+                // A gateway that cannot hear the venue either is most likely cut off itself.
+                if is_silent && venue.require_heard().is_ok() {
+                    self.note_silence(home).await;
+                }
+                let proven = retired.get(&ledger).copied().filter(|_| is_silent);
+                let is_missed = match proven {
+                    Some(proven) => !self.has_end(ledger, proven).await,
+                    None => false,
+                };
+                self.history.set_end_missed(ledger, is_missed);
+                match proven {
+                    Some(_) => gone.lock().insert(ledger),
+                    None => gone.lock().remove(&ledger),
+                };
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+}
+
+/// Keeps the gateway's status and metrics up to date, for ever.
+pub(super) async fn report(keeper: Keeper) {
+    let gone = Mutex::default();
+    // They run side by side, since only the first waits for the disk.
+    tokio::join!(keeper.watch_ends(&gone), publish(&keeper, &gone));
+}
+
+async fn publish(keeper: &Keeper, gone: &Mutex<BTreeSet<LedgerId>>) {
+    let (Keeper { gateway, history, troubles, .. }, since) = (keeper, Instant::now());
+    let inner = &gateway.0;
+    let mut watches: Vec<_> = inner.upstreams.iter().map(|_| Watch { through: 0, since }).collect();
+    loop {
         let statuses = inner.upstreams.iter().zip(&mut watches).map(|(upstream, watch)| {
             let (ledger, name) = (upstream.leader.id(), upstream.leader.name());
+            let is_gone = gone.lock().contains(&ledger);
             let stored = history.coverage(ledger);
-            let silence = upstream.require_heard().err().filter(|_| !retired.contains(&ledger));
-            let newest = silence.is_none().then(|| upstream.newest().unwrap_or_default());
+            let silence = upstream.require_heard().err().filter(|_| !is_gone);
+            // No more blocks will come from a ledger that is gone. What it lacks of those is a gap.
+            let newest = match is_gone {
+                true => Some(BlockInfo::default()),
+                false => upstream.newest().filter(|_| silence.is_none()),
+            };
             let (state, behind) = watch.judge(&stored, newest);
             let (Coverage { through, gaps, .. }, behind) = (stored, Duration::from(behind));
             for (family, value) in [

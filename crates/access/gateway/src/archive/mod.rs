@@ -66,7 +66,7 @@ pub async fn keep(
         tasks.spawn(keeper.clone().follow(ledger.clone()));
         tasks.spawn(keeper.clone().fetch_handovers(ledger.clone()));
     }
-    tasks.spawn(health::report(gateway, keeper.history.clone(), keeper.troubles.clone()));
+    tasks.spawn(health::report(keeper.clone()));
     let mut shutdown = std::pin::pin!(shutdown);
     let mut batch: Vec<Queued> = vec![];
     loop {

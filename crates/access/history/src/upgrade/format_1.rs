@@ -38,7 +38,7 @@ pub(crate) fn from_format_1(
     copy_proofs(&old, &mut new)?;
     let extent = copy_entries(&old, &mut new)?;
     let batch = new.transaction()?;
-    complete(&batch, ledgers, extent, |_| Ok(()))?;
+    complete(&batch, ledgers, extent)?;
     batch.commit()?;
     new.close().map_err(|(_, error)| error)?;
     File::open(&draft)?.sync_all()?;
@@ -66,6 +66,7 @@ fn progress(old: &Connection, ledger: LedgerId) -> Result<Progress, Error> {
         through,
         stamp,
         gaps: gaps.collect::<Result<_, Error>>()?,
+        converted: Some(stamp),
         ..Progress::default()
     })
 }

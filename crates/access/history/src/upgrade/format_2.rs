@@ -5,7 +5,6 @@
 use rusqlite::{Connection, params};
 use wire::*;
 
-use super::orders::Survey;
 use super::{complete, undated};
 use crate::candles::{CANDLES, Place};
 use crate::extent::Extent;
@@ -42,9 +41,7 @@ pub(crate) fn from_format_2(
     let ledgers = (0..number("SELECT count(*) FROM ledgers")?.max(1) as u16).map(LedgerId);
     let ledgers: Vec<_> =
         ledgers.map(|ledger| progress(&batch, ledger)).collect::<Result<_, _>>()?;
-    let mut orders = Survey::new(&batch, ledgers.first().and_then(|venue| venue.orders_missed))?;
-    complete(&batch, ledgers, extent, |row| orders.add(row))?;
-    orders.file(&batch)?;
+    complete(&batch, ledgers, extent)?;
     Ok(batch.commit()?)
 }
 

@@ -10,11 +10,12 @@ use wire::{LedgerId, Stamp, decode};
 pub(crate) use format_1::from_format_1;
 pub(crate) use format_2::from_format_2;
 
+use self::orders::Survey;
 use crate::entry::Subject;
 use crate::extent::Extent;
 use crate::fees::Fees;
+use crate::liquidations::Omissions;
 use crate::progress::{At, Gap, Progress};
-use crate::row::Row;
 use crate::{Blocks, Error};
 
 /// A gap whose times are known only to lie before `end`.
@@ -22,24 +23,25 @@ fn undated(blocks: Blocks, end: At) -> Gap {
     Gap { blocks, start: Stamp(0), next: end }
 }
 
-/// Works out from the entries what no earlier format held, which is the fund's fees and the times
-/// of the gaps. Then it saves `ledgers` and `extent`. `visit` is shown each entry that stands.
+/// Works out from the entries what earlier formats did not hold: the fund's fees, the times of the
+/// gaps, and the liquidations and orders that they left out. It also saves `ledgers` and `extent`.
 fn complete(
     batch: &Connection,
     mut ledgers: Vec<Progress>,
     mut extent: Extent,
-    mut visit: impl FnMut(&Row) -> Result<(), Error>,
 ) -> Result<(), Error> {
-    let mut fees = Fees::default();
+    let (mut fees, mut omissions) = (Fees::default(), Omissions::default());
+    let mut survey = Survey::new(batch, ledgers.first().and_then(|venue| venue.orders_missed))?;
     for row in extent.rows_after(batch, 0) {
         let row = row?;
         let (label, at) = (row.label, (row.label.block, row.label.stamp));
         let progress = ledgers.get_mut(label.ledger.index());
         let progress = progress.ok_or_else(|| Error::Damaged("a ledger is missing".into()))?;
+        omissions.add(batch, &row)?;
         if progress.is_undone(&row) {
             continue;
         }
-        visit(&row)?;
+        survey.add(&row)?;
         // An order is filed out of turn, and its stamp is not its block's.
         if matches!(label.subject, Subject::Orders(_)) {
             continue;
@@ -55,7 +57,9 @@ fn complete(
         }
     }
     fees.store(batch)?;
+    omissions.store(batch)?;
     (0..).zip(&ledgers).try_for_each(|(id, progress)| progress.save(batch, LedgerId(id)))?;
     extent.ledgers = ledgers.len() as u16;
-    extent.save(batch)
+    extent.save(batch)?;
+    survey.file(batch)
 }

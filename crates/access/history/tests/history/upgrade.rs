@@ -61,7 +61,7 @@ fn a_history_of_format_1_opens_whole_after_a_crash_and_an_interrupted_upgrade() 
 ";
     assert_eq!(statement(&writer, 8, account("-10", "-10", vec![])).unwrap(), expected);
     let page = writer.history().account(ADA, Filter::default(), Paging::default()).unwrap();
-    assert_eq!(page.items.iter().map(|entry| entry.id).collect::<Vec<_>>(), [3, 2, 1]);
+    assert_eq!(page.items.iter().map(|entry| entry.id).collect::<Vec<_>>(), [6, 2, 1]);
     assert_eq!(page.coverage[FERROW.index()].through, 3);
 }
 
@@ -81,6 +81,65 @@ fn a_history_of_format_1_opens_once_a_ledger_has_been_added() {
     deployment.added_links.push(deployment.ledgers[0].link_keys);
     let history = Writer::open(folder.path(), &deployment).unwrap().history();
     assert_eq!([0, 1, 2].map(|id| history.coverage(LedgerId(id)).through), [7, 3, 0]);
+}
+
+#[test]
+fn an_order_that_traded_under_format_1_has_its_fills_and_the_lists_name_what_it_did_not_keep() {
+    let folder = empty_of_format_1();
+    add_fills_around_the_gap(&Connection::open(folder.path().join("history.sqlite")).unwrap());
+    let mut writer = Writer::open(folder.path(), &deployment(1)).unwrap();
+    let history = writer.history();
+    let report = || history.order(ADA, OrderRef::Id(OrderId(9))).unwrap().expect("it is unknown");
+    assert_eq!((report().status, report().filled), (OrderStatus::Unknown, Size::whole(4)));
+
+    let cancelled = TestOrder::new(ADA, 9, 5).left(0, OrderChange::Cancelled);
+    writer.store(&[cancelled.in_block(8)]).unwrap();
+    let OrderReport { status, filled, fee, .. } = report();
+    assert_eq!((status, filled, fee), (OrderStatus::Cancelled, Size::whole(4), usd("2")));
+
+    let (converted, page) = ([Blocks { after: 0, through: 7 }], Paging::default());
+    let orders = history.finished_orders(ADA, Finished::default(), page).unwrap();
+    assert_eq!(orders.coverage[0].summarised, converted);
+    let gaps = |period| history.funding(MarketId(0), period, page).unwrap().coverage.remove(0).gaps;
+    assert_eq!(gaps(Period::default()), converted);
+    assert_eq!(gaps(seconds(8, 9)), []);
+}
+
+#[test]
+fn a_converted_history_lists_the_deleveraged_fills_that_its_release_left_out() {
+    let folder = empty_of_format_1();
+    let old = Connection::open(folder.path().join("history.sqlite")).unwrap();
+    let forced = |account: Key, is_maker: bool| {
+        let (size, order) = (Size::whole(2), (MarketId(0), FillKind::Deleverage, None::<OrderId>));
+        let money = (Price::whole(100), usd("200"), usd("0"), usd("0"));
+        encode(&(13u8, account, order, is_maker, size, money, size, usd("0")))
+    };
+    // The release copied only the side that was in breach to the list.
+    let deleveraged = (encode(&(0u8, BOB)), forced(BOB, true));
+    let [own, listed] = [encode(&(0u8, ADA)), encode(&2u8)].map(|it| (it, forced(ADA, false)));
+    let rows =
+        [&deleveraged, &own, &listed, &deleveraged, &deleveraged, &own, &listed, &deleveraged];
+    for (id, (subject, body)) in (1..).zip(rows) {
+        let insert = "INSERT INTO entries VALUES (?, ?, 0, 0, 0, 0, 5, 5000000, ?)";
+        old.execute(insert, params![id, subject, body]).unwrap();
+    }
+    drop(old);
+
+    let mut writer = Writer::open(folder.path(), &deployment(1)).unwrap();
+    let Event::Fill { fill, .. } = fill(BOB, "0", "0", "0") else { unreachable!() };
+    let fill = Fill { kind: FillKind::Deleverage, maker: true, order: None, ..fill };
+    writer.store(&[block(8, vec![Event::Fill { account: BOB, fill }])]).unwrap();
+    let history = writer.history();
+    for limit in 1..=8 {
+        let pages = pages_of(limit, |paging| history.liquidations(paging));
+        assert_eq!(pages.len(), 7_usize.div_ceil(limit as usize));
+        let ids = Vec::from_iter(pages.concat().iter().map(|entry| entry.id));
+        assert_eq!(ids[1..], [8, 7, 5, 4, 3, 1], "in pages of {limit}");
+    }
+    for before in [0, 2, u64::MAX] {
+        let page = history.liquidations(Paging { before: Some(before), limit: None });
+        assert!(matches!(page, Err(Error::UnknownPage)));
+    }
 }
 
 /// A known issue: earlier formats did not store when a gap began.

@@ -265,3 +265,34 @@ async fn a_venue_restored_from_before_a_ledger_joined_gets_its_liens_and_seizure
     becomes(vec!["repair_differences".to_owned()], || findings(shell, "")).await;
     assert_eq!(shell.json("audit").await["violations"], serde_json::json!([]));
 }
+
+#[tokio::test]
+async fn only_a_history_that_saw_a_retired_ledger_fall_silent_has_no_gap_at_its_end() {
+    let rig = Rig::start().await;
+    let web = start_gateway(&rig).await;
+    // Its state, whether it has ever had a block, and how many gaps the status and a list name.
+    let history = async || {
+        let status = web.peek("/v1/status").await["history"][1].take();
+        let page = web.peek(&format!("/v1/accounts/{}/history", Key::FUND)).await;
+        let gaps = [&status, &page["coverage"][1]].map(|it| it["gaps"].as_array().map(Vec::len));
+        (status["state"] == "current", status["through"] != 0, gaps)
+    };
+    becomes((true, true, [Some(0); 2]), history).await;
+    rig.cluster.kill_all((0..5).map(|seat| replica(SALTMARSH, seat)));
+    becomes(true, async || web.peek("/v1/status").await["history"][1]["error"].is_string()).await;
+    rig.operate(VENUE, Operation::RetireLedger { ledger: SALTMARSH }).await.unwrap();
+    becomes((true, true, [Some(0); 2]), history).await;
+
+    for (is_new, expected) in
+        [(false, (true, true, [Some(0); 2])), (true, (true, false, [Some(1); 2]))]
+    {
+        rig.cluster.stop([GATEWAY]).await;
+        if is_new {
+            fs::remove_dir_all(rig.site().data(GATEWAY)).unwrap();
+        }
+        start_gateway(&rig).await;
+        // It is never current before it knows.
+        becomes(true, async || history().await.0).await;
+        assert_eq!(history().await, expected);
+    }
+}
