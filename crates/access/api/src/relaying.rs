@@ -70,11 +70,8 @@ pub fn routes() -> OpenApiRouter<Gateway> {
 
 impl Couriers {
     fn to(&self, gateway: &Gateway, ledger: LedgerId) -> Result<Arc<Courier>, Refusal> {
-        let mut couriers = self.0.lock();
-        let known = couriers.get(&ledger).cloned();
-        let courier = known.map_or_else(|| gateway.upstream(ledger)?.courier(), Ok)?;
-        couriers.insert(ledger, courier.clone());
-        Ok(courier)
+        let upstream = gateway.upstream(ledger)?;
+        Ok(self.0.lock().entry(ledger).or_insert_with(|| upstream.courier()).clone())
     }
 }
 
@@ -168,7 +165,7 @@ async fn open(
         (None, None) => couriers.to(gateway, destination)?.cursor(source, lane).await?,
         _ => return Err(malformed("give both `epoch` and `applied`, or neither")),
     };
-    upstream.proofs((destination, lane), cursor)
+    Ok(upstream.proofs((destination, lane), cursor))
 }
 
 async fn send_proofs(

@@ -8,12 +8,12 @@ use bytes::Bytes;
 use host::frame::FrameReader;
 use host::{Listener, Stream, Throttle};
 use prometheus_client::metrics::counter::Counter;
-use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::sync::CancellationToken;
 use wire::{ProofFault, Refusal};
 
 use crate::Gateway;
 use crate::limits::{JUNK_COST, UNSENT_BYTES_PAUSE};
+use crate::places::Place;
 use crate::unsent::{Room, Unsent};
 
 /// The pause after failing to accept, which is usually for want of file descriptors.
@@ -24,7 +24,7 @@ const ROOM_PAUSE: Duration = Duration::from_millis(50);
 /// One connection's place under the limit. It is free again when the last clone is dropped.
 #[derive(Clone)]
 pub struct Permit {
-    _taken: Arc<OwnedSemaphorePermit>,
+    _place: Arc<Place>,
     /// Slows the connection when it sends junk, or opens subscriptions too fast.
     pub throttle: Arc<Throttle>,
     junk: Counter,
@@ -92,14 +92,18 @@ impl Gateway {
         loop {
             match listener.accept().await {
                 Ok((stream, from)) => {
-                    let taken = self.0.permits.clone().acquire_owned().await;
+                    let cut_off = CancellationToken::new();
+                    let Some(place) = self.0.places.take(&from, cut_off.clone()).await else {
+                        tracing::debug!(from, "a connection was closed for want of room");
+                        continue;
+                    };
                     let permit = Permit {
-                        _taken: Arc::new(taken.expect("the permits are never closed")),
+                        _place: Arc::new(place),
                         throttle: Arc::new(self.0.throttle.sibling()),
                         junk: self.0.metrics.junk.clone(),
                         unsent: self.0.unsent.clone(),
                         unfinished: self.0.unfinished.clone(),
-                        cut_off: CancellationToken::new(),
+                        cut_off,
                     };
                     let serving = permit.clone().serve(Box::pin(serve(stream, permit)));
                     tokio::spawn(async move {

@@ -12,6 +12,8 @@ mod feed;
 mod findings;
 pub mod limits;
 mod metrics;
+mod places;
+mod pool;
 mod proofs;
 mod quota;
 mod sharing;
@@ -39,6 +41,7 @@ pub use subscriptions::Subscriptions;
 pub use upstream::Upstream;
 
 use crate::limits::*;
+use crate::places::Places;
 use crate::sharing::{Batched, Recent};
 use crate::unsent::Unsent;
 
@@ -53,7 +56,7 @@ struct Inner {
     surveys: Recent<(), Arc<Survey>>,
     lanes: Recent<(), Arc<[LaneSurvey]>>,
     findings: Recent<(), Arc<Vec<doctor::Finding>>>,
-    permits: Arc<Semaphore>,
+    places: Arc<Places>,
     /// Every connection's is a sibling of this one.
     throttle: Throttle,
     unsent: Unsent,
@@ -61,7 +64,6 @@ struct Inner {
     /// Turns to ask every ledger about one trader. They are no one ledger's, which may be down.
     whereabouts_turns: Arc<Semaphore>,
     whereabouts: Batched<Key, Result<Arc<Whereabouts>, Refusal>>,
-    connections_max: usize,
     history: Mutex<Option<Vec<HistoryStatus>>>,
     metrics: Arc<Metrics>,
 }
@@ -84,8 +86,7 @@ impl Gateway {
                 Arc::new(Upstream::new(leader, follower, protocol, metrics.clone()))
             })
             .collect();
-        let (surveys, permits) =
-            (Recent::new(SURVEY_KEPT), Arc::new(Semaphore::new(connections_max)));
+        let (surveys, places) = (Recent::new(SURVEY_KEPT), Places::new(connections_max));
         let (unsent, unfinished, history) = Default::default();
         Self(Arc::new(Inner {
             throttle: Throttle::new(CREDIT),
@@ -95,12 +96,11 @@ impl Gateway {
             surveys,
             lanes: Recent::new(SURVEY_KEPT),
             findings: Recent::new(SURVEY_KEPT),
-            permits,
+            places,
             unsent,
             unfinished,
             whereabouts_turns: Arc::new(Semaphore::new(QUERIES_MAX)),
             whereabouts: Batched::new(),
-            connections_max,
             history,
             metrics,
         }))
@@ -199,10 +199,7 @@ impl Gateway {
     }
 
     pub fn metrics(&self) -> &Metrics {
-        self.0
-            .metrics
-            .connections
-            .set((self.0.connections_max - self.0.permits.available_permits()) as i64);
+        self.0.metrics.connections.set(self.0.places.taken() as i64);
         &self.0.metrics
     }
 }

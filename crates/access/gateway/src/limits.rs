@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-/// Open connections of all kinds. Further ones wait to be accepted.
+/// Open connections of all kinds. Past it, the addresses share them evenly.
 pub const CONNECTIONS_MAX: usize = 100_000;
 /// Open files that are kept from clients for the history and the listeners.
 const OWN_FILES: usize = 256;
@@ -57,10 +57,12 @@ pub const UPDATES_KEPT: Duration = Duration::from_secs(5);
 pub const UPDATE_BYTES_KEPT: usize = 1 << 20;
 /// How long a snapshot serves further subscribers.
 pub const SNAPSHOT_KEPT: Duration = Duration::from_millis(100);
-/// Connections to one ledger that are opened for a single relay: for proofs that are catching up,
-/// and for delivering proofs.
+/// Connections to one ledger that relays take turns at: half for proofs that are catching up, and
+/// half for delivering proofs.
 pub const RELAY_CONNECTIONS_MAX: usize = 256;
-/// The same for readers of records, who thus take none from relays.
+/// How long one turn waits for a proof that is catching up. A source sends one far more often.
+pub const CATCH_UP_TURN: Duration = Duration::from_secs(1);
+/// Connections to one ledger for readers of records, who thus take none from relays.
 pub const RECORD_CONNECTIONS_MAX: usize = 64;
 
 /// What a connection waits, once its credit is spent, for each subscription that it opens.

@@ -11,13 +11,15 @@ use std::time::Duration;
 use client::{Ledger, Proofs};
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, broadcast};
+use tokio::sync::broadcast;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use wire::stream::{Request, Response};
 use wire::*;
 
 use crate::Upstream;
+use crate::limits::{CATCH_UP_TURN, PATIENCE, RELAY_CONNECTIONS_MAX};
+use crate::pool::{Pool, User};
 use crate::sharing::{Held, Live, Recent};
 use crate::upstream::refusal_in;
 
@@ -36,6 +38,8 @@ type LaneId = (LedgerId, u8);
 pub(crate) struct Lanes {
     shared: Live<LaneId, SharedStream>,
     deliveries: Recent<Hash, Result<Delivered, Refusal>>,
+    own_streams: Arc<Pool<Proofs>>,
+    leader_connections: Arc<Pool<Ledger>>,
 }
 
 struct SharedStream {
@@ -49,43 +53,48 @@ pub struct ProofReader {
     lane: LaneId,
     cursor: Cursor,
     shared: broadcast::Receiver<Arc<Proof>>,
-    catching_up: Option<(Proofs, OwnedSemaphorePermit)>,
+    /// There while it is behind the shared stream.
+    own_stream: Option<Arc<User<Proofs>>>,
+    /// The next proof of that stream. It has a task, so that a relay that stops reading keeps no turn.
+    fetching: Option<AbortOnDropHandle<client::Result<Proof>>>,
     _held: Arc<Held<LaneId, SharedStream>>,
 }
 
 /// One relay's own connection to a leader, which shares its checking time between connections.
 pub struct Courier {
     upstream: Arc<Upstream>,
-    leader: Ledger,
+    leader: Arc<User<Ledger>>,
     /// When its own copy last went to the leader, by source and lane.
     sent: Mutex<BTreeMap<LaneId, Instant>>,
-    _room: OwnedSemaphorePermit,
 }
 
 impl Default for Lanes {
     fn default() -> Self {
-        Self { shared: Live::default(), deliveries: Recent::new(COPY_TIME) }
+        Self {
+            shared: Live::default(),
+            deliveries: Recent::new(COPY_TIME),
+            own_streams: Pool::new(RELAY_CONNECTIONS_MAX / 2),
+            leader_connections: Pool::new(RELAY_CONNECTIONS_MAX / 2),
+        }
     }
 }
 
 impl Upstream {
     /// The proofs of this ledger's lane to a destination, from `cursor` on.
-    pub fn proofs(self: &Arc<Self>, lane: LaneId, cursor: Cursor) -> Result<ProofReader, Refusal> {
+    pub fn proofs(self: &Arc<Self>, lane: LaneId, cursor: Cursor) -> ProofReader {
         let Ok(held) = self.lanes.shared.get(lane, || {
             let proofs = broadcast::Sender::new(PROOFS_KEPT);
             let filling = tokio::spawn(fill(self.follower.clone(), lane, proofs.clone()));
             Ok::<_, Infallible>(SharedStream { proofs, _filling: AbortOnDropHandle::new(filling) })
         });
         let (upstream, shared) = (self.clone(), held.proofs.subscribe());
-        let mut reader =
-            ProofReader { upstream, lane, cursor, shared, catching_up: None, _held: held };
-        reader.catch_up()?;
-        Ok(reader)
+        let own_stream = Some(self.lanes.own_streams.user().into());
+        ProofReader { upstream, lane, cursor, shared, own_stream, fetching: None, _held: held }
     }
 
-    pub fn courier(self: &Arc<Self>) -> Result<Arc<Courier>, Refusal> {
-        let (_room, leader) = (self.relay_connection()?, self.leader.separate());
-        Ok(Arc::new(Courier { upstream: self.clone(), leader, sent: Default::default(), _room }))
+    pub fn courier(self: &Arc<Self>) -> Arc<Courier> {
+        let leader = self.lanes.leader_connections.user().into();
+        Arc::new(Courier { upstream: self.clone(), leader, sent: Default::default() })
     }
 }
 
@@ -113,22 +122,29 @@ impl ProofReader {
     /// as for an epoch that it does not have.
     pub async fn next(&mut self) -> Result<Arc<Proof>, Refusal> {
         let next = timeout(self.upstream.silence_max, self.read()).await;
-        next.map_err(|_| {
-            Refusal::unavailable("the lane's source sends no proofs from this cursor")
-        })?
+        next.map_err(|_| no_proofs())?
     }
 
     async fn read(&mut self) -> Result<Arc<Proof>, Refusal> {
         let proof = loop {
-            let own = OptionFuture::from(self.catching_up.as_mut().map(|(own, _)| own.next()));
+            if self.fetching.is_none() {
+                self.fetching = self.own_stream.clone().map(|user| self.fetch(user));
+            }
             tokio::select! {
-                Some(proof) = own => break Arc::new(proof.map_err(client::Error::into_refusal)?),
+                Some(proof) = OptionFuture::from(self.fetching.as_mut()) => {
+                    self.fetching = None;
+                    let proof = proof.map_err(Refusal::unavailable)?;
+                    break Arc::new(proof.map_err(client::Error::into_refusal)?);
+                }
                 shared = self.shared.recv() => match shared {
                     Ok(proof) if continues(self.cursor, &proof) => {
-                        self.catching_up = None;
+                        (self.own_stream, self.fetching) = (None, None);
                         break proof;
                     }
-                    _ => self.catch_up()?,
+                    _ => {
+                        let pool = &self.upstream.lanes.own_streams;
+                        self.own_stream.get_or_insert_with(|| pool.user().into());
+                    }
                 },
             }
         };
@@ -136,14 +152,26 @@ impl ProofReader {
         Ok(proof)
     }
 
-    fn catch_up(&mut self) -> Result<(), Refusal> {
-        if self.catching_up.is_none() {
-            let (room, (destination, lane)) = (self.upstream.relay_connection()?, self.lane);
-            self.catching_up =
-                Some((self.upstream.follower.proofs(destination, lane, self.cursor), room));
-        }
-        Ok(())
+    fn fetch(&self, user: Arc<User<Proofs>>) -> AbortOnDropHandle<client::Result<Proof>> {
+        let Self { lane: (destination, lane), cursor, .. } = *self;
+        let (source, until) = (self.upstream.follower.clone(), self.upstream.silence_max);
+        let take_turns = async move {
+            loop {
+                let mut own = user.borrow(|| source.proofs(destination, lane, cursor)).await;
+                let next = timeout(CATCH_UP_TURN, own.connection.next()).await;
+                own.give_back(matches!(next, Ok(Ok(_))));
+                if let Ok(next) = next {
+                    return next;
+                }
+            }
+        };
+        let limited = async move { timeout(until, take_turns).await.map_err(|_| no_proofs())? };
+        AbortOnDropHandle::new(tokio::spawn(limited))
     }
+}
+
+fn no_proofs() -> Refusal {
+    Refusal::unavailable("the lane's source sends no proofs from this cursor")
 }
 
 /// Whether a relay that has read up to `cursor` misses nothing by taking `proof` next.
@@ -158,7 +186,7 @@ fn continues(cursor: Cursor, proof: &Proof) -> bool {
 impl Courier {
     /// Asks the leader where a lane stands.
     pub async fn cursor(self: Arc<Self>, source: LedgerId, lane: u8) -> Result<Cursor, Refusal> {
-        match self.leader.forward(&Request::Cursor { source, lane }).await {
+        match self.call(Request::Cursor { source, lane }).await {
             Response::Cursor(cursor) => Ok(cursor),
             other => Err(refusal_in(other)),
         }
@@ -184,13 +212,27 @@ impl Courier {
     }
 
     async fn forward(self: Arc<Self>, lane: LaneId, proof: Proof) -> Result<Delivered, Refusal> {
-        match self.leader.forward(&Request::Deliver(proof)).await {
+        match self.call(Request::Deliver(proof)).await {
             Response::Delivered(delivered) => {
                 self.sent.lock().insert(lane, Instant::now());
                 Ok(delivered)
             }
             other => Err(refusal_in(other)),
         }
+    }
+
+    /// It has a task, so that a relay that stops reading keeps no turn.
+    async fn call(&self, request: Request) -> Response {
+        let (user, leader) = (self.leader.clone(), self.upstream.leader.clone());
+        let call = AbortOnDropHandle::new(tokio::spawn(async move {
+            let Ok(own) = timeout(PATIENCE, user.borrow(|| leader.separate())).await else {
+                return Response::Refused(Refusal::Overloaded);
+            };
+            let response = own.connection.forward(&request).await;
+            own.give_back(matches!(response, Response::Delivered(_)));
+            response
+        }));
+        call.await.unwrap_or_else(|error| Response::Refused(Refusal::unavailable(error)))
     }
 }
 

@@ -37,7 +37,6 @@ pub struct Upstream {
     queries: Arc<Semaphore>,
     /// By encoded request.
     long_lists: Batched<Vec<u8>, Result<Arc<At<View>>, Refusal>>,
-    relay_connections: Arc<Semaphore>,
     record_connections: Arc<Semaphore>,
     pulse: watch::Receiver<Option<Pulse>>,
     started: Instant,
@@ -72,7 +71,6 @@ impl Upstream {
             quota: Quota::new(),
             queries: Arc::new(Semaphore::new(QUERIES_MAX)),
             long_lists: Batched::new(),
-            relay_connections: Arc::new(Semaphore::new(RELAY_CONNECTIONS_MAX)),
             record_connections: Arc::new(Semaphore::new(RECORD_CONNECTIONS_MAX)),
             _listening: AbortOnDropHandle::new(tokio::spawn(listen(
                 follower.clone(),
@@ -219,12 +217,7 @@ impl Upstream {
         self.pulse.borrow().as_ref().map(|pulse| pulse.status.executed)
     }
 
-    /// Leave to open a connection to this ledger for one relay.
-    pub(crate) fn relay_connection(&self) -> Result<OwnedSemaphorePermit, Refusal> {
-        self.relay_connections.clone().try_acquire_owned().map_err(|_| Refusal::Overloaded)
-    }
-
-    /// The same for one reader of records.
+    /// Leave to open a connection to this ledger for one reader of records.
     pub(crate) fn record_connection(&self) -> Result<OwnedSemaphorePermit, Refusal> {
         self.record_connections.clone().try_acquire_owned().map_err(|_| Refusal::Overloaded)
     }

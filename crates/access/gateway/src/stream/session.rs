@@ -204,15 +204,15 @@ impl Session {
                     .push(answer.map(move |it| Answered::Outcome(id, it.map(Box::new))).boxed());
             }
             Request::Cursor { source, lane } => {
-                self.queue_relay_call(id, bytes, RelayCall::Cursor { source, lane })?
+                self.relay_calls.push(id, bytes, RelayCall::Cursor { source, lane })
             }
             Request::Deliver(proof) => {
                 let call = RelayCall::Deliver { proof: proof.into(), is_pipelined: false };
-                self.queue_relay_call(id, bytes, call)?
+                self.relay_calls.push(id, bytes, call)
             }
             Request::DeliverPipelined(proof) => {
                 let call = RelayCall::Deliver { proof: proof.into(), is_pipelined: true };
-                self.queue_relay_call(id, bytes, call)?
+                self.relay_calls.push(id, bytes, call)
             }
             Request::Subscribe { topic, resume } => {
                 self.open_feed(id, topic, resume.map(Resume::from))?;
@@ -221,7 +221,7 @@ impl Session {
             Request::Proofs { destination, lane, from } => {
                 self.permit.throttle.charge_junk(JUNK_COST);
                 let permit = self.stream_permit()?;
-                self.streams.add_proofs(id, upstream.proofs((destination, lane), from)?, permit)?;
+                self.streams.add_proofs(id, upstream.proofs((destination, lane), from), permit)?;
             }
             Request::Records { after } => {
                 self.permit.throttle.charge_junk(JUNK_COST);
@@ -264,18 +264,9 @@ impl Session {
         permit.map_err(|_| Refusal::PastLimit { what: "streams".into(), limit })
     }
 
-    fn queue_relay_call(&mut self, id: u64, bytes: usize, call: RelayCall) -> Result<(), Refusal> {
-        if self.courier.is_none() {
-            self.courier = Some(self.upstream.courier()?);
-        }
-        self.relay_calls.push(id, bytes, call);
-        Ok(())
-    }
-
     fn send_relay_call(&mut self) {
-        let Some((call, courier)) = self.relay_calls.next().zip(self.courier.clone()) else {
-            return;
-        };
+        let Some(call) = self.relay_calls.next() else { return };
+        let courier = self.courier.get_or_insert_with(|| self.upstream.courier()).clone();
         let throttle = self.permit.throttle.clone();
         let answer = async move {
             // These calls have been read already, so junk must slow them here.

@@ -183,9 +183,7 @@ async fn one_connection_cannot_take_every_stream() {
     rig.finish().await;
 }
 
-/// An open bug: `journal/bugs/strangers-shut-relays-out-of-a-gateway.md`.
 #[tokio::test]
-#[should_panic(expected = "the relay was shut out")]
 async fn strangers_who_deliver_nothing_leave_room_for_a_relay() {
     let (rig, _) = open().await;
     let ask_for_cursor = async || {
@@ -200,7 +198,72 @@ async fn strangers_who_deliver_nothing_leave_room_for_a_relay() {
     assert!(strangers.iter().any(|(answer, ..)| *answer != overloaded));
     let (answer, ..) = ask_for_cursor().await;
     rig.finish().await;
-    assert_ne!(answer, overloaded, "the relay was shut out");
+    assert!(matches!(answer, Response::Cursor(_)), "the relay was shut out: {answer:?}");
+}
+
+#[tokio::test]
+async fn strangers_who_ask_for_proofs_that_never_come_leave_room_for_a_relay_that_is_behind() {
+    let (rig, _) = open().await;
+    let (alice, lien) = rig.margined("alice", 100).await;
+    alice.release(lien, None).await.unwrap();
+    becomes(Amount::whole(100), || free(&alice)).await;
+    let lane = Message::Drop { lien, amount: Amount::ZERO }.lane();
+    let ask_for_proofs = async |from, streams| {
+        let (mut reader, mut writer) = raw(&rig).await;
+        for id in 1..=streams {
+            let request = Request::Proofs { destination: SALTMARSH, lane, from };
+            writer.queue(&encode(&Call { id, request }));
+        }
+        writer.send(&encode(&Call { id: 9, request: Request::Mark })).await.unwrap();
+        let first = read(&mut reader).await;
+        (
+            if first.id == 9 && streams == 1 { read(&mut reader).await } else { first },
+            reader,
+            writer,
+        )
+    };
+    let strangers = (0..gateway::limits::RELAY_CONNECTIONS_MAX / 4)
+        .map(|_| ask_for_proofs(Cursor { epoch: 77, applied: 0 }, 4));
+    let _strangers = futures::future::join_all(strangers).await;
+    // A busy machine may be too slow for one attempt, but never has a reason to say `overloaded`.
+    let is_served = async || {
+        let (Answer { response, .. }, ..) = ask_for_proofs(Cursor::default(), 1).await;
+        assert_ne!(response, Response::Refused(Refusal::Overloaded), "the relay was shut out");
+        matches!(response, Response::Proof(proof) if proof.run.start == 0)
+    };
+    becomes(true, is_served).await;
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn one_address_that_has_filled_a_gateway_makes_way_for_another() {
+    use tokio::io::AsyncReadExt;
+
+    let host = host::Host::real();
+    let listener = host.net.listen("127.0.0.1:0").await.unwrap();
+    let address = listener.address().parse().unwrap();
+    // Half of these files are for clients.
+    let gateway = gateway::Gateway::new(host, fixtures::deployment(1), 16);
+    let greet_and_hold = |mut stream: host::Stream, _| async move {
+        tokio::io::AsyncWriteExt::write_u8(&mut stream, 1).await?;
+        stream.read_u8().await.map(drop)
+    };
+    tokio::spawn(async move { gateway.accept(listener, greet_and_hold).await });
+    let connect = async |from: &str| {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(from.parse().unwrap()).unwrap();
+        let mut stream = socket.connect(address).await.unwrap();
+        let greeting = tokio::time::timeout(PATIENCE, stream.read_u8()).await.ok()?;
+        greeting.ok().map(|_| stream)
+    };
+    let mut flood = vec![];
+    for _ in 0..8 {
+        flood.push(connect("127.0.0.1:0").await.unwrap());
+    }
+    let relay = connect("127.0.0.2:0").await;
+    assert!(relay.is_some(), "the relay was shut out");
+    assert!(flood[7].read_u8().await.is_err());
+    assert!(connect("127.0.0.1:0").await.is_none());
 }
 
 #[tokio::test]
