@@ -19,7 +19,7 @@ file, while no other gateway answers.
 **Test:** python/tests/test_outcomes.py, `test_a_false_refusal_of_an_order_is_not_believed` and
 `test_a_timeout_is_not_raised_while_the_order_can_still_run`.
 
-**Still open:** A client with no file and one gateway believes it, and no fix exists. All that it knows comes from that gateway, which can
-show it a whole made-up deployment with keys of its own, in which the refusal is true. The client sees the same bytes either way, so it must
-believe both or neither, and then it could never learn that it lacks funds. `test_a_lone_gateways_false_refusal_is_not_believed` is expected
-to fail.
+**Later:** A client with no file and one gateway still believed it. No check can help there, since that gateway can show it a whole made-up deployment in which the
+refusal is true. So such a refusal is now an unknown outcome, whose message asks for the file or for `trusts_gateway`. That costs a program with a remote gateway and
+no file its refusals, until it has one of them. A gateway at `http://` is still believed: that is allowed only on the client's own machine, beside its key, and the
+released tutorial needs it. The test is `test_a_lone_gateways_false_refusal_is_not_believed`.

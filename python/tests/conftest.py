@@ -186,8 +186,8 @@ def cluster(tmp_path_factory):
 def start_gateway():
     servers = []
 
-    def start():
-        servers.append(stand_in.start())
+    def start(tls=None):
+        servers.append(stand_in.start(tls))
         return servers[-1]
 
     yield start

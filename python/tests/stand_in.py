@@ -65,9 +65,12 @@ class Gateway(BaseHTTPRequestHandler):
         pass
 
 
-def start():
+def start(tls=None):
     server = ThreadingHTTPServer(("127.0.0.1", 0), Gateway)
     server.url = f"http://127.0.0.1:{server.server_port}"
+    if tls:
+        server.socket = tls.wrap_socket(server.socket, server_side=True)
+        server.url = server.url.replace("http:", "https:")
     server.asked, server.commands = [], []
     swapped = [asset(0, "GOLD"), asset(1, "SALT")]
     listed = [{"asset": it, "price": None, "fresh": False} for it in swapped]

@@ -2,11 +2,13 @@
 
 import json
 import socket
+import ssl
 import threading
 import time
 from contextlib import suppress
 
 import pytest
+import trustme
 
 from stand_in import (
     ACCOUNT,
@@ -249,11 +251,71 @@ def test_a_payment_counts_as_refused_only_if_a_second_gateway_agrees(start_gatew
         transfer()
 
 
-@pytest.mark.xfail(strict=True, reason="with no file and one gateway, a lie looks like the truth")
-def test_a_lone_gateways_false_refusal_is_not_believed(gateway):
-    gateway.answers["/v1/commands"] = refused("funds_short", block=7)
-    with Client(gateway.url, KEY) as client, pytest.raises(OutcomeUnknown):
+def test_a_lone_gateways_false_refusal_is_not_believed(start_gateway):
+    authority, tls = trustme.CA(), ssl.create_default_context()
+    serving = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    authority.configure_trust(tls)
+    authority.issue_cert("127.0.0.1").configure_cert(serving)
+    liar = start_gateway(serving)
+    liar.answers["/v1/commands"] = refused("funds_short", block=7)
+    for options in ({}, {"deployment": ID}):
+        client = Client(liar.url, KEY, tls=tls, **options)
+        with client, pytest.raises(OutcomeUnknown, match=r"funds_short.*`deployment` file"):
+            client.transfer("SALT", BOB, 7)
+    with Client(liar.url, KEY, tls=tls, trusts_gateway=True) as client, pytest.raises(Refused):
         client.transfer("SALT", BOB, 7)
+
+
+@pytest.mark.parametrize("code", ["history_damaged", "unknown_ledger"])
+def test_a_fault_in_one_gateways_own_files_sends_the_client_to_the_next(start_gateway, code):
+    faulty, sound, path = start_gateway(), start_gateway(), f"{ACCOUNT}/statement"
+    faulty.answers[path] = refused(code)
+    sound.answers[path] = 200, {"Content-Type": "text/csv"}, b"kind\n"
+    with Client([faulty.url, sound.url], KEY) as client:
+        assert client.statement() == "kind\n"
+        sound.answers[path] = refused(code)
+        with pytest.raises(Refused, match=code):
+            client.statement()
+
+
+def test_a_ledger_that_the_file_lacks_is_not_signed_for_nor_its_refusal_believed(gateway, file):
+    gateway.answers["/v1/ledgers/2/clock"] = clock(0)
+    gateway.answers["/v1/ledgers/2/outcome"] = refused("funds_short")
+    gateway.answers["/v1/commands"] = refused("funds_short", block=7)
+    with Client(gateway.url, KEY) as without_file:
+        signed = without_file.sign(2, {"type": "top_up", "lien": "2-1", "amount": "1"})
+    with Client(gateway.url, KEY, deployment=file) as client:
+        with pytest.raises(Refused, match="has no ledger 2.*operator refresh"):
+            client.top_up("2-1", 1)
+        assert gateway.commands == []
+        with pytest.raises(OutcomeUnknown):
+            client.resend(signed)
+
+
+@pytest.mark.parametrize(
+    "done",
+    [
+        {"results": [{"type": "placed", "order": 7, "filled": "1", "refusal": {"code": "x"}}]},
+        {"results": [{"type": "placed", "order": 7, "filled": "many"}]},
+        {"results": [{"type": "placed", "order": 7, "filled": "-1", "open": "2"}]},
+        {"results": [{"type": "placed", "order": 7, "filled": "1"}] * 2},
+        {"type": "accepted"},
+        "done",
+    ],
+)
+def test_an_answer_that_does_not_fit_its_command_settles_nothing(gateway, done):
+    with_a_market(gateway)
+    gateway.answers["/v1/commands"] = {"done": done}
+    with Client(gateway.url, KEY, patience=0) as client:
+        for call in (
+            lambda: client.order(orders.place(0, "buy", 1, 1)),
+            lambda: client.lock("SALT", 1, "1d"),
+            lambda: client.payout("SALT", 1),
+            lambda: client.release("1-1"),
+            lambda: client.pay_debt("1-1"),
+        ):
+            with pytest.raises(OutcomeUnknown, match="does not fit the command"):
+                call()
 
 
 def test_a_false_refusal_of_an_order_is_not_believed(start_gateway):

@@ -62,6 +62,9 @@ class AsyncClient:
     or an order counts as refused only if a replica signs that. With the file or only the
     deployment's id, a gateway's clock may be at most `clock_skew_max` ahead of this one, or of a
     time that the file's keys have signed.
+
+    Without the file, such a refusal needs a second gateway's word, unless the only gateway is on
+    this machine. With `trusts_gateway` it needs nothing, which suits a gateway that you run.
     """
 
     def __init__(
@@ -75,6 +78,7 @@ class AsyncClient:
         clock_skew_max: Duration = "5s",
         patience: float = 30.0,
         tls: SSLContext | None = None,
+        trusts_gateway: bool = False,
     ) -> None:
         urls = [gateways] if isinstance(gateways, str) else gateways
         self._transport = Transport(urls, patience, tls)
@@ -84,7 +88,14 @@ class AsyncClient:
         outcomes = Outcomes(self._transport, self._directory)
         clocks = Clocks(self._transport, self._directory, outcomes, skew_max)
         self._commands = Commands(
-            self._transport, self._directory, clocks, outcomes, key, account, microseconds(deadline)
+            self._transport,
+            self._directory,
+            clocks,
+            outcomes,
+            key,
+            account,
+            microseconds(deadline),
+            trusts_gateway,
         )
 
     async def __aenter__(self) -> Self:

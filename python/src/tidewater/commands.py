@@ -6,6 +6,7 @@ that call had to read first cannot make the command run late.
 
 import secrets
 import time
+from functools import partial
 
 import aiohttp
 
@@ -14,6 +15,7 @@ from .directory import Directory
 from .errors import OutcomeUnknown, Refused, Unreachable
 from .keys import SecretKey
 from .outcomes import Outcomes, agree, is_harmful_twice, is_inadmissible, leaves_undone
+from .results import require_readable
 from .transport import NO_ANSWER, Transport, Unsettled, read_json
 from .values import Json, microseconds
 
@@ -36,7 +38,9 @@ class Commands:
         key: SecretKey | None,
         account: str | None,
         deadline: int,
+        trusts_gateway: bool,
     ) -> None:
+        self._trusts_gateway = trusts_gateway
         self._transport, self._directory, self._clocks = transport, directory, clocks
         self._outcomes, self._key, self._deadline = outcomes, key, deadline
         is_own = account is None or (key is not None and account.lower() == key.public)
@@ -74,7 +78,7 @@ class Commands:
     async def settle(self, signed: Json, is_only_copy: bool) -> Json:
         try:
             url, answer = await self._send(signed, is_only_copy)
-            if _invites_repeat(signed["command"]["action"], answer):
+            if not self._trusts_gateway and _invites_repeat(signed["command"]["action"], answer):
                 answer = await self._confirm(signed, url, answer, is_only_copy)
             if isinstance(answer, Refused):
                 raise answer
@@ -90,7 +94,8 @@ class Commands:
 
     async def _send(self, signed: Json, is_first: bool) -> tuple[str, Answer]:
         try:
-            return await self._transport.call(ROUTE, _read_done, signed, is_first=is_first)
+            read = partial(_read_done, signed)
+            return await self._transport.call(ROUTE, read, signed, is_first=is_first)
         except Refused as refusal:
             return refusal.gateway, refusal
 
@@ -98,7 +103,7 @@ class Commands:
         """The answer in place of what `url` has `said`. Raises `Unreachable` if there is none.
 
         With the deployment file that takes a replica's signature. Without it nothing can be
-        verified, so a second gateway must agree, where there is one.
+        verified, so a second gateway must agree. A lone one is believed only if it runs here.
         """
         command, others = signed["command"], self._transport.others(url)
         can_check, cause = (
@@ -106,7 +111,13 @@ class Commands:
             "no other gateway confirms it",
         )
         if not can_check and not others:
-            return said
+            # Plain HTTP is allowed only on loopback.
+            if url.startswith("http://"):
+                return said
+            cause = (
+                "nothing can confirm it. Give the client the `deployment` file, or"
+                " `trusts_gateway=True` if you run that gateway"
+            )
         for gateway in [url, *others] if can_check else others:
             try:
                 answer = said
@@ -130,7 +141,8 @@ class Commands:
 
     async def _send_once(self, url: str, signed: Json, is_first: bool) -> Answer:
         try:
-            return (await self._transport.once(url, ROUTE, _read_done, signed, is_first))[1]
+            read = partial(_read_done, signed)
+            return (await self._transport.once(url, ROUTE, read, signed, is_first))[1]
         except Refused as refusal:
             return refusal
 
@@ -149,8 +161,10 @@ class Commands:
             raise Refused({"code": "not_allowed", "message": message})
 
 
-async def _read_done(url: str, response: aiohttp.ClientResponse) -> tuple[str, Json]:
-    return url, (await read_json(response, "done"))["done"]
+async def _read_done(signed: Json, url: str, response: aiohttp.ClientResponse) -> tuple[str, Json]:
+    done = (await read_json(response, "done"))["done"]
+    require_readable(signed["command"], done)
+    return url, done
 
 
 def _may_run(refusal: Refused) -> bool:

@@ -87,11 +87,17 @@ class DeploymentFile:
         return self.deployment.links_from(source)
 
     def identities(self, ledger: int, read_again: bool) -> list[str]:
-        """A ledger that the file lacks may have been added since it was read."""
-        if read_again or ledger >= len(self.deployment.ledger):
+        if read_again:
             with suppress(OSError, ValueError):
                 self._read_again()
-        return self.deployment.identities(ledger)
+        return [] if self.lacks(ledger) else self.deployment.identities(ledger)
+
+    def lacks(self, ledger: int) -> bool:
+        """Reads the file again before it says so, since the ledger may have been added."""
+        if ledger >= len(self.deployment.ledger):
+            with suppress(OSError, ValueError):
+                self._read_again()
+        return ledger >= len(self.deployment.ledger)
 
     def check_listings(self, listings: Listings) -> None:
         """Raises if a gateway gives a name or an id of this file another meaning."""
@@ -115,8 +121,12 @@ class DeploymentFile:
                     return f"{name} as {kind} {id} of ledger {ledger}"
         return None
 
-    def check_action(self, action: Json) -> None:
+    def check_action(self, ledger: int, action: Json) -> None:
         """Refuses an id that the file lacks, since only a gateway can have supplied it."""
+        if self.lacks(ledger):
+            advice = "If it was added later, run `tidewater operator refresh`"
+            message = f"{self._path} has no ledger {ledger}. {advice}"
+            raise Refused({"code": "unknown_ledger", "message": message})
         for kind, id in listed_ids(action):
             self.require(kind, id)
 

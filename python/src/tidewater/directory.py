@@ -54,10 +54,13 @@ class Directory:
     def identities(self, ledger: int, read_again: bool = False) -> list[str]:
         return self._file.identities(ledger, read_again) if self._file else []
 
+    def file_lacks(self, ledger: int) -> bool:
+        return self._file is not None and self._file.lacks(ledger)
+
     async def check_action(self, ledger: int, action: Json) -> None:
         """Refuses an id that the file lacks, or that `ledger` has given to another name."""
         if self._file:
-            self._file.check_action(action)
+            self._file.check_action(ledger, action)
         for kind, id in listed_ids(action):
             if await self._is_founding(kind, id):
                 continue

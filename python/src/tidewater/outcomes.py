@@ -74,7 +74,8 @@ class Outcomes:
         self._transport, self._directory = transport, directory
 
     def can_check(self, ledger: int) -> bool:
-        return bool(self._directory.identities(ledger))
+        """Whether only a signature counts, as it does for a ledger that the file lacks."""
+        return bool(self._directory.identities(ledger)) or self._directory.file_lacks(ledger)
 
     async def receipt(self, url: str, command: Json) -> Json | None:
         digest = hashlib.sha256(signing_bytes(command)).hexdigest()

@@ -24,8 +24,8 @@ ATTEMPT_SECONDS_MIN = 1.0
 PROBE_SECONDS = 1.0
 """How often a gateway is asked whether it is alive, while it works on a slow answer."""
 TOO_EARLY = 425
-NOT_OFFERED = ("history_off", "risk_off")
-"""Refusals that say only how one gateway was started."""
+OF_ONE_GATEWAY = ("history_off", "risk_off", "history_damaged", "unknown_ledger")
+"""Refusals that say only how one gateway was started, or what is wrong with its own files."""
 
 Value = TypeVar("Value")
 Reader = Callable[[str, aiohttp.ClientResponse], Awaitable[Value]]
@@ -153,7 +153,7 @@ class Transport:
             except Refused as refusal:
                 refusal.gateway = url
                 offering.discard(url)
-                if refusal.code not in NOT_OFFERED or not offering:
+                if refusal.code not in OF_ONE_GATEWAY or not offering:
                     raise
                 is_late = False
             except Incomplete as answer:

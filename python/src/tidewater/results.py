@@ -1,0 +1,45 @@
+"""Whether a gateway's word of what a command did can be read.
+
+One that cannot settles nothing. The command may have run, so its caller must get no other error.
+"""
+
+from decimal import Decimal
+
+from .errors import Unreachable
+from .models import Lien, Payout, Result, seizures_in
+from .treasury import DebtPaid
+from .values import Json, millionths
+
+
+def require_readable(command: Json, done: Json) -> None:
+    try:
+        _read(command, done)
+    except (ArithmeticError, AttributeError, LookupError, TypeError, ValueError) as error:
+        raise Unreachable(f"its answer does not fit the command: {done!r:.200}") from error
+
+
+def _read(command: Json, done: Json) -> None:
+    if not isinstance(done, dict):
+        raise TypeError("it is not an object")
+    action = command["action"]
+    match action.get("upkeep", action)["type"]:
+        case "trade":
+            for _, result in zip(action["instructions"], done["results"], strict=True):
+                _read_result(result)
+        case "lock" | "top_up" | "extend":
+            Lien.model_validate(done["lien"])
+        case "payout":
+            Payout.model_validate(done["payout"])
+        case "pay_debt":
+            DebtPaid.model_validate(done)
+        # A release at home is only accepted there.
+        case "release" | "release_with_limits" if command["ledger"] == 0:
+            Decimal(done["amount"])
+            seizures_in(done)
+
+
+def _read_result(given: Json) -> None:
+    result = Result.model_validate(given)
+    sizes = [millionths(given.get(part, 0)) for part in ("filled", "open")]
+    if (result.type == "refused") != (result.refusal is not None) or min(sizes) < 0:
+        raise ValueError("it contradicts itself")
