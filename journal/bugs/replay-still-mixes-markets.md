@@ -15,6 +15,3 @@ its heading or its words are plainly something else, such as `side` or `buy`. He
 **What failed on the way.** The first fix counted changing words only if the price leapt by half, so two markets of much the same price passed.
 
 **Test.** `a_file_that_would_be_misread_is_refused`, `a_file_that_mixes_two_markets_of_much_the_same_price_is_refused` and `words_that_name_no_market_may_change`.
-
-**Still open.** Markets that are only numbered, under an unknown heading, look like a volume or a count of trades. Such a file is refused only if it repeats a time.
-`a_file_that_names_two_markets_by_number_under_an_unknown_heading_is_refused` is expected to fail.

@@ -47,6 +47,10 @@ impl Failure {
         Self { status: BROKEN, ..Self::new("promise_broken", message) }
     }
 
+    pub fn is_bad_input(&self) -> bool {
+        self.status == BAD_INPUT
+    }
+
     /// The same failure, of a command that `has_changed` something by now.
     pub fn after(self, has_changed: bool) -> Self {
         match has_changed && self.status != UNKNOWN {

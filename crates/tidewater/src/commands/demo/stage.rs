@@ -51,8 +51,7 @@ impl Stage {
         ))?;
         self.cluster.start_core(RELAYS.len())?;
         self.cluster.ready().await?;
-        let reporters =
-            Reporters { client: self.client.clone(), keys: self.cluster.site().reporters()? };
+        let reporters = Reporters::new(self.client.clone(), self.cluster.site().reporters()?);
         reporters.report_all(&mut Prices::new()).await?;
         let report = async {
             loop {

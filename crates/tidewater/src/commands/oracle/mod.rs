@@ -8,10 +8,11 @@ mod walk;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use client::Client;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use host::Random;
 use serde_json::json;
 use tokio::time::{Instant, MissedTickBehavior};
@@ -98,6 +99,8 @@ fn make_up(prices: &mut Prices, listings: &Listings, excepted: &[String]) {
 pub struct Reporters {
     pub client: Client,
     pub keys: Vec<SecretKey>,
+    /// Whether any report may have run.
+    has_reported: AtomicBool,
 }
 
 impl Oracle {
@@ -114,8 +117,8 @@ impl Oracle {
         }
         let keys =
             self.keys.iter().map(|path| cluster::keys::read(path)).collect::<Result<_, _>>()?;
-        let reporters = Reporters { client: self.target.connect()?, keys };
-        until_stopped(async {
+        let reporters = Reporters::new(self.target.connect()?, keys);
+        let reported = until_stopped(async {
             let prices: Prices = self.prices.iter().cloned().collect();
             if let Some(source) = source {
                 return source.report(&reporters, prices, output).await;
@@ -127,7 +130,10 @@ impl Oracle {
                 None => self.walk(&reporters, prices).await,
             }
         })
-        .await
+        .await;
+        // A bad key or line keeps its own status, which does not say that nothing changed.
+        let has_reported = reporters.has_reported.into_inner();
+        reported.map_err(|it| if it.is_bad_input() { it } else { it.after(has_reported) })
     }
 
     async fn walk(&self, reporters: &Reporters, mut prices: Prices) -> Outcome {
@@ -183,6 +189,10 @@ impl Oracle {
 }
 
 impl Reporters {
+    pub fn new(client: Client, keys: Vec<SecretKey>) -> Self {
+        Self { client, keys, has_reported: AtomicBool::new(false) }
+    }
+
     /// Reports every listed price, first making one up for each that `prices` lacks.
     pub async fn report_all(&self, prices: &mut Prices) -> Outcome {
         let listings = self.listings().await?;
@@ -220,7 +230,10 @@ impl Reporters {
 
     async fn submit(&self, reports: Vec<Signed>) -> client::Result<()> {
         let submit = async |report| Ok(self.client.venue().submit(report).await?.outcome?);
-        try_join_all(reports.into_iter().map(submit)).await.map(drop)
+        let results: Vec<client::Result<Done>> = join_all(reports.into_iter().map(submit)).await;
+        let may_have_run = results.iter().any(|it| !matches!(it, Err(client::Error::Refused(_))));
+        self.has_reported.fetch_or(may_have_run, Ordering::Relaxed);
+        results.into_iter().try_for_each(|it| it.map(drop))
     }
 
     async fn require_listed(&self, names: impl IntoIterator<Item = &String>) -> Outcome {

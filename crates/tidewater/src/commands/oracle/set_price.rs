@@ -51,7 +51,7 @@ impl SetPrice {
         }
         let operators =
             self.target.deployment.local_secret(|site| site.operators(LedgerId::VENUE))?;
-        let reporters = Reporters { client: client.clone(), keys };
+        let reporters = Reporters::new(client.clone(), keys);
         listed_price(&walk::opening_prices(&reporters.listings().await?), &name)?;
         // Whatever fails from here on, some reports may have moved the price.
         impose(&reporters, &operators, &name, price).await.map_err(|it| it.after(true))?;

@@ -82,6 +82,28 @@ async fn pass<T: borsh::BorshSerialize + borsh::BorshDeserialize>(
     }
 }
 
+#[tokio::test]
+async fn an_oracle_that_is_refused_after_it_has_reported_says_that_it_has_acted() {
+    use std::sync::atomic::{AtomicBool, Ordering};
+
+    let rig = Rig::start().await;
+    rig.stop_prices();
+    // As the venue does when a restore has lost a market.
+    let refuse_all_but_the_first = |response: &mut Response| {
+        static HAS_ONE_RUN: AtomicBool = AtomicBool::new(false);
+        if let Response::Receipt(Receipt { outcome: outcome @ Ok(_), .. }) = response
+            && HAS_ONE_RUN.swap(true, Ordering::Relaxed)
+        {
+            *outcome = Err(Refusal::UnknownMarket { market: BTC });
+        }
+    };
+    let liar = Liar::start(&rig, refuse_all_but_the_first).await;
+    let key = rig.site().deployment_path().with_file_name("keys/reporter-0.key");
+    let oracle = format!("oracle --still --key {} --gateway {}", key.display(), liar.address);
+    rig.shell.fails(&oracle, 4, "unknown_market").await;
+    rig.shell.fails(&oracle, 1, "unknown_market").await;
+}
+
 /// Gives each market and asset the name of the next.
 fn rotate_names(response: &mut Response) {
     if let Response::View { view: View::Listings(listings), .. } = response {

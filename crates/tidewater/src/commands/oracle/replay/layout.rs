@@ -202,6 +202,14 @@ impl Layout {
         })
     }
 
+    /// Whether a column's place says what it holds. In bars with no headings that is so for them all,
+    /// since volumes and counts follow the prices.
+    pub fn explains(&self, column: usize) -> bool {
+        let is_bar = !self.has_headings && self.width > self.time + BAR_PRICES;
+        let is_read = self.prices.iter().any(|it| it.0 == column);
+        is_bar || is_read || column == self.time || Some(column) == self.date
+    }
+
     pub fn require_fit(&self, record: &StringRecord) -> Result<(), String> {
         if record.iter().skip(self.width).any(|cell| !cell.is_empty()) {
             return Err("there are more cells than columns; write numbers like 1250.5".to_owned());

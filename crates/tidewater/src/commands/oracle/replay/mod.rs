@@ -130,7 +130,7 @@ fn parse(text: &str, format: &Format) -> Result<Table, String> {
     };
     let (first, second) = (next_row()?.ok_or("there are no rows")?, next_row()?);
     let layout = Layout::of(&first, second.as_ref(), format).map_err(|why| at((start, why)))?;
-    let mut symbols = format.market.as_ref().map(|market| Symbols::new(market, &first));
+    let mut symbols = format.market.as_ref().map(|market| Symbols::new(market, &first, &layout));
     let read = (!layout.has_headings).then_some(first).into_iter().chain(second).map(Ok);
     let records = read.chain(std::iter::from_fn(|| next_row().transpose()));
 
@@ -172,6 +172,7 @@ fn parse(text: &str, format: &Format) -> Result<Table, String> {
         }
         timed?;
     }
+    symbols.iter().try_for_each(Symbols::require_none_numbered)?;
     let times = times.finish("--dates day-first, month-first or year-first").map_err(at)?;
     let prices = prices.finish("--decimal point or --decimal comma").map_err(at)?;
     let earliest = times.iter().min().ok_or("there are no rows under the headings")?;

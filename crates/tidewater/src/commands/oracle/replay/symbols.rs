@@ -4,7 +4,7 @@ use clap::ValueEnum;
 use csv::StringRecord;
 
 use super::cells::{DateOrder, TimeReader, is_missing};
-use super::layout::plain;
+use super::layout::{Layout, plain};
 
 /// Headings of a column that says whose price a row has. Each may have one of the `ENDINGS`.
 const HEADINGS: [&str; 14] = [
@@ -37,6 +37,37 @@ const HARMLESS_HEADINGS: [&str; 9] = [
     "notes",
     "comment",
 ];
+/// Parts of the headings of quantities. Whole numbers under any other heading may number markets.
+const QUANTITY_HEADINGS: [&str; 26] = [
+    "open",
+    "high",
+    "low",
+    "close",
+    "last",
+    "price",
+    "bid",
+    "ask",
+    "vwap",
+    "vol",
+    "size",
+    "qty",
+    "quantity",
+    "amount",
+    "notional",
+    "value",
+    "turnover",
+    "cap",
+    "supply",
+    "count",
+    "trades",
+    "transactions",
+    "spread",
+    "time",
+    "date",
+    "unix",
+];
+/// The same as single letters: a bar's prices, its volume and its number of trades.
+const QUANTITY_LETTERS: [&str; 6] = ["o", "h", "l", "c", "v", "n"];
 /// Words that name no market, under any heading.
 const HARMLESS_WORDS: [&str; 8] = ["buy", "sell", "bid", "ask", "true", "false", "yes", "no"];
 
@@ -51,6 +82,8 @@ struct Column {
     /// has followed another in it.
     has_symbols: bool,
     is_harmless: bool,
+    /// Whether nothing says what it is, and all its cells have been whole numbers.
+    may_number_markets: bool,
     last: String,
     /// The latest two different cells.
     change: Option<(String, String)>,
@@ -68,17 +101,27 @@ fn is_name(cell: &str) -> bool {
 }
 
 impl Symbols {
-    pub fn new(market: &str, first: &StringRecord) -> Self {
-        let column = |heading| {
+    pub fn new(market: &str, first: &StringRecord, layout: &Layout) -> Self {
+        let column = |(place, heading)| {
             let heading = plain(heading);
+            let is_harmless = HARMLESS_HEADINGS.contains(&&*heading);
+            let is_quantity = QUANTITY_LETTERS.contains(&&*heading)
+                || QUANTITY_HEADINGS.iter().any(|part| heading.contains(part));
+            // Spreadsheets and data frames number their rows in a first column with no heading.
+            let numbers_rows = place == 0 && heading.is_empty();
             let mut stems = ENDINGS.iter().filter_map(|ending| heading.strip_suffix(ending));
             Column {
                 has_symbols: stems.any(|it| HEADINGS.contains(&it)),
-                is_harmless: HARMLESS_HEADINGS.contains(&&*heading),
+                is_harmless,
+                may_number_markets: !(is_harmless
+                    || is_quantity
+                    || numbers_rows
+                    || layout.explains(place)),
                 ..Column::default()
             }
         };
-        Self { market: market.to_ascii_uppercase(), columns: first.iter().map(column).collect() }
+        let columns = first.iter().enumerate().map(column).collect();
+        Self { market: market.to_ascii_uppercase(), columns }
     }
 
     pub fn require_one(&mut self, row: &StringRecord) -> Result<(), String> {
@@ -88,6 +131,7 @@ impl Symbols {
             let names_market =
                 start.eq_ignore_ascii_case(&self.market) || cell.contains(&self.market);
             column.has_symbols |= names_market && !cell.contains(' ');
+            column.may_number_markets &= cell.bytes().all(|it| it.is_ascii_digit());
             if !column.last.eq_ignore_ascii_case(cell) {
                 let last = std::mem::replace(&mut column.last, cell.to_owned());
                 column.has_symbols |= !column.is_harmless && is_name(cell) && is_name(&last);
@@ -101,5 +145,17 @@ impl Symbols {
             }
         }
         Ok(())
+    }
+
+    /// Call this after the last row, since any cell may show that a column holds no ids.
+    pub fn require_none_numbered(&self) -> Result<(), String> {
+        let mut unknown = (1..).zip(&self.columns).filter(|(_, it)| it.may_number_markets);
+        match unknown.find_map(|(number, it)| Some((number, it.change.as_ref()?))) {
+            Some((number, (one, other))) => Err(format!(
+                "column {number} has both {one} and {other}, which may number two markets; keep only \
+                 one market's rows. If that column names no market, remove it or call it `note`"
+            )),
+            None => Ok(()),
+        }
     }
 }

@@ -137,6 +137,10 @@ fn words_that_name_no_market_may_change() {
         ("type", ["Buy", "Sell"]),
         ("isBuyerMaker", ["True", "False"]),
         ("Vol.", ["1.2K", "950M"]),
+        ("note", ["1027", "1839"]),
+        ("Number of trades", ["1027", "1839"]),
+        ("RSI", ["50", "51.5"]),
+        ("wer", ["1027", "1027"]),
         ("closed", ["\"Oct 10, 2025\"", "\"Oct 11, 2025\""]),
     ] {
         let text =
@@ -145,12 +149,17 @@ fn words_that_name_no_market_may_change() {
     }
 }
 
-/// A known issue: nothing tells such numbers from a volume or a count of trades.
 #[test]
-#[should_panic(expected = "two markets were read as one")]
 fn a_file_that_names_two_markets_by_number_under_an_unknown_heading_is_refused() {
-    let read = read("time,wer,price\n1,1027,90\n2,1839,80\n", &btc());
-    assert!(read.is_err(), "two markets were read as one");
+    let column = Format { column: Some("3".into()), ..btc() };
+    for (text, format) in [
+        ("time,wer,price\n1,1027,90\n2,1839,80\n", &btc()),
+        ("time,id,close,volume\n1,1027,90,5\n2,1027,91,6\n3,1839,80,7\n", &btc()),
+        ("1760128200,1027,90\n1760128260,1839,80\n", &column),
+    ] {
+        let error = read(text, format).expect_err("two markets were read as one");
+        assert!(error.starts_with("column 2 has both 1027 and 1839, which may number"), "{error}");
+    }
 }
 
 #[test]
