@@ -123,9 +123,11 @@ pub async fn whereabouts_on(
         keepers,
         totals,
     };
-    for Home { reading, holdings, locks, payouts, is_frozen, .. } in at_homes {
+    for Home { reading, holdings, locks, payouts, is_frozen, lane_epoch, .. } in at_homes {
         let link = overview.as_deref().and_then(|view| link_to(view, reading.ledger));
         let locks = unapplied(locks, link);
+        let is_between_halves =
+            link.zip(lane_epoch).is_some_and(|(it, home)| it.lane_epoch != home);
         let sides = Sides {
             ledger: reading.ledger,
             protocol: client.deployment().protocol,
@@ -134,7 +136,9 @@ pub async fn whereabouts_on(
             bound: link.and_then(|link| link.bound),
             account: at_venue.as_deref(),
             locks: locks.as_deref(),
-            is_frozen: is_frozen || link.is_some_and(|it| it.frozen.is_some() || it.restating),
+            is_frozen: is_frozen
+                || is_between_halves
+                || link.is_some_and(|it| it.frozen.is_some() || it.restating),
         };
         all.liens.extend(sides.liens());
         let Holdings { balances, keepers, .. } = holdings.unwrap_or_default();
@@ -165,13 +169,16 @@ struct Home {
     payouts: Vec<PayoutInFlight>,
     /// Whether its own end of the link is frozen.
     is_frozen: bool,
+    /// The epoch of the last repair that it has run its half of.
+    lane_epoch: Option<u32>,
     /// Whether the venue answered the question about payouts.
     venue: Reading,
 }
 
 impl Home {
     fn unread(reading: Reading, venue: Reading) -> Self {
-        Self { reading, holdings: None, locks: None, payouts: vec![], is_frozen: false, venue }
+        let (holdings, locks, payouts, is_frozen, lane_epoch) = Default::default();
+        Self { reading, holdings, locks, payouts, is_frozen, lane_epoch, venue }
     }
 }
 
@@ -196,7 +203,8 @@ async fn ask_home(venue: &Ledger, home: &Ledger, account: Key, within: Duration)
         _ => None,
     });
     let is_frozen = link.is_some_and(|it| it.frozen.is_some());
-    Home { reading, holdings, locks, payouts: payouts.collect(), is_frozen, venue: at_venue }
+    let (payouts, lane_epoch) = (payouts.collect(), link.map(|it| it.lane_epoch));
+    Home { reading, holdings, locks, payouts, is_frozen, lane_epoch, venue: at_venue }
 }
 
 /// The messages that their receiver has not applied, by its own account of the link.

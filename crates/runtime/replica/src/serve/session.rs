@@ -191,6 +191,10 @@ impl Session {
             Request::Query { query, consistency } => {
                 services.reads.query(reply, query, consistency, self.question(bytes).await);
             }
+            // A rehearsal has the real replicas' identities, and knows nothing of the real ledger's commands.
+            Request::Outcome { .. } if node.config.deployment.is_rehearsal() => {
+                reply.refuse(Refusal::invalid("a rehearsal signs no outcome"));
+            }
             Request::Outcome { command, .. } => {
                 services.reads.signed_outcome(reply, command, self.question(bytes).await);
             }

@@ -490,6 +490,14 @@ async fn a_rehearsal_runs_beside_the_real_ledger_and_leaves_it_alone() {
     becomes(Amount::whole(101), || claimed(&ann)).await;
     assert_eq!(rig.ledger(SALTMARSH).overview().await.unwrap().value.restores, []);
 
+    // A gateway could otherwise have the copy vouch that a real command never ran.
+    let action = Action::TopUp { lien, amount: Amount::whole(1), life: None };
+    let ran = rig.ledger(SALTMARSH).sign(&SecretKey::from_phrase("ann"), action).await.unwrap();
+    rig.ledger(SALTMARSH).submit(ran.clone()).await.unwrap().outcome.unwrap();
+    let rehearsal = &copy.client().ledgers()[SALTMARSH.index()];
+    let vouched = rehearsal.signed_outcome(ran.command.id(), &[]).await;
+    assert!(vouched.unwrap_err().to_string().contains("a rehearsal signs no outcome"));
+
     let rehearsed = "tidewater operator backup --ledger saltmarsh --data spare-0 --out rehearsed";
     run(&rig.shell, rehearsed, &[]).await;
     let restore = "operator restore rehearsed --ledger saltmarsh --data other";

@@ -46,6 +46,47 @@ async fn a_name_is_never_signed_as_another_markets_number() {
 }
 
 #[tokio::test]
+async fn a_refresh_keeps_the_listings_that_a_restore_lost() {
+    let rig = Rig::start().await;
+    back_up(&rig, VENUE).await;
+    for market in ["DOGE", "PEPE"] {
+        change(&rig, VENUE, &format!("list-market {market}")).await;
+    }
+    rig.shell.text("operator refresh").await;
+    restore(&rig, VENUE).await;
+    // Other news has the file written again.
+    let issuer = SecretKey::from_phrase("issuer").public();
+    change(&rig, VENUE, &format!("list-asset GOLD --home saltmarsh --issuer {issuer}")).await;
+    assert_eq!(rig.shell.text("operator refresh").await, "GOLD is asset 1");
+    let refusal = rig.shell.fails(&propose(&rig, VENUE, "list-market PEPE"), 2, "invalid").await;
+    assert!(refusal.contains("market 3 is PEPE and not DOGE"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_top_up_between_the_halves_of_a_repair_is_on_its_way_to_the_venue() {
+    let rig = Rig::start().await;
+    let (ann, lien) = rig.margined("ann", 100).await;
+    rig.funded("ann", 5).await;
+    let mut cards = String::new();
+    for (ledger, seat) in
+        [VENUE, SALTMARSH].into_iter().flat_map(|it| (0..5).map(move |seat| (it, seat)))
+    {
+        let keys = text(&rig.site().replica_keys(ledger, ReplicaId(seat)).0);
+        let card = format!("{ledger}-{seat}.card ");
+        rig.shell.text(&format!("operator new-link-key --keys {keys} --out {card}")).await;
+        cards += &card;
+    }
+    rig.shell.text(&format!("operator plan-repair saltmarsh {cards}--out repair")).await;
+    rig.cluster.kill(RELAY);
+    ann.top_up(lien, Amount::whole(2), None).await.unwrap();
+    change(&rig, SALTMARSH, "repair-link repair/saltmarsh.json").await;
+    ann.top_up(lien, Amount::whole(3), None).await.unwrap();
+    let found = client::whereabouts(&rig.client, ann.key(), PATIENCE).await;
+    let client::InFlight { locking, releasing, .. } = found.liens[0].in_flight.unwrap();
+    assert_eq!([locking, releasing], [5, 0].map(Amount::whole));
+}
+
+#[tokio::test]
 async fn a_running_client_does_not_find_an_asset_by_a_number_that_has_gone_to_another() {
     let rig = Rig::start().await;
     let issuer = SecretKey::from_phrase("issuer").public();
