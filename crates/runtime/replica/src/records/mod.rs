@@ -32,6 +32,7 @@ use large::LargeRecords;
 pub use shelf::Bookmark;
 use shelf::{Contents, Shelf};
 use summaries::{Held, Summaries};
+use taint::Taint;
 
 use crate::Config;
 use crate::execute::{Executed, History};
@@ -92,8 +93,7 @@ struct Scribe {
     shelf: Option<Shelf>,
     /// The block that the shelf is opened at again after a failure. `None` before the first state.
     last: Option<u64>,
-    /// Whether the folder still holds records of a state that was wrong, or was given up.
-    tainted: bool,
+    taint: Taint,
     closed: bool,
     hasher: EffectsHasher,
     buffer: Vec<u8>,
@@ -125,7 +125,7 @@ impl Archive {
             scribe: Mutex::new(Scribe {
                 shelf: None,
                 last: None,
-                tainted: false,
+                taint: Taint::None,
                 closed: false,
                 hasher,
                 buffer: vec![],
@@ -237,17 +237,24 @@ impl Archive {
     ) -> Result<Vec<Bytes>, Refusal> {
         let mut moved = *bookmark;
         let reading = self.reader.run(move |large| {
-            let records = held.read(&mut moved, READ_BYTES);
+            let records = held.read_or_explain(&mut moved, READ_BYTES);
             (records.map(|records| records.into_iter().map(|it| large.share(it)).collect()), moved)
         });
         let records;
         (records, *bookmark) = reading.await;
-        records.map_err(|oldest| Refusal::RecordsGone { oldest })
+        records.map_err(|(oldest, error)| match error {
+            None => Refusal::RecordsGone { oldest },
+            Some(_) => Refusal::unavailable("this replica cannot read those records just now"),
+        })
     }
 
-    fn open(&self, last: u64, tainted: &mut bool) -> io::Result<Shelf> {
+    fn open(&self, last: u64, taint: &mut Taint) -> io::Result<Shelf> {
+        if *taint == Taint::IfNoted {
+            let is_noted = taint::is_noted(&*self.disk.folder(&self.data)?)?;
+            *taint = if is_noted { Taint::Certain } else { Taint::None };
+        }
         let mut shelf = Shelf::open(self.disk.folder(&self.path)?, self.bytes_max, last)?;
-        if *tainted {
+        if *taint == Taint::Certain {
             shelf.clear()?;
             let mut summariser = self.summariser.lock();
             *self.summaries.lock() = None;
@@ -256,7 +263,7 @@ impl Archive {
             if summariser.is_some() && taint::is_noted(&*data)? {
                 taint::clear(&*data)?;
             }
-            *tainted = false;
+            *taint = Taint::None;
         }
         Ok(shelf)
     }
@@ -282,12 +289,12 @@ impl Archive {
         }
         let shelf = match (scribe.buffered, scribe.shelf.take()) {
             (Some((previous, last)), shelf) => {
-                let shelf = shelf.map_or_else(|| self.open(previous, &mut scribe.tainted), Ok);
+                let shelf = shelf.map_or_else(|| self.open(previous, &mut scribe.taint), Ok);
                 shelf.and_then(|mut it| it.append(previous, last, &scribe.buffer).map(|()| it))
             }
             (None, Some(shelf)) => Ok(shelf),
             (None, None) => match scribe.last {
-                Some(last) => self.open(last, &mut scribe.tainted),
+                Some(last) => self.open(last, &mut scribe.taint),
                 None => return Ok(()),
             },
         };
@@ -317,15 +324,13 @@ impl History for Archive {
         drop(self.sync());
         let last = at.number;
         self.summariser.lock().iter_mut().for_each(|it| it.restart(at));
-        let is_noted = self.disk.folder(&self.data).and_then(|data| taint::is_noted(&*data));
-        let trusted = trusted && is_noted.is_ok_and(|is_noted| !is_noted);
         let mut scribe = self.scribe.lock();
         scribe.buffered = None;
         scribe.hasher.forget();
         scribe.last = Some(last);
-        scribe.tainted |= !trusted;
+        scribe.taint = scribe.taint.max(if trusted { Taint::IfNoted } else { Taint::Certain });
         if !scribe.closed {
-            let opened = self.open(last, &mut scribe.tainted);
+            let opened = self.open(last, &mut scribe.taint);
             drop(self.publish(&mut scribe, opened));
         }
     }

@@ -9,6 +9,15 @@ use host::Folder;
 
 const NOTE: &str = "records-disowned";
 
+/// Whether the folder still holds such records.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Taint {
+    None,
+    /// The note has yet to be looked for. Until then, no record is served or dropped.
+    IfNoted,
+    Certain,
+}
+
 pub fn note(data: &dyn Folder) -> io::Result<()> {
     data.replace(NOTE, b"")
 }

@@ -3,6 +3,8 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use host::simulated::{DiskFault, Machine, World};
 use host::{Disk, Folder};
@@ -67,6 +69,13 @@ async fn a_damaged_record_is_never_served() {
     let Err(Refusal::RecordsGone { oldest }) = first_after(&group, 3, 0).await else { panic!() };
     assert_eq!(first_after(&group, 3, oldest).await.unwrap().effects.previous, oldest);
     assert_eq!(first_after(&group, 4, 0).await.unwrap().effects.previous, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_that_cannot_be_read_are_not_said_to_be_gone() {
+    let group = busy_ledger(256 << 10).await;
+    group.seats[3].machine.make_unreadable(Path::new("data/records/00000000000000000000.records"));
+    assert_eq!(first_after(&group, 3, 0).await.unwrap_err().code(), "unavailable");
 }
 
 #[tokio::test(start_paused = true)]
@@ -186,6 +195,51 @@ impl Disk for Mounted {
 
     fn remove_witness_folder(&self, path: &Path) -> io::Result<()> {
         self.data.remove_witness_folder(path)
+    }
+}
+
+/// A machine's disk, on which the data folder fails to open once, after this many times.
+struct Flaky(Arc<dyn Disk>, Arc<AtomicI64>);
+
+impl Disk for Flaky {
+    fn folder(&self, path: &Path) -> io::Result<Arc<dyn Folder>> {
+        match path.ends_with("data") && self.1.fetch_sub(1, Relaxed) == 0 {
+            true => Err(io::Error::other("too many open files")),
+            false => self.0.folder(path),
+        }
+    }
+
+    fn witness_folder(&self, path: &Path) -> io::Result<Arc<dyn Folder>> {
+        self.0.witness_folder(path)
+    }
+
+    fn witness_folders(&self) -> io::Result<Vec<Arc<dyn Folder>>> {
+        self.0.witness_folders()
+    }
+
+    fn remove_witness_folder(&self, path: &Path) -> io::Result<()> {
+        self.0.remove_witness_folder(path)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_passing_failure_of_the_data_folder_during_a_start_costs_any_record() {
+    let mut group = busy_ledger(1 << 20).await;
+    let [_, seat, ..] = group.ranks().await;
+    for sound_opens in 0.. {
+        group.seats[seat].kill();
+        let (mut host, left) = (group.seats[seat].machine.start(), Arc::new(sound_opens.into()));
+        host.disk = Arc::new(Flaky(host.disk, Arc::clone(&left)));
+        group.seats[seat].start_on(host);
+        pass(300).await;
+        group.seats[seat].kill();
+        group.seats[seat].start();
+        group.serving(seat).await;
+        let first = first_after(&group, seat, 0).await.map(|it| it.effects.previous);
+        assert_eq!(first, Ok(0), "after {sound_opens} sound opens");
+        if left.load(Relaxed) >= 0 {
+            return;
+        }
     }
 }
 
