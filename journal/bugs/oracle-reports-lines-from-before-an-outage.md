@@ -12,7 +12,7 @@ pipe.
 **Fix.** A thread reads from the start, and dates each byte by the last look at the pipe that did not find it, on a clock that counts sleep.
 After a pause, what the source had queued is old too. A report is checked again once it is signed.
 
-**Cost.** After a pause of over 2 s, a source that is never quiet for 0.1 s loses 2 s more of prices. Lines that wait at the start in a pipe
+**Cost.** After a pause of over 2 s, a source loses 2 s more of prices. Lines that wait at the start in a pipe
 that was made or last read over 2 s before are skipped.
 
 **What failed on the way.** Nothing.

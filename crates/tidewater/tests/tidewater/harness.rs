@@ -3,6 +3,7 @@
 //! By default it has the venue, saltmarsh and one relay. SALT is worth $1 with a 2% haircut, every
 //! market opens at 100, takers pay 0.045% and makers 0.015%.
 
+use std::cell::Cell;
 use std::fmt::Debug;
 use std::path::Path;
 use std::sync::LazyLock;
@@ -57,11 +58,22 @@ impl Rig {
 
     /// The same, after `adjust` has changed the plan.
     pub async fn with(adjust: impl FnOnce(&mut Plan)) -> Self {
+        Self::launch(adjust, &[]).await
+    }
+
+    /// The same for a test that an election would spoil: followers wait 5 s for a starved leader.
+    /// An election at the venue makes every link stale until a relay has been round.
+    pub async fn steady(adjust: impl FnOnce(&mut Plan)) -> Self {
+        Self::launch(adjust, &["--silence=5s"]).await
+    }
+
+    async fn launch(adjust: impl FnOnce(&mut Plan), replica_options: &[&str]) -> Self {
         let _turn = turn().await;
         let mut plan = Plan { collateral_ledgers: 1, reporters: 1, ..Plan::default() };
         adjust(&mut plan);
         let folder = KeptOnFailure::new();
         let cluster = Cluster::found(folder.path(), &plan, PROGRAM.as_ref()).unwrap();
+        cluster.site().replicas().for_each(|it| cluster.set_arguments(it, replica_options));
         cluster.start_core(1).unwrap();
         cluster.ready().await.unwrap();
         let (mark, marks) = watch::channel(None);
@@ -171,6 +183,11 @@ impl Rig {
     }
 }
 
+/// Has links stay fresh for a minute without a relay, in a rig that is [`Rig::steady`].
+pub fn lasting_links(plan: &mut Plan) {
+    plan.protocol.stale_after = Span::seconds(60);
+}
+
 /// Waits until `read` gives `expected`.
 #[track_caller]
 pub fn becomes<T: PartialEq + Debug>(
@@ -201,6 +218,21 @@ pub async fn persist<T>(command: impl AsyncFn() -> client::Result<T>) -> client:
             result => return result,
         }
     }
+}
+
+/// Places `count` copies of `order` in one batch, and again those that were refused with "try again".
+pub async fn place_many(trader: &Trader, order: NewOrder, count: usize) {
+    let left = Cell::new(count);
+    let place = async || {
+        let results = trader.trade(vec![Instruction::Place { order }; left.get()]).await?;
+        let refusals = Vec::from_iter(results.into_iter().filter_map(|result| match result {
+            InstructionResult::Refused { refusal } => Some(refusal),
+            _ => None,
+        }));
+        left.set(refusals.len());
+        refusals.into_iter().next().map_or(Ok(()), |refusal| Err(refusal.into()))
+    };
+    persist(place).await.unwrap();
 }
 
 pub fn limit(side: Side, size: i64, price: u64) -> NewOrder {

@@ -30,7 +30,7 @@ pub async fn metric(rig: &Rig, ledger: LedgerId, name: &str) -> f64 {
 
 #[tokio::test]
 async fn a_release_that_no_relay_carries_is_reported_everywhere() {
-    let rig = Rig::start().await;
+    let rig = Rig::steady(|_| {}).await;
     let mut web = start_gateway(&rig).await;
     let (alice, lien) = rig.margined("alice", 1_000).await;
     rig.cluster.kill(RELAY);

@@ -23,7 +23,7 @@ struct Kept {
 
 impl Kept {
     async fn start(locked: u64, adjust: impl FnOnce(&mut Plan)) -> Self {
-        let rig = Rig::with(adjust).await;
+        let rig = Rig::steady(adjust).await;
         let shell = Shell::for_site(rig.site());
         let ((owner, lien), (maker, _)) =
             (rig.margined("owner", locked).await, rig.margined("maker", 1_000).await);
@@ -38,7 +38,7 @@ impl Kept {
 
     /// The same with a link that stays fresh while its relay is away.
     async fn without_relay(locked: u64) -> Self {
-        let kept = Self::start(locked, |plan| plan.protocol.stale_after = Span::seconds(60)).await;
+        let kept = Self::start(locked, lasting_links).await;
         kept.rig.cluster.kill(RELAY);
         kept
     }
@@ -143,7 +143,7 @@ async fn a_keeper_outlives_a_full_log_and_sighup() {
 
 #[tokio::test]
 async fn a_top_up_is_not_reported_as_an_earlier_one_that_was_still_in_flight() {
-    let rig = Rig::with(|plan| plan.protocol.stale_after = Span::seconds(60)).await;
+    let rig = Rig::with(lasting_links).await;
     let (shell, (owner, lien)) = (Shell::for_site(rig.site()), rig.margined("owner", 100).await);
     rig.funded("owner", 1_000).await;
     rig.operate(VENUE, Operation::SetSupplyCap { asset: SALT, cap: Amount(1) }).await.unwrap();

@@ -70,6 +70,9 @@ async fn lines_that_waited_for_a_paused_oracle_are_not_reported() {
     let backlog = "BTC 97\n".repeat(20_000);
     tokio::join!(source.write_all(backlog.as_bytes()), resume).0.unwrap();
     oracle.stdin = Some(source);
+    // A source that was held up may be slow to go on.
+    sleep(Duration::from_millis(300)).await;
+    write(&mut oracle, "BTC 97\n").await;
     assert_eq!(btc_once_eth_is(102, &rig, &mut oracle).await, OPENING);
 }
 

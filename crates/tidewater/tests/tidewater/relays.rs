@@ -74,7 +74,7 @@ async fn overlapping_runs_apply_each_message_once() {
 
 #[tokio::test]
 async fn a_release_that_overtakes_a_seizure_never_frees_what_is_owed() {
-    let rig = Rig::start().await;
+    let rig = Rig::steady(lasting_links).await;
     let (trader, lien) = debtor(&rig, "debtor", DAY).await;
     rig.cluster.kill(RELAY);
     let _all_but_seizures =

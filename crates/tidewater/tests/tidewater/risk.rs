@@ -217,7 +217,7 @@ async fn the_oracle_reports_its_input_once_so_a_silent_source_grows_stale() {
 
 #[tokio::test]
 async fn a_seizure_that_comes_too_late_pays_nothing_in_a_what_if() {
-    let rig = Rig::with(|plan| plan.protocol.stale_after = Span::seconds(60)).await;
+    let rig = Rig::steady(lasting_links).await;
     let ((short, _), long) = (rig.margined("short", 9_000).await, rig.funded("long", 150).await);
     let lien = long.lock(SALT, Amount::whole(150), Span::seconds(65 * 60)).await.unwrap();
     becomes(lien.locked, || claimed(&long)).await;
@@ -273,8 +273,9 @@ async fn a_what_if_stops_as_soon_as_nobody_waits_for_it() {
 
 #[tokio::test]
 async fn a_what_if_seizes_from_a_ledger_that_has_only_just_gone_dark_as_the_venue_does() {
-    let rig = Rig::with(|plan| {
-        (plan.collateral_ledgers, plan.protocol.stale_after) = (2, Span::seconds(60));
+    let rig = Rig::steady(|plan| {
+        lasting_links(plan);
+        plan.collateral_ledgers = 2;
     })
     .await;
     let (long, (short, _)) =

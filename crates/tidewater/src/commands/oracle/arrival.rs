@@ -40,7 +40,7 @@ pub struct Arrivals {
     written: Moment,
     looked: Moment,
     /// When a pause ended. The source may have been held up too, so what it writes next is also old,
-    /// until it falls quiet or has had `WAIT_MAX` to catch up.
+    /// until it has had `WAIT_MAX` to catch up. If it is quiet meanwhile, it may only be slow to wake.
     resumed: Option<Moment>,
 }
 
@@ -74,8 +74,8 @@ impl Arrivals {
         if self.resumed.is_none() || before.is_old() {
             self.written = before;
         }
-        if !is_readable && !self.is_readable(&LOOK_EVERY)? {
-            self.resumed = None;
+        if !is_readable {
+            self.is_readable(&LOOK_EVERY)?;
         }
         Ok(())
     }

@@ -72,8 +72,7 @@ async fn unread_large_answers_share_one_bound_and_arrive_whole_when_read() {
     let (rig, mut web) = open().await;
     let whale = rig.margined("whale", 10_000_000).await.0;
     for _ in 0..500 {
-        let order = Instruction::Place { order: limit(Side::Buy, 1, 99) };
-        persist(|| whale.trade(vec![order; 100])).await.unwrap();
+        place_many(&whale, limit(Side::Buy, 1, 99), 100).await;
     }
     let route = format!("/v1/accounts/{}", whale.key());
     let (account, bytes) = (web.get(&route).await, web.send("GET", &route, "").await.1.len());

@@ -60,8 +60,7 @@ async fn a_statement_that_a_proxy_cuts_short_does_not_pass_for_a_whole_one() {
     let (maker, alice) =
         (rig.margined("maker", 100_000).await.0, rig.margined("alice", 100_000).await.0);
     for _ in 0..24 {
-        let sell = Instruction::Place { order: limit(Side::Sell, 1, 100) };
-        persist(|| maker.trade(vec![sell; 64])).await.unwrap();
+        place_many(&maker, limit(Side::Sell, 1, 100), 64).await;
         persist(|| alice.place(limit(Side::Buy, 64, 100))).await.unwrap();
     }
     let ask = async |header: &str| {

@@ -219,7 +219,8 @@ async fn what_is_in_flight_stale_or_unreachable_is_shown_as_such() {
 
 #[tokio::test]
 async fn a_top_up_a_release_and_a_payout_in_flight_together_are_told_apart() {
-    let (rig, web) = open().await;
+    let rig = Rig::steady(lasting_links).await;
+    let web = start_gateway(&rig).await;
     let ((alice, lien), (bob, _)) =
         (rig.margined("alice", 1_000).await, rig.margined("bob", 1_000).await);
     rig.funded("donor", 100).await.fund_pool(SALT, Amount::whole(100)).await.unwrap();

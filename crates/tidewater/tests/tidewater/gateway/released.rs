@@ -99,7 +99,8 @@ impl Old {
 
 #[tokio::test]
 async fn a_client_of_version_1_locks_trades_releases_and_reads_its_feed() {
-    let (rig, _) = open().await;
+    let rig = Rig::steady(|_| {}).await;
+    start_gateway(&rig).await;
     let maker = rig.margined("maker", 10_000).await.0;
     for name in ["direct", "behind a gateway"] {
         let connect = async |ledger| Old::connect(&rig, 1, name == "direct", ledger).await;
@@ -161,7 +162,8 @@ type AccountV2 = (
 /// The layouts are those of release 708256d.
 #[tokio::test]
 async fn a_client_of_version_2_locks_trades_releases_and_resumes_its_feed() {
-    let (rig, _) = open().await;
+    let rig = Rig::steady(|_| {}).await;
+    start_gateway(&rig).await;
     let maker = rig.margined("maker", 10_000).await.0;
     for name in ["direct", "behind a gateway"] {
         let connect = async |ledger| Old::connect(&rig, 2, name == "direct", ledger).await;

@@ -284,7 +284,7 @@ async fn a_set_of_feeds_may_be_larger_than_one_connection_takes() {
     started.sort_unstable();
     assert!(started.into_iter().eq(0..=last));
 
-    alice.place(limit(Side::Buy, 1, 99)).await.unwrap();
+    persist(|| alice.place(limit(Side::Buy, 1, 99))).await.unwrap();
     let (tag, item) = feeds.next().await;
     assert!(matches!(item, Ok(client::FeedItem::Update { sequence: 1, .. })), "{item:?}");
     assert_eq!(tag, last);

@@ -194,7 +194,7 @@ async fn the_keeper_renews_and_tops_up_until_its_budget_is_spent() {
 
 #[tokio::test]
 async fn the_keeper_notices_when_a_full_cap_sends_its_top_up_back() {
-    let rig = Rig::start().await;
+    let rig = Rig::steady(|_| {}).await;
     let (shell, alice, maker) = traders(&rig).await;
     lock(&alice, 110, 240).await;
     trade(&alice, &maker, limit(Side::Buy, 10, 100)).await;

@@ -324,7 +324,8 @@ async fn a_restored_venue_holds_until_a_statement_is_within_its_limit() {
 
 #[tokio::test]
 async fn a_history_and_feeds_go_on_by_themselves_after_the_venue_is_restored() {
-    let rig = Rig::start().await;
+    // A gateway ends the feeds of a ledger that is silent for 3 s more than `stale_after`.
+    let rig = Rig::with(lasting_links).await;
     let web = start_gateway(&rig).await;
     let ((ann, _), (bob, _)) = (rig.margined("ann", 500).await, rig.margined("bob", 500).await);
     let subscribe = |resume| {
