@@ -24,7 +24,7 @@ use wire::{Deployment, LedgerId, Proof};
 
 pub use client::Route;
 pub use metrics::Metrics;
-pub use once::{Carried, once};
+pub use once::{Carried, Trip, once};
 
 /// The proofs of one route, in order.
 pub type ProofStream = BoxStream<'static, Proof>;

@@ -81,7 +81,9 @@ async fn serve_metrics(address: String, client: Client, config: &Config) -> Outc
 /// A link that fails keeps no other from being carried.
 async fn once(client: &Client, homes: &[LedgerId], output: Output) -> Outcome {
     let links = join_all(homes.iter().map(|home| relay::once(client, *home))).await;
-    let (carried, outcomes): (Vec<_>, Vec<_>) = links.into_iter().unzip();
+    let has_delivered = links.iter().any(|it| it.has_delivered);
+    let (carried, outcomes): (Vec<_>, Vec<_>) =
+        links.into_iter().map(|it| (it.lanes, it.outcome)).unzip();
     let mut carried = carried.concat();
     carried.retain(|it| it.messages > 0 || it.handovers > 0);
     let name = |id: LedgerId| client.deployment().ledgers[id.index()].name.clone();
@@ -91,6 +93,7 @@ async fn once(client: &Client, homes: &[LedgerId], output: Output) -> Outcome {
         [name(route.source), name(route.destination), lane, messages, handovers]
     };
     let text = match carried.is_empty() {
+        true if has_delivered => "Messages were delivered, and may not be committed.".to_owned(),
         true => "No messages were carried.".to_owned(),
         false => table(["FROM", "TO", "LANE", "MESSAGES", "KEY CHANGES"], carried.iter().map(row)),
     };
@@ -102,7 +105,7 @@ async fn once(client: &Client, homes: &[LedgerId], output: Output) -> Outcome {
                 error.code(),
                 format!("the link with {} was cut short: {error}", name(*home)),
             )
-            .after(!carried.is_empty())
+            .after(has_delivered)
         })
     })
 }

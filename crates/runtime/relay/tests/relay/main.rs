@@ -353,6 +353,34 @@ async fn carrying_once_waits_out_an_idle_lanes_beat_at_the_slowest_pace() {
     })
     .await;
     ledgers.send(Flow::ToVenue, 1).await;
-    assert_eq!(tidewater_relay::once(&ledgers.client, LedgerId(1)).await.1, Ok(()));
+    assert_eq!(tidewater_relay::once(&ledgers.client, LedgerId(1)).await.outcome, Ok(()));
     assert_eq!(ledgers.received(Flow::ToVenue).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn carrying_once_counts_what_a_leader_committed_before_it_died() {
+    let ledgers = Ledgers::start().await;
+    ledgers.send(Flow::ToVenue, 50_000).await;
+    let fail_over = async {
+        ledgers.wait_for(Flow::ToVenue, 1).await;
+        ledgers.kill_leader(LedgerId::VENUE).await;
+    };
+    let (trip, ()) = tokio::join!(tidewater_relay::once(&ledgers.client, LedgerId(1)), fail_over);
+    assert_eq!((trip.outcome, ledgers.received(Flow::ToVenue).await), (Ok(()), 50_000));
+    assert_eq!(trip.lanes.iter().map(|lane| lane.messages).sum::<u64>(), 50_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn carrying_once_says_that_it_delivered_though_it_saw_nothing_committed() {
+    let ledgers = Ledgers::start().await;
+    ledgers.send(Flow::ToVenue, 50_000).await;
+    let is_cut = watch::Sender::new(false);
+    let client = ledgers.lossy_client(is_cut.subscribe());
+    let cut = async {
+        ledgers.wait_for(Flow::ToVenue, 1).await;
+        is_cut.send_replace(true);
+    };
+    let (trip, ()) = tokio::join!(tidewater_relay::once(&client, LedgerId(1)), cut);
+    assert!(trip.lanes.iter().all(|lane| lane.messages == 0), "{trip:?}");
+    assert!(trip.outcome.is_err() && trip.has_delivered, "{trip:?}");
 }
