@@ -1,7 +1,7 @@
 //! Changing claims and unconfirmed seizures, which keeps accounts' tallies and assets' totals in step.
 
 use ledger::Context;
-use wire::{Amount, ClaimChange, Event, Message, Seizure, SeizureId, Stage, Usd};
+use wire::{Amount, ClaimChange, Event, Message, Seizure, Stage, Usd};
 
 use crate::Venue;
 use crate::change::Changing;
@@ -47,25 +47,27 @@ impl Venue {
     }
 
     /// The lien at `place` must be remembered.
-    pub(super) fn add_seizure(&mut self, owner: &Changing, place: Place, seizure: Seizure) {
-        self.retally_account(owner, place, Tally::seizure(&seizure), Tally::default());
-        self.listings[place.asset].in_flight += seizure.amount;
-        self.claims.add_seizure(place, seizure);
+    pub(super) fn add_seizures(&mut self, owner: &Changing, place: Place, seizures: &[Seizure]) {
+        if seizures.is_empty() {
+            return;
+        }
+        let tally = Tally::seizures(seizures);
+        self.retally_account(owner, place, tally, Tally::default());
+        self.listings[place.asset].in_flight += tally.seized;
+        self.claims.add_seizures(place, seizures);
     }
 
-    /// Forgets an unconfirmed seizure on the lien at `place`.
-    pub(super) fn take_seizure(
-        &mut self,
-        owner: &Changing,
-        place: Place,
-        id: SeizureId,
-    ) -> Seizure {
-        // Restaging moves its amount between tallies only while it is listed.
+    /// Forgets unconfirmed seizures on the lien at `place`.
+    pub(super) fn remove_seizures(&mut self, owner: &Changing, place: Place, seizures: &[Seizure]) {
+        if seizures.is_empty() {
+            return;
+        }
+        // Restaging moves their amounts between tallies only while they are listed.
         self.restage(place.account);
-        let seizure = self.claims.take_seizure(place, id);
-        self.retally_account(owner, place, Tally::default(), Tally::seizure(&seizure));
-        self.listings[place.asset].in_flight -= seizure.amount;
-        seizure
+        self.claims.remove_seizures(place, seizures);
+        let tally = Tally::seizures(seizures);
+        self.retally_account(owner, place, Tally::default(), tally);
+        self.listings[place.asset].in_flight -= tally.seized;
     }
 
     /// Takes `amount` off a claim, and tells its owner why.

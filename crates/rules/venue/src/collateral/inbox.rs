@@ -151,11 +151,11 @@ impl Venue {
         let seizures: Vec<_> = self.claims.seizures_on(old).collect();
         let reserve = self.free_reserve(old.account, old.asset);
         let unused = self.take_unused(old, amount);
-        seizures.iter().for_each(|seizure| _ = self.take_seizure(owner, old, seizure.id));
+        self.remove_seizures(owner, old, &seizures);
         self.replace_claim(owner, old, self.claims.get(&old), Amount::ZERO);
         self.replace_claim(owner, new, None, amount);
         self.claims.remember(new);
-        seizures.iter().for_each(|seizure| self.add_seizure(owner, new, *seizure));
+        self.add_seizures(owner, new, &seizures);
         self.set_reserve(new.account, new.asset, reserve);
         self.add_unused(new, unused);
         self.ageing.admit(&new);

@@ -199,7 +199,7 @@ impl Venue {
         let figures = Some(self.figures(account, &self.last_standing(account), Some(place.asset)));
         context.emit(Event::Seizure { account: account.key, seizure, figures });
         self.listings[place.asset].count_seizure_after_fall(&account.key, amount);
-        self.add_seizure(owner, place, seizure);
+        self.add_seizures(owner, place, &[seizure]);
         self.cut_claim(context, owner, place, amount, ClaimChange::Seized);
         self.move_cash(context, owner, value, CashReason::Seizure { seizure: number });
         self.fund.booked += value;
@@ -217,8 +217,9 @@ impl Venue {
         executed: bool,
     ) {
         let Some(place) = self.claims.seized_place(source, number) else { return };
+        let seizure = self.claims.seizure(place, number).expect("the seizure is at this place");
         self.change(place.account, |venue, owner| {
-            let seizure = venue.take_seizure(owner, place, number);
+            venue.remove_seizures(owner, place, &[seizure]);
             let account = venue.accounts[owner.id()].key;
             context.emit(Event::SeizureSettled { account, seizure, executed });
             match executed {

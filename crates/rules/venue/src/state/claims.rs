@@ -287,19 +287,26 @@ impl Claims {
         }
     }
 
-    /// The lien at `place` must be remembered.
-    pub fn add_seizure(&mut self, place: Place, seizure: Seizure) {
-        self.seized.insert((place, seizure.id), seizure);
-        self.seized_places.insert(&seizure.id, (place, seizure.id));
-        self.resum(place, Tally::seizure(&seizure), Tally::default());
+    pub fn seizure(&self, place: Place, id: SeizureId) -> Option<Seizure> {
+        self.seized.get(&(place, id))
     }
 
-    pub fn take_seizure(&mut self, place: Place, id: SeizureId) -> Seizure {
-        let seizure = self.seized.remove(&(place, id)).expect("the seizure is at this place");
-        self.seized_places.remove(&id, (place, id));
-        self.resum(place, Tally::default(), Tally::seizure(&seizure));
+    /// The lien at `place` must be remembered.
+    pub fn add_seizures(&mut self, place: Place, seizures: &[Seizure]) {
+        for seizure in seizures {
+            self.seized.insert((place, seizure.id), *seizure);
+            self.seized_places.insert(&seizure.id, (place, seizure.id));
+        }
+        self.resum(place, Tally::seizures(seizures), Tally::default());
+    }
+
+    pub fn remove_seizures(&mut self, place: Place, seizures: &[Seizure]) {
+        for Seizure { id, .. } in seizures {
+            self.seized.remove(&(place, *id)).expect("the seizure is at this place");
+            self.seized_places.remove(id, (place, *id));
+        }
+        self.resum(place, Tally::default(), Tally::seizures(seizures));
         self.forget_if_spent(place);
-        seizure
     }
 
     fn forget_if_spent(&mut self, place: Place) {
@@ -341,15 +348,16 @@ mod tests {
                 let (account, asset) = (AccountId(serial as u32 % 2), AssetId(serial as u16 % 3));
                 let (expiry, ledger) = (Height((serial % 90).pow(4)), LedgerId(1));
                 let place = Place { account, asset, expiry, ledger, serial };
-                for seizure in Vec::from_iter(claims.seizures_on(place)) {
-                    claims.take_seizure(place, seizure.id);
+                if let seizures @ [_, ..] = &Vec::from_iter(claims.seizures_on(place))[..] {
+                    claims.remove_seizures(place, seizures);
                 }
                 let amount = Amount(if random.random_bool(share_kept) { 1 + number } else { 0 });
                 claims.set(place, Claimed { amount, told: Stage::Backing });
                 if amount > Amount::ZERO && number % 2 == 0 {
                     let (id, lien) = (SeizureId(serial), place.lien());
                     let (value, reason) = (Usd(3), SeizureReason::Breach);
-                    claims.add_seizure(place, Seizure { id, lien, asset, amount, value, reason });
+                    let seizure = Seizure { id, lien, asset, amount, value, reason };
+                    claims.add_seizures(place, &[seizure]);
                 }
                 let [one, other] = [(); 2]
                     .map(|()| random.random_range(0..90_u64).pow(4) + random.random_range(0..2));

@@ -49,6 +49,12 @@ impl Tally {
     pub fn seizure(seizure: &Seizure) -> Self {
         Self { claimed: Amount::ZERO, seized: seizure.amount, seized_value: seizure.value }
     }
+
+    pub fn seizures(seizures: &[Seizure]) -> Self {
+        let mut sum = Self::default();
+        seizures.iter().for_each(|seizure| sum += Self::seizure(seizure));
+        sum
+    }
 }
 
 impl AddAssign for Tally {

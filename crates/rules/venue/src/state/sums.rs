@@ -17,37 +17,34 @@ use super::holding::Tally;
 const LEVEL_BITS: u8 = 6;
 const LEVELS: u8 = 5;
 
+/// Each account has a small tree of its own, so a change finds all its levels in a few lines of memory.
 #[derive(Clone, Default)]
-pub(super) struct Sums {
-    /// Those that have any sums. It is far smaller, and every change to a claim asks it.
-    accounts: Sorted<AccountId>,
-    /// By level, and then by the number of the span.
-    spans: Sorted<(AccountId, AssetId, u8, u64), Tally>,
-}
+pub(super) struct Sums(Sorted<AccountId, Spans>);
+
+/// By asset, by level, and then by the number of the span. It is never empty.
+type Spans = Sorted<(AssetId, u8, u64), Tally>;
 
 impl Sums {
     #[inline]
     pub fn covers(&self, account: AccountId) -> bool {
-        self.accounts.contains_key(&account)
+        self.0.contains_key(&account)
     }
 
     /// An account that is not covered yet must then have all else that it holds added.
     pub fn change(&mut self, place: Place, added: Tally, removed: Tally) {
         let Place { account, asset, expiry, .. } = place;
+        let spans = self.0.entry(account).or_default();
         for level in 0..LEVELS {
-            let key = (account, asset, level, expiry.0 >> (level * LEVEL_BITS));
-            let sum = self.spans.entry(key).or_default();
+            let key = (asset, level, expiry.0 >> (level * LEVEL_BITS));
+            let sum = spans.entry(key).or_default();
             *sum += added;
             *sum -= removed;
             if *sum == Tally::default() {
-                self.spans.remove(&key);
+                spans.remove(&key);
             }
         }
-        let next = self.spans.get_next(&(account, AssetId(0), 0, 0));
-        match (next.is_some_and(|((owner, ..), _)| *owner == account), self.covers(account)) {
-            (true, false) => self.accounts.add(account),
-            (false, true) => _ = self.accounts.remove(&account),
-            _ => {}
+        if spans.is_empty() {
+            self.0.remove(&account);
         }
     }
 
@@ -59,9 +56,10 @@ impl Sums {
         by_spans: bool,
         mut add: impl FnMut(Tally),
     ) {
+        let Some(spans) = self.0.get(&account) else { return };
         let mut read = |level, Range { start, end }| {
-            let keys = (account, asset, level, start)..(account, asset, level, end);
-            self.spans.range(keys).for_each(|(_, sum)| add(*sum));
+            let keys = (asset, level, start)..(asset, level, end);
+            spans.range(keys).for_each(|(_, sum)| add(*sum));
         };
         let (mut level, mut start, mut end) = (0, expiries.start.0, expiries.end.0);
         while by_spans && level + 1 < LEVELS {
