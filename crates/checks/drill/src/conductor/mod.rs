@@ -245,13 +245,14 @@ impl Conductor<'_> {
         let second = Duration::from_secs(1);
         let mut seconds = interval_at(start + second, second);
         seconds.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        let (mut progress, tally) = (Progress::new(self.scenario), self.troupe.tally.clone());
+        let (mut progress, news) = (Progress::new(self.scenario), self.troupe.news.clone());
         let (observer, show) = (self.observer, &self.setup.progress);
         let report = async {
             loop {
                 let time = seconds.tick().await - start;
                 let liquidated = observer.watch.lock().liquidated();
-                progress.line(time, &tally.lock(), liquidated).inspect(|line| show(line));
+                let news = std::mem::take(&mut *news.lock());
+                progress.line(time, &news, liquidated).inspect(|line| show(line));
             }
         };
         tokio::select! {

@@ -22,6 +22,8 @@ pub struct Troupe {
     cues: Vec<Cues>,
     answers: mpsc::UnboundedReceiver<Word>,
     pub tally: Arc<Mutex<Tally>>,
+    /// The part of it that has been reported since this was last taken.
+    pub news: Arc<Mutex<Tally>>,
     listening: (oneshot::Sender<()>, JoinHandle<()>),
 }
 
@@ -62,15 +64,15 @@ impl Troupe {
         cues.truncate(most_senders(scenario));
         let ((answered, answers), (stop, stopped)) =
             (mpsc::unbounded_channel(), oneshot::channel());
-        let tally = Arc::<Mutex<Tally>>::default();
+        let [tally, news]: [Arc<Mutex<Tally>>; 2] = Default::default();
         let listening = tokio::spawn(listen(
             words,
             stopped,
             observer.auditing.clone(),
-            tally.clone(),
+            [tally.clone(), news.clone()],
             answered,
         ));
-        Self { cues, answers, tally, listening: (stop, listening) }
+        Self { cues, answers, tally, news, listening: (stop, listening) }
     }
 
     pub fn len(&self) -> usize {
@@ -108,7 +110,7 @@ async fn listen(
     mut words: mpsc::UnboundedReceiver<Word>,
     mut stopped: oneshot::Receiver<()>,
     auditing: Auditing,
-    tally: Arc<Mutex<Tally>>,
+    tallies: [Arc<Mutex<Tally>>; 2],
     answered: Words,
 ) {
     let mut open = true;
@@ -116,7 +118,7 @@ async fn listen(
         tokio::select! {
             word = words.recv() => match word {
                 Some(Word::Told(told)) => auditing.observe(told),
-                Some(Word::Tally(more)) => tally.lock().merge(&more),
+                Some(Word::Tally(more)) => tallies.iter().for_each(|it| it.lock().merge(&more)),
                 Some(answer) => drop(answered.send(answer)),
                 None => return,
             },

@@ -3,15 +3,13 @@
 use std::time::Duration;
 
 use super::{millis, text};
-use crate::measure::{Count, Latencies, Tally, Wait, slot_of};
+use crate::measure::{Count, Tally, Wait};
 use crate::scenario::Scenario;
-
-const SECOND: Duration = Duration::from_secs(1);
 
 pub struct Progress<'a> {
     scenario: &'a Scenario,
-    /// The time and the answered orders and lien operations at the last line.
-    last: (Duration, [u64; 2]),
+    /// The time of the last line.
+    last: Duration,
 }
 
 impl<'a> Progress<'a> {
@@ -19,22 +17,17 @@ impl<'a> Progress<'a> {
         Self { scenario, last: Default::default() }
     }
 
-    pub fn line(&mut self, time: Duration, tally: &Tally, liquidated: u64) -> Option<String> {
+    /// `news` is what has finished since the last line, however long ago it was due.
+    pub fn line(&mut self, time: Duration, news: &Tally, liquidated: u64) -> Option<String> {
+        let then = std::mem::replace(&mut self.last, time);
         if time > self.scenario.duration {
-            let first = std::mem::replace(&mut self.last.0, time) <= self.scenario.duration;
-            return first.then(|| "waiting for what is on its way".to_owned());
+            let is_first = then <= self.scenario.duration;
+            return is_first.then(|| "waiting for what is on its way".to_owned());
         }
-        let answered = [Count::OrdersAnswered, Count::LienOpsAnswered].map(|it| tally.get(it));
-        let (then, before) = std::mem::replace(&mut self.last, (time, answered));
-        let [orders, liens] =
-            [0, 1].map(|it| (answered[it] - before[it]) as f64 / (time - then).as_secs_f64());
-        let [order, credit] = [Wait::Order, Wait::Credit].map(|what| {
-            let mut recent = Latencies::default();
-            let slots =
-                tally.slots(what).filter(|(slot, _)| *slot >= slot_of(time.saturating_sub(SECOND)));
-            slots.for_each(|(_, waits)| recent.merge(waits));
-            text::time(recent.p99().map(millis))
-        });
+        let [orders, liens] = [Count::OrdersAnswered, Count::LienOpsAnswered]
+            .map(|it| news.get(it) as f64 / (time - then).as_secs_f64());
+        let [order, credit] =
+            [Wait::Order, Wait::Credit].map(|it| text::time(news.waits(it).p99().map(millis)));
         let events = self.scenario.events.iter().filter(|it| it.at <= time && it.until > then);
         let events: String = events.map(|event| format!("  {}", event.kind())).collect();
         Some(format!(
@@ -43,4 +36,19 @@ impl<'a> Progress<'a> {
             time.as_secs()
         ))
     }
+}
+
+#[test]
+fn a_line_shows_operations_that_finished_long_after_they_were_due() {
+    let file = "duration = '60s'\n[population]\ntraders = 200\npositions = 400\nmarkets = 2";
+    let (scenario, mut news) =
+        (crate::scenario::Source::new(file).read().unwrap(), Tally::default());
+    let ms = Duration::from_millis;
+    for (what, late) in [(Wait::Order, 7_000), (Wait::Credit, 9_000)] {
+        news.waited(what, ms(9_500), ms(5), 90);
+        news.waited(what, ms(10_000 - late), ms(late), 10);
+    }
+    let line = Progress::new(&scenario).line(ms(10_000), &news, 0).unwrap();
+    let words = Vec::from_iter(line.split_whitespace()).join(" ");
+    assert!(words.contains("orders/s p99 7.0") && words.contains("credit p99 9.0"), "{line}");
 }
