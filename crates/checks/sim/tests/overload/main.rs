@@ -21,8 +21,8 @@ use watch::{wait_for, watch};
 
 /// The deepest queue, the overdraft, a run of a backlog, and a commit.
 const WAIT_MAX: u64 = 20 + 16 + 10 + 4;
-/// After a sudden turn to sweeps, when blocks of up to 40 ms are cut until one of them is overdue.
-const SURPRISED_WAIT_MAX: u64 = 380;
+/// After a sudden turn to sweeps, when blocks of up to 40 ms are cut until the first has overrun the window.
+const SURPRISED_WAIT_MAX: u64 = 300;
 
 const CANCEL_ALL: Instruction = Instruction::CancelAll { market: None };
 /// It rests, and nothing meets it.
@@ -119,16 +119,6 @@ fn orders_that_each_sweep_a_thousand_makers_surprise_the_leader_once() {
         then.require_shares(0..200, [0, 0, 0, 45]);
         then.require_blocks(0..200, 6 + 10);
         then.require_waits(WAIT_MAX);
-    });
-}
-
-/// An open bug: `journal/bugs/sudden-sweeps-delay-everyone.md`.
-#[test]
-#[should_panic(expected = "a quiet sender waited")]
-fn a_sudden_turn_to_sweeps_delays_nobody_by_more_than_300_ms() {
-    simulate(async |rig, traders| {
-        turn_to_sweeps(rig, traders).await;
-        watch(rig, 500).await.require_waits(300);
     });
 }
 

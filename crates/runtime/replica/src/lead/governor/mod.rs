@@ -264,8 +264,12 @@ impl Governor {
     /// A checkpoint needs the signatures of a quorum, so the window is that of its slowest replica.
     fn window(&self, demand: Demand, now: u64) -> Window {
         let unexecuted: f64 = self.blocks.iter().map(|block| block.work).sum();
-        let done = self.running().map_or(0.0, |it| it.work.min((now - self.running_since) as f64));
-        let own = self.round_trip + self.gap(GAP) + self.queue(demand) - (unexecuted - done);
+        let (expected, ran) =
+            self.running().map_or((0.0, 0.0), |it| (it.work, (now - self.running_since) as f64));
+        let queue = self.queue(demand);
+        let own = self.round_trip + self.gap(GAP) + queue - (unexecuted - expected.min(ran));
+        // Once a block has overrun by the whole queue, those behind it may be as much too long.
+        let own = if ran > expected + queue { own.min(0.0) } else { own };
         let lags = self.followers.lags();
         let is_lagging = lags[QUORUM..].iter().any(|lag| (LAG_MIN..LAG_MAX).contains(lag));
         let pace =
