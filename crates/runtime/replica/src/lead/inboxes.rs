@@ -7,7 +7,9 @@
 use std::collections::VecDeque;
 
 use link::{CheckedProof, LightClient, Link};
-use wire::{BlockInfo, Cursor, LedgerId, Proof, Protocol, RUN_MESSAGES_MIN, Refusal, URGENT_LANE};
+use wire::{
+    BlockInfo, Cursor, LedgerId, Proof, Protocol, RUN_MESSAGES_MIN, Refusal, Stamp, URGENT_LANE,
+};
 
 use super::governor::Class;
 use crate::execute::Head;
@@ -26,6 +28,8 @@ const RECENT_PER_STALE: u64 = 4;
 pub struct Inboxes {
     /// In the order of their next turns.
     inboxes: Vec<Inbox>,
+    /// Whether the backlogs' last turn went by age.
+    went_by_age: bool,
 }
 
 struct Inbox {
@@ -58,7 +62,7 @@ pub struct Waiting {
 
 impl Inboxes {
     pub fn new(links: &[Link]) -> Self {
-        Self { inboxes: links.iter().map(Inbox::new).collect() }
+        Self { inboxes: links.iter().map(Inbox::new).collect(), went_by_age: false }
     }
 
     /// Where a relay should resume.
@@ -123,10 +127,19 @@ impl Inboxes {
     }
 
     /// The next proof of `class`, for the term's block number `block`.
+    ///
+    /// With equal turns the longest backlog would wait while the others went on to new proofs. So every
+    /// second turn of the backlogs goes to the oldest. A ledger that lies about its age gains only those.
     pub fn take(&mut self, class: Class, block: u64) -> Option<Waiting> {
-        let place = self.inboxes.iter().position(|inbox| inbox.class() == Some(class))?;
-        self.inboxes[place..].rotate_left(1);
-        let inbox = self.inboxes.last_mut()?;
+        let is_waiting = |inbox: &Inbox| inbox.class() == Some(class);
+        let place = self.inboxes.iter().position(is_waiting)?;
+        self.went_by_age ^= class == Class::Backlog;
+        let inbox = if class == Class::Backlog && self.went_by_age {
+            self.inboxes.iter_mut().filter(|it| is_waiting(it)).min_by_key(|it| it.next_echo())?
+        } else {
+            self.inboxes[place..].rotate_left(1);
+            self.inboxes.last_mut()?
+        };
         inbox.taken_by = block;
         // Nothing overtakes the urgent lane, which may hold new keys.
         inbox.urgent.pop().or_else(|| inbox.ordinary.pop())
@@ -185,6 +198,12 @@ impl Inbox {
         }
     }
 
+    /// The last stamp of this ledger that the source had seen when it signed the next proof.
+    fn next_echo(&self) -> Option<Stamp> {
+        let next = self.urgent.waiting.front().or(self.ordinary.waiting.front())?;
+        next.proof.proof().certificate.checkpoint.echo.map(|echo| echo.stamp)
+    }
+
     fn lane_of(&mut self, proof: &Proof) -> &mut LaneQueue {
         let is_urgent = proof.run.lane == URGENT_LANE || hands_over(proof);
         if is_urgent { &mut self.urgent } else { &mut self.ordinary }
@@ -233,4 +252,24 @@ impl LaneQueue {
         self.bytes -= proof.bytes;
         Some(proof)
     }
+}
+
+#[test]
+fn the_oldest_backlog_gets_every_second_turn_and_all_share_the_rest() {
+    use fixtures::{Puppet, Solo};
+    let deployment = fixtures::deployment(3);
+    let venue = Solo::<Puppet>::found(&deployment, LedgerId::VENUE);
+    let mut inboxes = Inboxes::new(&[1, 2, 3].map(|it| venue.link(LedgerId(it)).clone()));
+    for (inbox, echo) in inboxes.inboxes.iter_mut().zip([20, 10, 30]) {
+        let mut source = Solo::<Puppet>::found(&deployment, inbox.source);
+        source.say(LedgerId::VENUE, vec![wire::Message::CountSeizures; BACKLOG_STEPS_MIN]);
+        let mut proof = source.proofs_for(&venue, URGENT_LANE).remove(0);
+        proof.certificate.checkpoint.echo = Some(wire::Echo { term: 1, stamp: Stamp(echo) });
+        (0..12).for_each(|_| inbox.push(CheckedProof::unchecked(proof.clone()), 0));
+    }
+    let sources = [(); 12].map(|()| {
+        let taken = inboxes.take(Class::Backlog, 1).unwrap();
+        taken.proof.proof().certificate.checkpoint.source.0
+    });
+    assert_eq!(sources, [2, 1, 2, 2, 2, 3, 2, 1, 2, 2, 2, 3]);
 }
