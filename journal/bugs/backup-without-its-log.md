@@ -16,6 +16,8 @@ no entries. `restore` refuses a backup that has neither that nor `last-block.jso
 **Cost.** A plain copy of a data folder must go through `operator backup` first.
 
 **What failed on the way.** Asking the operator for the last block of every old backup would break the released runbook, and most would not know it.
+Proving a backup usually leaves an empty spare log file too, which a cut one never ends in, so requiring that would catch every loss. But the spare is made in the background,
+and 5 of 60 whole backups by 708256d lacked it on a busy machine, as did 1 of 60 by ebb9798. Those would be refused in a disaster, and they show that a whole backup and a cut one can have the same files.
 
 **Test.** `only_a_sound_backup_of_a_stopped_ledger_is_restored_and_only_into_an_empty_folder` and
 `a_backup_of_version_2_that_has_lost_its_newest_log_files_is_refused` in crates/tidewater.

@@ -11,6 +11,8 @@ It stops once it hears the new leader. The client library prefers any follower t
 
 **Cost.** None.
 
-**What failed on the way.** Nothing was built, since no rule can tell the two cases apart.
+**What failed on the way.** Refusing `committed` reads while a replica knows no leader was built and run. It ends this bug, and breaks the promise that they are served with no leader:
+`a_leader_without_a_majority_acknowledges_nothing_and_a_resend_runs_once` fails. `operator restore` needs such a read too, to refuse a backup that would overwrite the survivors, so that change could lose data.
+Any time limit would do the same in a longer outage. A mark adds nothing: the answer names a block that did commit, with its term and stamp, and the ledger's overview lists what each restore kept.
 
 **Test.** `a_survivor_that_is_cut_off_serves_nothing_that_a_restore_gave_up`, in the replica crate, is expected to fail.

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**What failed on the way.** A leader that gets no processor for `--silence` is still replaced, since nothing tells it from a dead one.
+**What failed on the way.** A leader that gets no processor for `--silence` is [still replaced](stalled-leader-is-replaced.md).
 
-**Test.** `connections_from_before_a_fault_that_close_late_depose_nobody`, in the consensus crate. `a_leader_that_stands_still_for_half_a_second_keeps_its_place`, in the replica crate, is expected to fail.
+**Test.** `connections_from_before_a_fault_that_close_late_depose_nobody`, in the consensus crate.

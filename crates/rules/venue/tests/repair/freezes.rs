@@ -155,3 +155,18 @@ fn a_link_is_repaired_with_the_keys_that_anothers_repair_handed_it_over_to() {
     world.assert_sound();
     assert_eq!((world.freezes(), world.is_fresh()), ([None, None], true));
 }
+
+/// A known issue: the venue sees just what it sees if a thief made the handover.
+#[test]
+#[should_panic(expected = "retired keys froze the link")]
+fn keys_that_a_true_handover_retired_cannot_freeze_the_link() {
+    let mut world = World::new();
+    let mut thief = world.clone();
+    rotate(&mut world, "second");
+    world.relay();
+    assert_eq!(world.freezes(), [None, None]);
+    thief.suspend_at_home();
+    thief.pass(Span::seconds(1));
+    world.block(thief.home.proofs_for(&thief.venue, 0), vec![]);
+    assert_eq!(world.freezes(), [None, None], "retired keys froze the link");
+}

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use host::{Clock, Host};
 use tidewater_replica::Error;
 use wire::stream::{Consistency, Request, Response};
-use wire::{Downtime, KEYS, Protocol, Query, Record, Span, Stamp};
+use wire::{Downtime, KEYS, Protocol, Query, Record, Role, Span, Stamp};
 
 use crate::group::{Group, Seat};
 use crate::held::Held;
@@ -309,6 +309,34 @@ async fn a_reboot_too_quick_for_the_wall_clocks_to_show_is_still_an_outage() {
     let [before, after] = [first - 1, first].map(|index| &records[index].block);
     assert_eq!(after.downtime, Downtime::Estimated);
     assert!(after.stamp.since(before.stamp) > Protocol::default().stale_after);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unmeasured_outage_stays_so_if_the_first_block_after_it_is_lost() {
+    let mut group = Group::home().await;
+    pass(1_000).await;
+    let term = group.serving(0).await.term;
+    group.seats.iter_mut().for_each(Seat::power_off);
+    let start = |seat: &mut Seat| Held::start_on(seat, seat.machine.start(), "log");
+    let logs = Vec::from_iter(group.seats.iter_mut().map(start));
+    // The new leader waits a second for this one's clock, so its first block is the next write.
+    until("all five have rejoined", async || {
+        let statuses = join_all((0..KEYS).map(|seat| group.status(seat))).await;
+        statuses
+            .iter()
+            .all(|it| it.as_ref().is_some_and(|it| it.role != Role::InDoubt))
+            .then_some(())
+    })
+    .await;
+    group.seats[KEYS - 1].kill();
+    pass(700).await;
+    logs.iter().for_each(Held::hold);
+    pass(1_500).await;
+    assert!(logs.iter().any(Held::has_work));
+    group.seats.iter_mut().for_each(Seat::kill);
+    group.seats.iter_mut().for_each(Seat::start);
+    let first = group.records().await.into_iter().find(|it| it.term > term).unwrap();
+    assert_eq!(first.block.downtime, Downtime::Estimated);
 }
 
 #[tokio::test(start_paused = true)]
