@@ -248,8 +248,7 @@ impl Venue {
             let (kind, limit) =
                 (FillKind::Order, unwinding_limit(market, side, &self.listings.fee_tiers));
             let market = position.market;
-            let taker =
-                Taker { id: FUND, order: None, kind, market, side, size, limit, is_urgent: false };
+            let taker = Taker { id: FUND, order: None, kind, market, side, size, limit };
             self.take(context, &taker, budget);
         }
     }

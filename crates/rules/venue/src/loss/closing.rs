@@ -121,9 +121,7 @@ impl Venue {
         let room = mul_div_floor(room.0, MICRO, magnitude(position.size).wide());
         let bankruptcy = market.beyond_mark(side, room);
         let limit = if is_within(side, bankruptcy, edge) { bankruptcy } else { edge };
-        let is_urgent = self.is_deep(standing, standing.excused_equity())
-            || self.trouble.in_breach > WAITING_MAX;
-        Some(Taker { id, order: None, kind, market: position.market, side, size, limit, is_urgent })
+        Some(Taker { id, order: None, kind, market: position.market, side, size, limit })
     }
 
     /// The fee for a forced trade of a signed `size`. It never takes the account past its

@@ -36,7 +36,6 @@ impl Venue {
             side: side.opposite(),
             size: wanted,
             limit: price,
-            is_urgent: false,
         };
         self.offer(&taker, wanted, slot, price)
     }
@@ -63,7 +62,7 @@ impl Venue {
                 return Err(own.out_of_steps());
             }
             if !own.pass((price, slot), change) {
-                self.remove_maker(context, slot, change, false)?;
+                self.remove_maker(context, slot, change)?;
             }
         }
         Ok(false)

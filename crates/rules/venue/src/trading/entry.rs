@@ -238,8 +238,7 @@ impl Venue {
     ) -> (Ticket, Taken) {
         let NewOrder { market, side, size, reduce_only, client_id, .. } = ticket.order;
         let order = Some((ticket.id, client_id));
-        let taker =
-            Taker { id, order, kind: FillKind::Order, market, side, size, limit, is_urgent: false };
+        let taker = Taker { id, order, kind: FillKind::Order, market, side, size, limit };
         let mut taken = self.take_past(context, &taker, &mut own, budget);
         let filled = ticket.filled + taken.filled;
         let rest = Ticket { filled, ..ticket.with_size(size - taken.filled) };

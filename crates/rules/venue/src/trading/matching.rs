@@ -32,8 +32,6 @@ pub(crate) struct Taker {
     pub side: Side,
     pub size: Size,
     pub limit: Price,
-    /// Whether it is a forced close that cannot wait for a link that has just gone stale.
-    pub is_urgent: bool,
 }
 
 #[derive(Default)]
@@ -104,7 +102,7 @@ impl Venue {
             let deal = match self.offer(taker, wanted, slot, price) {
                 Ok(Offer { deal, .. }) => deal,
                 Err(change) if own.pass((price, slot), change) => continue,
-                Err(change) => match self.remove_maker(context, slot, change, taker.is_urgent) {
+                Err(change) => match self.remove_maker(context, slot, change) {
                     Ok(()) => continue,
                     Err(refusal) => {
                         taken.stopped = Some(refusal);
@@ -145,16 +143,15 @@ impl Venue {
     }
 
     /// Cancels a resting order that could not fill, unless it may lack only what the venue is about
-    /// to learn: an awaited link or price, or the debts that a survey has yet to count. Only a close
-    /// that `is_urgent` cancels one whose link has just gone stale.
+    /// to learn: an awaited link or price, a link that has just gone stale, or the debts that a survey
+    /// has yet to count.
     pub(super) fn remove_maker(
         &mut self,
         context: &mut Context,
         slot: Slot,
         change: OrderChange,
-        is_urgent: bool,
     ) -> Result<(), Refusal> {
-        if change == OrderChange::LinkStale && !is_urgent {
+        if change == OrderChange::LinkStale {
             let stale = self.briefly_stale_link(self.orders[slot].account);
             stale.map_or(Ok(()), |ledger| Err(Refusal::LinkStale { ledger }))?;
         }

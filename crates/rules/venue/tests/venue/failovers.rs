@@ -124,16 +124,16 @@ fn a_collateral_ledger_that_replaces_a_sick_leader_costs_no_maker_its_orders() {
 }
 
 #[test]
-fn a_mild_breach_and_a_home_release_wait_for_a_link_that_has_just_gone_stale() {
-    for (mark, left, orders) in [("93.5", "1000", 20), ("92", "0", 0)] {
+fn a_breach_and_a_home_release_wait_for_a_link_that_has_just_gone_stale() {
+    for mark in ["93.5", "92"] {
         let mut desk = long_over_a_book();
         desk.set_link(FERRO, false);
         desk.mark(mark);
         desk.wait(Span::seconds(2));
-        assert_eq!((desk.position('A'), desk.account('M').orders.len()), (n(left), orders));
+        assert_eq!((desk.position('A'), desk.account('M').orders.len()), (n("1000"), 20));
         hear_echoes(&mut desk);
         desk.finish_work();
-        assert_eq!(desk.position('A'), n("0"));
+        assert_eq!(['A', 'B', 'M'].map(|name| desk.position(name)), ["0", "-1000", "1000"].map(n));
     }
 
     let mut desk = usual().with_long(FERRO, "25000", "1000", DAY);
@@ -145,14 +145,21 @@ fn a_mild_breach_and_a_home_release_wait_for_a_link_that_has_just_gone_stale() {
     assert_eq!((desk.dropped(lien), refusals(&desk)), (n("10"), vec![]));
 }
 
-/// A known issue: a close that is near bankruptcy waits for no link.
 #[test]
-#[should_panic = "the maker lost its orders"]
 fn a_deep_breach_costs_no_maker_its_orders_on_a_link_that_has_just_gone_stale() {
     let mut desk = long_over_a_book();
     desk.set_link(FERRO, false);
     desk.mark("92");
     assert_eq!(desk.account('M').orders.len(), 20, "the maker lost its orders");
+    assert!(!desk.venue.has_work());
+
+    let mut jumped = desk.clone();
+    jumped.mark("80");
+    assert_eq!((jumped.position('A'), jumped.solvency('A')), (n("0"), n("0")));
+    desk.wait(Span::millis(3_800));
+    assert_eq!(desk.position('A'), n("1000"));
+    desk.tick();
+    assert_eq!(desk.position('A'), n("0"), "it waits for 4 s at most");
 }
 
 #[test]
