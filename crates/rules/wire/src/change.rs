@@ -76,6 +76,8 @@ changes! {
     OwnOrders,
     /// An order cancels those of its own account only if it fills or rests.
     RefusalsCancelNothing,
+    /// A trade between two orders adds to their owners' volumes only if the fund gets a fee from it.
+    PaidVolume,
     /// For funding, all of an account's orders that only reduce share its position.
     FirmDepth,
     /// A funding sample goes by this block's deficit, and none is taken in a pause.

@@ -109,8 +109,15 @@ impl Venue {
             WrongMatch,
             "{account} paid a fee of ${fee}, and its rate gives ${least}"
         );
-        if has_order && !self.is_v1() {
-            self.fees.count(account, notional);
+        let trader = Some(account).filter(|_| has_order && !self.is_v1());
+        if is_taker {
+            self.block.last_taker = trader;
+            return;
+        }
+        // Two orders that together pay no more than rounding earn no volume.
+        let taker = self.block.last_taker.take();
+        if !(self.is_v3() && taker.is_some() && wide(fee) + wide(paid) <= Wide(1)) {
+            taker.into_iter().chain(trader).for_each(|it| self.fees.count(it, notional));
         }
     }
 

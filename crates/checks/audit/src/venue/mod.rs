@@ -155,6 +155,8 @@ struct Open {
     /// Whether it was in breach then.
     in_breach: bool,
     last_fee: Usd,
+    /// The taker of the trade whose maker comes next, if it had an order.
+    last_taker: Option<Key>,
     /// How far rounding may have moved what that account is paid.
     price_rounding: Wide,
     /// The orders that filled at once, in the order of their commands.

@@ -2,7 +2,8 @@
 
 use ledger::Context;
 use wire::{
-    ClientOrderId, Event, Fill, FillKind, MarketId, OrderId, Price, Side, Size, Trade, TradeId, Usd,
+    Change, ClientOrderId, Event, Fill, FillKind, MarketId, OrderId, Price, Side, Size, Trade,
+    TradeId, Usd,
 };
 
 use crate::Venue;
@@ -42,6 +43,11 @@ impl Deal {
     /// The taker and then the maker, each with its side.
     pub fn legs(&self) -> [(&Party, Side); 2] {
         [(&self.taker, self.side), (&self.maker, self.side.opposite())]
+    }
+
+    /// Whether it is between two orders that together pay no more than rounding.
+    fn is_free(&self) -> bool {
+        self.taker.order.is_some() && self.taker.fee + self.maker.fee <= Usd(1)
     }
 
     /// What `side` pays, which is negative for the seller.
@@ -89,7 +95,7 @@ impl Venue {
         self.counts.positions -= u64::from(held != Size::ZERO);
         account.set_position(after, &self.listings);
         account.cash += realised - party.fee;
-        if party.order.is_some() {
+        if party.order.is_some() && !(deal.is_free() && self.version.has(Change::PaidVolume)) {
             account.volume.add(deal.notional, self.now);
         }
 

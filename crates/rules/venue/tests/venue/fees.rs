@@ -50,9 +50,7 @@ fn a_rebate_is_at_most_the_takers_fee() {
     assert_eq!(fees(&mut desk, 'C', 'B', "100"), [n("5"), n("-3")]);
 }
 
-/// An open bug: `journal/bugs/fee-tier-kept-for-nothing.md`.
 #[test]
-#[should_panic(expected = "they kept the tier for nothing")]
 fn two_accounts_cannot_keep_a_tier_for_nothing_by_trading_with_each_other() {
     let mut desk = desk_with(&["10000:0.0001:-0.0001"]);
     fees(&mut desk, 'A', 'B', "50");
@@ -67,6 +65,13 @@ fn two_accounts_cannot_keep_a_tier_for_nothing_by_trading_with_each_other() {
     assert_eq!([desk.position('A'), desk.position('B')], [Size::ZERO; 2]);
     let is_kept = desk.account('A').fee_tier.is_some();
     assert!(!is_kept || paid > Usd::ZERO, "they kept the tier for nothing");
+}
+
+#[test]
+fn a_fee_that_is_only_rounding_earns_no_volume() {
+    let mut desk = desk_with(&["0:0.000001:-0.000001"]);
+    assert_eq!(fees(&mut desk, 'A', 'B', "100.005"), [n("0.010001"), n("-0.01")]);
+    assert_eq!(['A', 'B'].map(|name| desk.account(name).volume), [Volume::default(); 2]);
 }
 
 #[test]
