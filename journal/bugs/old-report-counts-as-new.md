@@ -9,8 +9,8 @@
 **Fix.** The venue remembers how much time each reporter's last report had left. After an outage longer than `price_age_max`, it refuses
 a long-lived report whose time left differs from that by more.
 
-**Cost.** A reporter that changes to a long deadline during such an outage is [refused for a second](reporters-refused-after-the-upgrade.md). A report carries no time of
-signing, so a long-lived one still counts if it arrives in its last 5 s, or was held up while the venue ran.
+**Cost.** A reporter that changes to a long deadline during such an outage is [refused for a second](reporters-refused-after-the-upgrade.md). A [later fix](held-up-report-counts-as-new.md)
+covers reports that arrive in their last 5 s, or are held up while the venue runs.
 
 **What failed on the way.** The first fix refused every report with a long deadline. That broke the checker, the test fixtures and an
 outside load script, and would have broken any such reporter that works today.

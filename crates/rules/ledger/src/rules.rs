@@ -5,8 +5,8 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use table::Listed;
 use wire::{
-    BlockInfo, Bound, Command, Deployment, Event, FreezeCause, Height, LedgerId, Message, Outcome,
-    Query, Refusal, Repair, Version, View,
+    BlockInfo, Bound, Command, Deployment, Downtime, Event, FreezeCause, Height, LedgerId, Message,
+    Outcome, Query, Refusal, Repair, Version, View,
 };
 
 use crate::Reading;
@@ -100,6 +100,8 @@ pub struct Context {
     /// Whether it is the first of its term, or comes over `stale_after / 2` after the last. Links
     /// may then be stale through no fault of theirs.
     pub interrupted: bool,
+    /// At the venue: how far its stamp can be trusted with the time since the last block.
+    pub downtime: Downtime,
     /// Whether the ledger was restored, and some link has been neither repaired nor suspended since.
     pub held: bool,
     /// The links, after this block's proofs, in order of ledger.

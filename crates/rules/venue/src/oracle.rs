@@ -14,14 +14,16 @@ use crate::state::pricing::{Pricing, Report};
 use crate::state::stops::Due;
 
 impl Venue {
-    /// Runs a report, unless it may have waited out an outage.
+    /// Runs a report, unless it may have been held up.
     pub(crate) fn take_report(&mut self, context: &mut Context, report: &Command) -> Outcome {
         let Command { signer, deadline, action, .. } = report;
         let (ages, left) = (&mut self.reporting.ages, deadline.since(self.now));
+        let age_max = self.terms.price_age_max;
         Refusal::unless(
-            !ages.may_be_old(signer, *deadline, self.now, self.terms.price_age_max)
-                || self.terms.reporters.contains(signer) && ages.is_steady(*signer, left, self.now),
-            "this report may have waited out an outage; send a new one, with a deadline of 2 s",
+            !ages.may_be_old(signer, *deadline, self.now, age_max)
+                || self.terms.reporters.contains(signer)
+                    && ages.is_steady(*signer, left, self.now, age_max),
+            "this report may have been held up; send new ones, with a deadline of 2 s",
         )?;
         let done = self.act(context, signer, action)?;
         if self.version.has(Change::OldReports) {

@@ -5,8 +5,8 @@ use std::{io, thread};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::{Context, Listed, Reading, Rules};
 use wire::{
-    Action, Change, Command, Deployment, Done, Event, Key, LedgerId, Message, Outcome, Pause,
-    Query, Refusal, Span, Stamp, VenueTerms, Version, View,
+    Action, Change, Command, Deployment, Done, Downtime, Event, Key, LedgerId, Message, Outcome,
+    Pause, Query, Refusal, Span, Stamp, VenueTerms, Version, View,
 };
 
 use crate::budget::{Allowance, Task};
@@ -327,6 +327,10 @@ impl Venue {
         self.forget_prices_after_outage(elapsed);
         if elapsed > self.terms.price_age_max && self.version.has(Change::OldReports) {
             self.reporting.ages.came_back = self.now;
+        }
+        if context.downtime != Downtime::Measured {
+            self.reporting.ages.lose_time(&self.terms.reporters, self.now);
+            self.run_out_switches(context.downtime);
         }
         if self.was_stopped(context, elapsed) {
             self.settlement.skip(elapsed);

@@ -1,4 +1,4 @@
-//! When prices last moved, and what tells a new report from one that has waited out an outage.
+//! When prices last moved, and what tells a new report from one that was held up.
 //!
 //! A report does not say when it was signed. But a reporter gives all its reports much the same
 //! life, so the time left to the deadline shows the age. Reports that waited come all at once, so a
@@ -11,8 +11,11 @@ use wire::{DEADLINE_MAX, Key, Span, Stamp};
 
 use super::collections::Sorted;
 
-/// A report with no more than this left is taken for a short-lived one, whoever sent it.
+/// A report with no more than this left is too short-lived to have been signed before an outage,
+/// unless its reporter's usually have more.
 const SHORT_LIFE: Span = Span::seconds(5);
+/// Beside this life, every report looks old.
+const UNKNOWN_LIFE: Span = Span(u64::MAX);
 /// How long a reporter's reports must keep the same time left, to within half of this.
 const STEADY_FOR: Span = Span::seconds(1);
 /// In the encoding, this stands before `moved` if `ages` comes between them.
@@ -30,30 +33,45 @@ pub(crate) struct Ages {
     pub came_back: Stamp,
     /// The time that each reporter's last report had left.
     lives: Sorted<Key, Span>,
-    /// The time that a reporter's refused reports have had left, and since when.
-    refused: Sorted<Key, (Span, Stamp)>,
+    runs: Sorted<Key, Run>,
+}
+
+/// A reporter's latest reports that may be old, all with much the same time `left`.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Run {
+    left: Span,
+    first: Stamp,
+    last: Stamp,
 }
 
 impl Ages {
-    /// Whether a report may have been signed during that outage, and does not look new.
+    /// Whether a report has far less time left than its reporter's last, or may have been signed
+    /// during that outage and has far more.
     pub fn may_be_old(&self, reporter: &Key, deadline: Stamp, now: Stamp, age_max: Span) -> bool {
-        let (left, usual) = (deadline.since(now), self.lives.get(reporter).copied());
-        deadline < self.came_back.after(DEADLINE_MAX)
-            && left > SHORT_LIFE
-            && left.0.abs_diff(usual.unwrap_or_default().0) > age_max.0
+        let left = deadline.since(now);
+        let usual = self.lives.get(reporter).copied().unwrap_or_default();
+        let may_have_waited = deadline < self.came_back.after(DEADLINE_MAX) && left > SHORT_LIFE;
+        (left < usual || may_have_waited) && left.0.abs_diff(usual.0) > age_max.0
+    }
+
+    /// After an outage that only wall clocks measured, no deadline shows a report's age.
+    pub fn lose_time(&mut self, reporters: &[Key], now: Stamp) {
+        self.came_back = now;
+        self.lives.extend(reporters.iter().map(|reporter| (*reporter, UNKNOWN_LIFE)));
     }
 
     /// Notes a report that may be old, and tells whether it is one of a steady stream.
-    pub fn is_steady(&mut self, reporter: Key, left: Span, now: Stamp) -> bool {
-        let run = self.refused.entry(reporter).or_insert((left, now));
-        if run.0.0.abs_diff(left.0) > STEADY_FOR.0 / 2 || run.1 < self.came_back {
-            *run = (left, now);
-        }
-        now.since(run.1) >= STEADY_FOR
+    pub fn is_steady(&mut self, reporter: Key, left: Span, now: Stamp, age_max: Span) -> bool {
+        let new = Run { left, first: now, last: now };
+        let run = self.runs.entry(reporter).or_insert(new);
+        let goes_on = run.left.0.abs_diff(left.0) <= STEADY_FOR.0 / 2
+            && run.first >= self.came_back
+            && now.since(run.last) <= age_max;
+        *run = if goes_on { Run { last: now, ..*run } } else { new };
+        now.since(run.first) >= STEADY_FOR
     }
 
     pub fn learn(&mut self, reporter: Key, left: Span) {
-        self.refused.remove(&reporter);
         self.lives.insert(reporter, left);
     }
 }

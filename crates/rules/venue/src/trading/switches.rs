@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{Done, OrderChange, Outcome, Refusal, Span, Stamp};
+use wire::{Done, Downtime, OrderChange, Outcome, Refusal, Span, Stamp};
 
 use super::agents::no_account;
 use crate::budget::Budget;
@@ -43,6 +43,19 @@ impl Venue {
             switches.remove(&(old, id));
         }
         switches.extend(at.map(|at| ((at, id), ())));
+    }
+
+    /// Makes due the switches that may have run out in an outage that only wall clocks measured.
+    /// Those are trusted to within half a seizure window, unless the downtime is unknown.
+    pub(crate) fn run_out_switches(&mut self, downtime: Downtime) {
+        let latest = match downtime {
+            Downtime::Unknown => Stamp(u64::MAX),
+            _ => self.now.after(Span(self.links.protocol.seizure_window.0 / 2)),
+        };
+        let armed = self.timers.switches.0.keys().filter(|(at, _)| self.now < *at && *at <= latest);
+        for id in Vec::from_iter(armed.map(|(_, id)| *id)) {
+            self.move_switch(id, Some(self.now));
+        }
     }
 
     pub(crate) fn fire_switches(&mut self, context: &mut Context, budget: &mut Budget) {

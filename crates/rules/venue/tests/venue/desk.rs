@@ -91,6 +91,8 @@ pub struct Desk {
     pub restored: bool,
     /// Whether they say that they are the first of a term.
     pub interrupted: bool,
+    /// What they say of the time since the last block.
+    pub downtime: Downtime,
     /// Whether they say that its links are yet to be repaired after that.
     pub held: bool,
     /// How long the collateral ledgers turn out to have been stopped for.
@@ -146,6 +148,7 @@ impl Desk {
             allowance: 1_024,
             restored: false,
             interrupted: false,
+            downtime: Downtime::Measured,
             held: false,
             stalled: Span(0),
             lag: 0,
@@ -188,6 +191,7 @@ impl Desk {
             allowance: self.allowance,
             restored: self.restored,
             interrupted: self.interrupted,
+            downtime: self.downtime,
             held: self.held,
             peers: self.peers.clone(),
             ..Context::default()

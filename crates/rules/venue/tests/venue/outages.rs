@@ -164,3 +164,43 @@ fn a_short_outage_at_the_end_of_the_wait_has_no_debt_seized_at_an_old_price() {
     desk.wait(Span::seconds(2));
     assert_eq!(seized(&desk)[0].1, n("2000"));
 }
+
+/// The stamps show just over 2 s for it.
+fn lose_time(desk: &mut Desk, downtime: Downtime) {
+    desk.downtime = downtime;
+    desk.block_after(Span::millis(2_001), vec![]);
+    desk.downtime = Downtime::Measured;
+    desk.venue = reload(&desk.venue);
+}
+
+#[test]
+fn reports_that_waited_out_an_unmeasured_outage_set_no_mark() {
+    let mut desk = usual();
+    desk.command_life = Span::seconds(2);
+    desk.tick();
+    desk.marks[0] = n("80");
+    lose_time(&mut desk, Downtime::Estimated);
+    desk.tick();
+    assert_eq!(desk.btc(), (n("100"), Some(Doubt::Old)));
+    desk.marks[0] = n("99");
+    (0..10).for_each(|_| desk.tick());
+    assert_eq!(desk.btc(), (n("99"), None));
+}
+
+#[test]
+fn an_unmeasured_outage_fires_the_dead_mans_switches_that_may_have_run_out() {
+    let mut desk = usual();
+    for (name, after) in [('A', Some(minutes(1))), ('B', Some(DAY)), ('C', None)] {
+        desk.lock(name, USD, "1000");
+        desk.place(name, limit(Side::Buy, "1", "99")).unwrap();
+        desk.run(name, Action::DeadMansSwitch { account: None, after }).unwrap();
+    }
+    for (downtime, open) in [
+        (Downtime::Measured, [1, 1, 1]),
+        (Downtime::Estimated, [0, 1, 1]),
+        (Downtime::Unknown, [0, 0, 1]),
+    ] {
+        lose_time(&mut desk, downtime);
+        assert_eq!(['A', 'B', 'C'].map(|name| desk.account(name).orders.len()), open);
+    }
+}

@@ -372,19 +372,46 @@ fn mark_after_late_reports(late: Span, pass: fn(&mut Desk, Span)) -> Price {
     desk.btc().0
 }
 
-/// An open bug, like the next: `journal/bugs/held-up-report-counts-as-new.md`.
 #[test]
-#[should_panic(expected = "an old report set the mark")]
 fn a_report_that_was_held_up_while_the_venue_ran_sets_no_mark() {
     let mark = mark_after_late_reports(Span::seconds(20), Desk::wait);
     assert_ne!(mark, n("92"), "an old report set the mark");
 }
 
 #[test]
-#[should_panic(expected = "an old report set the mark")]
 fn a_report_that_waited_out_an_outage_until_its_last_seconds_sets_no_mark() {
     let outage = |desk: &mut Desk, span| drop(desk.block_after(span, vec![]));
     assert_eq!(mark_after_late_reports(Span::seconds(20), outage), n("100"));
     let mark = mark_after_late_reports(Span::seconds(28), outage);
     assert_ne!(mark, n("92"), "an old report set the mark");
+}
+
+/// Reporters give their reports 30 s, are silent for 20 s, and then send 92 with 10 s left.
+fn steady_after_a_silence() -> Desk {
+    let mut desk = usual();
+    desk.command_life = Span::seconds(30);
+    desk.tick();
+    desk.reporting = false;
+    desk.wait(Span::seconds(20));
+    (desk.marks[0], desk.command_life, desk.reporting) = (n("92"), Span::seconds(10), true);
+    (0..11).for_each(|_| desk.tick());
+    desk
+}
+
+#[test]
+fn a_reporter_that_shortens_its_deadline_is_heard_after_a_second_and_may_then_use_both() {
+    let mut desk = steady_after_a_silence();
+    assert_eq!(desk.btc(), (n("92"), None));
+    for (mark, life) in [("93", 30), ("94", 10)] {
+        (desk.marks[0], desk.command_life) = (n(mark), Span::seconds(life));
+        desk.tick();
+        assert_eq!(desk.btc(), (n(mark), None));
+    }
+}
+
+/// A known issue: these are the same commands as above, at the same times.
+#[test]
+#[should_panic(expected = "an old report set the mark")]
+fn reports_that_are_all_held_up_for_the_same_time_set_no_mark() {
+    assert_ne!(steady_after_a_silence().btc().0, n("92"), "an old report set the mark");
 }
