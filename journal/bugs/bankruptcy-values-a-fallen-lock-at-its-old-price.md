@@ -8,19 +8,22 @@ debt at the old price, although sound collateral could have paid it later.
 **Cause.** Margin counted those units at the reported price, and solvency at the last accepted one. An `old` price shows no fall at all.
 
 **Fix.** Units that were locked during a doubt back no new risk, and pay only what no other claim could. Once a fall has been reported they
-are no part of solvency, so no debt can come to rest on them. They still count against a breach.
+count at that price, toward solvency as against a breach.
 
-**Cost.** Until the doubt ends, a lock in that asset opens no position. After a report of a fall, even a wrong one, it does not save its
-owner from a bankruptcy.
+**Cost.** Until the doubt ends, a lock in that asset opens no position. After a report of a fall, even a wrong one, it must be large
+enough at the reported price.
 
 **What failed on the way.** The first version valued them at the reported price, and [a wrong report](absurd-price-seizes-a-top-up.md) then
 cost the owner. The second left them out of solvency in any doubt, and the third in any but the first 10 s after an outage. Independent
 checks then had a trader with $97,980 of equity closed as bankrupt, because the marks came back a second before its collateral's price
-(scripts `outage-top-up-does-not-stop-a-bankruptcy` and `top-up-in-doubt-is-bankrupt`).
+(scripts `outage-top-up-does-not-stop-a-bankruptcy` and `top-up-in-doubt-is-bankrupt`). The fourth left them out after a reported fall, which
+[bankrupted a solvent trader](wrong-report-bankrupts-a-top-up.md) too.
 
 **Still open.** If an asset collapses while nobody reports it, a lock in it still holds a position open, and the fund bears the debt beyond
-the other collateral. The venue sees exactly what it sees of an honest top-up, and old prices must close nobody whom they could save.
+the other collateral. No rule can prevent that and also keep the promise that old prices close nobody whom they could save. The blocks of
+`an_asset_that_collapsed_…` and of an honest top-up are the same until the next report, and the jump comes before it. Closing at that report would mean taking
+back the winners' gains, which is what a write-down does. Until then they cannot be paid out in full, since the worst deficit counts those units at zero.
 
-**Test.** `a_jump_closes_its_account_where_the_other_collateral_runs_out`,
+**Test.** `a_jump_closes_its_account_where_its_reported_value_runs_out`,
 `it_pays_no_debt_that_other_collateral_could_pay_once_there_are_prices` and the others in crates/rules/venue/tests/venue/falls.rs.
 `an_asset_that_collapsed_while_nobody_reported_it_leaves_the_fund_no_debt` is expected to fail.

@@ -9,7 +9,7 @@ paid $1,000 of debt with $51 of it. In the script, the last seizure bought such 
 **Cause.** The old price protects holders from a wrong report, and it was given to units that were bought after the report too.
 
 **Fix.** The venue remembers what an account held when it first locks during a doubt. Units beyond that count once against a breach, at the
-reported price if that is lower. [No debt can rest on them](bankruptcy-values-a-fallen-lock-at-its-old-price.md).
+reported price if that is lower. [So they do toward solvency](bankruptcy-values-a-fallen-lock-at-its-old-price.md).
 
 **Cost.** If the reporters are wrong, a top-up in that asset helps little.
 

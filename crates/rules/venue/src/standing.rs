@@ -7,7 +7,7 @@
 use wire::{Amount, Change, Usd};
 
 use crate::Venue;
-use crate::math::mul_div_floor;
+use crate::math::{mul_div_floor, worth_floor};
 use crate::state::account::{Account, AccountId};
 use crate::state::holding::Holding;
 use crate::state::links::Phase;
@@ -27,10 +27,10 @@ pub(crate) struct Standing {
     pub excused: Usd,
     /// What seizing every claim would raise at the last accepted prices.
     pub fetch: Usd,
-    /// The part of `fetch` from units that were locked during a doubt, if a fall has been reported.
+    /// The part of `fetch` from units that were locked during a doubt.
+    added_fetch: Usd,
+    /// What reported falls take off that: all of it for a lapse that no grace excuses.
     fallen_fetch: Usd,
-    /// The same if none has.
-    pub unpriced_fetch: Usd,
     /// The part of `fetch` that is on stale links.
     pub stale_fetch: Usd,
     /// How far the rest of `fetch` would fall if prices in doubt took their worse values.
@@ -109,7 +109,7 @@ impl Standing {
         (self.owes() - self.exposure.unpriced).max(Usd::ZERO)
     }
 
-    /// What would be left if every claim were seized, but for what was locked after a fall.
+    /// What would be left if every claim were seized, with what was locked after a fall at the reported price.
     pub fn solvency(&self) -> Usd {
         self.accepted_solvency() - self.fallen_fetch
     }
@@ -126,7 +126,12 @@ impl Standing {
 
     /// What it owes beyond all that it did not lock during a doubt.
     pub fn left_for_added_units(&self) -> Usd {
-        (self.unpriced_fetch - self.solvency()).max(Usd::ZERO)
+        (self.added_fetch - self.accepted_solvency()).max(Usd::ZERO)
+    }
+
+    /// The solvency that rests on units which were locked during a doubt.
+    pub fn added_solvency(&self) -> Usd {
+        self.added_fetch - self.fallen_fetch
     }
 
     /// The share of `value` that stands behind `notional` of its positions.
@@ -180,9 +185,12 @@ impl Venue {
         standing.credit -= fallen;
         let fetch =
             asset.fetch(claimed) - asset.fetch(asset.held_before_fall(&account.key, claimed));
-        match asset.pricing.reported_low() < asset.pricing.price {
-            true => standing.fallen_fetch += fetch,
-            false => standing.unpriced_fetch += fetch,
+        standing.added_fetch += fetch;
+        if asset.has_fallen() {
+            let (price, fee) = (asset.pricing.reported_low(), asset.terms.conversion_fee);
+            let counted = live + self.excused_claims(holding);
+            let counted = counted - asset.held_before_fall(&account.key, counted);
+            standing.fallen_fetch += fetch - worth_floor(counted, price, fee).min(fetch);
         }
         standing.credit_at_risk += asset.credit(live) - fallen - asset.credit_low(live - added);
         standing.claims_benefit += match self.version.has(Change::BenefitOfDoubt) {

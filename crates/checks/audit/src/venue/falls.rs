@@ -1,6 +1,6 @@
 //! What is locked while its price is in doubt counts once, at the reported price if that is lower.
-//! It backs no new risk, pays only what no other claim could, and after a reported fall is no part of
-//! solvency. An exported state does not say which units those are, so any of the owner's may be.
+//! It backs no new risk, pays only what no other claim could, and has the reported price in
+//! solvency too. An exported state does not say which units those are, so any of the owner's may be.
 
 use wire::*;
 
@@ -56,18 +56,34 @@ impl Venue {
         })
     }
 
+    /// The least solvency that an account may have without the units that it added during a doubt.
+    fn solvency_before_adding(&self, account: Key) -> Wide {
+        let now = self.world.now();
+        let added = self.added_units(account, Lean::Maybe, |it| now.is_live(it));
+        now.solvency(self.book(account)).0
+            - added.map(|(asset, units)| self.world.fetches(asset, units)).sum::<Wide>()
+    }
+
     /// The least and the most solvency that an account may have.
     pub(super) fn solvency(&self, account: Key) -> (Wide, Wide) {
-        let (now, fetch) = (self.world.now(), |(asset, units)| self.world.fetches(asset, units));
-        let (least, most) = now.solvency(self.book(account));
-        let maybe: Wide =
-            self.added_units(account, Lean::Maybe, |it| now.is_live(it)).map(fetch).sum();
-        let has_fallen = |it: &Held| {
-            let doubt = self.doubts.of(Priced::Asset { asset: it.asset });
-            matches!(doubt, Some(Doubt::Suspect { reported }) if reported < self.world.scene.price(it.asset))
+        let (now, book) = (self.world.now(), self.book(account));
+        let reported_fetch =
+            |(asset, units)| self.after_fall(book, asset, self.world.fetches(asset, units));
+        let least_fallen = |(asset, units)| match self.doubts.of(Priced::Asset { asset }) {
+            Some(Doubt::Suspect { reported }) if reported < self.world.scene.price(asset) => {
+                let (fetches, price) =
+                    (self.world.fetches(asset, units), self.world.scene.price(asset));
+                fetches - fetches.share(wide(reported), wide(price))
+            }
+            _ => ZERO,
         };
-        let surely: Wide = self.added_units(account, Lean::Surely, has_fallen).map(fetch).sum();
-        (least - maybe, most - surely)
+        let gives_credit = |it: &Held| now.counts(it.lien, it.expiry, Counting::Credit);
+        let kept = self.added_units(account, Lean::Maybe, gives_credit).map(reported_fetch);
+        let lost = self.added_units(account, Lean::Surely, |_| true).map(least_fallen);
+        (
+            self.solvency_before_adding(account) + kept.sum::<Wide>(),
+            now.solvency(book).1 - lost.sum::<Wide>(),
+        )
     }
 
     /// The part of an account's credit under `scene` that is from added units.
@@ -105,7 +121,7 @@ impl Venue {
         let Some(&Some(held)) = self.doubts.held_before.get(&(asset, account)) else { return };
         if amount > held {
             let one_less = self.world.fetches(asset, amount - held - Amount(1));
-            let short = -self.solvency(account).0 - self.cash_due(account);
+            let short = -self.solvency_before_adding(account) - self.cash_due(account);
             require!(
                 out,
                 one_less < short + self.book(account).rounding(),

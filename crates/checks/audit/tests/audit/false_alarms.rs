@@ -184,7 +184,7 @@ fn a_ledger_is_restored_from_a_backup_of_version_1() {
 }
 
 #[test]
-fn collateral_that_is_locked_after_a_fall_counts_at_the_reported_price_and_for_no_solvency() {
+fn collateral_that_is_locked_after_a_fall_counts_at_the_reported_price_until_it_lapses() {
     let (mut world, long) = (World::found(Span::hours(1)), trader("long"));
     world.lock(&trader("short"), DOLLARS, 1_000_000, Span::hours(1));
     world.lock(&long, DOLLARS, 1_100, Span::hours(1));

@@ -3,7 +3,7 @@
 //! The old price stays in force for what an account held already. Whatever it adds has no price to go
 //! by: anyone could buy more at the true one, and the reported one may be a mistake. So those units
 //! put off a liquidation, but back no new risk, and pay only what no other collateral could. Once a
-//! fall has been reported, they are no part of solvency either.
+//! fall has been reported, solvency too has them at the reported price.
 
 use wire::{Amount, Change, Key, Usd};
 
@@ -14,6 +14,11 @@ use crate::state::claims::Place;
 use crate::state::listings::AssetState;
 
 impl AssetState {
+    /// Whether the reporters say less than the price in force.
+    pub fn has_fallen(&self) -> bool {
+        self.pricing.reported_low() < self.pricing.price
+    }
+
     /// How many of an owner's `units` keep the old price.
     #[inline]
     pub fn held_before_fall(&self, owner: &Key, units: Amount) -> Amount {

@@ -5,8 +5,8 @@
 use ledger::Context;
 use table::RowHint;
 use wire::{
-    Amount, CashReason, Change, ClaimChange, Event, Height, LedgerId, Message, Priced, Rate,
-    Refusal, Seizure, SeizureId, SeizureReason, Usd,
+    Amount, AssetId, CashReason, Change, ClaimChange, Event, Height, LedgerId, Message, Priced,
+    Rate, Refusal, Seizure, SeizureId, SeizureReason, Usd,
 };
 
 use crate::Venue;
@@ -29,11 +29,17 @@ pub(crate) struct Plan {
     owed: Usd,
     /// What they raise from units that were locked after a fall.
     fallen: Usd,
+    /// Whether its claims are about to expire.
+    is_last: bool,
 }
 
 impl Plan {
     pub fn new(owed: Usd, reason: SeizureReason) -> Self {
-        Self { seizures: vec![], reason, owed, fallen: Usd::ZERO }
+        Self { seizures: vec![], reason, owed, fallen: Usd::ZERO, is_last: false }
+    }
+
+    pub fn last(owed: Usd) -> Self {
+        Self { is_last: true, ..Self::new(owed, SeizureReason::Lapse) }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -80,7 +86,7 @@ impl Venue {
             return plan;
         }
         let mut queues: Vec<_> = (self.accounts[id].holdings.iter())
-            .filter(|holding| self.may_pay(id, holding))
+            .filter(|holding| self.may_pay(&plan, id, holding))
             .filter_map(|holding| self.seizable(id, holding))
             .flatten()
             .map(Iterator::peekable)
@@ -130,11 +136,20 @@ impl Venue {
         Priority { price_in_doubt, link_is_dark, may_have_expired: life <= 0, life }
     }
 
-    /// Whether a holding has units that may pay. Those locked during a doubt pay only what no others could.
-    pub(crate) fn may_pay(&self, id: AccountId, holding: &Holding) -> bool {
-        let account = &self.accounts[id];
-        self.listings[holding.asset].held_before_fall(&account.key, Amount(1)) > Amount::ZERO
-            || self.last_standing(account).left_for_added_units() > Usd::ZERO
+    /// Whether a holding has units that may pay toward `plan`.
+    pub(crate) fn may_pay(&self, plan: &Plan, id: AccountId, holding: &Holding) -> bool {
+        let key = &self.accounts[id].key;
+        self.listings[holding.asset].held_before_fall(key, Amount(1)) > Amount::ZERO
+            || self.left_for_added_units(plan, id, holding.asset) > Usd::ZERO
+    }
+
+    /// Units that were locked during a doubt pay only what no others could. After a reported fall
+    /// they wait for the last seizure, so that operators have time to confirm the price.
+    fn left_for_added_units(&self, plan: &Plan, id: AccountId, asset: AssetId) -> Usd {
+        match self.listings[asset].has_fallen() && !plan.is_last {
+            true => Usd::ZERO,
+            false => self.last_standing(&self.accounts[id]).left_for_added_units() - plan.fallen,
+        }
     }
 
     /// Plans to take up to `most` of the claim at `place`, and returns how much.
@@ -151,7 +166,7 @@ impl Venue {
             }
         }
         if is_fallen {
-            owed = owed.min(self.last_standing(account).left_for_added_units() - plan.fallen);
+            owed = owed.min(self.left_for_added_units(plan, place.account, asset));
             if owed <= Usd::ZERO {
                 return Amount::ZERO;
             }

@@ -1,7 +1,7 @@
 //! The last seizure. A lien expires without the venue's consent, so half-way through its window a
 //! lapsed claim also pays for all that is still unsure. The proceeds are its owner's cash.
 
-use wire::{Amount, Change, Doubt, Price, Priced, SeizureReason, Usd};
+use wire::{Amount, Change, Doubt, Price, Priced, Usd};
 
 use crate::Venue;
 use crate::collateral::seizure::Plan;
@@ -53,7 +53,8 @@ impl Venue {
         let turns = [(false, false), (false, true), (true, false), (true, true)];
         turns.into_iter().find_map(|turn @ (in_doubt, dark)| {
             let has_turn = |it: &&Holding| {
-                (self.is_in_doubt(it), self.is_dark(it)) == turn && self.may_pay(id, it)
+                (self.is_in_doubt(it), self.is_dark(it)) == turn
+                    && self.may_pay(&Plan::last(Usd::ZERO), id, it)
             };
             let (holding, (place, claimed)) = (holdings.iter().filter(has_turn))
                 .find_map(|it| Some((it, self.half_way_claims(id, it).next()?)))?;
@@ -74,7 +75,7 @@ impl Venue {
                 true => fewest_units(claimed, is_enough),
                 false => claimed,
             };
-            let mut plan = Plan::new(owed(units), SeizureReason::Lapse);
+            let mut plan = Plan::last(owed(units));
             (self.add_to_plan(&mut plan, place, claimed) > Amount::ZERO).then_some(plan)
         })
     }

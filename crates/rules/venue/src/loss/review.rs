@@ -155,9 +155,9 @@ impl Venue {
         let rounding = Usd(parts * ROUNDING_ALLOWANCE);
         let gross = exposure.notional + exposure.maintenance + standing.fetch;
         for line in [Threshold::Breach, Threshold::Bankruptcy] {
-            // The first report of a fall takes all of that, however small the fall.
+            // The first report of a fall may take all of that, however small the fall.
             let slack = slack(id, account, standing, line)
-                .map(|it| it - rounding - standing.unpriced_fetch);
+                .map(|it| it - rounding - standing.added_solvency());
             self.watch.arm(id, line, slack, gross + rounding);
         }
     }

@@ -65,7 +65,7 @@ fn it_is_never_seized_at_the_reported_price() {
     let terms = desk.deployment.assets[FERRO.index()].clone();
     let asset = Asset { haircut: n("0.75"), conversion_fee: n("0.75"), ..terms };
     desk.operate(Operation::SetAsset { asset }).unwrap();
-    desk.pass(minutes(21));
+    desk.pass(minutes(51));
     assert_eq!(seized(&desk), [(added, n("3600")), (added, n("400"))]);
     assert_eq!(desk.margin('A').balance, n("0"));
 }
@@ -148,27 +148,57 @@ fn eth_at(price: &str) -> impl FnOnce(Desk) -> Desk {
 }
 
 #[test]
-fn a_jump_closes_its_account_where_the_other_collateral_runs_out() {
-    let desk = jump_after_a_top_up(eth_at("100"));
-    assert_eq!((desk.position('A'), desk.margin('A').balance), (n("0"), n("-10300")));
+fn a_jump_closes_its_account_where_its_reported_value_runs_out() {
+    let mut desk = jump_after_a_top_up(eth_at("10"));
+    assert_eq!((desk.position('A'), desk.margin('A').balance), (n("0"), n("-4875")));
+    desk.price(ETH, "10.000001");
+    assert!(desk.solvency('A') >= n("0"), "the jump left a debt");
 }
 
 #[test]
-fn it_saves_its_owner_from_a_bankruptcy_until_a_fall_is_reported() {
+fn it_saves_its_owner_from_a_bankruptcy_as_far_as_the_reports_allow() {
     assert_eq!(jump_after_a_top_up(eth_at("200000")).position('A'), n("1000"));
     let mut desk = jump_after_a_top_up(without_eth);
     assert_eq!(desk.position('A'), n("1000"));
     desk.dead_feeds = false;
     desk.report_price(ETH, "900");
-    assert_eq!(desk.position('A'), n("0"));
+    assert_eq!(desk.position('A'), n("1000"));
+    desk.report_price(ETH, "10");
+    assert!(desk.events.iter().any(|it| matches!(it, Event::Bankruptcy { .. })));
 }
 
-/// A known issue: the venue cannot tell a wrong report from a collapse.
+#[test]
+fn a_wrong_report_of_a_fall_does_not_bankrupt_a_trader_who_has_topped_up() {
+    let mut desk = jump_after_a_top_up(eth_at("100"));
+    assert_eq!(desk.position('A'), n("1000"), "the solvent trader was closed");
+    desk.report_price(ETH, "2000");
+    assert_eq!((desk.position('A'), desk.solvency('A')), (n("1000"), n("965300")));
+}
+
+/// A known issue: the venue cannot tell this from the collapse above, where the account must go.
 #[test]
 #[should_panic = "the solvent trader was closed"]
-fn a_wrong_report_of_a_fall_does_not_bankrupt_a_trader_who_has_topped_up() {
-    let desk = jump_after_a_top_up(eth_at("100"));
+fn a_top_up_saves_its_owner_even_if_it_is_too_small_at_a_wrong_report() {
+    let desk = jump_after_a_top_up(eth_at("10"));
     assert_eq!(desk.position('A'), n("1000"), "the solvent trader was closed");
+}
+
+#[test]
+fn a_debt_that_rests_on_it_waits_for_the_operators_until_half_way() {
+    let mut desk = eth_at("100")(usual().with_long(USD, "10300", "1000", DAY));
+    let added = desk.lock_for('A', ETH, "500", minutes(31));
+    desk.report_marks(&["80"]);
+    desk.pass(minutes(15));
+    let from_added = |desk: &Desk| -> Amount {
+        seized(desk).iter().filter(|it| it.0 == added).map(|it| it.1).sum()
+    };
+    assert_eq!((from_added(&desk), desk.dropped(added)), (n("0"), n("0")));
+    let mut confirmed = desk.clone();
+    confirmed.price(ETH, "100.000001");
+    confirmed.pass(minutes(1));
+    assert_eq!(from_added(&confirmed).0 / 1_000_000, 99);
+    desk.pass(minutes(1));
+    assert_eq!((from_added(&desk), desk.margin('A').balance >= n("0")), (n("4.974359"), true));
 }
 
 /// A known issue: the venue cannot tell it from an honest top-up, which must count.
