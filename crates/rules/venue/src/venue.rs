@@ -311,7 +311,7 @@ impl Venue {
         let elapsed = context.block.stamp.since(self.now);
         (self.now, self.version) = (context.block.stamp, context.version);
         self.allowance.begin_block(context.allowance);
-        if context.upgraded_from.is_some() && self.version.has(Change::WorstDeficit) {
+        if context.upgraded_from.is_some() {
             self.fund.survey.restart();
         }
         if context.restored {

@@ -218,13 +218,38 @@ fn with_gold() -> (World, World) {
     (world, backup)
 }
 
-#[test]
-fn a_statement_that_the_venue_cannot_value_is_refused() {
+/// The venue has forgotten GOLD, and a draw of 50 of it.
+fn restored_without_gold() -> World {
     let (mut world, backup) = with_gold();
     let draw = Operation::DrawFund { asset: GOLD, value: usd(100), to: public(BOB) };
     world.operate_venue(draw).unwrap();
     world.relay();
     world.restore_venue(&backup);
+    world
+}
+
+#[test]
+fn a_statement_is_refused_if_it_differs_in_a_listed_asset_with_no_price() {
+    let mut world = restored_without_gold();
+    world.operate_venue(gold()).unwrap();
+    world.repair(NO_LIMIT);
+    assert!(!world.statement().0.applied);
+}
+
+#[test]
+fn the_row_of_a_pool_adds_up_though_more_was_paid_than_the_venue_booked() {
+    let mut world = restored_without_gold();
+    world.operate_venue(gold()).unwrap();
+    world.operate_venue(Operation::SuspendLink { peer: HOME }).unwrap();
+    price_gold(&mut world);
+    world.repair(NO_LIMIT);
+    let pool = world.statement().1[1];
+    assert_eq!((pool.booked, pool.stated, pool.cash), (salt(0), salt(500), usd(1_000)));
+}
+
+#[test]
+fn a_statement_that_the_venue_cannot_value_is_refused() {
+    let mut world = restored_without_gold();
     for _ in ["not listed", "listed with no price"] {
         world.repair(NO_LIMIT);
         let (statement, differences) = world.statement();

@@ -414,3 +414,16 @@ fn one_last_seizure_allows_for_the_old_price_that_a_replacement_loses_by_it() {
     // It lacks $3,406, and each unit takes 0.072 of the replacement's credit with it.
     assert_eq!((seized(&desk).len(), seized_from(&desk, replaced).0 / 10_000), (2, 377_187));
 }
+
+#[test]
+fn a_breach_that_is_deep_only_without_the_benefit_of_the_doubt_waits_for_the_book() {
+    let mut desk = usual().with_long(USD, "10500", "1000", DAY);
+    desk.cross_in(SOL, 'A', 'B', "10");
+    desk.set_status(SOL, MarketStatus::Halted);
+    desk.mark("92");
+    desk.finish_work();
+    assert_eq!(desk.position('A'), n("1000"));
+    desk.place('B', limit(Buy, "1000", "92")).unwrap();
+    desk.tick();
+    assert_eq!(desk.position('A'), n("0"));
+}

@@ -172,3 +172,20 @@ fn money_that_only_passes_through_a_pool_does_not_lift_its_limit() {
     desk.payout('W', USD, "4000000", "0").unwrap();
     assert_eq!(risk_of(&desk, USD).outflow_limit, n("50001"));
 }
+
+#[test]
+fn a_draw_leaves_in_the_fund_what_expired_claims_may_yet_cost_it() {
+    let mut desk = usual();
+    desk.fund_pool(USD, "1000");
+    for name in 'a'..='j' {
+        desk.queue_lock(key(name), FERRO, n("50"), minutes(50));
+    }
+    desk.tick();
+    desk.allowance = 1;
+    desk.block_after(minutes(60), vec![]);
+    let to = SecretKey::from_phrase("treasury").public();
+    let draw = |value| Operation::DrawFund { asset: USD, value: n(value), to };
+    assert_eq!(code(desk.operate(draw("1000"))), "cash_short");
+    desk.finish_work();
+    desk.operate(draw("1000")).unwrap();
+}
