@@ -299,9 +299,10 @@ impl<R: Rules> Ledger<R> {
         let restored = now.term.saturating_sub(self.last.term) >= TERMS_SKIPPED_BY_RESTORE;
         let interrupted = now.term != self.last.term
             || now.stamp.since(self.last.stamp).0 > self.protocol.stale_after.0 / 2;
-        if self.gate.ledger == LedgerId::VENUE {
-            self.pass_time(&now, block, restored);
-        }
+        let downtime = match self.gate.ledger {
+            LedgerId::VENUE => self.pass_time(&now, block, restored),
+            _ => Downtime::Measured,
+        };
         let upgraded_from = (block.version > self.version).then_some(self.version);
         (self.last, self.version, self.clock_offset) = (now, block.version, block.clock_offset);
 
@@ -312,6 +313,7 @@ impl<R: Rules> Ledger<R> {
             allowance,
             restored,
             interrupted,
+            downtime,
             ..Context::default()
         };
         if upgraded_from == Some(Version::V1) {
@@ -369,8 +371,9 @@ impl<R: Rules> Ledger<R> {
         Executed { effects, checkpoints, work: context.work }
     }
 
-    /// Tells the venue's links how far its clock can be trusted with the time since the last block.
-    fn pass_time(&mut self, now: &BlockInfo, block: &CheckedBlock, restored: bool) {
+    /// Tells the venue's links how far its clock can be trusted with the time since the last block,
+    /// and returns that.
+    fn pass_time(&mut self, now: &BlockInfo, block: &CheckedBlock, restored: bool) -> Downtime {
         let downtime = match block.downtime {
             // Earlier versions noted no boot time, so nothing can measure an upgrade's stop.
             Downtime::Estimated if block.version > self.version && !restored => Downtime::Measured,
@@ -380,6 +383,7 @@ impl<R: Rules> Ledger<R> {
         let is_held = self.links.iter().any(Link::is_held);
         let elapsed = if is_held { Span(0) } else { now.stamp.since(self.last.stamp) };
         self.links.iter_mut().for_each(|link| link.begin_block(now.term, elapsed, downtime));
+        downtime
     }
 
     /// Answers from the state after the last block.

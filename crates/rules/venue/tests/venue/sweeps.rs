@@ -389,7 +389,7 @@ fn a_partly_hedged_winner_gives_all_that_it_can_before_a_hedger_pays() {
 #[test]
 fn a_sweep_that_begins_with_funding_and_spans_blocks_leaves_no_debt() {
     let desk = usual_with(2, |it| it.venue.settlement_interval = minutes(1));
-    let mut desk = desk.with_crowd(20, "150");
+    let mut desk = desk.with_crowd(CROWD * 3, "150");
     desk.wait(desk.listings().next_settlement.since(desk.now.after(PACE)));
     desk.allowance = 1;
     desk.report_marks(&["80"]);
