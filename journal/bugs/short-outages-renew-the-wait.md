@@ -11,7 +11,7 @@ ends a halt.
 **Fix.** An outage shorter than the wait does not renew one that is running. The last seizure waits only for an `old`
 price.
 
-**Cost.** A short outage near the end of a wait gets only what is left of it.
+**Cost.** A short outage near the end of a wait gets only what is left of it, [but for top-ups](second-outage-cuts-the-wait-for-top-ups.md).
 
 **What failed on the way.** Nothing.
 

@@ -9,6 +9,7 @@ use wire::{Amount, Change, Usd};
 use crate::Venue;
 use crate::math::{mul_div_floor, worth_floor};
 use crate::state::account::{Account, AccountId};
+use crate::state::claims::Place;
 use crate::state::holding::Holding;
 use crate::state::links::Phase;
 use crate::state::stake::Exposure;
@@ -220,6 +221,25 @@ impl Venue {
             true if self.excuses_overdue(holding) => holding.lapsed(),
             true => holding[Phase::Lapsed].claimed,
         }
+    }
+
+    /// Whether the lapsed claim at `place` is one of those.
+    pub(crate) fn is_excused(&self, holding: &Holding, place: Place) -> bool {
+        let upper = self.links.bound(place.ledger).upper;
+        self.excuses_overdue(holding)
+            || self.is_in_grace(holding) && self.links.phase(place.expiry, upper) != Phase::Overdue
+    }
+
+    /// What dark links take off an account's equity, beyond what a grace excuses. Their liens may
+    /// well have been renewed.
+    pub(crate) fn lost_in_the_dark(&self, account: &Account) -> Usd {
+        let lost = |holding: &Holding| {
+            let unexcused = holding.lapsed() - self.excused_claims(holding);
+            let overdue = holding[Phase::Overdue].seized_value;
+            self.listings[holding.asset].credit(unexcused)
+                + if self.excuses_overdue(holding) { Usd::ZERO } else { overdue }
+        };
+        account.holdings.iter().filter(|it| self.is_dark(it)).map(lost).sum()
     }
 
     /// A lien that may have expired is excused only while its ledger has had no time to answer.

@@ -154,9 +154,16 @@ impl Venue {
         self.lapses.forget_freed(account);
         self.let_unused_stand_in(account);
         let Some(unused) = self.unused.units.remove(&account) else { return };
-        let lapsed = units_in(self.book(account), |it| self.has_lapsed(it));
+        let gives_none = |it: &Held| {
+            self.has_lapsed(it) || self.world.now().after_haircut(it.asset, MANY) == ZERO
+        };
+        let creditless = units_in(self.book(account), gives_none);
         for (asset, units) in unused {
-            self.unused.set(account, asset, lapsed.get(&asset).map_or(ZERO, |it| units.min(*it)));
+            self.unused.set(
+                account,
+                asset,
+                creditless.get(&asset).map_or(ZERO, |it| units.min(*it)),
+            );
         }
     }
 }

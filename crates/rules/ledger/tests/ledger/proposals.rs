@@ -251,3 +251,25 @@ fn a_link_keeps_no_keys_in_a_repair_that_it_was_suspended_or_rotated_with() {
         assert!(refusal(venue).contains("new keys"));
     }
 }
+
+/// Version 2 does not store them, so no replay of its blocks alone could show this.
+#[test]
+fn version_2_notes_no_changes_that_a_restart_before_the_upgrade_would_lose() {
+    let [mut venue, mut home] =
+        [VENUE, HOME].map(|id| Solo::<Puppet>::found(&fixtures::deployment(1), id));
+    (venue.version, home.version) = (Version::V2, Version::V2);
+    let keys = hold(&mut home, "second");
+    home.operate(Operation::RotateKeys { keys }).unwrap();
+    round_trip(&mut venue, &mut home);
+    assert_eq!(venue.link(HOME).inbox().keys(), &keys);
+    venue.operate(Operation::SuspendLink { peer: HOME }).unwrap();
+
+    let mut restarted = venue.clone();
+    restart(&mut restarted);
+    let [one, other] = [venue, restarted].map(|mut replica| {
+        replica.version = Version::V3;
+        replica.commit(vec![], vec![]);
+        fixtures::saved(&replica.ledger)
+    });
+    assert!(one == other, "the replicas differ");
+}

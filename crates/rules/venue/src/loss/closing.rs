@@ -139,6 +139,9 @@ impl Venue {
             return Usd::ZERO;
         }
         let (standing, mark) = (self.current_standing(id), self.listings[market].mark());
+        if liquidated && self.is_short_only_in_the_dark(id, &standing) {
+            return Usd::ZERO;
+        }
         // The rest of the account keeps its share, as it may close at the same price.
         let mut spare =
             standing.share_behind(standing.solvency(), value_floor(magnitude(size), mark));
@@ -148,6 +151,14 @@ impl Venue {
         let left = (spare + value_floor(size, mark) - value_floor(size, price)).max(Usd::ZERO);
         let fee = share_ceil(value_floor(magnitude(size), price), self.terms.liquidation_fee);
         if liquidated { fee } else { self.without_dark_lapses(id, &standing, fee) }.min(left)
+    }
+
+    /// Whether the claims that have lapsed on dark links would end a breach, used or not.
+    fn is_short_only_in_the_dark(&self, id: AccountId, standing: &Standing) -> bool {
+        let lost = self.lost_in_the_dark(&self.accounts[id]);
+        lost > Usd::ZERO
+            && !standing.is_surely_short(standing.excused_equity() + lost)
+            && self.version.has(Change::FreeLapseInTheDark)
     }
 
     /// The part of a lapse's `fee` that is due. A claim on a dark link may well have been renewed.

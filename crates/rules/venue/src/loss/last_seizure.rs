@@ -184,8 +184,7 @@ impl Venue {
         value: Valuation,
     ) -> Usd {
         let (asset, counted) = (&self.listings[place.asset], self.counted_claims(holding));
-        let is_overdue = self.links.phase(place.expiry, holding.staged_at) == Phase::Overdue;
-        let is_counted = counted == holding.lapsed() || counted > Amount::ZERO && !is_overdue;
+        let is_counted = counted > Amount::ZERO && self.is_excused(holding, place);
         let left = if is_counted { counted - units } else { counted };
         let live = |seized| self.live_credit(&self.accounts[place.account], holding, seized, value);
         asset.credit(counted) - asset.credit(left) + live(Amount::ZERO) - live(units)

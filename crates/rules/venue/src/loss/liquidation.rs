@@ -79,6 +79,10 @@ impl Venue {
         if !is_short {
             return self.can_drop_lapsed(id, standing).then_some(Need::DropLapsed);
         }
+        // Outages can renew this wait without end, so it counts no lien that may have expired.
+        if self.links.awaits_top_ups() && !self.is_deep(standing, standing.excused_equity()) {
+            return None;
+        }
         if account.positions().is_empty() || standing.shortfall() > Usd::ZERO {
             return (account.open_orders > 0).then_some(Need::CancelOrders);
         }

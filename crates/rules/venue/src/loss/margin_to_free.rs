@@ -11,6 +11,15 @@ use crate::standing::Standing;
 use crate::state::account::AccountId;
 use crate::state::claims::Place;
 use crate::state::holding::Holding;
+use crate::state::listings::Listings;
+
+/// The units of `holding` that give no credit, so that nothing can come to rest on them.
+fn creditless(holding: &Holding, listings: &Listings) -> Amount {
+    match holding.is_pending() || listings[holding.asset].credit(holding.live()) == Usd::ZERO {
+        true => holding.live() + holding.lapsed(),
+        false => holding.lapsed(),
+    }
+}
 
 impl Venue {
     /// The lapsed claims of `holding` that no grace excuses.
@@ -49,17 +58,20 @@ impl Venue {
         }
     }
 
-    /// How much of `amount` that leaves a claim may be unused. A seizure before a lapse takes used
-    /// units first, or the debt that they paid would make a spare lock count as used.
+    /// How much of `amount` that leaves a claim may be unused. A seizure before a lapse, or from one that
+    /// a grace excuses, takes used units first, or the debt that they paid would make a spare lock count as used.
     pub(crate) fn unused_at_most(
         &self,
         place: Place,
         amount: Amount,
         change: ClaimChange,
     ) -> Amount {
-        let is_live = || self.links.stage(place.ledger, place.expiry) != Stage::Lapsed;
+        let is_live = |holding| {
+            self.links.stage(place.ledger, place.expiry) != Stage::Lapsed
+                || self.is_excused(holding, place)
+        };
         match self.accounts[place.account].holding(place.asset) {
-            Some(it) if change == ClaimChange::Seized && is_live() => {
+            Some(it) if change == ClaimChange::Seized && is_live(it) => {
                 let claimed = it.live() + it.lapsed();
                 amount - amount.min(claimed - claimed.min(it.unused))
             }
@@ -82,7 +94,7 @@ impl Venue {
             return;
         }
         for holding in self.accounts[id].holdings.iter_mut() {
-            holding.unused = holding.unused.min(holding.lapsed());
+            holding.unused = holding.unused.min(creditless(holding, &self.listings));
         }
         if self.accounts[id].lapse_carry < Usd::ZERO {
             let overpaid = self.unexcused_margin_to_free(id).min(Usd::ZERO);
@@ -114,7 +126,7 @@ impl Venue {
         for index in 0..self.accounts[id].holdings.len() {
             let unexcused = self.unexcused_claims(&self.accounts[id].holdings[index]);
             let holding = &mut self.accounts[id].holdings[index];
-            holding.unused = holding.unused.clamp(unexcused, holding.lapsed());
+            holding.unused = holding.unused.clamp(unexcused, creditless(holding, &self.listings));
         }
         self.accounts[id].lapse_carry = most;
     }

@@ -21,6 +21,8 @@ pub(crate) struct Awaited {
     prices: Sorted<Priced, Span>,
     /// How much each link has used of the time for which it may be stale and keep its resting orders.
     stale_for: Sorted<LedgerId, Span>,
+    /// How much longer liquidations wait for top-ups that were made during the last outage.
+    pub top_ups: Span,
     /// In order of arrival.
     releases: Sorted<u64, HomeRelease>,
 }

@@ -112,6 +112,8 @@ impl Links {
             true => wait,
             false => run_down(self.outage_wait),
         };
+        self.awaited.top_ups =
+            if is_short && was_down { wait } else { run_down(self.awaited.top_ups) };
         let all_fresh = self.links.iter().all(|it| it.bound.fresh || it.bound.is_retired());
         self.set_graces(context, |link| {
             let left = match link.grace {
@@ -169,6 +171,11 @@ impl Links {
     /// Whether the venue came back from an outage only moments ago.
     pub fn follows_outage(&self) -> bool {
         self.outage_wait > Span(0)
+    }
+
+    /// Whether a top-up may be waiting on a link since an outage that did not renew that time.
+    pub fn awaits_top_ups(&self) -> bool {
+        self.in_grace && self.awaited.top_ups > Span(0)
     }
 
     /// Whether a link is neither fresh nor awaited.

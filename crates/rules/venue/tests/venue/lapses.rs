@@ -311,3 +311,43 @@ fn a_seizure_from_a_used_lien_does_not_make_a_spare_lock_used() {
     desk.pass(minutes(20));
     assert_eq!((desk.position('A'), desk.account('A').claims.len()), (n("1000"), 1));
 }
+
+#[test]
+fn a_seizure_from_a_lien_that_only_seems_lapsed_does_not_make_a_spare_lock_used() {
+    let mut desk = usual().with_long(USD, "10300", "1000", minutes(50));
+    let used = desk.account('A').claims[0].lien;
+    desk.mark("97");
+    desk.lock_for('A', USD, "3000", minutes(60));
+    desk.set_link(USD, false);
+    desk.block_after(minutes(25), vec![]);
+    desk.wait(Span::seconds(2));
+    assert_eq!(seized(&desk), [(used, n("3000"))]);
+    desk.stalled = minutes(25);
+    desk.set_link(USD, true);
+    desk.queue_top_up('A', used, "0", DAY);
+    desk.pass(minutes(31));
+    assert_eq!((desk.position('A'), desk.account('A').claims.len()), (n("1000"), 1));
+}
+
+#[test]
+fn a_lock_that_gave_no_credit_at_a_trade_was_not_used() {
+    let mut desk = usual_with(2, |it| it.assets[FERRO.index()].haircut = Rate::ONE);
+    desk.lock_for('A', FERRO, "5000", minutes(50));
+    let mut desk = desk.with_long(USD, "10300", "1000", DAY);
+    let asset = Asset { haircut: n("0.2"), ..desk.deployment.assets[FERRO.index()].clone() };
+    desk.operate(Operation::SetAsset { asset }).unwrap();
+    desk.mark("97");
+    desk.pass(minutes(21));
+    assert_eq!(desk.position('A'), n("1000"));
+}
+
+#[test]
+fn a_liquidation_for_want_of_a_rescue_on_a_dark_link_pays_no_fee() {
+    let mut desk = usual().with_long(USD, "10300", "1000", DAY);
+    desk.lock_for('A', FERRO, "5000", minutes(50));
+    desk.mark("94");
+    desk.place('B', limit(Buy, "1000", "94")).unwrap();
+    desk.set_link(FERRO, false);
+    desk.pass(minutes(21));
+    assert_eq!((desk.position('A'), desk.risk().fund_balance), (n("0"), n("0")));
+}

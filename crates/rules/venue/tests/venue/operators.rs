@@ -102,3 +102,11 @@ fn a_draw_rebalances_the_pool_and_cannot_make_the_funds_value_negative() {
     assert_eq!((desk.sent.last(), desk.risk().fund_value), (Some(&paid), n("0")));
     assert_eq!(desk.payout('B', USD, "8000", "0").unwrap().amount, n("8000"));
 }
+
+#[test]
+fn a_proposal_may_name_the_block_that_it_was_drawn_up_at() {
+    let mut desk = Desk::new();
+    let halt = Operation::SetMarketStatus { market: BTC, status: MarketStatus::Halted };
+    let proposal = halt.into_action(Some(&View::Listings(desk.listings())), &[], Some(7));
+    desk.run('o', proposal).unwrap();
+}

@@ -204,3 +204,19 @@ fn an_unmeasured_outage_fires_the_dead_mans_switches_that_may_have_run_out() {
         assert_eq!(['A', 'B', 'C'].map(|name| desk.account(name).orders.len()), open);
     }
 }
+
+#[test]
+fn a_top_up_has_its_30_s_after_a_short_second_outage_too() {
+    let mut desk = usual().with_long(USD, "10300", "1000", DAY);
+    desk.place('B', limit(Side::Buy, "1000", "94")).unwrap();
+    desk.set_link(FERRO, false);
+    desk.block_after(Span::seconds(5), vec![]);
+    desk.wait(Span::seconds(28));
+    desk.marks[0] = n("94");
+    desk.block_after(Span::seconds(5), vec![]);
+    desk.venue = reload(&desk.venue);
+    desk.wait(Span::seconds(29));
+    assert_eq!(desk.position('A'), n("1000"));
+    desk.wait(Span::seconds(1));
+    assert_eq!(desk.position('A'), n("0"));
+}

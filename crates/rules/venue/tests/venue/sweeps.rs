@@ -389,13 +389,13 @@ fn a_partly_hedged_winner_gives_all_that_it_can_before_a_hedger_pays() {
 #[test]
 fn a_sweep_that_begins_with_funding_and_spans_blocks_leaves_no_debt() {
     let desk = usual_with(2, |it| it.venue.settlement_interval = minutes(1));
-    let mut desk = desk.with_crowd(CROWD * 3, "150");
+    let mut desk = desk.with_crowd(CROWD, "150");
     desk.wait(desk.listings().next_settlement.since(desk.now.after(PACE)));
     desk.allowance = 1;
     desk.report_marks(&["80"]);
     assert!(desk.events.iter().any(|it| matches!(it, Event::Funding { .. })));
     assert_eq!(desk.risk().pause, Some(Pause::Sweep));
-    desk.venue = reload(&desk.venue);
+    (desk.venue, desk.allowance) = (reload(&desk.venue), 1_024);
     desk.finish_work();
     assert_eq!((desk.position('R'), desk.risk().deficit), (n("0"), n("0")));
 }
