@@ -333,10 +333,10 @@ fn a_seizure_from_a_lien_that_only_seems_lapsed_does_not_make_a_spare_lock_used(
 fn a_lock_that_gave_no_credit_at_a_trade_was_not_used() {
     let mut desk = usual_with(2, |it| it.assets[FERRO.index()].haircut = Rate::ONE);
     desk.lock_for('A', FERRO, "5000", minutes(50));
-    let mut desk = desk.with_long(USD, "10300", "1000", DAY);
+    let mut desk = desk.with_long(QUILL, "12500", "1000", DAY);
     let asset = Asset { haircut: n("0.2"), ..desk.deployment.assets[FERRO.index()].clone() };
     desk.operate(Operation::SetAsset { asset }).unwrap();
-    desk.mark("97");
+    desk.price(QUILL, "0.9");
     desk.pass(minutes(21));
     assert_eq!(desk.position('A'), n("1000"));
 }
