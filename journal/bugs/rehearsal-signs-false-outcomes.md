@@ -1,6 +1,6 @@
 # A rehearsal could vouch that a real command had not run
 
-**Found by:** a lead of the independent check of clients and tools.
+**Found by:** the independent check of clients and tools, script `rehearsal-signs-a-refusal-of-a-real-command`.
 
 **How it showed:** A rehearsal's replica signed an outcome for a top-up that only the real ledger had run. A gateway that could reach it could so get a payment
 signed twice.

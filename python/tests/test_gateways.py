@@ -370,6 +370,16 @@ def test_a_silent_ledger_never_sends_a_client_to_a_worse_history(start_gateway):
         list(client.history())
 
 
+def test_a_history_that_lacks_a_gone_ledgers_end_is_the_last_resort(start_gateway):
+    away, there, path = start_gateway(), start_gateway(), f"{ACCOUNT}/history?limit=1000"
+    away.answers[path], there.answers[path] = page(7, gaps=[(7, 8)]), page(9, 7)
+    away.answers[path]["coverage"][0]["through"] = 7
+    with Client([away.url, there.url], KEY) as client:
+        assert [it.block for it in client.history()] == [9, 7]
+    with Client(away.url, KEY) as client, pytest.raises(HistoryIncomplete):
+        list(client.history())
+
+
 def test_a_short_patience_still_gives_one_gateway_the_time_for_a_slow_route(start_gateway):
     gateways = [start_gateway() for _ in range(3)]
     for it in gateways:

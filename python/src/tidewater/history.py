@@ -113,13 +113,19 @@ class Pages(Generic[Item]):
 
     async def _read(self, gateway: str, response: aiohttp.ClientResponse) -> tuple[str, Json, bool]:
         page = await read_json(response, "items")
-        if response.headers.get(STORED_ONLY_HEADER) != "true":
-            return gateway, page, False
-        if self._must_be_current:
+        is_stored_only = response.headers.get(STORED_ONLY_HEADER) == "true"
+        if is_stored_only and self._must_be_current:
             raise Unreachable("it cannot hear the venue, so its list may be short")
-        raise Incomplete(
-            (gateway, page, True), sum(it.get("stamp", 0) for it in self._coverage(page))
-        )
+        # Another gateway may have been there for the last blocks of a ledger that is gone.
+        ledgers = self._coverage(page)
+        if is_stored_only or any(_lacks_end(it) for it in ledgers):
+            extent = sum(it.get("stamp", 0) for it in ledgers)
+            raise Incomplete((gateway, page, is_stored_only), extent)
+        return gateway, page, False
+
+
+def _lacks_end(coverage: Json) -> bool:
+    return any(gap["after"] == coverage.get("through") for gap in coverage["gaps"])
 
 
 async def write_statement(

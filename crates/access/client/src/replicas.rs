@@ -10,6 +10,9 @@ use wire::{Notice, Query, Refusal, ReplicaInfo, ReplicaStatus};
 use crate::redial::Access;
 use crate::{Endpoint, KnownKeys, Ledger, Result};
 
+/// A round trip between continents, with time to spare.
+const CONNECTING_TIME_MAX: Duration = Duration::from_millis(500);
+
 impl Ledger {
     /// Waits until three replicas, or their notices, confirm holders as late as those that one of
     /// them has `listed`. Returns the confirmed holders, or none through a gateway.
@@ -38,6 +41,15 @@ impl Ledger {
             statuses = self.statuses(within).await;
         }
         asked.into_iter().zip(statuses).collect()
+    }
+
+    /// Whether no replica accepts a connection. One that is only slow, or has no leader, still does.
+    pub async fn is_switched_off(&self) -> bool {
+        let net = &self.redialer().dialer().host.net;
+        let accepts = async |at: Endpoint| {
+            matches!(timeout(CONNECTING_TIME_MAX, net.connect(&at.address)).await, Ok(Ok(_)))
+        };
+        !join_all(self.endpoints().into_iter().map(accepts)).await.contains(&true)
     }
 
     /// Whether each replica runs version 2, if it answers within that time. That version cannot

@@ -67,7 +67,7 @@ pub struct InFlight {
 }
 
 /// Reads the collateral ledgers and then the venue, and waits at most `within` each time. A retired
-/// ledger that is silent has no `error`, since it may be switched off for good. One that is not in
+/// ledger that is switched off has no `error`, since that may be for good. One that is not in
 /// the deployment file has an `error`, and only the venue's side of its liens.
 pub async fn whereabouts(client: &Client, account: Key, within: Duration) -> Whereabouts {
     whereabouts_on(client, &client.ledgers()[1..], account, within).await
@@ -85,7 +85,7 @@ pub async fn whereabouts_on(
         tokio::select! {
             biased;
             answer = ask_home(venue, home, account, within) => answer,
-            at = found_retired(venue, home) => {
+            at = found_gone(client, home) => {
                 let reading = |of: &Ledger, at| Reading { ledger: of.id(), name: of.name().into(), at, error: None };
                 Home::unread(reading(home, None), reading(venue, Some(at)))
             }
@@ -151,12 +151,19 @@ pub async fn whereabouts_on(
     all
 }
 
-/// Gives the block at which the venue says that `home` is retired, and otherwise never ends.
-async fn found_retired(venue: &Ledger, home: &Ledger) -> BlockInfo {
+/// Gives the block at which the venue says that `home` is retired, if it is switched off too.
+/// Otherwise it never ends.
+async fn found_gone(client: &Client, home: &Ledger) -> BlockInfo {
     // Several round trips between continents, and less than any caller waits.
     tokio::time::sleep(Duration::from_millis(750)).await;
-    match venue.overview().await {
-        Ok(overview) if overview.value.has_retired(home.id()) => overview.at,
+    let direct = client.direct();
+    match client.venue().overview().await {
+        Ok(overview)
+            if overview.value.has_retired(home.id())
+                && direct.ledgers()[home.id().index()].is_switched_off().await =>
+        {
+            overview.at
+        }
         _ => std::future::pending().await,
     }
 }

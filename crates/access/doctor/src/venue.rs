@@ -68,7 +68,11 @@ fn pause(risk: &Risk) -> Option<Finding> {
     let pause = risk.pause?;
     let problem = format!("the venue fills, releases and pays nothing {pause}");
     Some(match pause {
-        Pause::Restored => Finding::error("venue_paused", problem, "repair or suspend each link"),
+        Pause::Restored => Finding::error(
+            "venue_paused",
+            problem,
+            "repair or suspend each link, even that of a retired ledger",
+        ),
         _ => Finding::warning("venue_paused", problem, "wait; it takes seconds"),
     })
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
-use client::Ledger;
+use client::{Client, Ledger};
 use ledger::{TotalsByOwner, count_between};
 use serde_json::Value;
 use wire::*;
@@ -42,9 +42,9 @@ impl End {
 
     /// If so, its party draws up the repair, and reads its half, with that version's program.
     pub async fn runs_version_2(&self) -> Result<bool> {
-        let are_old = self.ledger.runs_version_2(KEYS_WAIT).await.into_iter().flatten();
-        let cause = format!("no replica of {} said which version it runs", self.ledger.name());
-        Ok(are_old.reduce(|one, other| one && other).ok_or(Refusal::unavailable(cause))?)
+        let are_old = self.ledger.runs_version_2(KEYS_WAIT).await;
+        let cause = format!("too few replicas of {} say which version it runs", self.ledger.name());
+        Ok(prevailing(&are_old).ok_or(Refusal::unavailable(cause))?)
     }
 
     async fn totals(&self) -> Result<TotalsByOwner> {
@@ -94,6 +94,12 @@ impl End {
             "{name} replica {seat} needs a card with a new link key; {how}"
         )))
     }
+}
+
+/// What all the replicas that answer say, or else a majority. Those of another version take no part.
+fn prevailing(answers: &[Option<bool>]) -> Option<bool> {
+    let count = |answer| answers.iter().filter(|it| **it == Some(answer)).count();
+    [true, false].into_iter().find(|&it| count(it) > KEYS / 2 || count(it) > 0 && count(!it) == 0)
 }
 
 /// The venue's half and the collateral ledger's. `cards` hold a new link key for all ten replicas.
@@ -151,6 +157,30 @@ pub async fn require_unretired(ends: [&Ledger; 2], half: &Repair) -> Result<()> 
         ))),
         None => Ok(()),
     }
+}
+
+/// Refuses the venue's `half` if it would rotate another link onto the epoch of a repair whose other
+/// half has run, which a plan from under version 2 allows. That peer would take it for a forgery.
+pub async fn require_no_epoch_taken(
+    client: &Client,
+    venue: &LedgerView,
+    half: &Repair,
+) -> Result<()> {
+    let waits = async |link: &LinkView| {
+        let home = client.ledger(link.peer).ok()?;
+        let view = tokio::time::timeout(KEYS_WAIT, home.overview()).await.ok()?.ok()?.value;
+        (view.links.first()?.lane_epoch == link.own_epoch + 1).then(|| home.name())
+    };
+    let open = venue.links.iter().filter(|it| it.peer != half.peer && it.frozen.is_none());
+    let waiting = futures::future::join_all(open.map(waits)).await;
+    let Some(name) = waiting.into_iter().flatten().next() else { return Ok(()) };
+    // Version 2 rotates no other link.
+    let is_old = prevailing(&client.venue().runs_version_2(KEYS_WAIT).await) == Some(true);
+    let cause = format_args!(
+        "{name} has run its half of a repair whose epoch this one would use up; first run the \
+         venue's half of that repair, or propose `suspend-link {name}`"
+    );
+    Ok(Refusal::unless(is_old, cause)?)
 }
 
 /// Writes a half to a new file. It names its `ledger`, unless version 2 must read it.
@@ -235,4 +265,14 @@ pub async fn last_statement(venue: &Ledger, ledger: LedgerId) -> Result<Statemen
         whole.differences.extend(page.differences);
     }
     Ok(whole)
+}
+
+#[test]
+fn a_ledger_runs_the_version_of_most_of_its_replicas() {
+    let (old, new) = (Some(true), Some(false));
+    assert_eq!(prevailing(&[old, old, old, old, new]), old);
+    assert_eq!(prevailing(&[old, None, new, new, new]), new);
+    assert_eq!(prevailing(&[old, None, None, None, None]), old);
+    assert_eq!(prevailing(&[old, old, None, None, new]), None);
+    assert_eq!(prevailing(&[None; 5]), None);
 }

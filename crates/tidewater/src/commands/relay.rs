@@ -1,19 +1,24 @@
 //! `tidewater relay`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use client::Client;
+use client::{Client, LedgerStage, ListedLedger, list_ledgers};
 use futures::future::{OptionFuture, join_all};
 use host::Host;
 use relay::{Carried, Config};
 use serde_json::json;
+use tokio::time::timeout;
 use wire::LedgerId;
 
 use crate::failure::{Failure, Outcome};
-use crate::output::{Output, table};
+use crate::output::{Output, print_aside, table};
 use crate::rehearsal::DrillLine;
 use crate::service::until_stopped;
 use crate::target::{Target, ledger_named};
+
+/// Longer than an election.
+const OVERVIEW_WAIT: Duration = Duration::from_secs(3);
 
 /// Carry proofs between ledgers. Anyone may: it needs no keys and keeps no state
 #[derive(clap::Args)]
@@ -51,6 +56,9 @@ impl Relay {
         }
         config.ledgers.retain(|ledger| chosen.is_empty() || chosen.contains(ledger));
         if self.once {
+            if chosen.is_empty() {
+                leave_out_unreachable(&client, &mut config.ledgers).await;
+            }
             return once(&client, &config.ledgers, output).await;
         }
         let serving = self.metrics.map(|address| serve_metrics(address, client, &config));
@@ -76,6 +84,26 @@ async fn serve_metrics(address: String, client: Client, config: &Config) -> Outc
         async move { shared.0.render(&shared.1, &shared.2).await }
     }));
     Ok(())
+}
+
+/// Drops the retired ledgers that are switched off from `homes`, and names any that the file lacks.
+async fn leave_out_unreachable(client: &Client, homes: &mut Vec<LedgerId>) {
+    let Ok(Ok(venue)) = timeout(OVERVIEW_WAIT, client.venue().overview()).await else { return };
+    let direct = client.direct();
+    for ListedLedger { id, name, stage } in list_ledgers(client.deployment(), &venue.value, None) {
+        let is_retired = venue.value.has_retired(id);
+        match stage {
+            LedgerStage::NotInFile if !is_retired => print_aside(format_args!(
+                "warning: nothing is carried for {name}, which this deployment file lacks; run \
+                 `tidewater operator refresh`"
+            )),
+            LedgerStage::NotInFile => {}
+            _ if is_retired && direct.ledgers()[id.index()].is_switched_off().await => {
+                homes.retain(|home| *home != id)
+            }
+            _ => {}
+        }
+    }
 }
 
 /// A link that fails keeps no other from being carried.

@@ -107,15 +107,17 @@ impl Order {
 }
 
 /// A venue of version 2 cancels the orders of its own account that an order meets, even if it then
-/// refuses that order. It shows itself by being unable to read a later query.
+/// refuses that order. Only a later version can answer the query below.
 async fn judge(trader: &Trader, sent: client::Result<Placed>) -> Outcome<Placed> {
     let Err(client::Error::Refused(refusal)) = sent else { return Ok(sent?) };
-    let later_query = timeout(READ_WAIT, trader.client().venue().link_keys()).await;
-    if let Ok(Err(client::Error::Refused(Refusal::Malformed { .. }))) = later_query {
-        let note = "The venue runs version 2, so this may have cancelled orders of your own";
-        return Err(Failure::unknown(refusal.code(), format_args!("{refusal}. {note}")));
-    }
-    Err(refusal.into())
+    let later_query = timeout(3 * READ_WAIT, trader.client().venue().link_keys()).await;
+    let version = match later_query {
+        Ok(Ok(_)) => return Err(refusal.into()),
+        Ok(Err(client::Error::Refused(Refusal::Malformed { .. }))) => "runs version 2",
+        _ => "did not say whether it runs version 2",
+    };
+    let note = format_args!("The venue {version}, so this may have cancelled orders of your own");
+    Err(Failure::unknown(refusal.code(), format_args!("{refusal}. {note}")))
 }
 
 fn report(placed: Placed, asked: Size, output: Output) -> Outcome {

@@ -316,3 +316,22 @@ async fn an_order_that_version_2_refuses_is_not_said_to_have_changed_nothing() {
     becomes(Some(4), async || rig.shell.run(&order).await.status.code()).await;
     assert_eq!(rig.shell.run("order buy BTC 1").await.status.code(), Some(1));
 }
+
+#[tokio::test]
+async fn nor_is_one_from_a_venue_that_does_not_say_its_version() {
+    let rig = Rig::start().await;
+    let liar = Liar::start(&rig, |response| {
+        if let Response::View { view: View::LinkKeys(_), .. } = response {
+            *response = Response::Refused(Refusal::Overloaded);
+        }
+    })
+    .await;
+    rig.shell.text("keys new").await;
+    let order = format!("order buy BTC 1 --gateway {}", liar.address);
+    let is_in_doubt = async || {
+        let output = rig.shell.run(&order).await;
+        let says_so = String::from_utf8_lossy(&output.stderr).contains("did not say whether");
+        (output.status.code(), says_so)
+    };
+    becomes((Some(4), true), is_in_doubt).await;
+}

@@ -296,3 +296,26 @@ async fn only_a_history_that_saw_a_retired_ledger_fall_silent_has_no_gap_at_its_
         assert_eq!(history().await, expected);
     }
 }
+
+#[tokio::test]
+async fn a_retired_ledger_is_passed_over_when_it_is_off_and_not_when_it_is_slow() {
+    let rig = Rig::with(|plan| plan.collateral_ledgers = 2).await;
+    let (shell, ferrow) = (&rig.shell, LedgerId(2));
+    let keeper = SecretKey::from_phrase("keeper").public();
+    shell.text("keys new").await;
+    for asset in ["SALT", "FERRO"] {
+        shell.text(&format!("faucet {asset} 50")).await;
+        shell.text(&format!("keeper approve {keeper} {asset}=5")).await;
+    }
+    rig.operate(VENUE, Operation::RetireLedger { ledger: ferrow }).await.unwrap();
+    let replicas = [0, 1, 2, 3, 4].map(|seat| replica(ferrow, seat));
+    replicas.iter().for_each(|it| rig.cluster.pause(*it));
+    let revoked = shell.run("keeper revoke").await;
+    let complaint = String::from_utf8_lossy(&revoked.stderr);
+    assert!(!revoked.status.success() && complaint.contains("ferrow"), "{complaint}");
+
+    rig.cluster.kill_all(replicas);
+    for command in ["collateral", "relay --once"] {
+        becomes(true, async || shell.run(command).await.status.success()).await;
+    }
+}

@@ -15,6 +15,18 @@ async fn change(rig: &Rig, ledger: LedgerId, change: &str) {
     sign_and_submit(rig).await.unwrap();
 }
 
+/// Makes a link key for each of a ledger's replicas. Returns the cards' names, each followed by a space.
+async fn new_cards(rig: &Rig, ledger: LedgerId) -> String {
+    let mut cards = String::new();
+    for seat in 0..5 {
+        let keys = text(&rig.site().replica_keys(ledger, ReplicaId(seat)).0);
+        let card = format!("{ledger}-{seat}.card ");
+        rig.shell.text(&format!("operator new-link-key --keys {keys} --out {card}")).await;
+        cards += &card;
+    }
+    cards
+}
+
 async fn restore(rig: &Rig, ledger: LedgerId) {
     destroy_disks(rig, ledger);
     restore_and_start(rig, ledger).await;
@@ -67,15 +79,7 @@ async fn a_top_up_between_the_halves_of_a_repair_is_on_its_way_to_the_venue() {
     let rig = Rig::start().await;
     let (ann, lien) = rig.margined("ann", 100).await;
     rig.funded("ann", 5).await;
-    let mut cards = String::new();
-    for (ledger, seat) in
-        [VENUE, SALTMARSH].into_iter().flat_map(|it| (0..5).map(move |seat| (it, seat)))
-    {
-        let keys = text(&rig.site().replica_keys(ledger, ReplicaId(seat)).0);
-        let card = format!("{ledger}-{seat}.card ");
-        rig.shell.text(&format!("operator new-link-key --keys {keys} --out {card}")).await;
-        cards += &card;
-    }
+    let cards = new_cards(&rig, VENUE).await + &new_cards(&rig, SALTMARSH).await;
     rig.shell.text(&format!("operator plan-repair saltmarsh {cards}--out repair")).await;
     rig.cluster.kill(RELAY);
     ann.top_up(lien, Amount::whole(2), None).await.unwrap();
@@ -84,6 +88,26 @@ async fn a_top_up_between_the_halves_of_a_repair_is_on_its_way_to_the_venue() {
     let found = client::whereabouts(&rig.client, ann.key(), PATIENCE).await;
     let client::InFlight { locking, releasing, .. } = found.liens[0].in_flight.unwrap();
     assert_eq!([locking, releasing], [5, 0].map(Amount::whole));
+}
+
+#[tokio::test]
+async fn a_repair_does_not_use_up_the_epoch_of_another_whose_first_half_has_run() {
+    let rig = Rig::with(|plan| plan.collateral_ledgers = 2).await;
+    let shell = &rig.shell;
+    let own = new_cards(&rig, VENUE).await;
+    for (home, name) in [(SALTMARSH, "saltmarsh"), (LedgerId(2), "ferrow")] {
+        let cards = new_cards(&rig, home).await;
+        shell.text(&format!("operator plan-repair {name} {own}{cards}--out {name}")).await;
+    }
+    // As it was planned while the venue ran version 2.
+    run(shell, "sed -i 's/\"epoch\": *100/\"epoch\": 1/' saltmarsh/*.json", &[]).await;
+    change(&rig, SALTMARSH, "repair-link saltmarsh/saltmarsh.json").await;
+    let other = "repair-link ferrow/tidewater.json";
+    let refusal = shell.fails(&propose(&rig, VENUE, other), 2, "invalid").await;
+    assert!(refusal.contains("saltmarsh has run its half"), "{refusal}");
+    change(&rig, VENUE, "repair-link saltmarsh/tidewater.json").await;
+    becomes(false, async || rig.link().await.restating).await;
+    change(&rig, VENUE, other).await;
 }
 
 #[tokio::test]
@@ -188,16 +212,7 @@ async fn the_most_that_a_repair_would_move_allows_for_a_full_cap_and_a_generatio
 async fn a_half_or_a_term_is_refused_by_a_ledger_that_it_is_not_for() {
     let rig = Rig::with(|plan| plan.collateral_ledgers = 2).await;
     let (shell, ferrow) = (&rig.shell, LedgerId(2));
-    let mut cards = String::new();
-    for (ledger, seat) in
-        [VENUE, ferrow].into_iter().flat_map(|it| (0..5).map(move |seat| (it, seat)))
-    {
-        let keys = text(&rig.site().replica_keys(ledger, ReplicaId(seat)).0);
-        shell
-            .text(&format!("operator new-link-key --keys {keys} --out {ledger}-{seat}.card"))
-            .await;
-        cards += &format!("{ledger}-{seat}.card ");
-    }
+    let cards = new_cards(&rig, VENUE).await + &new_cards(&rig, ferrow).await;
     shell.text(&format!("operator plan-repair ferrow {cards}--out repair")).await;
     let refusal = shell
         .fails(&propose(&rig, SALTMARSH, "repair-link repair/ferrow.json"), 2, "invalid")

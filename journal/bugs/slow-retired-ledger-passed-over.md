@@ -1,0 +1,17 @@
+# `keeper revoke` said that it was done, and left a keeper on a retired ledger that was slow
+
+**Found by:** the independent check of clients and tools, script `keeper-revoke-skips-a-slow-retired-ledger`.
+
+**How it showed:** The ledger stalled for 2 s. The command exited with 0, and the keeper then locked its owner's funds there. `relay --once` had the opposite
+fault, and failed for good once a retired ledger was off.
+
+**Cause:** A retired ledger that had not answered within 0.75 s was taken to be switched off.
+
+**Fix:** It counts as off only if none of its replicas accepts a connection. Otherwise it is waited for, and missed, as any other is. `relay --once` goes by the
+same rule, and names a ledger that its file lacks.
+
+**Cost:** Up to 0.5 s more for a ledger whose machines are gone. A retired ledger that the client has no way to reach still counts as off.
+
+**What failed on the way:** Nothing.
+
+**Test:** `a_retired_ledger_is_passed_over_when_it_is_off_and_not_when_it_is_slow`.
