@@ -60,6 +60,37 @@ async fn a_leaders_made_up_snapshot_is_refused_with_a_false_hash_or_with_none() 
     }
 }
 
+/// The false hash, with the signatures that the holders of `seats` would give it in `group`.
+fn signed(mut header: Header, hash: [u8; 32], group: &str, seats: [Seat; 2]) -> Header {
+    let position = (header.last.term, header.last.index);
+    let statement = borsh::to_vec(&("tidewater snapshot", group, position, hash)).unwrap();
+    for (identity, member) in seats.map(|seat| holder(seat, 0)) {
+        header.meta.extend(borsh::to_vec(&(member.key, identity.sign(&statement))).unwrap());
+    }
+    Header { hash: Some(hash), ..header }
+}
+
+#[tokio::test(start_paused = true)]
+async fn signatures_on_a_snapshot_count_only_for_their_own_group_and_once_for_each_seat() {
+    let forgeries: [(Forge, bool); 3] = [
+        (|header, hash| signed(header, hash, "another", [0, 1]), false),
+        (|header, hash| signed(header, hash, "test", [0, 0]), false),
+        (|header, hash| signed(header, hash, "test", [0, 1]), true),
+    ];
+    for (forge, is_taken) in forgeries {
+        let mut group = Group::tuned(7, short_log()).await;
+        let ([_, liar, away, ..], mut blocks) = (group.cast().await, group.blocks(0));
+        group.kill(away);
+        fill(&group, &mut blocks, 90).await;
+        sleep(ms(500)).await;
+        lead_with_a_lie(&mut group, liar, forge).await;
+
+        group.start(away).await;
+        sleep(ms(5_000)).await;
+        assert_eq!(group.replica(away).list.0.lock().restores > 1, is_taken);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_restarted_leader_alone_brings_up_two_followers_that_need_its_snapshot() {
     let mut group = Group::tuned(8, short_log()).await;
