@@ -7,12 +7,14 @@ and named no gap.
 
 **Cause:** Any history counted as having reached a retired ledger that is silent.
 
-**Fix:** A history stores that it had caught up when a ledger fell silent. Without that note, or if the venue has proof of a later height, it names a gap after
-its last block. It is not `current` before it has heard a ledger or learned that it is gone.
+**Fix:** A history is held to the last height that the ledger has proven to the venue. One that is short of it names a gap, up to the time when it first found
+that the proofs had stopped. It is not `current` before it has heard a ledger or learned that it is gone.
 
-**Cost:** A history that was away, or was converted after the ledger had gone, names the gap even if nothing happened in it. A gateway that lost its way to a
-retired ledger, and never found it again, takes that for its end.
+**Cost:** A converted history has no height until it stores a block, so it goes by the link's last round trip, to within 5 s. What a retired ledger does after
+its last proof leaves no trace anywhere once it is off, so the runbook keeps a relay running.
 
-**What failed on the way:** The venue's last proof alone would not do, since owners can still transfer on a retired ledger.
+**What failed on the way:** The first fix trusted only a history that had seen the ledger fall silent. The independent attempt to break it showed that this gave
+whole histories an endless gap after an upgrade or a restart, and passed one that had been cut off or paused.
 
-**Test:** `only_a_history_that_saw_a_retired_ledger_fall_silent_has_no_gap_at_its_end`.
+**Test:** `a_history_has_a_gap_at_a_retired_ledgers_end_only_if_the_venue_has_proof_of_more` and
+`test_a_history_that_lacks_a_gone_ledgers_end_is_the_last_resort`.

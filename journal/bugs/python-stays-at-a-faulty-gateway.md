@@ -10,6 +10,6 @@
 
 **Cost:** None.
 
-**What failed on the way:** Nothing.
+**What failed on the way:** At first feeds did not, as the independent attempt to break this fix showed.
 
-**Test:** `test_a_fault_in_one_gateways_own_files_sends_the_client_to_the_next`.
+**Test:** `test_a_fault_in_one_gateways_own_files_sends_the_client_to_the_next` and `test_a_feed_leaves_a_gateway_whose_file_lacks_its_ledger`.

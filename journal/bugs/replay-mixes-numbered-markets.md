@@ -11,6 +11,7 @@ after the prices are still volumes and counts, as exchanges write them.
 
 **Cost:** A file of one market with such a column is refused until that is removed or called `note`.
 
-**What failed on the way:** Nothing.
+**What failed on the way:** The independent attempt to break it found that exchanges' trade ids and data frames' row numbers were refused, and that `coinmarketcap_id`
+passed as a quantity. A column that only counts up or down is now read, and a heading that ends in `id` names no quantity.
 
 **Test:** `a_file_that_names_two_markets_by_number_under_an_unknown_heading_is_refused`.

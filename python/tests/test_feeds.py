@@ -7,7 +7,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
-from tidewater import AsyncClient, Unreachable, feeds
+from tidewater import AsyncClient, Refused, Unreachable, feeds
 
 AT = {"number": 5, "term": 1, "stamp": 50, "height": 1}
 SNAPSHOT = {"type": "snapshot", "id": 1, "sequence": 0, "at": AT, "view": {}}
@@ -15,8 +15,8 @@ SILENT = {"type": "error", "id": 1, "error": {"code": "unavailable", "message": 
 
 
 @asynccontextmanager
-async def feed_from(answer, **options):
-    """A feed from a gateway that sends the messages that `answer` gives for each request."""
+async def feed_from(answer, gateways=1, **options):
+    """A feed from gateways that send the messages that `answer` gives for each request."""
 
     async def serve(request):
         await (socket := web.WebSocketResponse()).prepare(request)
@@ -25,10 +25,12 @@ async def feed_from(answer, **options):
                 await socket.send_json(message)
         return socket
 
-    (application := web.Application()).router.add_get("/v1/feeds", serve)
+    (application := web.Application()).router.add_get("/{gateway}/v1/feeds", serve)
     async with (
         TestServer(application) as server,
-        AsyncClient(f"http://127.0.0.1:{server.port}", **options) as client,
+        AsyncClient(
+            [f"http://127.0.0.1:{server.port}/{it}" for it in range(gateways)], **options
+        ) as client,
     ):
         feed = client.feed("prices")
         yield feed
@@ -70,5 +72,22 @@ def test_a_gateway_that_knows_no_marks_renews_the_patience(monkeypatch):
     async def story():
         async with feed_from(lambda _: next(script), patience=0.2) as feed, asyncio.timeout(60):
             await anext(feed), await anext(feed)
+
+    asyncio.run(story())
+
+
+def test_a_feed_leaves_a_gateway_whose_file_lacks_its_ledger():
+    lacks = {"type": "error", "id": 1, "error": {"code": "unknown_ledger", "message": "none"}}
+    script = iter([lacks, SNAPSHOT, lacks, lacks])
+
+    def answer(request):
+        return [next(script)] if request["type"] == "subscribe" else []
+
+    async def story():
+        async with feed_from(answer, gateways=2) as feed, asyncio.timeout(60):
+            assert (await anext(feed)).sequence == 0
+        async with feed_from(answer, gateways=2) as feed, asyncio.timeout(60):
+            with pytest.raises(Refused, match="unknown_ledger"):
+                await anext(feed)
 
     asyncio.run(story())

@@ -12,7 +12,7 @@ from . import events as typed
 from . import models
 from .errors import Refused, Unreachable
 from .models import BlockInfo, Model
-from .transport import ATTEMPT_SECONDS, Transport, parse_object, pauses
+from .transport import ATTEMPT_SECONDS, OF_ONE_GATEWAY, Transport, parse_object, pauses
 from .values import Json
 
 PASSING_TROUBLE = ("unavailable", "overloaded", "not_leader")
@@ -88,7 +88,7 @@ class Feed:
 
     async def next(self) -> Snapshot | Update | None:
         """The next item, or `None` once the client is closed."""
-        give_up, waits = None, pauses()
+        give_up, waits, lacking = None, pauses(), set[str]()
         while not self._transport.is_closed:
             try:
                 item = await self._receive(self._socket or await self._open())
@@ -99,6 +99,11 @@ class Feed:
                 at = {"block": item.at.number, "stamp": item.at.stamp}
                 self._resume = {"sequence": item.sequence, **at}
                 return item
+            except Refused as refusal:
+                lacking.add(self._url)
+                is_last = lacking.issuperset(self._transport.others(self._url))
+                if refusal.code not in OF_ONE_GATEWAY or is_last:
+                    raise
             except (aiohttp.ClientError, ConnectionError, TimeoutError, Unreachable) as error:
                 give_up = give_up or time.monotonic() + self._transport.patience
                 if time.monotonic() >= give_up and not self._transport.is_closed:

@@ -92,8 +92,7 @@ impl Gateway {
         loop {
             match listener.accept().await {
                 Ok((stream, from)) => {
-                    let cut_off = CancellationToken::new();
-                    let Some(place) = self.0.places.take(&from, cut_off.clone()).await else {
+                    let Some(place) = self.0.places.take(&from) else {
                         tracing::debug!(from, "a connection was closed for want of room");
                         continue;
                     };
@@ -103,7 +102,7 @@ impl Gateway {
                         junk: self.0.metrics.junk.clone(),
                         unsent: self.0.unsent.clone(),
                         unfinished: self.0.unfinished.clone(),
-                        cut_off,
+                        cut_off: CancellationToken::new(),
                     };
                     let serving = permit.clone().serve(Box::pin(serve(stream, permit)));
                     tokio::spawn(async move {

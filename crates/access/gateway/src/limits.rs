@@ -2,8 +2,13 @@
 
 use std::time::Duration;
 
-/// Open connections of all kinds. Past it, the addresses share them evenly.
+/// Open connections of all kinds. Further ones are closed.
 pub const CONNECTIONS_MAX: usize = 100_000;
+/// One in this many of them, up to a number, are kept for addresses that have few.
+pub const CONNECTIONS_KEPT_ONE_IN: usize = 8;
+pub const CONNECTIONS_KEPT_MAX: usize = 4_096;
+/// About what a relay needs for several links.
+pub const FEW_CONNECTIONS: usize = 64;
 /// Open files that are kept from clients for the history and the listeners.
 const OWN_FILES: usize = 256;
 /// The same for each ledger: the connections for surveys, commands, queries, feeds and lanes.

@@ -39,6 +39,8 @@ pub(crate) struct Lanes {
     shared: Live<LaneId, SharedStream>,
     deliveries: Recent<Hash, Result<Delivered, Refusal>>,
     own_streams: Arc<Pool<Proofs>>,
+    /// For cursors that are not known to be on their lane. A false one uses up every turn that it gets.
+    doubtful_streams: Arc<Pool<Proofs>>,
     leader_connections: Arc<Pool<Ledger>>,
 }
 
@@ -55,6 +57,8 @@ pub struct ProofReader {
     shared: broadcast::Receiver<Arc<Proof>>,
     /// There while it is behind the shared stream.
     own_stream: Option<Arc<User<Proofs>>>,
+    /// Whether a proof has shown that its cursor is on the lane.
+    is_on_lane: bool,
     /// The next proof of that stream. It has a task, so that a relay that stops reading keeps no turn.
     fetching: Option<AbortOnDropHandle<client::Result<Proof>>>,
     _held: Arc<Held<LaneId, SharedStream>>,
@@ -73,7 +77,8 @@ impl Default for Lanes {
         Self {
             shared: Live::default(),
             deliveries: Recent::new(COPY_TIME),
-            own_streams: Pool::new(RELAY_CONNECTIONS_MAX / 2),
+            own_streams: Pool::new(RELAY_CONNECTIONS_MAX * 3 / 8),
+            doubtful_streams: Pool::new(RELAY_CONNECTIONS_MAX / 8),
             leader_connections: Pool::new(RELAY_CONNECTIONS_MAX / 2),
         }
     }
@@ -88,8 +93,17 @@ impl Upstream {
             Ok::<_, Infallible>(SharedStream { proofs, _filling: AbortOnDropHandle::new(filling) })
         });
         let (upstream, shared) = (self.clone(), held.proofs.subscribe());
-        let own_stream = Some(self.lanes.own_streams.user().into());
-        ProofReader { upstream, lane, cursor, shared, own_stream, fetching: None, _held: held }
+        let own_stream = Some(self.lanes.doubtful_streams.user().into());
+        ProofReader {
+            upstream,
+            lane,
+            cursor,
+            shared,
+            own_stream,
+            is_on_lane: false,
+            fetching: None,
+            _held: held,
+        }
     }
 
     pub fn courier(self: &Arc<Self>) -> Arc<Courier> {
@@ -138,8 +152,12 @@ impl ProofReader {
                 }
                 shared = self.shared.recv() => match shared {
                     Ok(proof) if continues(self.cursor, &proof) => {
-                        (self.own_stream, self.fetching) = (None, None);
+                        (self.is_on_lane, self.own_stream, self.fetching) = (true, None, None);
                         break proof;
+                    }
+                    Ok(proof) if !self.is_on_lane && is_behind(self.cursor, &proof) => {
+                        (self.is_on_lane, self.fetching) = (true, None);
+                        self.own_stream = Some(self.upstream.lanes.own_streams.user().into());
                     }
                     _ => {
                         let pool = &self.upstream.lanes.own_streams;
@@ -172,6 +190,12 @@ impl ProofReader {
 
 fn no_proofs() -> Refusal {
     Refusal::unavailable("the lane's source sends no proofs from this cursor")
+}
+
+/// Whether `cursor` is an earlier place on the lane of `proof`.
+fn is_behind(cursor: Cursor, proof: &Proof) -> bool {
+    let Checkpoint { lane_epoch, epoch, .. } = proof.certificate.checkpoint;
+    (lane_epoch..=epoch).contains(&cursor.epoch) && Some(cursor.applied) <= proof.lane_size()
 }
 
 /// Whether a relay that has read up to `cursor` misses nothing by taking `proof` next.

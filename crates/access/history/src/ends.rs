@@ -1,26 +1,40 @@
-//! Whether the history has the last blocks of a ledger that is gone for good.
+//! Whether the history has the last blocks of a retired ledger that can no longer be read.
 //!
-//! Nothing says which block was a ledger's last, so only a history that was following it when it fell
-//! silent knows. That is stored, and any other history names a gap after its last block.
+//! Nothing says which block was a ledger's last, so the history is held to the last that the venue
+//! has proof of. If it is short of that, it names a gap, up to the time when the proofs had stopped.
 
-use wire::{Height, LedgerId, decode};
+use wire::{Height, LedgerId, LinkView, Span, Stamp, decode};
 
 use crate::entry::Subject;
 use crate::list::List;
 use crate::{Error, History};
 
+/// How far two ledgers' clocks are taken to differ, at most.
+const CLOCK_SKEW_MAX: Span = Span::seconds(5);
+
 impl History {
-    /// The height at which `ledger` was seen to fall silent, if no block has been stored since.
-    pub fn silent_at(&self, ledger: LedgerId) -> Result<Option<Height>, Error> {
-        let (list, stored) = (List::whole(Subject::Silences(ledger)), self.progress(ledger));
-        let last = self.read(|database| self.newest_row(database, list))?;
-        let last =
-            last.filter(|it| (it.label.block, it.label.stamp) == (stored.through, stored.stamp));
-        Ok(last.map(|row| decode(&row.body)).transpose()?)
+    /// Whether the venue, whose time is `now`, has had word over `link` of a block that is not stored.
+    pub fn is_short_of(&self, link: &LinkView, now: Stamp) -> bool {
+        let stored = self.progress(link.peer);
+        match stored.height.or((stored.through == 0).then_some(Height(0))) {
+            Some(height) => link.bound.is_some_and(|it| it.proven > height),
+            // Earlier formats stored no height. The link's last round trip says when the ledger still ran.
+            None => link.lag.is_some_and(|lag| now.since(stored.stamp.after(CLOCK_SKEW_MAX)) > lag),
+        }
     }
 
-    /// Says whether `ledger` is gone, and may have had later blocks. It holds until another is stored.
-    pub fn set_end_missed(&self, ledger: LedgerId, is_missed: bool) {
-        self.index().write().ledgers[ledger.index()].is_end_missed = is_missed;
+    /// When it was [noted](crate::Writer::store_end) that `ledger` had stopped at the `proven` height.
+    pub fn ended_by(&self, ledger: LedgerId, proven: Height) -> Result<Option<Stamp>, Error> {
+        let list = List::whole(Subject::Ends(ledger));
+        let Some(row) = self.read(|database| self.newest_row(database, list))? else {
+            return Ok(None);
+        };
+        Ok((decode::<Height>(&row.body)? == proven).then_some(row.label.stamp))
+    }
+
+    /// Says that `ledger` had blocks after the last one stored, and by when they ended. This holds until
+    /// another is stored.
+    pub fn set_missed_until(&self, ledger: LedgerId, end: Option<Stamp>) {
+        self.index().write().ledgers[ledger.index()].missed_until = end;
     }
 }

@@ -94,8 +94,8 @@ pub(crate) enum Subject {
     Keys(LedgerId),
     /// One entry, for the last block that may have been stored in format 1, which kept no funding rates.
     RatesMissed,
-    /// The times when a ledger fell silent while the history was following it.
-    Silences(LedgerId),
+    /// The times when a retired ledger was found to have stopped, with blocks that the history lacks.
+    Ends(LedgerId),
 }
 
 impl Subject {

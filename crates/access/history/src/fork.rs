@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use rusqlite::Connection;
-use wire::{LedgerId, Record, Restore, Stamp};
+use wire::{LedgerId, Record, Restore, Span, Stamp};
 
 use crate::entry::{Subject, filing};
 use crate::progress::At;
@@ -18,6 +18,9 @@ use crate::{Blocks, Error, History};
 
 /// How many blocks are compared. A leader leaves at most 256 uncommitted, and several in a row may.
 const COMPARED_BLOCKS: u64 = 4_096;
+
+/// No ledger drops its records and their summaries this soon after it has made them.
+const KEPT_AT_LEAST: Span = Span::seconds(10 * 60);
 
 /// What it takes to tell a ledger's block from another of the same number.
 #[derive(Clone, Copy)]
@@ -38,6 +41,16 @@ impl From<&Record> for Outline {
             stamp: record.block.stamp,
             has_entries: record.effects.events.iter().any(|event| filing(event).is_some()),
         }
+    }
+}
+
+impl Outline {
+    /// Stands in for the blocks `in_doubt`, if the ledger has none of them and was restored `age` ago.
+    /// Its records may start at a backup's snapshot, but after a while it may as well have dropped them.
+    pub fn of_dropped(in_doubt: Blocks, age: Span) -> Option<Self> {
+        let (previous, number) = (in_doubt.through, in_doubt.through + 1);
+        let unknown = Self { previous, number, term: None, stamp: Stamp(0), has_entries: false };
+        (age > KEPT_AT_LEAST).then_some(unknown)
     }
 }
 

@@ -1,10 +1,12 @@
 //! How far the history has followed one ledger, what it missed, and what restores have undone.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Connection, params};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use wire::{BlockInfo, LedgerId, Record, Restore, Stamp};
+use wire::{BlockInfo, Height, LedgerId, Record, Restore, Stamp};
 
 use crate::row::Row;
 use crate::seal::{seal, unseal};
@@ -67,9 +69,18 @@ pub(crate) struct Progress {
     pub uncompared: Option<At>,
     /// The last stamp that an earlier format stored. It kept no note of a client id's reuse.
     pub converted: Option<Stamp>,
-    /// Whether the ledger is gone, and may have had blocks after the last one stored.
+    /// That of the last block stored, if it is known.
+    #[borsh(deserialize_with = "unless_at_end")]
+    pub height: Option<Height>,
+    /// If the ledger is gone and had blocks after the last one stored: the time by which they ended.
     #[borsh(skip)]
-    pub is_end_missed: bool,
+    pub missed_until: Option<Stamp>,
+}
+
+fn unless_at_end(reader: &mut impl io::Read) -> io::Result<Option<Height>> {
+    let mut rest = vec![];
+    reader.read_to_end(&mut rest)?;
+    if rest.is_empty() { Ok(None) } else { borsh::from_slice(&rest) }
 }
 
 /// Blocks that are missing, and when they were.
@@ -128,7 +139,7 @@ impl Progress {
             gap.next = next;
         }
         let uncompared = self.uncompared.take();
-        self.is_end_missed = false;
+        (self.height, self.missed_until) = (Some(record.block.height), None);
         if previous > self.through {
             // Just after a restore, the stamp is that of a lost block.
             let is_rewound = self.undone.last().is_some_and(|it| it.blocks.after == self.through);
@@ -201,6 +212,7 @@ impl Progress {
             self.gaps.retain_mut(|gap| cut(&mut gap.blocks));
             self.summarised.retain_mut(|(run, _)| cut(run));
             self.terms.retain(|(after, _)| *after < kept);
+            self.height = None;
             (self.through, self.orders_missed) = (kept, self.orders_missed.max(Some(self.stamp)));
         }
     }
@@ -238,7 +250,8 @@ impl Progress {
             .filter(|gap| !period.starts_after(gap.next.1) && !period.has_ended_by(gap.start));
         let summarised = self.summarised.iter().filter(|(_, end)| !period.starts_after(*end));
         let end = Some(Blocks { after: through, through: through + 1 });
-        let end = end.filter(|_| self.is_end_missed && !period.has_ended_by(stamp));
+        let overlaps = |end| !period.starts_after(end) && !period.has_ended_by(stamp);
+        let end = end.filter(|_| self.missed_until.is_some_and(overlaps));
         Coverage {
             ledger,
             through,

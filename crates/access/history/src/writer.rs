@@ -133,12 +133,16 @@ impl Writer {
         })
     }
 
-    /// Notes that `ledger` has fallen silent at `height`, and that the last block stored is its last.
-    pub fn store_silence(&mut self, ledger: LedgerId, height: Height) -> Result<(), Error> {
-        let Progress { through: block, stamp, .. } = self.history.progress(ledger);
-        let (subject, kind) = (Subject::Silences(ledger), Kind::Lien as u8);
-        let label = Label { subject, kind, ledger, block, stamp, market: None };
-        self.store_with(&[], |filer| filer.file(label, encode(&height)).map(drop))
+    /// Notes that by `stamp`, a retired `ledger` had stopped proving heights after this one.
+    pub fn store_end(
+        &mut self,
+        ledger: LedgerId,
+        proven: Height,
+        stamp: Stamp,
+    ) -> Result<(), Error> {
+        let (subject, kind) = (Subject::Ends(ledger), Kind::Lien as u8);
+        let label = Label { subject, kind, ledger, block: 0, stamp, market: None };
+        self.store_with(&[], |filer| filer.file(label, encode(&proven)).map(drop))
     }
 
     fn store_with(

@@ -1,21 +1,22 @@
 //! Whether the history keeps up, judged apart from the tasks that might be stuck.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
-use history::{Blocks, Coverage};
+use client::At;
+use history::{Blocks, Coverage, Writer};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use utoipa::ToSchema;
-use wire::{BlockInfo, Height, LedgerId, LinkView, Span};
+use wire::{BlockInfo, Height, LedgerId, Span, Stamp};
 
 use super::Keeper;
-use crate::Upstream;
 use crate::metrics::of_ledger;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// Longer than a running ledger takes to prove another height.
+const LOOK_ENDS_EVERY: Duration = Duration::from_secs(1);
 /// A history that is further behind than this makes statements wait.
 const CURRENT_WITHIN: Span = Span::seconds(2);
 /// Long enough for a reader to have tried every replica, and for any block to be stored.
@@ -73,64 +74,49 @@ impl Watch {
 }
 
 impl Keeper {
-    /// Stores that the history had caught up with a ledger that has fallen silent, if so.
-    async fn note_silence(&self, upstream: &Upstream) {
-        let ledger = upstream.leader.id();
-        let stored = self.history.coverage(ledger);
-        let is_stored = |it: &BlockInfo| it.stamp.since(stored.stamp) <= CURRENT_WITHIN;
-        let Some(BlockInfo { height, .. }) = upstream.newest().filter(is_stored) else { return };
-        let store = move |writer: &mut history::Writer| match writer.history().silent_at(ledger)? {
-            Some(_) => Ok(()),
-            None => writer.store_silence(ledger, height),
-        };
-        if let Err(error) = self.writer.run(store).await {
-            tracing::error!(%ledger, %error, "the history cannot store that a ledger is silent");
-        }
-    }
-
-    /// Whether the history saw the end of a retired ledger, which had `proven` a height to the venue.
-    async fn has_end(&self, ledger: LedgerId, proven: Height) -> bool {
-        let pace = self.gateway.deployment().protocol.pace;
-        let unseen = CURRENT_WITHIN.0.div_ceil(pace.0);
-        let end = self.writer.run(move |writer| writer.history().silent_at(ledger)).await;
-        end.ok().flatten().is_some_and(|end| end.until(proven) <= unseen)
-    }
-
     /// Keeps track of which ledgers are `gone`, which is retired and silent, and of whether the history has their ends.
     async fn watch_ends(&self, gone: &Mutex<BTreeSet<LedgerId>>) {
         let (venue, homes) = (self.gateway.venue(), &self.gateway.0.upstreams[1..]);
-        let mut retired = BTreeMap::new();
+        let mut last_proven = BTreeMap::new();
         loop {
-            let is_new = |it: &Arc<Upstream>| {
-                it.require_heard().is_err() && !retired.contains_key(&it.leader.id())
+            let is_any_silent = homes.iter().any(|it| it.require_heard().is_err());
+            let overview = match is_any_silent && venue.require_heard().is_ok() {
+                true => timeout(OVERVIEW_WAIT, venue.overview()).await.ok().and_then(Result::ok),
+                false => None,
             };
-            if homes.iter().any(is_new)
-                && venue.require_heard().is_ok()
-                && let Ok(Ok(overview)) = timeout(OVERVIEW_WAIT, venue.overview()).await
-            {
-                let links = overview.value.links.iter().filter(|link| link.retired);
-                let proven = |link: &LinkView| link.bound.map_or(Height(0), |it| it.proven);
-                retired = links.map(|link| (link.peer, proven(link))).collect();
-            }
             for home in homes {
-                let (ledger, is_silent) = (home.leader.id(), home.require_heard().is_err());
-                // A gateway that cannot hear the venue either is most likely cut off itself.
-                if is_silent && venue.require_heard().is_ok() {
-                    self.note_silence(home).await;
+                let ledger = home.leader.id();
+                if home.require_heard().is_ok() {
+                    gone.lock().remove(&ledger);
+                } else if let Some(At { at, value }) = &overview
+                    && let Some(link) =
+                        value.links.iter().find(|it| it.peer == ledger && it.retired)
+                {
+                    let proven = link.bound.map_or(Height(0), |it| it.proven);
+                    let has_stopped = last_proven.insert(ledger, proven) == Some(proven);
+                    let end = match self.history.is_short_of(link, at.stamp) {
+                        false => None,
+                        true if has_stopped => Some(self.end_of(ledger, proven, at.stamp).await),
+                        true => Some(Stamp(u64::MAX)),
+                    };
+                    self.history.set_missed_until(ledger, end);
+                    gone.lock().insert(ledger);
                 }
-                let proven = retired.get(&ledger).copied().filter(|_| is_silent);
-                let is_missed = match proven {
-                    Some(proven) => !self.has_end(ledger, proven).await,
-                    None => false,
-                };
-                self.history.set_end_missed(ledger, is_missed);
-                match proven {
-                    Some(_) => gone.lock().insert(ledger),
-                    None => gone.lock().remove(&ledger),
-                };
             }
-            sleep(LOOK_EVERY).await;
+            sleep(LOOK_ENDS_EVERY).await;
         }
+    }
+
+    /// When `ledger` was first found to have stopped at the `proven` height, which may be `now`.
+    async fn end_of(&self, ledger: LedgerId, proven: Height, now: Stamp) -> Stamp {
+        let find = move |writer: &mut Writer| match writer.history().ended_by(ledger, proven)? {
+            Some(end) => Ok(end),
+            None => writer.store_end(ledger, proven, now).map(|()| now),
+        };
+        self.writer.run(find).await.unwrap_or_else(|error| {
+            tracing::error!(%ledger, %error, "the history cannot store when a ledger stopped");
+            now
+        })
     }
 }
 

@@ -196,6 +196,13 @@ impl Keeper {
                 Err(error) => return Err(error),
             }
         }
+        if outlines.is_empty()
+            && summaries.position() == blocks.through
+            && let Some(restore) = restores.last()
+        {
+            let age = ledger.overview().await?.at.stamp.since(restore.stamp);
+            outlines.extend(Outline::of_dropped(blocks, age));
+        }
         Ok(Some(outlines))
     }
 

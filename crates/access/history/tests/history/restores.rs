@@ -163,3 +163,20 @@ fn a_statement_takes_back_a_lost_entry_that_stands_in_a_gap() {
     let statement = text(writer.history().statement(ADA, Period::default(), None)).unwrap();
     assert!(statement.contains(",9,not_recorded,,,,,,,1,-1\n"), "{statement}");
 }
+
+#[test]
+fn records_that_start_just_after_an_old_restore_are_not_taken_to_start_at_its_snapshot() {
+    let trade = || vec![fill(ADA, "0", "1", "-1")];
+    for (age, gaps) in
+        [(Span::seconds(5), vec![]), (Span::hours(5), vec![Blocks { after: 0, through: 4 }])]
+    {
+        let (_folder, mut writer) = open();
+        writer.store(&[in_term(1, 0, 1, trade()), in_term(2, 1, 4, trade())]).unwrap();
+        let restores = [restore(4, 50)];
+        let in_doubt = writer.history().in_doubt(LedgerId::VENUE, &restores);
+        let outlines = Vec::from_iter(Outline::of_dropped(in_doubt, age));
+        writer.rewind(LedgerId::VENUE, &restores, &outlines).unwrap();
+        writer.store(&[in_term(3, 4, 5, vec![])]).unwrap();
+        assert_eq!(writer.history().coverage(LedgerId::VENUE).gaps, gaps);
+    }
+}

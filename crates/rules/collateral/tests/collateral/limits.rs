@@ -143,6 +143,19 @@ fn a_hundredth_of_a_unit_pays_for_a_hundred_commands_an_hour() {
     assert_eq!(accepted(&mut world, &bob, extensions()), 101);
 }
 
+/// An open bug: `journal/bugs/cheap-to-fill-a-history.md`.
+#[test]
+#[should_panic(expected = "one unit buys megabytes of history")]
+fn one_unit_buys_under_a_thousand_commands_an_hour() {
+    let (mut world, bob) = (World::new(), stranger(0));
+    world.ask(transfer(&bob, Amount::whole(1))).unwrap();
+    let lock = Action::Lock { asset: USD, amount: Amount::whole(1), life: Span::hours(2) };
+    let Ok(Done::Lien { lien }) = world.home.run(&bob, lock) else { panic!() };
+    let extensions =
+        (1..=1_000).map(|it| Action::Extend { lien: lien.id, life: Span::seconds(7_200 + it) });
+    assert!(accepted(&mut world, &bob, extensions) < 1_000, "one unit buys megabytes of history");
+}
+
 #[test]
 fn releases_at_the_venue_use_up_the_allowance_too() {
     let (mut world, bob) = (World::new(), stranger(0));

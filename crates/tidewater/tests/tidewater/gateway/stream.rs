@@ -236,7 +236,39 @@ async fn strangers_who_ask_for_proofs_that_never_come_leave_room_for_a_relay_tha
 }
 
 #[tokio::test]
-async fn one_address_that_has_filled_a_gateway_makes_way_for_another() {
+async fn so_do_strangers_who_ask_again_each_time_that_they_are_refused() {
+    let (rig, _) = open().await;
+    let (alice, lien) = rig.margined("alice", 100).await;
+    alice.release(lien, None).await.unwrap();
+    becomes(Amount::whole(100), || free(&alice)).await;
+    let lane = Message::Drop { lien, amount: Amount::ZERO }.lane();
+    let call = move |id, from| {
+        encode(&Call { id, request: Request::Proofs { destination: SALTMARSH, lane, from } })
+    };
+    let (mut strangers, never) = (tokio::task::JoinSet::new(), Cursor { epoch: 77, applied: 0 });
+    for _ in 0..300 {
+        let (mut reader, mut writer) = raw(&rig).await;
+        (1..=4).for_each(|id| writer.queue(&call(id, never)));
+        writer.flush().await.unwrap();
+        strangers.spawn(async move {
+            while let Ok(Some(frame)) = reader.next().await {
+                let Answer { id, .. } = decode(&frame).unwrap();
+                _ = writer.send(&call(id, never)).await;
+            }
+        });
+    }
+    let is_served = async || {
+        let (mut reader, mut writer) = raw(&rig).await;
+        writer.send(&call(1, Cursor::default())).await.unwrap();
+        matches!(read(&mut reader).await.response, Response::Proof(proof) if proof.run.start == 0)
+    };
+    becomes(true, is_served).await;
+    drop(strangers);
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn one_address_that_has_filled_a_gateway_leaves_room_for_another() {
     use tokio::io::AsyncReadExt;
 
     let host = host::Host::real();
@@ -258,12 +290,13 @@ async fn one_address_that_has_filled_a_gateway_makes_way_for_another() {
     };
     let mut flood = vec![];
     for _ in 0..8 {
-        flood.push(connect("127.0.0.1:0").await.unwrap());
+        flood.extend(connect("127.0.0.1:0").await);
     }
     let relay = connect("127.0.0.2:0").await;
     assert!(relay.is_some(), "the relay was shut out");
-    assert!(flood[7].read_u8().await.is_err());
-    assert!(connect("127.0.0.1:0").await.is_none());
+    assert_eq!(flood.len(), 7);
+    let is_open = |it: &tokio::net::TcpStream| it.try_read(&mut [0]).is_err();
+    assert!(flood.iter().all(is_open), "an open connection was ended");
 }
 
 #[tokio::test]

@@ -267,34 +267,53 @@ async fn a_venue_restored_from_before_a_ledger_joined_gets_its_liens_and_seizure
 }
 
 #[tokio::test]
-async fn only_a_history_that_saw_a_retired_ledger_fall_silent_has_no_gap_at_its_end() {
+async fn a_history_has_a_gap_at_a_retired_ledgers_end_only_if_the_venue_has_proof_of_more() {
     let rig = Rig::start().await;
     let web = start_gateway(&rig).await;
-    // Its state, whether it has ever had a block, and how many gaps the status and a list name.
-    let history = async || {
-        let status = web.peek("/v1/status").await["history"][1].take();
-        let page = web.peek(&format!("/v1/accounts/{}/history", Key::FUND)).await;
-        let gaps = [&status, &page["coverage"][1]].map(|it| it["gaps"].as_array().map(Vec::len));
-        (status["state"] == "current", status["through"] != 0, gaps)
-    };
-    becomes((true, true, [Some(0); 2]), history).await;
-    rig.cluster.kill_all((0..5).map(|seat| replica(SALTMARSH, seat)));
-    becomes(true, async || web.peek("/v1/status").await["history"][1]["error"].is_string()).await;
     rig.operate(VENUE, Operation::RetireLedger { ledger: SALTMARSH }).await.unwrap();
-    becomes((true, true, [Some(0); 2]), history).await;
+    let status = async || web.peek("/v1/status").await["history"][1].take();
+    let store_newest = async || {
+        let newest = rig.ledger(SALTMARSH).overview().await.unwrap().at;
+        becomes(true, async || status().await["through"].as_u64() >= Some(newest.number)).await;
+        newest
+    };
+    store_newest().await;
+    rig.cluster.stop([GATEWAY]).await;
+    let (folder, early) = (rig.site().data(GATEWAY), rig.shell.path().join("early"));
+    run(&rig.shell, &format!("cp -r {} early", text(&folder)), &[]).await;
+    start_gateway(&rig).await;
+    let later = rig.ledger(SALTMARSH).overview().await.unwrap().at.height;
+    becomes(true, async || rig.link().await.bound.unwrap().proven > later).await;
+    rig.cluster.kill(RELAY);
+    store_newest().await;
+    rig.cluster.stop([GATEWAY]).await;
+    rig.cluster.kill_all((0..5).map(|seat| replica(SALTMARSH, seat)));
 
-    for (is_new, expected) in
-        [(false, (true, true, [Some(0); 2])), (true, (true, false, [Some(1); 2]))]
-    {
+    // How many gaps the status names, and a list from that time on.
+    let gaps = async |from: Stamp| {
+        let route = format!("/v1/accounts/{}/history?from={}", Key::FUND, from.0);
+        [status().await, web.peek(&route).await["coverage"][1].take()]
+            .map(|it| it["gaps"].as_array().unwrap().len())
+    };
+    let restart = async || {
         rig.cluster.stop([GATEWAY]).await;
-        if is_new {
-            fs::remove_dir_all(rig.site().data(GATEWAY)).unwrap();
-        }
         start_gateway(&rig).await;
         // It is never current before it knows.
-        becomes(true, async || history().await.0).await;
-        assert_eq!(history().await, expected);
-    }
+        becomes(true, async || status().await["state"] == "current").await;
+    };
+    restart().await;
+    assert_eq!(gaps(Stamp(0)).await, [0, 0]);
+
+    rig.cluster.stop([GATEWAY]).await;
+    fs::remove_dir_all(&folder).unwrap();
+    run(&rig.shell, &format!("mv {} {}", text(&early), text(&folder)), &[]).await;
+    restart().await;
+    assert_eq!(gaps(Stamp(0)).await, [1, 1]);
+    let now = async || rig.client.venue().overview().await.unwrap().at.stamp.after(Span(1));
+    becomes([1, 0], async || gaps(now().await).await).await;
+    let after_the_end = now().await;
+    restart().await;
+    becomes([1, 0], || gaps(after_the_end)).await;
 }
 
 #[tokio::test]

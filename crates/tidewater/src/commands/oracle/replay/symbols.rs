@@ -1,5 +1,7 @@
 //! Finds a file that mixes several markets' rows, where one market's are wanted.
 
+use std::cmp::Ordering;
+
 use clap::ValueEnum;
 use csv::StringRecord;
 
@@ -38,7 +40,7 @@ const HARMLESS_HEADINGS: [&str; 9] = [
     "comment",
 ];
 /// Parts of the headings of quantities. Whole numbers under any other heading may number markets.
-const QUANTITY_HEADINGS: [&str; 26] = [
+const QUANTITY_HEADINGS: [&str; 30] = [
     "open",
     "high",
     "low",
@@ -65,6 +67,10 @@ const QUANTITY_HEADINGS: [&str; 26] = [
     "time",
     "date",
     "unix",
+    "confirm",
+    "split",
+    "dividend",
+    "interest",
 ];
 /// The same as single letters: a bar's prices, its volume and its number of trades.
 const QUANTITY_LETTERS: [&str; 6] = ["o", "h", "l", "c", "v", "n"];
@@ -84,9 +90,38 @@ struct Column {
     is_harmless: bool,
     /// Whether nothing says what it is, and all its cells have been whole numbers.
     may_number_markets: bool,
+    steps: Steps,
     last: String,
     /// The latest two different cells.
     change: Option<(String, String)>,
+}
+
+/// How a column's whole numbers move from row to row.
+#[derive(Clone, Default)]
+struct Steps {
+    last: Option<u128>,
+    rises: u64,
+    falls: u64,
+    repeats: u64,
+    longest: u128,
+}
+
+impl Steps {
+    fn add(&mut self, number: u128) {
+        let Some(last) = self.last.replace(number) else { return };
+        self.longest = self.longest.max(last.abs_diff(number));
+        match number.cmp(&last) {
+            Ordering::Greater => self.rises += 1,
+            Ordering::Less => self.falls += 1,
+            Ordering::Equal => self.repeats += 1,
+        }
+    }
+
+    /// Whether they count rows or trades. A market's number would come again. A lone step must be of one.
+    fn is_counter(&self) -> bool {
+        let never_returns = self.repeats == 0 && self.rises.min(self.falls) == 0;
+        never_returns && (self.rises + self.falls > 1 || self.longest == 1)
+    }
 }
 
 /// Whether a cell could be a market's name, such as `Ether`, `1INCH` or `^GSPC`, but not `1.2K` or a date.
@@ -102,20 +137,22 @@ fn is_name(cell: &str) -> bool {
 
 impl Symbols {
     pub fn new(market: &str, first: &StringRecord, layout: &Layout) -> Self {
+        // Then the file is a table, in which the other markets have columns too.
+        let has_own_column =
+            layout.prices.iter().any(|(place, _)| plain(&first[*place]) == plain(market));
         let column = |(place, heading)| {
             let heading = plain(heading);
             let is_harmless = HARMLESS_HEADINGS.contains(&&*heading);
+            let is_id = heading.ends_with("id") && !heading.ends_with("bid");
             let is_quantity = QUANTITY_LETTERS.contains(&&*heading)
-                || QUANTITY_HEADINGS.iter().any(|part| heading.contains(part));
-            // Spreadsheets and data frames number their rows in a first column with no heading.
-            let numbers_rows = place == 0 && heading.is_empty();
+                || QUANTITY_HEADINGS.iter().any(|part| heading.contains(part)) && !is_id;
             let mut stems = ENDINGS.iter().filter_map(|ending| heading.strip_suffix(ending));
             Column {
                 has_symbols: stems.any(|it| HEADINGS.contains(&it)),
                 is_harmless,
                 may_number_markets: !(is_harmless
                     || is_quantity
-                    || numbers_rows
+                    || has_own_column
                     || layout.explains(place)),
                 ..Column::default()
             }
@@ -131,7 +168,10 @@ impl Symbols {
             let names_market =
                 start.eq_ignore_ascii_case(&self.market) || cell.contains(&self.market);
             column.has_symbols |= names_market && !cell.contains(' ');
-            column.may_number_markets &= cell.bytes().all(|it| it.is_ascii_digit());
+            match cell.parse() {
+                Ok(number) => column.steps.add(number),
+                Err(_) => column.may_number_markets = false,
+            }
             if !column.last.eq_ignore_ascii_case(cell) {
                 let last = std::mem::replace(&mut column.last, cell.to_owned());
                 column.has_symbols |= !column.is_harmless && is_name(cell) && is_name(&last);
@@ -149,7 +189,9 @@ impl Symbols {
 
     /// Call this after the last row, since any cell may show that a column holds no ids.
     pub fn require_none_numbered(&self) -> Result<(), String> {
-        let mut unknown = (1..).zip(&self.columns).filter(|(_, it)| it.may_number_markets);
+        let mut unknown = (1..)
+            .zip(&self.columns)
+            .filter(|(_, it)| it.may_number_markets && !it.steps.is_counter());
         match unknown.find_map(|(number, it)| Some((number, it.change.as_ref()?))) {
             Some((number, (one, other))) => Err(format!(
                 "column {number} has both {one} and {other}, which may number two markets; keep only \

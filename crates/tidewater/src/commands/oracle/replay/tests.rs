@@ -22,6 +22,7 @@ fn files_as_people_save_them_read_like_the_clean_one() {
         "time\tBTC\t\n2025-10-10 20:30:00\t116955\t\n2025-10-10T20:31:00Z\t116896.5\t\n",
         "time;price\n13.10.2025 20:30;116.955\n13.10.2025 20:31;116.896,50\n",
         "time,price\n0,116955\n60,116896.5\n",
+        "time,BTC,ETH\n0,116955,4010\n60,116896.5,4017\n",
     ] {
         assert_eq!(read(text, &btc()).as_deref(), Ok(CLEAN), "{text:?}");
     }
@@ -141,6 +142,9 @@ fn words_that_name_no_market_may_change() {
         ("Number of trades", ["1027", "1839"]),
         ("RSI", ["50", "51.5"]),
         ("wer", ["1027", "1027"]),
+        ("id", ["501", "502"]),
+        ("Unnamed: 0", ["0", "1"]),
+        ("Stock Splits", ["0", "4"]),
         ("closed", ["\"Oct 10, 2025\"", "\"Oct 11, 2025\""]),
     ] {
         let text =
@@ -154,6 +158,7 @@ fn a_file_that_names_two_markets_by_number_under_an_unknown_heading_is_refused()
     let column = Format { column: Some("3".into()), ..btc() };
     for (text, format) in [
         ("time,wer,price\n1,1027,90\n2,1839,80\n", &btc()),
+        ("time,coinmarketcap_id,price\n1,1027,90\n2,1839,80\n", &btc()),
         ("time,id,close,volume\n1,1027,90,5\n2,1027,91,6\n3,1839,80,7\n", &btc()),
         ("1760128200,1027,90\n1760128260,1839,80\n", &column),
     ] {
