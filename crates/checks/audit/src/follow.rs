@@ -57,7 +57,7 @@ pub enum Start {
     After(BlockInfo),
     /// At its present state.
     Now,
-    /// Nowhere: an earlier audit found it retired and switched off.
+    /// At its present state, if it runs again. An earlier audit found it retired and switched off.
     Gone,
     /// It is not asked for anything.
     Never,
@@ -72,7 +72,7 @@ pub async fn follow(
     sink: Sender<Observation>,
     stop: impl Future<Output = ()>,
 ) -> Result<()> {
-    let mut starts = starts.to_vec();
+    let (mut starts, mut gone) = (starts.to_vec(), vec![]);
     if starts[LedgerId::VENUE.index()] != Start::Never {
         let venue = client.venue().overview().await?;
         require_every_ledger(client, &venue)?;
@@ -80,9 +80,11 @@ pub async fn follow(
             **start != Start::Never && venue.value.has_retired(it.id())
         };
         for (ledger, start) in client.ledgers().iter().zip(&mut starts).filter(retired) {
-            if *start == Start::Gone || ledger.overview().await.is_err() {
+            let is_still_off = *start == Start::Gone && ledger.is_switched_off().await;
+            if is_still_off || ledger.overview().await.is_err() {
                 *start = Start::Never;
-                _ = sink.send(Observation::Gone { ledger: ledger.id() }).await;
+                gone.push(ledger.id());
+                go_on_without(ledger, &sink).await;
             }
         }
     }
@@ -91,13 +93,20 @@ pub async fn follow(
         Progress::start(ledger, *start, &sink).await.map(|progress| (ledger.id(), progress))
     };
     let progress = try_join_all(starts.map(start)).await?.into_iter().collect();
-    let mut follower = Follower { host, client, sink, progress, retired: vec![], stopped: false };
+    let mut follower =
+        Follower { host, client, sink, progress, retired: vec![], gone, stopped: false };
     let mut stop = pin!(stop.fuse());
     while let Some(interruption) = follower.keep_up(&mut stop).await? {
         follower.go_on_after(interruption).await?;
     }
     follower.read_views().await?;
     follower.complete().await
+}
+
+async fn go_on_without(ledger: &Ledger, sink: &Sender<Observation>) {
+    let name = ledger.name();
+    tracing::warn!("{name} is retired and switched off, so the audit goes on without it");
+    _ = sink.send(Observation::Gone { ledger: ledger.id() }).await;
 }
 
 fn require_every_ledger(client: &Client, overview: &Overview) -> Result<()> {
@@ -125,14 +134,18 @@ struct Follower<'a> {
     progress: BTreeMap<LedgerId, Progress>,
     /// The ledgers that the venue has retired, as it last said.
     retired: Vec<LedgerId>,
+    /// Those of them that are not followed, until they answer again.
+    gone: Vec<LedgerId>,
     stopped: bool,
 }
 
-/// Why a ledger's records do not go on.
+/// Why the records that are being read do not go on.
 enum Interruption {
     Restored(LedgerId),
     /// It is retired, and has been switched off.
     Gone(LedgerId),
+    /// It was gone, and answers again.
+    Back(LedgerId),
 }
 
 /// How far one ledger has been read.
@@ -169,7 +182,6 @@ async fn last_before_records(
     let last = match start {
         Start::Founding => BlockInfo::default(),
         Start::After(last) => last,
-        // A ledger that was gone is followed again if a restore has undone its retirement.
         Start::Now | Start::Gone | Start::Never => return Ok(None),
     };
     let is_restored_since = overview.value.restores.iter().any(|it| last.stamp < it.stamp);
@@ -235,23 +247,24 @@ impl<'a> Follower<'a> {
 
     async fn go_on_after(&mut self, interruption: Interruption) -> Result<()> {
         match interruption {
-            Interruption::Restored(id) => {
-                let ledger = &self.client.ledgers()[id.index()];
-                tracing::warn!(
-                    "{} was restored, so the audit goes on from its state",
-                    ledger.name()
-                );
-                self.progress.insert(id, Progress::start(ledger, Start::Now, &self.sink).await?);
+            Interruption::Restored(id) => self.take_up(id, "was restored").await?,
+            Interruption::Back(id) => {
+                self.gone.retain(|it| *it != id);
+                self.take_up(id, "runs again").await?
             }
-            Interruption::Gone(ledger) => {
-                let name = self.client.ledgers()[ledger.index()].name();
-                tracing::warn!(
-                    "{name} is retired and switched off, so the audit goes on without it"
-                );
-                self.progress.remove(&ledger);
-                self.send(Observation::Gone { ledger }).await;
+            Interruption::Gone(id) => {
+                self.progress.remove(&id);
+                self.gone.push(id);
+                go_on_without(&self.client.ledgers()[id.index()], &self.sink).await;
             }
         }
+        Ok(())
+    }
+
+    async fn take_up(&mut self, id: LedgerId, why: &str) -> Result<()> {
+        let ledger = &self.client.ledgers()[id.index()];
+        tracing::warn!("{} {why}, so the audit goes on from its state", ledger.name());
+        self.progress.insert(id, Progress::start(ledger, Start::Now, &self.sink).await?);
         Ok(())
     }
 
@@ -267,7 +280,9 @@ impl<'a> Follower<'a> {
                 .map(move |_| records(ledger.id(), ledger.records(after)).boxed())
         });
         let mut readers = stream::select_all(readers);
-        let mut heads = stream::select_all(ledgers.iter().map(|ledger| heads(ledger).boxed()));
+        let gone = self.gone.iter().map(|id| &self.client.ledgers()[id.index()]);
+        let watched = ledgers.iter().copied().chain(gone);
+        let mut heads = stream::select_all(watched.map(|ledger| heads(ledger).boxed()));
         // They tie one ledger to another, so an audit of one alone sends none.
         let probes_max = if ledgers.len() > 1 { usize::MAX } else { 0 };
         let mut probes = pin!(probes(self.host, self.client).take(probes_max));
@@ -323,11 +338,12 @@ impl<'a> Follower<'a> {
         }
     }
 
-    /// Sees from a ledger's `head` whether it was restored or is gone. An audit that is still
+    /// Sees from a ledger's `head` whether it was restored, is gone or is back. An audit that is still
     /// following waits through an outage, and one that is only finishing does not.
     fn watch(&mut self, id: LedgerId, head: Option<Overview>) -> Result<Option<Interruption>> {
         head.iter().try_for_each(|head| require_every_ledger(self.client, head))?;
         match &head {
+            _ if self.gone.contains(&id) => return Ok(head.map(|_| Interruption::Back(id))),
             Some(At { value, .. }) if id == LedgerId::VENUE => {
                 self.retired =
                     value.links.iter().filter(|it| it.retired).map(|it| it.peer).collect()

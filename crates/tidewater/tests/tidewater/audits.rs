@@ -1,13 +1,18 @@
 //! `tidewater audit`, on a live cluster and on saved records.
 
 use std::fs;
+use std::process::Stdio;
 
 use audit::Observation;
 use audit::saved::{Reader, Writer};
+use cluster::Process;
+use rustix::process::Signal;
+use serde_json::json;
 use wire::*;
 
 use crate::harness::*;
 use crate::operating::disasters::{back_up, destroy_disks, restore_and_start};
+use crate::shell::signal;
 
 /// The saved record, with one micro-dollar added to the cash of each fill.
 fn doctored(saved: &[u8]) -> Vec<u8> {
@@ -37,10 +42,7 @@ async fn a_live_audit_is_saved_and_gives_the_same_report_again() {
     let (shell, file) = (&rig.shell, |name| rig.shell.path().join(name));
 
     let live = shell.json("audit --save today").await;
-    assert_eq!(
-        (&live["violations"], &live["coverage"]["fills"]),
-        (&serde_json::json!([]), &2.into())
-    );
+    assert_eq!((&live["violations"], &live["coverage"]["fills"]), (&json!([]), &2.into()));
     assert_eq!(shell.json("audit today").await, live);
     assert!(shell.text("audit today").await.ends_with("The audit is clean."));
 
@@ -67,18 +69,49 @@ async fn an_audit_starts_from_the_state_that_three_replicas_give() {
     let ((buyer, _), (seller, _)) =
         (rig.margined("buyer", 500).await, rig.margined("seller", 500).await);
     trade(&buyer, &seller, limit(Side::Buy, 10, 100)).await;
-    rig.cluster.kill_all([3, 4].map(|seat| cluster::Process::Replica(SALTMARSH, ReplicaId(seat))));
+    rig.cluster.kill_all([3, 4].map(|seat| Process::Replica(SALTMARSH, ReplicaId(seat))));
 
     let first = rig.shell.json("audit --from-now --state state").await;
-    let ledgers = rig.client.ledgers().len();
+    let ledgers = rig.client.ledgers().len() - first["gone"].as_array().unwrap().len();
     assert_eq!(
         (first["states"].as_array().unwrap().len(), &first["coverage"]["fills"]),
         (ledgers, &0.into())
     );
     trade(&seller, &buyer, limit(Side::Buy, 4, 100)).await;
     let next = rig.shell.json("audit --state state").await;
-    assert_eq!((&next["states"], &next["coverage"]["fills"]), (&serde_json::json!([]), &2.into()));
+    assert_eq!((&next["states"], &next["coverage"]["fills"]), (&json!([]), &2.into()));
     rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_retired_ledger_that_runs_again_is_audited_again() {
+    let mut rig = Rig::start().await;
+    assert!(rig.verdict().await.is_clean());
+    let shell = &rig.shell;
+    let ann = rig.funded("ann", 10).await;
+    rig.operate(VENUE, Operation::RetireLedger { ledger: SALTMARSH }).await.unwrap();
+    let replicas = [0, 1, 2, 3, 4].map(|seat| Process::Replica(SALTMARSH, ReplicaId(seat)));
+    rig.cluster.kill_all(replicas);
+    assert_eq!(shell.json("audit --state state").await["gone"], json!(["saltmarsh"]));
+
+    let (log, followed) = (shell.path().join("log"), shell.path().join("followed"));
+    fs::copy(shell.path().join("state"), &followed).unwrap();
+    let mut following = shell.command("audit --follow --state followed --json");
+    following.stdout(Stdio::piped()).stderr(fs::File::create(&log).unwrap());
+    let following = following.spawn().unwrap();
+    let has_logged = async |words| fs::read_to_string(&log).unwrap().contains(words);
+    becomes(true, || has_logged("goes on without it")).await;
+    replicas.into_iter().for_each(|it| rig.cluster.start(it).unwrap());
+    becomes(true, || has_logged("saltmarsh runs again")).await;
+    ann.transfer(SALT, ann.key(), Amount(1)).await.unwrap();
+    signal(&following, Signal::INT);
+    let followed = following.wait_with_output().await.unwrap();
+    assert!(followed.status.success(), "{}", fs::read_to_string(&log).unwrap());
+    let followed = serde_json::from_slice(&followed.stdout).unwrap();
+    for report in [followed, shell.json("audit --state state").await] {
+        assert_eq!(report["gone"], json!([]));
+        assert_eq!(report["states"][0]["ledger"], "saltmarsh");
+    }
 }
 
 /// The second restore keeps a block with the number that the audit has reached, and it is another block.

@@ -84,9 +84,10 @@ impl Auditor {
         if page.is_empty() {
             ledger.importing = None;
             out.report.states.push(out.place(id, at.number));
+            let name = out.name(id);
+            out.report.gone.retain(|gone| *gone != name);
             if let Some(money) = &mut self.money {
                 money.finish_import(id);
-                let name = out.name(id);
                 out.report.partial.retain(|partial| *partial != name);
             }
             return self.advance();
