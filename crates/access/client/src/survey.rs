@@ -91,7 +91,7 @@ pub fn is_stuck(link: &LinkView, protocol: &Protocol) -> bool {
 
 impl LinkState {
     /// From what each end says, if its ledger answered. A retired ledger's troubles count until it
-    /// [has left](LinkView::has_left).
+    /// [has left](LinkView::has_left), and its link is not [unsettled](LinkView::is_unsettled).
     pub fn of(
         at_venue: Option<&LinkView>,
         at_home: Option<&LinkView>,
@@ -101,7 +101,7 @@ impl LinkState {
         let any_end =
             |holds: &dyn Fn(&LinkView) -> bool| at_venue.into_iter().chain(at_home).any(holds);
         match at_venue {
-            _ if has_left => Self::Retired,
+            Some(link) if has_left && !link.is_unsettled() => Self::Retired,
             _ if any_end(&|link| link.frozen.is_some()) => Self::Frozen,
             None => Self::Unknown,
             Some(link) if link.restating => Self::Stale,

@@ -28,6 +28,7 @@ pub(super) fn check(facts: &Facts, home: LedgerId) -> Vec<Finding> {
     };
     let state =
         match LinkState::of(ends.at_venue, ends.at_home, facts.has_left(home), &ends.protocol) {
+            LinkState::Frozen | LinkState::Stale if facts.has_left(home) => Some(ends.abandoned()),
             LinkState::Frozen => Some(ends.frozen()),
             LinkState::Stale | LinkState::Unknown if facts.only.is_some() => ends.alone(),
             LinkState::Stale => ends.stale(),
@@ -66,6 +67,19 @@ impl Ends<'_> {
             ),
             format!(
                 "read `tidewater operator evidence {home}`, then have both parties follow {REPAIR}"
+            ),
+        )
+    }
+
+    /// A repair needs both ledgers, and one that has left may be off for good.
+    fn abandoned(&self) -> Finding {
+        let home = self.home;
+        Finding::error(
+            "link_frozen",
+            format!("{home} is retired, and the venue still waits for its link to be repaired"),
+            format!(
+                "if {home} is off for good, have the venue's operators propose `suspend-link \
+                 {home}`. Otherwise follow {REPAIR}"
             ),
         )
     }

@@ -261,6 +261,19 @@ fn a_retired_ledgers_link_matters_until_nothing_is_left_there() {
 }
 
 #[test]
+fn a_gone_ledgers_link_is_named_while_it_keeps_a_restored_venue_paused() {
+    let freeze = |cause| Some(Freeze { cause, evidence: None });
+    for frozen in [freeze(FreezeCause::Restored), freeze(FreezeCause::PastLimit), None] {
+        let mut facts = healthy();
+        stop(&mut facts, 5);
+        let link = &mut view(&mut facts, 0).links[0];
+        (link.retired, link.restating, link.frozen) = (true, frozen.is_none(), frozen);
+        let fixes = Vec::from_iter(facts.diagnose().into_iter().map(|it| it.fix));
+        assert!(matches!(&fixes[..], [fix] if fix.contains("`suspend-link ledger1`")), "{fixes:?}");
+    }
+}
+
+#[test]
 fn a_link_that_is_silent_after_a_restore_needs_no_key() {
     let mut venue = healthy().ledgers.remove(0);
     assert_eq!(venue.signing_links().count(), 1);

@@ -117,6 +117,13 @@ impl LinkView {
         self.retired && self.left_on_peer(risk, listings).is_empty()
     }
 
+    /// At the venue: whether a restore or a repair has left the link unfinished. A restored venue
+    /// stays paused for such a link, even if the peer has left.
+    pub fn is_unsettled(&self) -> bool {
+        let cause = self.frozen.as_ref().map(|it| it.cause);
+        self.restating || matches!(cause, Some(FreezeCause::Restored | FreezeCause::PastLimit))
+    }
+
     /// How long the oldest unacknowledged message has waited.
     pub fn oldest_age(&self) -> Span {
         self.outbound.iter().filter_map(|lane| lane.oldest_age).max().unwrap_or(Span(0))

@@ -267,6 +267,24 @@ async fn a_venue_restored_from_before_a_ledger_joined_gets_its_liens_and_seizure
 }
 
 #[tokio::test]
+async fn a_restored_venue_is_unhealthy_until_a_gone_ledgers_link_is_suspended() {
+    let mut rig = Rig::start().await;
+    assert!(rig.verdict().await.is_clean());
+    let (rig, shell) = (&rig, &rig.shell);
+    rig.operate(VENUE, Operation::RetireLedger { ledger: SALTMARSH }).await.unwrap();
+    rig.cluster.kill_all((0..5).map(|seat| replica(SALTMARSH, seat)));
+    back_up(rig, VENUE).await;
+    destroy_disks(rig, VENUE);
+    restore_and_start(rig, VENUE).await;
+    let printed = async |line| String::from_utf8(shell.run(line).await.stdout).unwrap();
+    becomes(true, async || printed("doctor").await.contains("`suspend-link saltmarsh`")).await;
+    shell.fails("status", 1, "unhealthy").await;
+    rig.operate(VENUE, Operation::SuspendLink { peer: SALTMARSH }).await.unwrap();
+    becomes(true, async || shell.run("status").await.status.success()).await;
+    assert_eq!(rig.client.venue().risk().await.unwrap().value.pause, None);
+}
+
+#[tokio::test]
 async fn a_history_has_a_gap_at_a_retired_ledgers_end_only_if_the_venue_has_proof_of_more() {
     let rig = Rig::start().await;
     let web = start_gateway(&rig).await;
