@@ -76,19 +76,23 @@ impl End {
         self.link.own_epoch.max(self.link.peer_epoch)
     }
 
-    /// Whether it has run its half of a repair to these keys, and `peer` still can.
+    /// Whether it has run its half of a repair to these keys, and `peer` still can. Keys that it
+    /// has been handed over to since are not those of that half.
     fn awaits(&self, peer: &Self, own_keys: KeySet, peer_keys: KeySet) -> bool {
         (self.link.own_keys, self.link.peer_keys) == (own_keys, peer_keys)
             && self.link.frozen.is_none()
+            && self.link.own_epoch == self.link.lane_epoch
             && self.link.lane_epoch > peer.last_epoch()
     }
 
-    fn require_new(&self, keys: &KeySet) -> Result<()> {
-        let used = keys.0.iter().position(|key| self.link.own_keys.0.contains(key));
-        let Some(seat) = used.filter(|_| self.link.shared_keys(&self.view.links) != Some(*keys))
-        else {
-            return Ok(());
+    /// Refuses own `keys` that either end would refuse, because it has them in force already.
+    fn require_new(&self, peer: &Self, keys: &KeySet) -> Result<()> {
+        let used = |(end, in_force): (&Self, KeySet)| {
+            let seat = keys.0.iter().position(|key| in_force.0.contains(key));
+            seat.filter(|_| end.link.shared_keys(&end.view.links) != Some(*keys))
         };
+        let ends = [(self, self.link.own_keys), (peer, peer.link.peer_keys)];
+        let Some(seat) = ends.into_iter().find_map(used) else { return Ok(()) };
         let (name, how) = (self.ledger.name(), "`tidewater operator new-link-key` makes one");
         Err(Error::invalid(format!(
             "{name} replica {seat} needs a card with a new link key; {how}"
@@ -118,8 +122,8 @@ pub async fn plan(
     } else if home.awaits(venue, home_keys, venue_keys) {
         home.link.lane_epoch
     } else {
-        venue.require_new(&venue_keys)?;
-        home.require_new(&home_keys)?;
+        venue.require_new(home, &venue_keys)?;
+        home.require_new(venue, &home_keys)?;
         // Version 2 takes the very next epoch, which another link's repair could use up on this one.
         let may_be_rotated = venue.link.frozen.is_none() && venue.view.links.len() > 1;
         let cause = format_args!(

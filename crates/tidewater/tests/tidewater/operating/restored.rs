@@ -232,3 +232,35 @@ async fn a_half_or_a_term_is_refused_by_a_ledger_that_it_is_not_for() {
         tokio::time::sleep(std::time::Duration::from_millis(100)).await;
     }
 }
+
+#[tokio::test]
+async fn a_link_that_was_rotated_since_the_venues_half_is_planned_anew() {
+    let rig = Rig::with(|plan| plan.collateral_ledgers = 2).await;
+    let shell = &rig.shell;
+    let cards = async |ledger, name: &str| {
+        let card = format!(r#"tidewater operator new-link-key --keys "$KEYS" --out {name}-$SEAT"#);
+        for seat in 0..5 {
+            run(shell, &card, &machine(&rig, ledger, seat)).await;
+        }
+    };
+    let plan = async |home, cards| {
+        let plan = format!("rm -rf plan; tidewater operator plan-repair {home} {cards} --out plan");
+        attempt(shell, &plan, &[]).await
+    };
+    let ferrow = LedgerId(2);
+    for (ledger, name) in [(VENUE, "v1"), (VENUE, "v2"), (SALTMARSH, "s"), (ferrow, "f1")] {
+        cards(ledger, name).await;
+    }
+    for (home, cards) in [("ferrow", "v1-? f1-?"), ("saltmarsh", "v2-? s-?")] {
+        plan(home, cards).await.unwrap();
+        change(&rig, VENUE, "repair-link plan/tidewater.json").await;
+    }
+    let refusal = plan("ferrow", "v2-? f1-?").await.expect_err("the venue cannot run that plan");
+    assert!(refusal.contains("ferrow replica 0 needs a card with a new link key"), "{refusal}");
+    cards(ferrow, "f2").await;
+    plan("ferrow", "v2-? f2-?").await.unwrap();
+    change(&rig, ferrow, "repair-link plan/ferrow.json").await;
+    change(&rig, VENUE, "repair-link plan/tidewater.json").await;
+    let link = async || rig.client.venue().overview().await.unwrap().value.links.remove(1);
+    becomes(true, async || link().await.bound.is_some_and(|it| it.fresh)).await;
+}
