@@ -19,6 +19,8 @@ from tidewater import Client, Refused, SecretKey, TidewaterError
 
 ROOT = Path(__file__).parents[2]
 PROGRAM = os.environ.get("TIDEWATER_PROGRAM", ROOT / "target/debug/tidewater")
+#: Whether clusters also have an added ledger, a gone one and a delisted market.
+AGED = "TIDEWATER_AGED" in os.environ
 STALE = re.compile("link_stale|prices_stale")
 #: How often one test may repeat calls that were refused as stale. With their gaps, that is as long
 #: as one call may take.
@@ -59,20 +61,25 @@ def pytest_terminal_summary(terminalreporter):
         terminalreporter.write_line(f"{retries} retries of stale refusals in {test}")
 
 
+def trading(listings):
+    return [it for it in listings.markets if it.status != "delisted"]
+
+
+def age(folder, founding):
+    """The process that runs the added ledger, until its input is closed."""
+    command = [ROOT / "scripts/age-cluster", PROGRAM, folder, *founding]
+    script = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    assert script.stdout.readline() == "ready\n"
+    return script
+
+
 class Cluster:
     def __init__(self, folder):
         self.folder, self.clients = folder, []
         self.marks = {}
-        arguments = [
-            "up",
-            "--json",
-            "--data",
-            folder,
-            "--no-oracle",
-            "--no-maker",
-            "--ledgers",
-            "2",
-        ]
+        founding = ["--ledgers", "2"]
+        self.added = age(folder, founding) if AGED else None
+        arguments = ["up", "--json", "--data", folder, "--no-oracle", "--no-maker", *founding]
         self.up = subprocess.Popen([PROGRAM, *arguments], stdout=subprocess.PIPE, text=True)
         self.url = json.loads(self.up.stdout.readline())["http"]
         self.stopping = threading.Event()
@@ -104,9 +111,9 @@ class Cluster:
     def report(self):
         reporters = [self.client(self.key(f"reporter-{n}")) for n in range(3)]
         listings = reporters[0].listings()
-        assets = {it.asset.name: "1" for it in listings.assets}
+        assets = {it.asset.name: "1" for it in listings.assets if it.asset.name != "DRIFT"}
         while not self.stopping.wait(0.2):
-            marks = {it.market.name: "100" for it in listings.markets} | self.marks
+            marks = {it.market.name: "100" for it in trading(listings)} | self.marks
             for reporter in reporters:
                 with suppress(TidewaterError):
                     reporter.report({name: mark for name, mark in marks.items() if mark} | assets)
@@ -146,7 +153,7 @@ class Cluster:
                 return json.load(answer)["healthy"]
 
         reader = self.client()
-        eventually(lambda: is_healthy() and all(it.fresh for it in reader.listings().markets))
+        eventually(lambda: is_healthy() and all(it.fresh for it in trading(reader.listings())))
 
     @contextmanager
     def paused(self, *words, at_most=None):
@@ -174,6 +181,8 @@ def running_cluster(tmp_path_factory):
             client.close()
         cluster.up.terminate()
         cluster.up.communicate()
+        if cluster.added:
+            cluster.added.communicate()
 
 
 @pytest.fixture(scope="session")

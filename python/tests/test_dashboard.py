@@ -9,10 +9,12 @@ from decimal import Decimal
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from conftest import eventually, patiently, running_cluster
+from conftest import AGED, eventually, patiently, running_cluster
 from tidewater import SecretKey, orders
 
 expect.set_options(timeout=120_000)
+#: How many collateral ledgers run, and how many are gone. Each has one asset.
+LIVE, GONE = (3, 1) if AGED else (2, 0)
 
 
 @pytest.fixture
@@ -93,8 +95,8 @@ def test_every_panel_draws_and_a_liquidation_leads_to_its_account(cluster, page)
     eventually(lambda: not loser.account().positions)
 
     expect(page.get_by_role("status")).to_have_text("healthy")
-    expect(panel(page, "Ledgers").get_by_text(re.compile(r"\d leader"))).to_have_count(3)
-    expect(panel(page, "Links").get_by_text("fresh")).to_have_count(2)
+    expect(panel(page, "Ledgers").get_by_text(re.compile(r"\d leader"))).to_have_count(1 + LIVE)
+    expect(panel(page, "Links").get_by_text("fresh")).to_have_count(LIVE)
     expect(panel(page, "Credit against locked collateral")).to_contain_text("98%")
     expect(panel(page, "Markets")).to_contain_text("$90.00")
     expect(page.locator("section.stale")).to_have_count(0)
@@ -111,9 +113,10 @@ def test_every_panel_draws_and_a_liquidation_leads_to_its_account(cluster, page)
 def test_stale_and_unreachable_data_say_so_and_recover(cluster, page):
     links = panel(page, "Links")
     with cluster.paused("\0relay\0"):
-        expect(links.get_by_text("stale", exact=True)).to_have_count(2)
+        expect(links.get_by_text("stale", exact=True)).to_have_count(LIVE)
     with cluster.paused("\0replica\0", "ferrow"):
-        expect(panel(page, "Ledgers").get_by_text(re.compile(r"\d unreachable"))).to_have_count(5)
+        unreachable = panel(page, "Ledgers").get_by_text(re.compile(r"\d unreachable"))
+        expect(unreachable).to_have_count(5 * (1 + GONE))
         expect(panel(page, "Ledgers")).to_contain_text(re.compile("ferrow replica 4: .* is silent"))
         expect(panel(page, "Credit against locked collateral")).to_contain_text("unknown")
     with cluster.paused("\0gateway\0"):
@@ -347,6 +350,22 @@ def test_figures_are_marked_by_their_age_before_any_request_has_failed(page):
     expect(is_stale(page, "Venue")).to_contain_text(re.compile(r"from [67]\d\d s ago"))
 
 
+def test_a_bad_verdict_stays_while_the_next_findings_are_slow(page):
+    finding = {"severity": "error", "problem": "the venue is silent", "fix": "start it"}
+    page.clock.install()
+    page.add_init_script("AbortSignal.timeout = () => new AbortController().signal")
+    page.route("**/v1/findings", lambda route: route.fulfill(json={"findings": [finding]}))
+    page.reload()
+    expect(page.get_by_role("status")).to_have_text("degraded")
+    expect(page.get_by_text("Loading…")).to_have_count(0)
+    with page.expect_request("**/v1/findings", timeout=120_000):
+        page.route("**/v1/**", lambda _: None)
+    page.clock.run_for(6_000)
+    expect(is_stale(page, "Venue")).to_be_visible()
+    assert page.get_by_role("status").text_content() == "degraded"
+    assert "the venue is silent" in page.locator("#findings").text_content()
+
+
 def test_requests_that_wait_for_the_venue_leave_all_tabs_their_connections(cluster, page):
     key, _ = cluster.trader(locked=100)
     page.goto("about:blank")
@@ -411,13 +430,13 @@ def test_no_number_is_broken_across_lines_on_a_phone(page):
     page.set_viewport_size({"width": 390, "height": 800})
     page.route("**/v1/risk", alter(large))
     cells = panel(page, "Supply and outflow").get_by_text("98,004,766.12")
-    expect(cells).to_have_count(6)
+    expect(cells).to_have_count(3 * (LIVE + GONE))
     count_lines = """cells => cells.map(cell => {
         const range = new Range();
         range.selectNodeContents(cell);
         return range.getClientRects().length;
     })"""
-    assert cells.evaluate_all(count_lines) == [1] * 6
+    assert cells.evaluate_all(count_lines) == [1] * 3 * (LIVE + GONE)
     content = panel(page, "Supply and outflow").locator(".content")
     assert content.evaluate("it => it.scrollWidth <= it.clientWidth")
     page.unroute_all(behavior="ignoreErrors")

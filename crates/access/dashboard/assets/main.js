@@ -20,7 +20,7 @@ function show() {
 }
 
 const health = document.querySelector("#health");
-let answeredAt = Date.now();
+let reassuredAt = Date.now();
 
 function showHealth(text, tone, findings = []) {
   morphChildren(health, [new Text(text)]);
@@ -32,12 +32,13 @@ function showHealth(text, tone, findings = []) {
 
 repeat(health, async () => {
   const findings = await get("findings").then((it) => it.findings, () => null);
-  answeredAt = findings && Date.now();
+  const worst = findings?.[0]?.severity;
+  // Findings are slow while a ledger is silent, so a bad verdict stays until its request has failed.
+  reassuredAt = findings && worst !== "error" && Date.now();
   if (!findings) return showHealth("gateway unreachable", "bad");
-  const worst = findings[0]?.severity;
   showHealth(VERDICTS[worst] ?? "healthy", TONES[worst] ?? "good", findings);
 });
-repeat(health, () => answeredAt && Date.now() - answeredAt > STALE_MS && showHealth("no answer", "bad"), CHECK_MS);
+repeat(health, () => reassuredAt && Date.now() - reassuredAt > STALE_MS && showHealth("no answer", "bad"), CHECK_MS);
 
 document.querySelector("#find").addEventListener("submit", (event) => {
   event.preventDefault();

@@ -1,11 +1,13 @@
 //! A cluster of real processes for one test, with prices that the test sets and a live audit.
 //!
 //! By default it has the venue, saltmarsh and one relay. SALT is worth $1 with a 2% haircut, every
-//! market opens at 100, takers pay 0.045% and makers 0.015%.
+//! market opens at 100, takers pay 0.045% and makers 0.015%. With `TIDEWATER_AGED` set, it also has
+//! the added ledger, the gone one and the delisted market of `scripts/age-cluster`.
 
 use std::cell::Cell;
 use std::fmt::Debug;
 use std::path::Path;
+use std::process::Stdio;
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -15,6 +17,8 @@ use cluster::{Cluster, Plan, Process, Site};
 use futures::future::join_all;
 use host::Host;
 use tempfile::TempDir;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{Child, Command};
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
@@ -47,6 +51,7 @@ pub struct Rig {
     pub shell: Shell,
     mark: watch::Sender<Option<Price>>,
     audit: Option<LiveAudit>,
+    _added_ledger: Option<Child>,
     _folder: KeptOnFailure,
     _turn: SemaphorePermit<'static>,
 }
@@ -73,6 +78,10 @@ impl Rig {
         adjust(&mut plan);
         let folder = KeptOnFailure::new();
         let cluster = Cluster::found(folder.path(), &plan, PROGRAM.as_ref()).unwrap();
+        let (cluster, _added_ledger) = match std::env::var_os("TIDEWATER_AGED") {
+            Some(_) => age(cluster).await,
+            None => (cluster, None),
+        };
         cluster.site().replicas().for_each(|it| cluster.set_arguments(it, replica_options));
         cluster.start_core(1).unwrap();
         cluster.ready().await.unwrap();
@@ -80,8 +89,8 @@ impl Rig {
         tokio::spawn(report_prices(cluster.client(), cluster.site().reporters().unwrap(), marks));
         let audit = Some(LiveAudit::start(cluster.client()));
         let shell = Shell::for_site(cluster.site());
-        let rig =
-            Self { client: cluster.client(), cluster, shell, mark, audit, _folder: folder, _turn };
+        let (client, _folder) = (cluster.client(), folder);
+        let rig = Self { client, cluster, shell, mark, audit, _added_ledger, _folder, _turn };
         rig.move_price(Price::whole(100)).await;
         rig
     }
@@ -126,10 +135,9 @@ impl Rig {
                     venue.sign_operation(&operators, Operation::ConfirmPrice { of, price });
                 venue.submit(confirm.await.unwrap()).await.unwrap();
             }
-            listings.markets
+            listings.markets.into_iter().filter(|it| it.status != MarketStatus::Delisted)
         };
-        becomes(true, async || marks().await.iter().all(|it| it.fresh && it.mark == Some(price)))
-            .await;
+        becomes(true, async || marks().await.all(|it| it.fresh && it.mark == Some(price))).await;
     }
 
     pub fn stop_prices(&self) {
@@ -186,6 +194,19 @@ impl Rig {
 /// Has links stay fresh for a minute without a relay, in a rig that is [`Rig::steady`].
 pub fn lasting_links(plan: &mut Plan) {
     plan.protocol.stale_after = Span::seconds(60);
+}
+
+/// Also gives the process that runs the added ledger, until it is dropped.
+async fn age(cluster: Cluster) -> (Cluster, Option<Child>) {
+    let folder = cluster.site().folder().to_owned();
+    drop(cluster);
+    let mut script =
+        Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/age-cluster"));
+    script.arg(PROGRAM).arg(&folder).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut script = script.spawn().unwrap();
+    let said = BufReader::new(script.stdout.take().unwrap()).lines().next_line().await.unwrap();
+    assert_eq!(said.as_deref(), Some("ready"));
+    (Cluster::open(&folder, PROGRAM.as_ref()).unwrap(), Some(script))
 }
 
 /// Waits until `read` gives `expected`.
