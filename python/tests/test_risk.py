@@ -4,7 +4,7 @@ from decimal import Decimal
 
 import pytest
 
-from conftest import Cluster, eventually, patiently
+from conftest import AGED, Cluster, eventually, patiently
 from tidewater import Client, Refused, orders
 
 
@@ -24,7 +24,9 @@ def test_a_what_if_names_the_account_that_is_nearest_to_a_breach(cluster: Cluste
     forecast = desk.what_if(prices={"eth": "-8%"}, cancel_orders=True, limit=1_000)
     [hit] = [it for it in forecast.accounts if it.account == key.public]
     assert (hit.breached, hit.bankrupt, hit.closed) == (True, False, 9_200)
-    assert [(it.name, it.before, it.after) for it in forecast.prices] == [("ETH", 100, 92)]
+    moves = [(it.name, it.before, it.after) for it in forecast.prices]
+    unreported = [("DRIFT", None, None)] if AGED else []
+    assert moves == [("ETH", 100, 92), *unreported]
     assert long.account().positions[0].size == 100
     [interest] = [it for it in desk.caps() if (it.kind, it.name) == ("open_interest", "ETH")]
     assert interest.used == desk.listings().markets[eth.id].open_interest

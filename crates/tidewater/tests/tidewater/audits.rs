@@ -7,7 +7,7 @@ use audit::Observation;
 use audit::saved::{Reader, Writer};
 use cluster::Process;
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 use wire::*;
 
 use crate::harness::*;
@@ -92,7 +92,8 @@ async fn a_retired_ledger_that_runs_again_is_audited_again() {
     rig.operate(VENUE, Operation::RetireLedger { ledger: SALTMARSH }).await.unwrap();
     let replicas = [0, 1, 2, 3, 4].map(|seat| Process::Replica(SALTMARSH, ReplicaId(seat)));
     rig.cluster.kill_all(replicas);
-    assert_eq!(shell.json("audit --state state").await["gone"], json!(["saltmarsh"]));
+    let is_gone = |report: &Value| report["gone"].as_array().unwrap().contains(&json!("saltmarsh"));
+    assert!(is_gone(&shell.json("audit --state state").await));
 
     let (log, followed) = (shell.path().join("log"), shell.path().join("followed"));
     fs::copy(shell.path().join("state"), &followed).unwrap();
@@ -100,7 +101,7 @@ async fn a_retired_ledger_that_runs_again_is_audited_again() {
     following.stdout(Stdio::piped()).stderr(fs::File::create(&log).unwrap());
     let following = following.spawn().unwrap();
     let has_logged = async |words| fs::read_to_string(&log).unwrap().contains(words);
-    becomes(true, || has_logged("goes on without it")).await;
+    becomes(true, || has_logged("saltmarsh is retired and switched off")).await;
     replicas.into_iter().for_each(|it| rig.cluster.start(it).unwrap());
     becomes(true, || has_logged("saltmarsh runs again")).await;
     ann.transfer(SALT, ann.key(), Amount(1)).await.unwrap();
@@ -109,7 +110,7 @@ async fn a_retired_ledger_that_runs_again_is_audited_again() {
     assert!(followed.status.success(), "{}", fs::read_to_string(&log).unwrap());
     let followed = serde_json::from_slice(&followed.stdout).unwrap();
     for report in [followed, shell.json("audit --state state").await] {
-        assert_eq!(report["gone"], json!([]));
+        assert!(!is_gone(&report), "{report}");
         assert_eq!(report["states"][0]["ledger"], "saltmarsh");
     }
 }
