@@ -6,7 +6,7 @@
 
 **Cause.** The [rule for outages that nothing measured](clocks-back-credit-outlives-lien.md) gave up the wall clocks' estimate once they were 2 s behind. Every lien then counted as one that may have expired, which a grace excuses for only 30 s.
 
-**Fix.** The estimate is given up only if they are over half a seizure window behind. No credit rests on it either way.
+**Fix.** The estimate is given up only if they are over half a seizure window behind.
 
 **Cost.** The error that an estimate can hide grows by half a window.
 

@@ -13,14 +13,13 @@ covers containers, which lose the witness at each restart.
 After a reboot it counts the machine's uptime, if the machine's id is the same and a second replica counts as much.
 
 For the time that the machines were off, a term's first block says whether it is measured, estimated or unknown. Unless it is measured, the bound on each link is past
-every expiry until that link echoes, so no claim gives credit. If the wall clocks are over half a window behind what was counted, every lien also counts as one that may have expired.
-Otherwise their estimate says which liens do, for half a window.
+every expiry until that link echoes. If the wall clocks are over half a window behind what was counted, every lien counts as one that may have expired.
+Otherwise every claim is `expiring`, and their estimate says which have lapsed, for half a window.
 
-**Still open.** The grace puts off closing a lapsed claim's positions: for 30 s if its lien may have expired, and otherwise for half a window. So if wall clocks go back by less
-than the time for which the machines were off and half a window, a lien that has expired on a dark link gives no credit, but holds off liquidation for half a window.
+**Still open.** Wall clocks that go back by less than the time for which the machines were off and half a window. Credit can then outlive a lien on a dark link for half a window, where there was no limit.
+On real processes, with a window of 10 s and the replicas' `clock` files deleted in place of a reboot, credit lasted 5 s where it lasted 18.
 
-**Cost.** After a power cut every claim is `lapsed` until its link answers. Meanwhile sure debts can be seized early, with their conversion fee, and home releases that were on their way are refused.
-Positions on a link that is not back within half a window are closed, with no fee, however long their liens. After clocks were reset, that takes 30 s.
+**Cost.** After a power cut, home releases that were on their way are refused, and positions on a link that is not back within half a window are closed, with no fee, however long their liens. After clocks were reset, that takes 30 s.
 Such a start waits up to a second for all five clocks, and moves the venue's clock on by at least `stale_after`. Blocks of version 3 have one more byte.
 
 One small synced write every 28 s with the default window. The notes between replicas change. If two folders move to machines that
@@ -29,13 +28,12 @@ share their old machines' ids, while the ledger is down, its clock leaps ahead b
 **What failed on the way.**
 
 - At first only a fresh echo ended the doubt. A lock that came just before it lapsed at once and went home, which hung 8 of 1,250 simulator seeds. Now any echo of the new term ends it, and messages wait for one.
-- Next the estimate was trusted for credit too, for half a window. Credit could still outlive a lien, and the lapse then came [with no warning](power-cut-lapses-without-warning.md).
-- Dropping the estimate ends the open part, and was built and run. After a power cut of 3 s with right clocks, a solvent trader with a day left on its lien was then closed out once its relay was 30 s late.
-  That would close every position on a link after an ordinary fault, against the promise that a trader who renews in time is never closed out. It was undone as the worse bug.
-- No rule can have both. A short power cut with right clocks, and a long one with clocks set back, leave the same disks, clocks and messages while a link is dark. One promise
-  needs the position open after 31 s in the first, and the other needs it closed in the second.
+- Counting every unmeasured outage as longer than any lien ends the open part, and was built and run. After a power cut of 3 s with right clocks, a solvent trader with a day left on its lien was then closed out once its relay was 30 s late.
+- Lapsing every claim at once, while the grace put off its close, ended the credit too, and passed on real processes. Independent testers then [found six new bugs](power-cut-lapses-every-claim.md) after ordinary power cuts, so it was undone.
+- No rule can have both. A short power cut with right clocks, and a long one with clocks set back, leave the same disks, clocks and messages while a link is dark. P2 needs the credit gone in the second.
+  The promises that a claim is warned of before it lapses, and that a trader who renews in time is never closed out, need it kept in the first. The first is the ordinary fault, and the second is outside what the guarantees assume of clocks.
 - Asking a linked ledger for the time would let a party that is not trusted move the venue's clock. Counting uptime without a machine's id cannot tell a reboot from a copied folder.
 
 **Test.** In the replica crate: `an_outage_is_counted_although_the_wall_clocks_go_back_during_it`, `an_outage_is_counted_although_all_five_reboot_and_their_wall_clocks_go_back`,
 `the_bound_holds_if_the_venues_clocks_are_reset_in_a_power_cut`, `the_bound_holds_if_the_venues_clocks_lose_part_of_a_power_cut` and `a_reboot_too_quick_for_the_wall_clocks_to_show_is_still_an_outage`.
-In the venue crate, `tests/repair/power_cuts.rs`, where `a_lien_that_expired_in_time_that_the_clocks_lost_is_excused_for_only_30_s` is expected to fail. The simulator has the faults `ClocksBack` and `ClocksBackAcrossReboot`.
+In the venue crate, `tests/repair/power_cuts.rs`, where `a_lien_that_expired_in_time_that_the_clocks_lost_gives_no_credit` is expected to fail. The simulator has the faults `ClocksBack` and `ClocksBackAcrossReboot`.

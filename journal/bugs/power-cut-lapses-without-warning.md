@@ -1,4 +1,4 @@
-# After a power cut, traders on a dark link were closed out with no warning
+# After a power cut, claims on a dark link lapsed with no warning
 
 **Found by** independent checks of the money and runtime fixes, script `power-cut-lapses-without-warning`.
 
@@ -7,10 +7,10 @@ to `lapsed` in one block, and its solvent trader was closed. The release before 
 
 **Cause.** The [rule for outages that nothing measured](clocks-back-credit-outlives-lien.md) trusted the wall clocks for half a window, and then added 30 days to the bound in the block that also ended the grace.
 
-**Fix.** The doubt shows from the first block. Every claim is `lapsed` at once, which its owner's feed says, and the grace then leaves half a window to lock elsewhere or close before the venue closes or drops anything.
+**Fix.** The doubt shows from the first block. Every claim is `expiring` until its link echoes, which its owner's feed says, half a window before it would lapse.
 
-**Cost.** The warning is the stage `lapsed`, with no `expiring` before it, as after any outage that outlasts a claim's margin of time. Positions on a link that stays dark for longer are still closed.
+**Cost.** Every power cut brings each owner a warning, which is taken back when the link answers. Positions on a link that stays dark are still closed.
 
-**What failed on the way.** Staging those claims as `expiring` was dropped on paper. That stage gives credit, which a lien that may have expired must not.
+**What failed on the way.** Making those claims `lapsed` at once [did harm](power-cut-lapses-every-claim.md).
 
-**Test.** `after_a_power_cut_an_owner_is_told_half_a_window_before_a_dark_link_closes_it_out` and `a_link_that_is_back_within_half_a_window_of_a_power_cut_finds_its_claims_whole` in the venue crate.
+**Test.** `a_claim_is_warned_of_half_a_window_before_it_lapses_after_a_power_cut` and `a_link_that_is_back_within_half_a_window_of_a_power_cut_finds_its_claims_whole` in the venue crate.

@@ -8,11 +8,11 @@
 The bound was then low by the time that went uncounted.
 
 **Fix.** A restore is [an outage that nothing measured](clocks-back-credit-outlives-lien.md), like a power cut. That holds even if boot-time clocks ran through it, since the lost blocks may have followed
-an outage that they did not. Nothing is closed or dropped during the hold, which uses up none of the half window, and the echo that comes with a repair's statement gives the claims their credit back.
+an outage that they did not. Nothing is closed or dropped during the hold, which uses up none of the half window, and the echo that comes with a repair's statement ends the doubt.
 
-**Cost.** A restored venue shows every claim as `lapsed` until its link is repaired. If a link is suspended instead, it must be repaired within half a window of the end of the hold, or its positions are closed.
+**Cost.** A restored venue shows every claim as `expiring` at best until its link is repaired. If a link is suspended instead, it must be repaired within half a window of the end of the hold, or its positions are closed.
 
 **What failed on the way.** Nothing.
 
 **Test.** `the_bound_holds_if_a_venue_is_restored_while_its_clocks_go_back` in the ledger crate, `the_time_before_a_restore_never_counts_as_measured` in the replica crate, and
-`a_restored_venue_gives_no_credit_until_the_repair_however_long_that_takes` and `a_link_that_is_suspended_instead_has_its_whole_grace_after_the_hold` in the venue crate.
+`a_restored_venue_keeps_its_claims_until_the_repair_however_long_that_takes` and `a_link_that_is_suspended_instead_has_half_a_window_after_the_hold` in the venue crate.

@@ -5,8 +5,8 @@
 //! proposed after that stamp was made, and raises are at least `pace` apart. That bounds the
 //! height from above by this ledger's clock alone.
 //!
-//! That clock may miss time for which this ledger's machines were off. Until a new echo comes, such
-//! an outage counts as longer than any lien's life.
+//! That clock may miss time for which this ledger's machines were off. Until a new echo comes, the
+//! bound is then past every expiry, and for a while it also holds the wall clocks' estimate.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{BlockInfo, Bound, Checkpoint, Downtime, Echo, Height, LIEN_LIFE_MAX, Protocol, Span};
@@ -80,9 +80,9 @@ impl HeightBound {
         }
     }
 
-    /// Whether the bound would be past every expiry, even after `checkpoint`.
+    /// Whether any lien would count as expired, even after `checkpoint`.
     pub fn stays_unknown_with(&self, checkpoint: &Checkpoint) -> bool {
-        self.pair.doubt().is_some_and(|doubt| !doubt.ends_with(checkpoint))
+        self.pair.doubt().is_some_and(|doubt| doubt.left == Span(0) && !doubt.ends_with(checkpoint))
     }
 
     /// Ends a doubt if `checkpoint` echoes a later time, however late it comes. That gives a true

@@ -131,7 +131,7 @@ const UNMEASURED: u64 = 1 << 52;
 
 impl Height {
     /// The upper bound after an outage that only wall clocks have timed, if this is their estimate. It
-    /// is past every expiry, so no claim gives credit.
+    /// is past every expiry, so every claim is at best expiring.
     pub fn unmeasured(self) -> Self {
         self.plus(UNMEASURED)
     }

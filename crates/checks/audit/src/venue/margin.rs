@@ -239,10 +239,10 @@ pub struct Valuer<'a> {
 impl Valuer<'_> {
     pub fn stage(self, lien: LienId, expiry: Height) -> Stage {
         let protocol = &self.world.protocol;
-        match self.scene.bound(lien.ledger).upper.map(|upper| upper.until(expiry)) {
+        match self.scene.bound(lien.ledger).upper {
             None => Stage::Pending,
-            Some(left) if left <= protocol.window() => Stage::Lapsed,
-            Some(left) if left <= protocol.backing_window() => Stage::Expiring,
+            Some(upper) if upper.estimate().until(expiry) <= protocol.window() => Stage::Lapsed,
+            Some(upper) if upper.until(expiry) <= protocol.backing_window() => Stage::Expiring,
             Some(_) => Stage::Backing,
         }
     }

@@ -247,12 +247,13 @@ impl Links {
     }
 
     /// For each phase but the last, the least expiry that is still in it or an earlier one. An
-    /// outage that nothing measured lapses every claim, but only the estimate makes one overdue.
+    /// outage that nothing measured makes every claim expiring, and the later phases go by the estimate.
     #[inline]
     pub fn thresholds(&self, upper: Option<Height>) -> [Height; 3] {
         let Some(upper) = upper else { return [Height(0); 3] };
         let [backing, expiring, lapsed] = self.leads;
-        [upper.plus(backing + 1), upper.plus(expiring + 1), upper.estimate().plus(lapsed + 1)]
+        let estimate = upper.estimate();
+        [upper.plus(backing + 1), estimate.plus(expiring + 1), estimate.plus(lapsed + 1)]
     }
 
     /// The phase of a lien at `upper`. Without a bound it is `Backing`, though it counts nothing.

@@ -174,7 +174,7 @@ async fn lead<R: Rules>(
     readings.earliest = readings.earliest.max(head.earliest_stamp(node.now()));
     // The blocks that a restore lost may have followed an outage that nothing measured.
     readings.is_measured &= number.saturating_sub(head.block.term) < TERMS_SKIPPED_BY_RESTORE;
-    // Such an outage lapses the venue's claims, and only a gap of over `stale_after` brings a grace.
+    // Such an outage may be long, and the venue takes only a gap of over `stale_after` for one.
     let needs_grace = !readings.is_measured && node.config.ledger == LedgerId::VENUE;
     let gap = Span(if needs_grace { head.protocol.stale_after.0 + 1 } else { 0 });
     let last = (head.block.stamp.after(gap), head.clock_offset);
