@@ -45,8 +45,8 @@ impl Up {
 }
 
 /// On a busy machine a link or the prices may be stale for a moment. Such a refusal changes nothing
-/// and says to try again, so this does, 120 times in all. It also waits for credit before an order,
-/// and for history to show the seizure before reading it.
+/// and says to try again, so this does, 120 times in all. So it does if a keeper finds the link stale.
+/// It also waits for credit before an order, and for history to show the seizure before reading it.
 const PATIENT_USER: &str = r#"
 trap 'jobs -pr | xargs -r kill 2>/dev/null || true' EXIT
 shows() {
@@ -65,8 +65,8 @@ tidewater() {
     for _ in $(seq 120); do
         command tidewater "$@" 2>refusal && return
         cat refusal >&2
-        grep -qE '^error \[(link_stale|prices_stale|pool_short|unhealthy)\]' refusal || return 1
-        if grep -qE '^error \[(link|prices)_stale\]' refusal; then
+        grep -qE '^error \[(link_stale|prices_stale|renewal_unproven|pool_short|unhealthy)\]' refusal || return 1
+        if grep -qE '^error \[(link_stale|prices_stale|renewal_unproven)\]' refusal; then
             echo >>stale-retries
             [ "$(wc -l <stale-retries)" -le 120 ] || return 1
         fi

@@ -158,7 +158,7 @@ async fn many_liens_are_added_up_extended_released_and_stated() {
 
 #[tokio::test]
 async fn the_keeper_renews_and_tops_up_until_its_budget_is_spent() {
-    let rig = Rig::start().await;
+    let rig = Rig::steady(|_| {}).await;
     let (shell, alice, maker) = traders(&rig).await;
     let (soon, _) = (lock(&alice, 100, 2).await, lock(&alice, 50, 72).await);
     trade(&alice, &maker, limit(Side::Buy, 10, 100)).await;
