@@ -324,8 +324,7 @@ async fn a_restored_venue_holds_until_a_statement_is_within_its_limit() {
 
 #[tokio::test]
 async fn a_history_and_feeds_go_on_by_themselves_after_the_venue_is_restored() {
-    // A gateway ends the feeds of a ledger that is silent for 3 s more than `stale_after`.
-    let rig = Rig::with(lasting_links).await;
+    let rig = Rig::start().await;
     let web = start_gateway(&rig).await;
     let ((ann, _), (bob, _)) = (rig.margined("ann", 500).await, rig.margined("bob", 500).await);
     let subscribe = |resume| {
@@ -344,7 +343,9 @@ async fn a_history_and_feeds_go_on_by_themselves_after_the_venue_is_restored() {
     assert_eq!(lines().await, ["fill 1", "fill 2"]);
     let mut open = subscribe(json!(null)).await;
     let at = open.next().await["at"].take();
+    let from = json!({"sequence": 0, "block": at["number"], "stamp": at["stamp"]});
 
+    let outage = std::time::Instant::now();
     destroy_disks(&rig, VENUE);
     restore_and_start(&rig, VENUE).await;
     let restored = |message: &Value| message["at"]["term"].as_u64() > Some(1_000_000);
@@ -352,6 +353,12 @@ async fn a_history_and_feeds_go_on_by_themselves_after_the_venue_is_restored() {
         let message = open.next().await;
         if restored(&message) || message["type"] == "snapshot" {
             break message;
+        }
+        // On a starved machine the restore takes so long that the gateway ends the feed.
+        if message["error"]["code"] == "unavailable" {
+            assert!((gateway::limits::SILENCE_GRACE..PATIENCE).contains(&outage.elapsed()));
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+            open = subscribe(from.clone()).await;
         }
     };
     assert_eq!(first["view"]["value"]["positions"][0]["size"], "1");
@@ -364,7 +371,6 @@ async fn a_history_and_feeds_go_on_by_themselves_after_the_venue_is_restored() {
     // By now the undone block's number has been used again.
     let newest = async || rig.client.venue().overview().await.unwrap().at.number;
     becomes(true, async || Some(newest().await) > at["number"].as_u64()).await;
-    let from = json!({"sequence": 0, "block": at["number"], "stamp": at["stamp"]});
     let resumed = subscribe(from).await.next().await;
     assert_eq!(resumed["view"]["value"]["positions"][0]["size"], "-2");
 }

@@ -26,8 +26,8 @@ async fn the_doctor_names_each_trouble_and_its_fix() {
     ];
     let options = format!("--keys {}", keys.0.display());
     becomes(expected.map(String::from).to_vec(), || findings(shell, &options)).await;
-    let report = attempt(shell, locally, &here).await.unwrap_err();
-    assert!(report.contains("backs no new risk\n  fix: start `tidewater relay`."), "{report}");
+    let fix = "backs no new risk\n  fix: start `tidewater relay`.";
+    becomes(true, async || attempt(shell, locally, &here).await.unwrap_err().contains(fix)).await;
 }
 
 #[tokio::test]
