@@ -8,7 +8,7 @@
 
 **Fix.** Each payout lowers the size to a quarter of what is left.
 
-**Cost.** Honest winners empty a pool more slowly: 95% of $1 million takes 649 minutes, where it took 168.
+**Cost.** Honest winners empty a pool more slowly: 95% of $1 million takes 609 minutes, where it took 168.
 
 **What failed on the way.** Nothing.
 

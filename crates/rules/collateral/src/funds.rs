@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
 use table::{Listed, Unordered};
 use wire::{
-    Amount, Asset, AssetId, Balance, Event, Grant, Key, Lien, Refusal, Supply, TransferKind,
-    Version,
+    Amount, Asset, AssetId, Balance, Change, Event, Grant, Key, Lien, Refusal, Supply,
+    TransferKind, Version,
 };
 
 use crate::holders::Holders;
@@ -125,6 +125,9 @@ impl Funds {
 
     pub fn seize(&mut self, context: &mut Context, lien: &Lien, amount: Amount) {
         self.totals(lien.asset).locked -= amount;
+        if context.version.has(Change::SeizuresTakeSpent) {
+            self.holders.forgive_share(lien.owner, lien.asset, amount);
+        }
         self.holders.remove(lien.owner, lien.asset, amount);
         self.change_pool(context, lien.asset, |pool| pool + amount);
     }

@@ -168,6 +168,14 @@ impl Holders {
         self.change(owner, asset, |held| held + amount);
     }
 
+    /// Takes the spent share of `amount` off what is spent, so that losing it uses up no commands.
+    pub fn forgive_share(&mut self, owner: Key, asset: AssetId, amount: Amount) {
+        if let Some(holder) = self.holders.get_mut(&(owner, asset)) {
+            let kept = u128::from(holder.spent.0) * u128::from((holder.held - amount).0);
+            holder.spent = Amount((kept / u128::from(holder.held.0)) as u64);
+        }
+    }
+
     pub fn remove(&mut self, owner: Key, asset: AssetId, amount: Amount) {
         self.change(owner, asset, |held| held - amount);
     }

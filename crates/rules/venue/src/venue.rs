@@ -174,7 +174,7 @@ impl Rules for Venue {
         self.lower_minimums(context);
         self.refill_outflows(context, elapsed);
         self.settle(context);
-        self.run_task(Task::Samples, |venue, budget| venue.take_samples(context, budget));
+        self.run_task(Task::Samples, |venue, budget| venue.take_samples(context, inbox, budget));
         self.accrue_funding(
             context,
             if self.was_stopped(context, elapsed) { Span(0) } else { elapsed },
@@ -204,7 +204,7 @@ impl Rules for Venue {
             self.work_while_running(context, rechecked);
         }
 
-        self.run_home_releases(context, inbox);
+        self.run_home_releases(context, inbox, rechecked);
         let (mut outcomes, mut reported) =
             (Vec::with_capacity(commands.len()), reported.into_iter());
         for batch in commands.chunks(WARM_BATCH) {

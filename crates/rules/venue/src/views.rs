@@ -222,7 +222,11 @@ impl Venue {
             room: asset.room(),
             deposits_waiting: asset.supply.deposits_waiting,
             outflow_limit: asset.outflow.size,
-            outflow_available: asset.outflow.tokens,
+            outflow_available: asset.outflow.available(
+                asset.pool,
+                asset.pricing.price,
+                self.version,
+            ),
         }
     }
 }

@@ -54,6 +54,12 @@ changes! {
     TrueCauses,
     /// Each payout lowers the outflow limit to a quarter of what is left.
     ShrinkingOutflow,
+    /// No more than a quarter of a pool leaves in any hour, besides what debtors pay in.
+    HourlyOutflow,
+    /// What a holder releases goes to its reserve first.
+    ReservesRefill,
+    /// A seizure takes its share of the units that have paid for commands.
+    SeizuresTakeSpent,
     /// Rounding to whole units neither cuts a payout nor passes a payment's limit.
     ExactPayments,
     /// The drops that a keeper causes cannot use up its owner's commands.
@@ -76,6 +82,8 @@ changes! {
     OwnOrders,
     /// An order cancels those of its own account only if it fills or rests.
     RefusalsCancelNothing,
+    /// An amendment is refused if it would stop before its first fill, or at a maker that is spared.
+    AmendmentsLookAhead,
     /// A trade between two orders adds to their owners' volumes only if the fund gets a fee from it.
     PaidVolume,
     /// For funding, all of an account's orders that only reduce share its position.

@@ -125,3 +125,21 @@ fn the_drops_of_a_keepers_locks_and_top_ups_do_not_shut_its_owner_out() {
         assert_eq!((0..30).filter(|_| world.ask(lock.into()).is_ok()).count(), left);
     }
 }
+
+#[test]
+fn a_seizure_after_a_keeper_has_used_its_half_does_not_shut_the_owner_out() {
+    let mut world = World::new();
+    let (to, amount) = (keeper().public(), usd(1_000) - Amount(2_000));
+    world.ask(Action::Transfer { asset: USD, to, amount }).unwrap();
+    let lock = |amount| Upkeep::Lock { asset: USD, amount: Amount(amount), life: Span::hours(6) };
+    let Ok(Done::Lien { lien }) = world.ask(lock(1_000).into()) else { panic!() };
+    world.ask(approval(50)).unwrap();
+    world.home.wait(HOUR);
+    assert_eq!((0..30).flat_map(|_| keep(&mut world, lock(1))).count(), 10);
+    world.prove(vec![Message::Seize {
+        seizure: SeizureId(1),
+        lien: lien.id,
+        amount: Amount(1_000),
+    }]);
+    assert_eq!((0..30).filter(|_| world.ask(lock(1).into()).is_ok()).count(), 5);
+}

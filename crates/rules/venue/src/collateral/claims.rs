@@ -1,7 +1,7 @@
 //! Changing claims and unconfirmed seizures, which keeps accounts' tallies and assets' totals in step.
 
 use ledger::Context;
-use wire::{Amount, ClaimChange, Event, Message, Seizure, Stage, Usd};
+use wire::{Amount, Change, ClaimChange, Event, Message, Seizure, Stage, Usd};
 
 use crate::Venue;
 use crate::change::Changing;
@@ -81,9 +81,14 @@ impl Venue {
     ) {
         let before = self.claims.get(&place);
         let left = before.map_or(Amount::ZERO, |it| it.amount) - amount;
-        let reserve = self.free_reserve(place.account, place.asset);
+        let mut reserve = self.free_reserve(place.account, place.asset);
         let used = amount - self.take_unused(place, self.unused_at_most(place, amount, change));
         self.replace_claim(owner, place, before, left);
+        if matches!(change, ClaimChange::Released | ClaimChange::Lapsed)
+            && self.version.has(Change::ReservesRefill)
+        {
+            reserve = self.listings[place.asset].room().clamp(reserve, reserve + amount);
+        }
         self.set_reserve(place.account, place.asset, reserve);
         let claim = self.claim_view(place, left);
         if claim.stage == Stage::Lapsed || change == ClaimChange::WrittenOff {

@@ -147,13 +147,16 @@ impl Venue {
         let listed = &mut self.listings[asset];
         let amount = amount_floor(value, listed.pricing.price);
         let available = listed.pool;
-        let may_leave = listed.outflow.allows(amount.min(listed.pool));
+        let may_leave = listed.outflow.available(listed.pool, listed.pricing.price, self.version);
+        if amount.min(available) > may_leave {
+            listed.outflow.note_refusal();
+        }
         if amount > available || available == Amount::ZERO {
             self.calls.call_in(asset, amount.max(Amount(1)));
             return Err(Refusal::PoolShort { available });
         }
-        if !may_leave {
-            return Err(Refusal::OutflowLimit { asset, available: listed.outflow.tokens });
+        if amount > may_leave {
+            return Err(Refusal::OutflowLimit { asset, available: may_leave });
         }
         Refusal::unless(
             amount > Amount::ZERO,
@@ -172,7 +175,7 @@ impl Venue {
         let Payout { id, to, asset, amount, value, cut } = payout;
         let listed = &mut self.listings[asset];
         listed.pool -= amount;
-        listed.outflow.tokens -= amount;
+        listed.outflow.take(amount, self.now, self.version);
         context.send(listed.terms.ledger, Message::Payout { payout: id, to, asset, amount });
         if self.version.has(Change::ShrinkingOutflow) {
             listed.outflow.shrink(listed.pool, listed.pricing.price);

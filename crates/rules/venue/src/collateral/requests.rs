@@ -18,6 +18,7 @@ impl Venue {
         &mut self,
         context: &mut Context,
         inbox: &[(LedgerId, Message)],
+        rechecked: bool,
     ) {
         self.refuse_late_home_releases(context);
         for _ in 0..RESUMED_MAX {
@@ -25,6 +26,9 @@ impl Venue {
                 self.resume_home_release(context);
                 self.allowance.take_first(1);
             }
+        }
+        if rechecked && !self.links.any_awaited() && !self.has_home_releases_due() {
+            self.overtake_waiting_releases(context);
         }
         for request in inbox.iter().filter_map(|(source, message)| request_in(*source, message)) {
             let upper = self.links.upper_on_arrival(request.lien.ledger);
@@ -45,9 +49,26 @@ impl Venue {
     }
 
     fn must_wait(&self, request: &HomeRelease) -> bool {
-        let owner = self.accounts.find(&request.owner);
-        self.links.awaited.has_any()
-            || owner.is_some_and(|id| self.briefly_stale_link(id).is_some())
+        let awaits_price = |id| {
+            let account = &self.accounts[id];
+            self.links.awaited.has_prices()
+                && (self.doubt_in(account).is_some()
+                    || self.cash_share().of(account.cash) < account.cash)
+        };
+        self.links.any_awaited()
+            || (self.accounts.find(&request.owner))
+                .is_some_and(|id| awaits_price(id) || self.briefly_stale_link(id).is_some())
+    }
+
+    /// Runs those that wait only because another owner's is ahead of them.
+    fn overtake_waiting_releases(&mut self, context: &mut Context) {
+        let free = self.links.awaited.releases().filter(|(_, it)| !self.must_wait(it));
+        for (turn, request) in Vec::from_iter(free.take(RESUMED_MAX)) {
+            self.links.awaited.remove_release(turn);
+            let upper = self.links.upper_on_arrival(request.lien.ledger);
+            self.run_home_release(context, request, upper);
+            self.allowance.take_first(1);
+        }
     }
 
     /// A bound that falls no longer shows the time that passed while its ledger was stalled.

@@ -246,7 +246,7 @@ impl Venue {
 
     fn confirm_seizure(&mut self, place: Place, seizure: &Seizure) {
         self.listings[place.asset].pool += seizure.amount;
-        self.listings[place.asset].outflow.add_seizure(seizure.amount);
+        self.listings[place.asset].outflow.add_seizure(seizure.amount, self.version);
         let (account, mut no_hint) = (&mut self.accounts[place.account], RowHint::default());
         let (owner, holding) = (account.key, account.holding_mut(place.asset));
         let hint = holding.map_or(&mut no_hint, |holding| &mut holding.totals);

@@ -103,6 +103,7 @@ impl Venue {
                 self.change(place.account, |venue, owner| {
                     venue.cut_claim(context, owner, place, excess, ClaimChange::Released)
                 });
+                self.free_reserve(place.account, asset);
             }
             self.set_reserve(place.account, asset, room(self, unjudged));
         }

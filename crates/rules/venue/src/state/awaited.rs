@@ -106,10 +106,6 @@ impl Awaited {
         !self.prices.is_empty()
     }
 
-    pub fn has_any(&self) -> bool {
-        !self.links.is_empty() || self.has_prices()
-    }
-
     pub fn first(&self) -> Option<LedgerId> {
         self.links.first()
     }

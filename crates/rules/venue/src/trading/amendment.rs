@@ -5,10 +5,13 @@ use wire::{NewOrder, OrderChange, OrderKind, OrderRef, Price, Refusal, Size, Tri
 
 use super::entry::{Answer, placed};
 use super::form::{check_limit, check_size, trigger_mark};
-use super::matching::{Taken, change_for};
+use super::matching::{Offer, Taken, Taker, change_for};
+use super::own_orders::OwnOrders;
 use crate::Venue;
+use crate::budget::Budget;
 use crate::oracle::check_price;
 use crate::state::account::AccountId;
+use crate::state::listings::is_within;
 use crate::state::orders::{Slot, Ticket, limit_of};
 
 /// What is to change. `total` counts what has filled.
@@ -89,6 +92,60 @@ impl Venue {
         };
         self.announce_order(context, id, after.view(), change);
         Ok(placed(&after, &taken))
+    }
+
+    /// Refuses to replace the order in `old` by `taker` if that would fail at its first fill, or
+    /// stop at a maker that is spared. Its rest could not stay across such a maker's price.
+    pub(super) fn look_ahead(
+        &mut self,
+        old: Slot,
+        taker: &Taker,
+        own: &OwnOrders,
+        budget: &mut Budget,
+    ) -> Result<(), Refusal> {
+        let mut next =
+            own.next(&self.listings[taker.market].book, &self.orders, taker.side.opposite());
+        let (mut wanted, mut seen) = (taker.size, 0);
+        while let Some((price, slot)) = next.filter(|it| is_within(taker.side, it.0, taker.limit))
+            && wanted > Size::ZERO
+        {
+            match self.offer(taker, wanted, slot, price) {
+                Ok(Offer { deal, only_reduces }) => {
+                    if seen == 0 {
+                        self.without_reserve(old, |venue| venue.check_taker(&deal))?;
+                    } else if only_reduces && !self.orders[slot].terms.reduce_only {
+                        // An earlier fill may use up the position that lets this one through.
+                        self.require_not_spared(slot, OrderChange::LinkStale)?;
+                    }
+                    wanted -= deal.size;
+                }
+                Err(change) => self.require_not_spared(slot, change)?,
+            }
+            if !self.spares_makers() {
+                break;
+            }
+            // The match needs as many steps again.
+            seen += 1;
+            if seen > 1 && !budget.step() || budget.left() < seen {
+                return Err(Refusal::MarketBusy);
+            }
+            next = self.listings[taker.market].book.after(&self.orders, slot, price);
+        }
+        Ok(())
+    }
+
+    /// Runs `check` as if the order in `slot` reserved no margin.
+    fn without_reserve<T>(&mut self, slot: Slot, check: impl FnOnce(&mut Self) -> T) -> T {
+        let order = self.orders[slot];
+        let before = self.accounts[order.account].quote(order.terms.market);
+        let mut quote = before;
+        if let Some(price) = order.resting_price().filter(|_| !order.terms.reduce_only) {
+            quote.reserve(order.terms.side, -order.terms.size, price);
+        }
+        self.accounts[order.account].set_quote(quote, &self.listings);
+        let result = check(self);
+        self.accounts[order.account].set_quote(before, &self.listings);
+        result
     }
 
     /// The order with `changes` made. Its size is not positive if the new total has filled already.

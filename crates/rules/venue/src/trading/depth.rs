@@ -3,10 +3,13 @@
 //! A book may show orders that would be cancelled if they were met. Such an order must not turn a
 //! post-only quote away or set the funding rate, so both look at makers as a taker would.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::Context;
-use wire::{Change, FillKind, MICRO, MarketId, NewOrder, OrderChange, Price, Refusal, Side, Size};
+use wire::{
+    Change, FillKind, Key, LedgerId, MICRO, MarketId, Message, NewOrder, OrderChange, Price,
+    Refusal, Side, Size,
+};
 
 use super::matching::{Offer, Taker};
 use super::own_orders::OwnOrders;
@@ -75,8 +78,18 @@ impl Venue {
         }
     }
 
-    pub(crate) fn take_samples(&mut self, context: &mut Context, budget: &mut Budget) {
+    pub(crate) fn take_samples(
+        &mut self,
+        context: &mut Context,
+        inbox: &[(LedgerId, Message)],
+        budget: &mut Budget,
+    ) {
+        let mut topping_up = BTreeSet::new();
         if self.timers.unsampled > 0 && self.version.has(Change::TrueSamples) {
+            topping_up.extend(inbox.iter().filter_map(|(_, message)| match message {
+                Message::Locked { owner, .. } => Some(*owner),
+                _ => None,
+            }));
             match self.pause() {
                 Some(_) => self.timers.unsampled = 0,
                 // A link may have come back in this block, and with it what cash counts for.
@@ -88,7 +101,7 @@ impl Venue {
             let market = MarketId(self.timers.unsampled);
             if self.listings[market].is_open() {
                 let [bid, ask] = [Side::Buy, Side::Sell]
-                    .map(|side| self.impact_price(context, market, side, budget));
+                    .map(|side| self.impact_price(context, market, side, &topping_up, budget));
                 self.listings[market].sample_premium(bid, ask);
             }
         }
@@ -101,6 +114,7 @@ impl Venue {
         context: &mut Context,
         market: MarketId,
         side: Side,
+        topping_up: &BTreeSet<Key>,
         budget: &mut Budget,
     ) -> Option<Price> {
         let (mark, lot) = (self.listings[market].mark(), self.listings[market].terms.lot);
@@ -120,6 +134,10 @@ impl Venue {
                 Ok(offer) => (offer.deal.size, offer.only_reduces),
                 // These pass by themselves, and nobody has asked to trade.
                 Err(OrderChange::LinkStale | OrderChange::PricesStale) => continue,
+                // This block's messages have yet to be applied.
+                Err(OrderChange::MarginShort) if topping_up.contains(&self.accounts[owner].key) => {
+                    continue;
+                }
                 Err(change) => {
                     self.cancel_order(context, slot, change);
                     continue;

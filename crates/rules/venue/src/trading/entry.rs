@@ -156,6 +156,11 @@ impl Venue {
                 return Err(own.out_of_steps());
             }
         }
+        if let Some(old) = replaced
+            && self.version.has(Change::AmendmentsLookAhead)
+        {
+            self.look_ahead(old, &taker_for(id, &ticket, limit), &own, budget)?;
+        }
         Ok(Admitted { ticket, limit, own })
     }
 
@@ -236,10 +241,8 @@ impl Venue {
         Admitted { ticket, limit, mut own }: Admitted,
         budget: &mut Budget,
     ) -> (Ticket, Taken) {
-        let NewOrder { market, side, size, reduce_only, client_id, .. } = ticket.order;
-        let order = Some((ticket.id, client_id));
-        let taker = Taker { id, order, kind: FillKind::Order, market, side, size, limit };
-        let mut taken = self.take_past(context, &taker, &mut own, budget);
+        let NewOrder { size, reduce_only, .. } = ticket.order;
+        let mut taken = self.take_past(context, &taker_for(id, &ticket, limit), &mut own, budget);
         let filled = ticket.filled + taken.filled;
         let rest = Ticket { filled, ..ticket.with_size(size - taken.filled) };
         let waits = can_rest(&rest.order) && rest.order.size > Size::ZERO;
@@ -253,6 +256,12 @@ impl Venue {
         self.open_order(context, id, rest);
         (rest, taken)
     }
+}
+
+fn taker_for(id: AccountId, ticket: &Ticket, limit: Price) -> Taker {
+    let NewOrder { market, side, size, client_id, .. } = ticket.order;
+    let order = Some((ticket.id, client_id));
+    Taker { id, order, kind: FillKind::Order, market, side, size, limit }
 }
 
 pub(super) fn placed(after: &Ticket, taken: &Taken) -> InstructionResult {

@@ -142,12 +142,30 @@ impl Venue {
         makers.take(OWN_ORDERS_PASSED_MAX + 1).find(|(_, slot)| !is_open_and_own(*slot))
     }
 
-    /// Cancels a resting order that could not fill, unless it may lack only what the venue is about
-    /// to learn: an awaited link or price, a link that has just gone stale, or the debts that a survey
-    /// has yet to count.
+    /// Cancels a resting order that could not fill, unless it is spared.
     pub(super) fn remove_maker(
         &mut self,
         context: &mut Context,
+        slot: Slot,
+        change: OrderChange,
+    ) -> Result<(), Refusal> {
+        self.require_not_spared(slot, change)?;
+        self.cancel_order(context, slot, change);
+        Ok(())
+    }
+
+    /// Whether any resting order may be spared now.
+    pub(super) fn spares_makers(&self) -> bool {
+        self.links.any_awaited()
+            || self.links.awaited.has_prices()
+            || self.fund.survey.is_blind()
+            || self.links.ledgers().any(|ledger| self.links.is_briefly_stale(ledger))
+    }
+
+    /// An order is spared if it may lack only what the venue is about to learn: an awaited link or
+    /// price, a link that has just gone stale, or the debts that a survey has yet to count.
+    pub(super) fn require_not_spared(
+        &self,
         slot: Slot,
         change: OrderChange,
     ) -> Result<(), Refusal> {
@@ -167,7 +185,6 @@ impl Venue {
                 return Err(stale.unwrap_or_else(|| self.doubt_in_fund()));
             }
         }
-        self.cancel_order(context, slot, change);
         Ok(())
     }
 
@@ -222,7 +239,7 @@ impl Venue {
         Ok(Offer { deal, only_reduces })
     }
 
-    fn check_taker(&mut self, deal: &Deal) -> Result<(), Refusal> {
+    pub(super) fn check_taker(&mut self, deal: &Deal) -> Result<(), Refusal> {
         if deal.taker.order.is_none() {
             return Ok(());
         }

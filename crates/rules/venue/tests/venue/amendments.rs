@@ -77,3 +77,26 @@ fn an_order_can_shrink_after_the_tick_has_changed_under_it() {
     assert_eq!(desk.instruct('A', amend(id, "5", "99.01")), Ok((id, n("0"), n("5"))));
     assert_eq!(code(desk.instruct('A', amend(id, "5", "99.02"))), "off_tick");
 }
+
+#[test]
+fn an_amendment_that_the_open_interest_cap_stops_is_refused_and_leaves_its_order() {
+    let mut desk = Desk::with(|it| it.markets[0].open_interest_cap = n("100"));
+    ['A', 'B'].into_iter().for_each(|name| _ = desk.lock(name, USD, "10000"));
+    desk.cross('A', 'B', "100");
+    desk.place('B', limit(Side::Sell, "1", "101")).unwrap();
+    let (order, ..) = desk.place('A', limit(Side::Buy, "1", "99")).unwrap();
+    let before = desk.account('A');
+    let answer = desk.instruct('A', crate::orders::amend(order, "1", "101"));
+    assert_eq!((code(answer), desk.account('A')), ("open_interest_cap", before));
+}
+
+#[test]
+fn an_amendment_that_crosses_may_use_the_margin_of_the_order_that_it_replaces() {
+    let mut desk = Desk::new();
+    desk.lock('A', USD, "520");
+    desk.lock('B', USD, "10000");
+    desk.place('B', limit(Side::Sell, "100", "100")).unwrap();
+    let (order, ..) = desk.place('A', limit(Side::Buy, "100", "99")).unwrap();
+    let answer = desk.instruct('A', crate::orders::amend(order, "100", "100"));
+    assert_eq!(answer, Ok((order, n("100"), n("0"))));
+}

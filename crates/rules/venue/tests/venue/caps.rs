@@ -32,11 +32,11 @@ fn minted_collateral_gets_bounded_credit_and_takes_a_quarter_of_the_pool() {
 
     desk.lock('b', USD, "3000000");
     hand_over(&mut desk, 'a', 'b', 1_100_000);
-    let paid = (0..20).filter(|_| desk.payout('b', USD, "52000", "0").is_ok()).count();
+    let paid = (0..20).filter(|_| desk.payout('b', USD, "50000", "0").is_ok()).count();
     assert_eq!(paid, 5);
-    assert_eq!(code(desk.payout('b', USD, "52000", "0")), "outflow_limit");
+    assert_eq!(code(desk.payout('b', USD, "50000", "0")), "outflow_limit");
     assert_eq!(desk.payout('W', USD, "40000", "0").unwrap().amount, n("40000"));
-    assert_eq!(risk_of(&desk, USD).pool, n("740000"));
+    assert_eq!(risk_of(&desk, USD).pool, n("750000"));
 }
 
 #[test]
@@ -336,4 +336,22 @@ fn idle_locks_do_not_shut_a_newcomer_out_of_an_asset() {
     desk.lock('X', USD, "500000");
     desk.lock('A', USD, "1000");
     assert_eq!(desk.claimed('A'), n("1000"), "the newcomer was shut out");
+}
+
+#[test]
+fn a_holder_that_replaces_its_lien_under_a_full_cap_keeps_its_reserve() {
+    for lapses in [false, true] {
+        let mut desk = usual();
+        desk.set_cap(FERRO, "10000000");
+        let old = desk.lock_for('A', FERRO, "10000", minutes(50));
+        desk.lock('F', FERRO, "1000000000");
+        desk.lock('A', FERRO, "10000");
+        match lapses {
+            true => desk.pass(minutes(21)),
+            false => _ = desk.release('A', old, None).unwrap(),
+        }
+        desk.lock('F', FERRO, "1000000000");
+        desk.lock('A', FERRO, "11000");
+        assert_eq!(desk.claimed('A'), n("20000"));
+    }
 }

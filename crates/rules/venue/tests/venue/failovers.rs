@@ -341,3 +341,33 @@ fn a_stop_that_was_reached_while_a_link_was_awaited_outlives_an_outage() {
     desk.tick();
     assert_eq!(desk.position('A'), n("900"));
 }
+
+#[test]
+fn a_home_release_waits_for_no_price_but_its_owners_not_even_behind_one_that_does() {
+    let mut desk = usual();
+    let (waiting, free) = (desk.lock('A', ETH, "100"), desk.lock('F', USD, "100"));
+    desk.dead_feeds = true;
+    desk.block_after(Span::seconds(3), vec![]);
+    ask_at_home(&mut desk, waiting, "10", minutes(1));
+    let (owner, deadline) = (key('F'), desk.height_in(Span::seconds(5)));
+    let request =
+        Message::ReleaseRequested { lien: free, owner, amount: None, deadline, seize_max: None };
+    desk.inbox.push((free.ledger, request));
+    desk.wait(Span::seconds(4));
+    assert_eq!((desk.dropped(waiting), desk.dropped(free)), (n("0"), n("100")));
+}
+
+#[test]
+fn an_amendment_that_would_fill_in_part_before_a_spared_maker_is_refused_whole() {
+    let mut desk = long_over_a_book();
+    desk.mark("96");
+    desk.place('B', limit(Buy, "1", "95")).unwrap();
+    let (order, ..) = desk.place('A', limit(Sell, "2", "99")).unwrap();
+    let before = desk.account('A').orders;
+    fail_over(&mut desk, PACE);
+    desk.set_link(USD, true);
+    let amend = |size| crate::orders::amend(order, size, "91.9");
+    assert_eq!(code(desk.instruct('A', amend("2"))), "link_stale");
+    assert_eq!(desk.account('A').orders, before);
+    assert_eq!(desk.instruct('A', amend("1")), Ok((order, n("1"), n("0"))));
+}

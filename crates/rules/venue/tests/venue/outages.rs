@@ -220,3 +220,14 @@ fn a_top_up_has_its_30_s_after_a_short_second_outage_too() {
     desk.wait(Span::seconds(1));
     assert_eq!(desk.position('A'), n("0"));
 }
+
+#[test]
+fn an_unmeasured_outage_is_not_taken_for_a_short_one() {
+    let mut desk = usual().with_long(USD, "12000", "1000", minutes(50));
+    desk.set_link(USD, false);
+    desk.block_after(minutes(60), vec![]);
+    desk.wait(Span::seconds(28));
+    lose_time(&mut desk, Downtime::Unknown);
+    desk.wait(Span::seconds(29));
+    assert_eq!(desk.position('A'), n("1000"));
+}

@@ -105,12 +105,12 @@ fn only_winner() -> Desk {
 }
 
 #[test]
-fn a_quarter_of_a_pool_leaves_around_the_hour_and_the_rest_takes_eleven_hours() {
+fn a_quarter_of_a_pool_leaves_around_the_hour_and_the_rest_takes_ten_hours() {
     let mut desk = only_winner();
     let burst = drain(&mut desk);
     desk.wait(Span::millis(900));
     let mut paid = burst + drain(&mut desk);
-    assert_eq!(paid, n("250052.083333"));
+    assert_eq!(paid, n("250000"));
     desk.shadow = None;
     let mut waited = 0;
     while paid < n("950000") {
@@ -118,7 +118,7 @@ fn a_quarter_of_a_pool_leaves_around_the_hour_and_the_rest_takes_eleven_hours() 
         paid += drain(&mut desk);
         waited += 1;
     }
-    assert_eq!(waited, 649);
+    assert_eq!(waited, 609);
 }
 
 #[test]
@@ -142,10 +142,10 @@ fn what_debtors_pay_in_can_leave_at_once_but_a_draw_on_the_fund_cannot() {
     desk.fund_pool(FERRO, "400000");
     let draw = Operation::DrawFund {
         asset: FERRO,
-        value: n("110001"),
+        value: n("100001"),
         to: desk.deployment.assets[0].issuer,
     };
-    let refusal = Refusal::OutflowLimit { asset: FERRO, available: n("110000") };
+    let refusal = Refusal::OutflowLimit { asset: FERRO, available: n("100000") };
     assert_eq!(desk.operate(draw), Err(refusal));
 }
 
@@ -155,6 +155,8 @@ fn a_small_bucket_refills_in_full_however_short_the_blocks() {
     desk.fund_pool(ETH, "5");
     let to = desk.deployment.assets[0].issuer;
     desk.operate(Operation::DrawFund { asset: ETH, value: n("10000"), to }).unwrap();
+    // $10,000 is now more units, so the hour's limit leaves room.
+    desk.price(ETH, "1000");
     let before = risk_of(&desk, ETH).outflow_available;
     (0..3_600).for_each(|_| drop(desk.block_after(Span(100), vec![])));
     assert_eq!(risk_of(&desk, ETH).outflow_available - before, n("0.0005"));
@@ -188,4 +190,20 @@ fn a_draw_leaves_in_the_fund_what_expired_claims_may_yet_cost_it() {
     assert_eq!(code(desk.operate(draw("1000"))), "cash_short");
     desk.finish_work();
     desk.operate(draw("1000")).unwrap();
+}
+
+#[test]
+fn no_hour_takes_more_than_a_quarter_of_a_pool() {
+    let mut desk = only_winner();
+    desk.shadow = None;
+    desk.wait(minutes(50));
+    let mut pools = vec![risk_of(&desk, USD).pool];
+    for _ in 0..150 {
+        drain(&mut desk);
+        pools.push(risk_of(&desk, USD).pool);
+        desk.wait(Span::millis(59_900));
+        desk.venue = reload(&desk.venue);
+    }
+    assert!(pools.windows(61).all(|hour| 4 * hour[60].0 >= 3 * hour[0].0));
+    assert_eq!(pools[150], n("421875"));
 }

@@ -90,3 +90,18 @@ fn a_post_only_order_cancels_its_owners_order_and_rests() {
     desk.place('A', post_only(Buy)).unwrap();
     assert_eq!(desk.order_changes('A'), [OrderChange::SelfTrade, OrderChange::Opened]);
 }
+
+#[test]
+fn a_funding_sample_cancels_no_maker_whose_top_up_is_in_its_block() {
+    let mut desk = Desk::new();
+    let lien = desk.lock('A', ALT, "1500");
+    desk.place('A', limit(Buy, "100", "104")).unwrap();
+    // One of these blocks takes a sample.
+    for _ in 0..50 {
+        let mut fallen = desk.clone();
+        fallen.queue_top_up('A', lien, "1500", DAY);
+        fallen.price(ALT, "0.85");
+        assert_eq!(fallen.account('A').orders.len(), 1);
+        desk.tick();
+    }
+}
