@@ -249,7 +249,7 @@ impl Valuer<'_> {
 
     /// How many heights a claim's lien surely has left.
     pub fn heights_left(self, claim: &Held) -> u64 {
-        self.scene.bound(claim.lien.ledger).upper.unwrap_or_default().until(claim.expiry)
+        self.scene.bound(claim.lien.ledger).upper.unwrap_or_default().estimate().until(claim.expiry)
     }
 
     pub fn has_lapsed_claim(self, book: &Book) -> bool {

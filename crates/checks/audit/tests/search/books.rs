@@ -82,7 +82,7 @@ impl Books {
 
     /// How many heights a claim's lien surely has left.
     pub fn heights_left(&self, claim: &Claim) -> u64 {
-        self.bound(claim.lien.ledger).upper.unwrap_or_default().until(claim.expiry)
+        self.bound(claim.lien.ledger).upper.unwrap_or_default().estimate().until(claim.expiry)
     }
 
     pub fn doubt(&self, of: Priced) -> Option<Doubt> {

@@ -111,7 +111,7 @@ impl Venue {
     ) -> Option<[impl Iterator<Item = (Place, Amount)>; 2]> {
         let asset = &self.listings[holding.asset];
         let ledger = asset.terms.ledger;
-        let (upper, _) = self.links.bound(ledger).upper.zip(asset.pricing.known_price())?;
+        let (upper, _) = self.links.estimate(ledger).zip(asset.pricing.known_price())?;
         let [_, unlapsed, sure] = self.links.thresholds(Some(upper));
         let priced = Priced::Asset { asset: holding.asset };
         let end = match asset.pricing.in_doubt() {
@@ -128,7 +128,7 @@ impl Venue {
     }
 
     fn priority(&self, place: Place) -> Priority {
-        let upper = self.links.bound(place.ledger).upper.unwrap_or_default();
+        let upper = self.links.estimate(place.ledger).unwrap_or_default();
         let life = i128::from(place.expiry.0) - i128::from(upper.0);
         let price_in_doubt = self.listings[place.asset].pricing.in_doubt();
         let link_is_dark =

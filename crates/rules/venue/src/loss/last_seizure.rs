@@ -126,7 +126,7 @@ impl Venue {
         holding: &Holding,
     ) -> impl Iterator<Item = (Place, Amount)> {
         let asset = &self.listings[holding.asset];
-        let upper = asset.pricing.known_price().and(self.links.bound(asset.terms.ledger).upper);
+        let upper = asset.pricing.known_price().and(self.links.estimate(asset.terms.ledger));
         let first = self.links.seen(asset.terms.ledger).plus(1);
         let expiries = upper.map(|upper| first..=upper.plus(self.links.protocol.window() / 2));
         expiries.into_iter().flat_map(move |expiries| self.claims.of(id, holding.asset, expiries))

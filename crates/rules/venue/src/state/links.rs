@@ -259,6 +259,11 @@ impl Links {
         [upper.plus(backing + 1), estimate.plus(expiring + 1), estimate.plus(lapsed + 1)]
     }
 
+    /// The upper bound that seizures go by. After a power cut it is the wall clocks' estimate.
+    pub fn estimate(&self, ledger: LedgerId) -> Option<Height> {
+        self.bound(ledger).upper.map(Height::estimate)
+    }
+
     /// The phase of a lien at `upper`. Without a bound it is `Backing`, though it counts nothing.
     pub fn phase(&self, expiry: Height, upper: Option<Height>) -> Phase {
         let passed = self.thresholds(upper).iter().filter(|least| expiry < **least).count();

@@ -89,7 +89,9 @@ impl Outflow {
 
     /// Adds the tokens of the last `elapsed`, and returns whether a new hour has begun.
     pub fn refill(&mut self, now: Stamp, elapsed: Span, pool: Amount, price: Price) -> bool {
-        while let Some(&(minute, _)) = self.recent.paid.get_min() && now.since(minute) >= HOUR {
+        while let Some(&(minute, _)) = self.recent.paid.get_min()
+            && now.since(minute) >= HOUR
+        {
             self.recent.paid.remove(&minute);
         }
         let new_size = || size_for(pool, price);

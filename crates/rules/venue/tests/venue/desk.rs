@@ -93,6 +93,8 @@ pub struct Desk {
     pub interrupted: bool,
     /// What they say of the time since the last block.
     pub downtime: Downtime,
+    /// Whether stale links have the bounds that follow a power cut.
+    pub unmeasured: bool,
     /// Whether they say that its links are yet to be repaired after that.
     pub held: bool,
     /// How long the collateral ledgers turn out to have been stopped for.
@@ -149,6 +151,7 @@ impl Desk {
             restored: false,
             interrupted: false,
             downtime: Downtime::Measured,
+            unmeasured: false,
             held: false,
             stalled: Span(0),
             lag: 0,
@@ -217,6 +220,8 @@ impl Desk {
         for (peer, fresh) in self.peers.iter_mut().zip(&self.fresh) {
             let Bound { proven, upper, .. } = peer.bound;
             let upper = (*fresh || upper.is_some()).then_some(height.plus(2));
+            let upper =
+                if self.unmeasured && !fresh { upper.map(Height::unmeasured) } else { upper };
             peer.bound = Bound {
                 proven: if *fresh { Height(height.0 - self.lag) } else { proven },
                 upper,

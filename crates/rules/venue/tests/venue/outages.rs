@@ -231,3 +231,41 @@ fn an_unmeasured_outage_is_not_taken_for_a_short_one() {
     desk.wait(Span::seconds(29));
     assert_eq!(desk.position('A'), n("1000"));
 }
+
+/// Every link is silent after an outage that only wall clocks have timed.
+fn power_cut(desk: &mut Desk) {
+    (desk.fresh, desk.unmeasured) = (vec![false; 4], true);
+    lose_time(desk, Downtime::Estimated);
+}
+
+#[test]
+fn a_power_cut_brings_no_last_seizure_from_a_lien_with_days_left() {
+    let mut desk = usual().with_long(USD, "20000", "800", DAY);
+    desk.report_marks(&["0.1"]);
+    power_cut(&mut desk);
+    desk.wait(minutes(1));
+    assert_eq!(seized(&desk), []);
+}
+
+#[test]
+fn a_power_cut_has_no_long_lien_seized_at_a_price_in_doubt() {
+    let mut desk = usual();
+    desk.lock('A', FERRO, "20000");
+    desk.lose('A', 1_000);
+    desk.report_price(FERRO, "0.01");
+    power_cut(&mut desk);
+    desk.wait(minutes(1));
+    assert_eq!(seized(&desk), []);
+}
+
+#[test]
+fn after_a_power_cut_a_lien_that_may_have_expired_still_pays_last() {
+    let mut desk = usual();
+    desk.lock_for('A', USD, "20000", minutes(50));
+    let lasting = desk.lock('A', FERRO, "20000");
+    desk.lose('A', 1_000);
+    desk.now = desk.now.after(minutes(60));
+    power_cut(&mut desk);
+    desk.wait(Span::seconds(2));
+    assert_eq!(seized(&desk)[0].0, lasting);
+}
