@@ -19,12 +19,13 @@ impl Venue {
         let Command { signer, deadline, action, .. } = report;
         let (ages, left) = (&mut self.reporting.ages, deadline.since(self.now));
         let age_max = self.terms.price_age_max;
-        Refusal::unless(
-            !ages.may_be_old(signer, *deadline, self.now, age_max)
-                || self.terms.reporters.contains(signer)
-                    && ages.is_steady(*signer, left, self.now, age_max),
-            "this report may have been held up; send new ones, with a deadline of 2 s",
-        )?;
+        if ages.may_be_old(signer, *deadline, self.now, age_max)
+            && self.terms.reporters.contains(signer)
+            && !ages.is_steady(*signer, left, self.now, age_max)
+        {
+            // Reporters go on after this refusal, and stop at one that may not be retried.
+            return Err(Refusal::PricesStale);
+        }
         let done = self.act(context, signer, action)?;
         if self.version.has(Change::OldReports) {
             self.reporting.ages.learn(*signer, left);

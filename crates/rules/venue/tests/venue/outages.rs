@@ -180,7 +180,8 @@ fn reports_that_waited_out_an_unmeasured_outage_set_no_mark() {
     desk.tick();
     desk.marks[0] = n("80");
     lose_time(&mut desk, Downtime::Estimated);
-    desk.tick();
+    let refusal = desk.run_as(desk.deployment.venue.reporters[0], desk.report()).unwrap_err();
+    assert!(refusal.is_retryable(), "an oracle exits at {refusal:?}");
     assert_eq!(desk.btc(), (n("100"), Some(Doubt::Old)));
     desk.marks[0] = n("99");
     (0..10).for_each(|_| desk.tick());

@@ -352,7 +352,7 @@ fn a_report_that_waited_out_an_outage_is_refused_and_a_new_one_is_not() {
         assert_eq!(desk.btc(), (n("100"), Some(Doubt::Old)));
         desk.venue = reload(&desk.venue);
         let reporter = desk.deployment.venue.reporters[0];
-        assert_eq!(code(desk.run_as(reporter, desk.report())), "invalid");
+        assert_eq!(code(desk.run_as(reporter, desk.report())), "prices_stale");
         (desk.marks[0], desk.command_life) = (n("99"), usual_life);
         desk.tick();
         assert_eq!(desk.btc(), (n("99"), None));
