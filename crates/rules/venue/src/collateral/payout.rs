@@ -148,14 +148,15 @@ impl Venue {
         let amount = amount_floor(value, listed.pricing.price);
         let available = listed.pool;
         let may_leave = listed.outflow.available(listed.pool, listed.pricing.price, self.version);
-        if amount.min(available) > may_leave {
+        let is_held_back = amount.min(listed.pool) > may_leave;
+        if is_held_back {
             listed.outflow.note_refusal();
         }
         if amount > available || available == Amount::ZERO {
             self.calls.call_in(asset, amount.max(Amount(1)));
             return Err(Refusal::PoolShort { available });
         }
-        if amount > may_leave {
+        if is_held_back {
             return Err(Refusal::OutflowLimit { asset, available: may_leave });
         }
         Refusal::unless(
