@@ -8,8 +8,11 @@
 
 **Fix.** Two must give the same list. A holder that is found that way counts only if a listed replica of its own ledger names it too, and three do not contradict it.
 
-**Cost.** A file that lists no running replica of the ledger needs three of a linked one, or else refreshing.
+**Cost.** A file that lists no running replica of the ledger needs three of a linked one, or else refreshing. One that lists a running replica needs two of a linked one, where one was enough.
+Simulator seed 37016 at 089a17da hung for that reason: it replaced all five of the venue's founders, and four of every other ledger's.
 
-**What failed on the way.** Requiring three would strand every client once both ledgers had moved three seats.
+**What failed on the way.** Requiring three would strand every client once both ledgers had moved three seats. Taking the operators' signatures from the one replica that answers would find the ledger, and was dropped on paper:
+one liar with three retired operators' keys gives the same answers, which is this bug again.
 
 **Test.** `two_replicas_of_a_linked_ledger_and_retired_keys_lead_no_client_astray` in the replica crate, and `one_replica_of_the_linked_ledger_says_nothing_of_where_it_is` in the client crate.
+`a_client_finds_a_ledger_through_one_listed_replica_of_it_and_one_of_a_linked_ledger` in the replica crate shows the cost, and is expected to fail.

@@ -42,9 +42,10 @@ async fn a_leader_that_is_stopped_hands_over_first_and_can_start_again_at_once()
 
 /// Gives a seat to a new machine, and returns the operation that did.
 async fn replace(group: &mut Group, place: usize) -> Operation {
-    let identity = SecretKey::from_phrase(&format!("newcomer {place}"));
+    let name = format!("new{}-{place}", group.client.id());
+    let identity = SecretKey::from_phrase(&name);
     let [peer_address, client_address, metrics_address] =
-        [1, 2, 3].map(|port| format!("new-{place}:{port}"));
+        [1, 2, 3].map(|port| format!("{name}:{port}"));
     let with = ReplicaInfo {
         identity: identity.public(),
         peer_address,
@@ -63,7 +64,7 @@ async fn replace(group: &mut Group, place: usize) -> Operation {
         listed.replicas[place] = with.clone();
     }
     let seat = &mut group.seats[place];
-    (seat.config.identity, seat.machine) = (identity, group.world.machine(&format!("new-{place}")));
+    (seat.config.identity, seat.machine) = (identity, group.world.machine(&name));
     seat.start();
     group.serving(place).await;
     replace
@@ -103,6 +104,23 @@ async fn a_client_whose_file_lists_only_replaced_replicas_asks_a_linked_ledger()
     let query = Query::Holdings { owner: me };
     let read = latecomer.ledger(HOME).unwrap().query(query, Consistency::Linearizable).await;
     assert_eq!(read.unwrap().value, counter(3));
+}
+
+/// A known issue: a liar with retired keys could give the same answers as those two.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the ledger was not found")]
+async fn a_client_finds_a_ledger_through_one_listed_replica_of_it_and_one_of_a_linked_ledger() {
+    let mut home = Group::home().await;
+    let mut venue = Group::start(&home.world, VENUE, Options::default()).await;
+    for group in [&mut home, &mut venue] {
+        for seat in 0..KEYS - 1 {
+            replace(group, seat).await;
+            refresh_file(group);
+        }
+    }
+    let latecomer = Client::new(home.world.machine("latecomer").start(), deployment(1));
+    let read = latecomer.ledger(HOME).unwrap().query(Query::Ledger, Consistency::Linearizable);
+    read.await.expect("the ledger was not found");
 }
 
 #[tokio::test(start_paused = true)]
