@@ -7,7 +7,7 @@ and named no gap.
 
 **Cause:** Any history counted as having reached a retired ledger that is silent.
 
-**Fix:** A history is held to the last height that the ledger has proven to the venue. One that is short of it names a gap, up to the time when it first found
+**Fix:** A history is held to the last height that the ledger has proven to the venue. One that is over one short of it names a gap, up to the time when it first found
 that the proofs had stopped. It is not `current` before it has heard a ledger or learned that it is gone.
 
 **Cost:** A converted history has no height until it stores a block, so it goes by the link's last round trip, to within 5 s. What a retired ledger does after

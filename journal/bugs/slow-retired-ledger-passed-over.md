@@ -7,11 +7,13 @@ fault, and failed for good once a retired ledger was off.
 
 **Cause:** A retired ledger that had not answered within 0.75 s was taken to be switched off.
 
-**Fix:** It counts as off only if none of its replicas accepts a connection. Otherwise it is waited for, and missed, as any other is. `relay --once` goes by the
-same rule, and names a ledger that its file lacks.
+**Fix:** It counts as off only if fewer than three of its replicas accept a connection without failing the greeting. Otherwise it is waited for, and missed, as
+any other is. A client of a gateway first waits its full time. `relay --once` goes by the same rule, and names a ledger that its file lacks.
 
-**Cost:** Up to 0.5 s more for a ledger whose machines are gone. A retired ledger that the client has no way to reach still counts as off.
+**Cost:** Up to 0.5 s more for a ledger whose machines are gone, and 3 s through a gateway. A retired ledger that stays silent, and whose replicas the client
+has no way to reach, looks just as one that is off does.
 
-**What failed on the way:** Nothing.
+**What failed on the way:** At first any listener at one of its addresses counted as the ledger. The independent attempt to break that made every trader's
+commands fail for good with one.
 
 **Test:** `a_retired_ledger_is_passed_over_when_it_is_off_and_not_when_it_is_slow`.

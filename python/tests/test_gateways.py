@@ -299,6 +299,7 @@ def test_a_ledger_that_the_file_lacks_is_not_signed_for_nor_its_refusal_believed
         {"results": [{"type": "placed", "order": 7, "filled": "many"}]},
         {"results": [{"type": "placed", "order": 7, "filled": "-1", "open": "2"}]},
         {"results": [{"type": "placed", "order": 7, "filled": "1"}] * 2},
+        {"results": [{"type": "placed", "order": 7, "filled": "1", "notional": "1e4400"}]},
         {"type": "accepted"},
         "done",
     ],
@@ -316,6 +317,15 @@ def test_an_answer_that_does_not_fit_its_command_settles_nothing(gateway, done):
         ):
             with pytest.raises(OutcomeUnknown, match="does not fit the command"):
                 call()
+
+
+def test_a_market_order_that_is_said_to_rest_is_not_believed(start_gateway):
+    liar, honest = start_gateway(), start_gateway()
+    with_a_market(liar)
+    filled = {"type": "placed", "order": 7, "filled": "1"}
+    honest.answers["/v1/commands"] = {"done": {"results": [filled]}}
+    with Client([liar.url, honest.url], KEY) as client:
+        assert client.order(orders.place(0, "buy", 1)).filled == 1
 
 
 def test_a_false_refusal_of_an_order_is_not_believed(start_gateway):

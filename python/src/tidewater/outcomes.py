@@ -43,8 +43,11 @@ def leaves_undone(action: Json, done: Json) -> bool:
     for instruction in action.get("instructions", ()):
         result: Json = next(results, {})
         if instruction["type"] == "place":
-            placed = sum(millionths(result.get(part, 0)) for part in ("filled", "open"))
-            if result.get("type") != "placed" or placed != millionths(instruction["order"]["size"]):
+            order = instruction["order"]
+            may_wait = order.get("trigger") or order["kind"]["type"] in ("limit", "post_only")
+            parts = ("filled", "open") if may_wait else ("filled",)
+            placed = sum(millionths(result.get(part, 0)) for part in parts)
+            if result.get("type") != "placed" or placed != millionths(order["size"]):
                 return True
     return False
 

@@ -43,3 +43,5 @@ def _read_result(given: Json) -> None:
     sizes = [millionths(given.get(part, 0)) for part in ("filled", "open")]
     if (result.type == "refused") != (result.refusal is not None) or min(sizes) < 0:
         raise ValueError("it contradicts itself")
+    if max(*sizes, abs(millionths(given.get("notional", 0)))) >= 2**127:
+        raise ValueError("no ledger has such a number")

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use tokio::time::timeout;
 use wire::stream::{Consistency, Request, Response};
-use wire::{Notice, Query, Refusal, ReplicaInfo, ReplicaStatus};
+use wire::{KEYS, Notice, Query, Refusal, ReplicaInfo, ReplicaStatus};
 
 use crate::redial::Access;
 use crate::{Endpoint, KnownKeys, Ledger, Result};
@@ -43,13 +43,17 @@ impl Ledger {
         asked.into_iter().zip(statuses).collect()
     }
 
-    /// Whether no replica accepts a connection. One that is only slow, or has no leader, still does.
+    /// Whether too few replicas are there for it to run. One that is only slow, or has no leader, still
+    /// accepts a connection. Whatever else has taken over its address fails the greeting.
     pub async fn is_switched_off(&self) -> bool {
-        let net = &self.redialer().dialer().host.net;
-        let accepts = async |at: Endpoint| {
-            matches!(timeout(CONNECTING_TIME_MAX, net.connect(&at.address)).await, Ok(Ok(_)))
+        let dialer = self.redialer().dialer();
+        let is_there = async |at: Endpoint| {
+            let accepted = timeout(CONNECTING_TIME_MAX, dialer.host.net.connect(&at.address));
+            let answers = join(accepted, timeout(CONNECTING_TIME_MAX, dialer.open(&at))).await;
+            matches!(answers, (Ok(Ok(_)), Ok(Ok(_)) | Err(_)))
         };
-        !join_all(self.endpoints().into_iter().map(accepts)).await.contains(&true)
+        let replicas = join_all(self.endpoints().into_iter().map(is_there)).await;
+        replicas.into_iter().filter(|it| *it).count() <= KEYS / 2
     }
 
     /// Whether each replica runs version 2, if it answers within that time. That version cannot

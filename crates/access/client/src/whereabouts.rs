@@ -8,12 +8,17 @@ use std::time::Duration;
 
 use futures::future::{join, join_all, join4};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 use utoipa::ToSchema;
 use wire::*;
 
 use crate::stages::not_in_file;
 use crate::survey::{link_to, read};
 use crate::{AssetTotals, Client, Ledger, Reading};
+
+/// How long a ledger is silent before it is asked whether it is gone: several round trips between
+/// continents, and less than any caller waits.
+const GONE_AFTER: Duration = Duration::from_millis(750);
 
 /// One trader's collateral on every ledger. What depends on a silent ledger is left out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -81,15 +86,23 @@ pub async fn whereabouts_on(
     within: Duration,
 ) -> Whereabouts {
     let venue = client.venue();
-    let ask = async |home| {
-        tokio::select! {
+    let ask = async |home: &Ledger| {
+        let early = async {
+            tokio::time::sleep(GONE_AFTER).await;
+            // A client of a gateway may have no way to the replicas, and so cannot tell slow from off.
+            let gone = if home.uses_gateway() { None } else { found_gone(client, home).await };
+            let Some(gone) = gone else { return std::future::pending().await };
+            gone
+        };
+        let answer = tokio::select! {
             biased;
             answer = ask_home(venue, home, account, within) => answer,
-            at = found_gone(client, home) => {
-                let reading = |of: &Ledger, at| Reading { ledger: of.id(), name: of.name().into(), at, error: None };
-                Home::unread(reading(home, None), reading(venue, Some(at)))
-            }
+            gone = early => return gone,
+        };
+        if !home.uses_gateway() || answer.reading.at.is_some() || answer.venue.at.is_none() {
+            return answer;
         }
+        timeout(within, found_gone(client, home)).await.ok().flatten().unwrap_or(answer)
     };
     let mut at_homes = join_all(homes.iter().map(ask)).await;
     // The venue comes second, so that a lock which its ledger no longer lists is in the claim.
@@ -151,21 +164,14 @@ pub async fn whereabouts_on(
     all
 }
 
-/// Gives the block at which the venue says that `home` is retired, if it is switched off too.
-/// Otherwise it never ends.
-async fn found_gone(client: &Client, home: &Ledger) -> BlockInfo {
-    // Several round trips between continents, and less than any caller waits.
-    tokio::time::sleep(Duration::from_millis(750)).await;
-    let direct = client.direct();
-    match client.venue().overview().await {
-        Ok(overview)
-            if overview.value.has_retired(home.id())
-                && direct.ledgers()[home.id().index()].is_switched_off().await =>
-        {
-            overview.at
-        }
-        _ => std::future::pending().await,
-    }
+/// What there is to say of `home`, if the venue says that it is retired and it is switched off.
+async fn found_gone(client: &Client, home: &Ledger) -> Option<Home> {
+    let (venue, direct) = (client.venue(), client.direct());
+    let at = venue.overview().await.ok().filter(|it| it.value.has_retired(home.id()))?.at;
+    let reading =
+        |of: &Ledger, at| Reading { ledger: of.id(), name: of.name().into(), at, error: None };
+    let gone = Home::unread(reading(home, None), reading(venue, Some(at)));
+    direct.ledgers()[home.id().index()].is_switched_off().await.then_some(gone)
 }
 
 /// What one collateral ledger holds of a trader's, and what is on its link.

@@ -17,7 +17,8 @@ impl History {
     pub fn is_short_of(&self, link: &LinkView, now: Stamp) -> bool {
         let stored = self.progress(link.peer);
         match stored.height.or((stored.through == 0).then_some(Height(0))) {
-            Some(height) => link.bound.is_some_and(|it| it.proven > height),
+            // Replicas that stop together may have signed their last height, and not yet served its record.
+            Some(height) => link.bound.is_some_and(|it| height.until(it.proven) > 1),
             // Earlier formats stored no height. The link's last round trip says when the ledger still ran.
             None => link.lag.is_some_and(|lag| now.since(stored.stamp.after(CLOCK_SKEW_MAX)) > lag),
         }

@@ -35,7 +35,10 @@ pub(super) fn leaves_undone(action: &Action, outcome: &Outcome) -> bool {
     let Ok(Done::Traded { results }) = outcome else { return true };
     instructions.iter().enumerate().any(|(place, it)| match (it, results.get(place)) {
         (Instruction::Place { order }, Some(InstructionResult::Placed { filled, open, .. })) => {
+            let may_wait = order.trigger.is_some()
+                || matches!(order.kind, OrderKind::Limit { .. } | OrderKind::PostOnly { .. });
             filled.0.checked_add(open.0) != Some(order.size.0)
+                || (!may_wait && *filled != order.size)
         }
         (instruction, _) => matches!(instruction, Instruction::Place { .. }),
     })

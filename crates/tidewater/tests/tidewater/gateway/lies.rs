@@ -228,6 +228,9 @@ async fn an_order_that_filled_is_not_said_to_be_refused_or_unfilled() {
                 InstructionResult::Placed { filled, .. } if *filled == Size::whole(1) => {
                     *filled = Size::ZERO;
                 }
+                InstructionResult::Placed { filled, open, .. } if *filled == Size::whole(4) => {
+                    std::mem::swap(filled, open);
+                }
                 other => *other = InstructionResult::Refused { refusal: Refusal::MarketBusy },
             }
         }
@@ -240,7 +243,11 @@ async fn an_order_that_filled_is_not_said_to_be_refused_or_unfilled() {
         let placed = persist(|| alice.place(limit(Side::Buy, size, 100))).await.unwrap();
         assert_eq!(placed.filled, Size::whole(size));
     }
-    assert_eq!(alice.account().await.unwrap().positions[0].size, Size::whole(3));
+    // An order that cannot wait is not said to.
+    let kind = OrderKind::ImmediateOrCancel { price: Price::whole(100) };
+    let placed = persist(|| alice.place(NewOrder { kind, ..limit(Side::Buy, 4, 100) })).await;
+    assert_eq!(placed.unwrap().filled, Size::whole(4));
+    assert_eq!(alice.account().await.unwrap().positions[0].size, Size::whole(7));
 }
 
 #[tokio::test]

@@ -256,13 +256,18 @@ async fn so_do_strangers_who_ask_again_each_time_that_they_are_refused() {
                 _ = writer.send(&call(id, never)).await;
             }
         });
+        // Spread out, so that they are never all refused at once.
+        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
     }
-    let is_served = async || {
+    let is_served = async |turn| {
+        tokio::time::sleep(std::time::Duration::from_millis(100) * turn).await;
         let (mut reader, mut writer) = raw(&rig).await;
         writer.send(&call(1, Cursor::default())).await.unwrap();
-        matches!(read(&mut reader).await.response, Response::Proof(proof) if proof.run.start == 0)
+        // Behind the strangers it would wait for nine seconds.
+        let soon = tokio::time::timeout(std::time::Duration::from_secs(4), read(&mut reader)).await;
+        soon.is_ok_and(|it| matches!(it.response, Response::Proof(proof) if proof.run.start == 0))
     };
-    becomes(true, is_served).await;
+    becomes(vec![true; 20], || futures::future::join_all((0..20).map(is_served))).await;
     drop(strangers);
     rig.finish().await;
 }

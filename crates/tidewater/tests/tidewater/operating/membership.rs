@@ -301,7 +301,7 @@ async fn a_history_has_a_gap_at_a_retired_ledgers_end_only_if_the_venue_has_proo
     run(&rig.shell, &format!("cp -r {} early", text(&folder)), &[]).await;
     start_gateway(&rig).await;
     let later = rig.ledger(SALTMARSH).overview().await.unwrap().at.height;
-    becomes(true, async || rig.link().await.bound.unwrap().proven > later).await;
+    becomes(true, async || later.until(rig.link().await.bound.unwrap().proven) > 1).await;
     rig.cluster.kill(RELAY);
     store_newest().await;
     rig.cluster.stop([GATEWAY]).await;
@@ -351,8 +351,13 @@ async fn a_retired_ledger_is_passed_over_when_it_is_off_and_not_when_it_is_slow(
     let complaint = String::from_utf8_lossy(&revoked.stderr);
     assert!(!revoked.status.success() && complaint.contains("ferrow"), "{complaint}");
 
+    // Something else listens at one of its addresses.
     rig.cluster.kill_all(replicas);
-    for command in ["collateral", "relay --once"] {
+    let mut moved = Deployment::clone(rig.site().deployment());
+    let tenant = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    moved.ledgers[2].replicas[0].client_address = tenant.local_addr().unwrap().to_string();
+    fs::write(shell.path().join("moved.toml"), moved.to_toml()).unwrap();
+    for command in ["collateral", "collateral --deployment moved.toml", "relay --once"] {
         becomes(true, async || shell.run(command).await.status.success()).await;
     }
 }
