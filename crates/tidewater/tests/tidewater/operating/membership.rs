@@ -361,3 +361,25 @@ async fn a_retired_ledger_is_passed_over_when_it_is_off_and_not_when_it_is_slow(
         becomes(true, async || shell.run(command).await.status.success()).await;
     }
 }
+
+/// An open bug: `journal/bugs/history-misses-a-gone-ledgers-end.md`.
+#[tokio::test]
+#[should_panic(expected = "the history passes as whole")]
+async fn a_history_that_missed_what_a_retired_ledger_never_proved_names_a_gap() {
+    let rig = Rig::start().await;
+    let web = start_gateway(&rig).await;
+    let status = async || web.peek("/v1/status").await["history"][1].take();
+    rig.operate(VENUE, Operation::RetireLedger { ledger: SALTMARSH }).await.unwrap();
+    rig.cluster.kill(RELAY);
+    let newest = rig.ledger(SALTMARSH).overview().await.unwrap().at.number;
+    becomes(true, async || status().await["through"].as_u64() >= Some(newest)).await;
+    rig.cluster.stop([GATEWAY]).await;
+    rig.funded("ann", 7).await;
+    rig.cluster.kill_all((0..5).map(|seat| replica(SALTMARSH, seat)));
+    start_gateway(&rig).await;
+    becomes(true, async || status().await["state"] == "current").await;
+    let gaps = status().await["gaps"].take();
+    // A failed test keeps its cluster's folder.
+    drop(rig);
+    assert_ne!(gaps, serde_json::json!([]), "the history passes as whole");
+}
