@@ -42,6 +42,8 @@ struct Run {
     left: Span,
     first: Stamp,
     last: Stamp,
+    /// Whether the reporter has been heard since `last`. One that has not may only be backing off.
+    was_heard: bool,
 }
 
 impl Ages {
@@ -62,16 +64,17 @@ impl Ages {
 
     /// Notes a report that may be old, and tells whether it is one of a steady stream.
     pub fn is_steady(&mut self, reporter: Key, left: Span, now: Stamp, age_max: Span) -> bool {
-        let new = Run { left, first: now, last: now };
+        let new = Run { left, first: now, last: now, was_heard: false };
         let run = self.runs.entry(reporter).or_insert(new);
         let goes_on = run.left.0.abs_diff(left.0) <= STEADY_FOR.0 / 2
             && run.first >= self.came_back
-            && now.since(run.last) <= age_max;
-        *run = if goes_on { Run { last: now, ..*run } } else { new };
+            && (!run.was_heard || now.since(run.last) <= age_max);
+        *run = if goes_on { Run { last: now, was_heard: false, ..*run } } else { new };
         now.since(run.first) >= STEADY_FOR
     }
 
     pub fn learn(&mut self, reporter: Key, left: Span) {
+        self.runs.get_mut(&reporter).into_iter().for_each(|run| run.was_heard = true);
         self.lives.insert(reporter, left);
     }
 }

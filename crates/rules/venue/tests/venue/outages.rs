@@ -270,3 +270,15 @@ fn after_a_power_cut_a_lien_that_may_have_expired_still_pays_last() {
     desk.wait(Span::seconds(2));
     assert_eq!(seized(&desk)[0].0, lasting);
 }
+
+#[test]
+fn a_reporter_that_backs_off_after_a_refusal_is_heard_at_its_next_try() {
+    let mut desk = usual();
+    desk.command_life = Span::seconds(2);
+    lose_time(&mut desk, Downtime::Estimated);
+    desk.reporting = false;
+    desk.wait(minutes(1));
+    desk.reporting = true;
+    desk.tick();
+    assert_eq!(desk.btc(), (n("100"), None));
+}

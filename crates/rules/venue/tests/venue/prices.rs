@@ -415,3 +415,17 @@ fn a_reporter_that_shortens_its_deadline_is_heard_after_a_second_and_may_then_us
 fn reports_that_are_all_held_up_for_the_same_time_set_no_mark() {
     assert_ne!(steady_after_a_silence().btc().0, n("92"), "an old report set the mark");
 }
+
+#[test]
+fn two_reports_that_were_held_up_alike_at_different_times_are_no_steady_stream() {
+    let mut desk = usual();
+    for _ in 0..2 {
+        (desk.marks[0], desk.command_life) = (n("100"), Span::seconds(30));
+        desk.tick();
+        desk.reporting = false;
+        desk.wait(Span::seconds(20));
+        (desk.marks[0], desk.command_life, desk.reporting) = (n("92"), Span::seconds(10), true);
+        desk.tick();
+        assert_eq!(desk.btc().0, n("100"));
+    }
+}
