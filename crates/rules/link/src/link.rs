@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
     BlockInfo, Bound, Certificate, Change, Checkpoint, Deployment, DeploymentId, Downtime, Freeze,
-    FreezeCause, Frontier, Height, KeySet, LedgerId, LinkView, Payload, Proof, ProofFault,
+    FreezeCause, Frontier, Height, KeySet, LedgerId, LinkView, Message, Payload, Proof, ProofFault,
     Protocol, RUN_MESSAGES_MIN, Span, Stamp, URGENT_LANE, Version, lanes_from,
 };
 
@@ -136,12 +136,18 @@ impl Link {
     }
 
     /// Whether the proof's locks would go straight home, for want of an echo since an outage of unknown
-    /// length. A peer with a full backlog may be unable to echo until some of that has been taken.
+    /// length. A peer with `backlog_max` replies waiting may be unable to echo until some have been
+    /// taken, and any message past the run may be one.
     fn would_lapse_on_arrival(&self, proposed: &LightClient, proof: &Proof) -> bool {
         let taken = proposed.lanes[usize::from(proof.run.lane)].size();
         self.bound.stays_unknown_with(&proof.certificate.checkpoint)
             && proof.run.end() > taken
-            && proof.lane_size().is_some_and(|size| size - taken < self.protocol.backlog_max)
+            && proof.lane_size().is_some_and(|size| {
+                let new = proposed.unapplied(proof).unwrap_or_default().iter();
+                let is_reply = |it: &Message| matches!(it, Message::SeizureResult { .. });
+                let replies = new.flat_map(Payload::message).filter(is_reply).count() as u64;
+                replies + (size - proof.run.end()) < self.protocol.backlog_max
+            })
     }
 
     /// Checks a proof in full and advances `proposed`. What it returns belongs in the next block,

@@ -206,3 +206,19 @@ fn after_such_an_outage_messages_wait_for_an_echo_which_may_be_too_late_to_be_fr
     let real = home.now.height;
     assert_eq!(bound(&venue), Bound { proven: real, upper: Some(real.plus(603)), fresh: false });
 }
+
+#[test]
+fn a_full_backlog_waits_for_that_echo_too_unless_it_is_of_replies() {
+    let deposits = vec![Message::PoolFunded { asset: AssetId(0), amount: Amount::whole(1) }; 9];
+    for (messages, verdict) in [(deposits, Err(ProofFault::Backlogged)), (notes(0..9), Ok(true))] {
+        let mut deployment = fixtures::deployment(1);
+        deployment.protocol.backlog_max = 8;
+        let (mut venue, mut home): (Solo<Puppet>, Solo<Puppet>) =
+            (Solo::found(&deployment, VENUE), Solo::found(&deployment, HOME));
+        round_trip(&mut venue, &mut home);
+        resume(&mut venue, Span::seconds(3), Downtime::Unknown);
+        home.say(VENUE, messages);
+        let link = venue.link(HOME);
+        assert_eq!(link.wants(link.inbox(), &home.proofs_for(&venue, 0)[0]), verdict);
+    }
+}
