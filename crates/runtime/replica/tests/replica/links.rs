@@ -310,6 +310,20 @@ async fn a_large_backlog_lands_within_two_seconds_beside_a_flood_of_orders() {
     assert!(drain < Span::seconds(2), "the backlog took {drain}");
 }
 
+/// An open bug: `journal/bugs/proofs-late-behind-a-backlog.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a new proof took")]
+async fn a_new_proof_lands_within_two_seconds_behind_a_backlog_like_that_of_lagging_relays() {
+    // That drill's backlog is about 2.5 s of work on a slow host.
+    let (venue, home, leader, _) = slow_venue_and_backlog(100_000).await;
+    venue.seats[leader].machine.set_step_time(Span(25).into());
+    start_relay(&venue, "relay");
+    home.run(&alice(), send_urgent(1)).await;
+    let sent = Instant::now();
+    has_received(&venue, 100_001).await;
+    assert!(sent.elapsed() < Duration::from_secs(2), "a new proof took {:?}", sent.elapsed());
+}
+
 #[tokio::test(start_paused = true)]
 async fn new_keys_are_picked_up_without_a_restart_and_a_backlog_follows_two_rotations() {
     let (venue, home) = pair().await;
