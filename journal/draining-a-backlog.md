@@ -1,10 +1,10 @@
 # Draining a backlog within two seconds
 
-**Problem.** `lagging-relays` misses its `proof_p99` of 2 s on a slow host. It still does. No schedule that was tried is enough, because
-the drain is about 2.5 s of work for the venue's one thread, and all of it arrives in the first second or so.
+**Problem.** `lagging-relays` misses its `proof_p99` of 2 s on a slow host. It still does, by less. No schedule that was tried is enough, because
+the drain is about 3 s of work for the venue's one thread, and all of it arrives in the first second and a half.
 
 Every run below is the scenario as written, at full size, with a clean audit, on a 32-thread AMD EPYC without IFMA that ran nothing else.
-The three groups ran on different machines. Leaders wrote a line for each block and proof. Runs of one build differ by up to 0.7 s, so only large differences count.
+The groups ran on different machines. Leaders wrote a line for each block and proof. Runs of one build differ by up to 0.7 s, so only large differences count.
 
 | Build | `proof_p99`, s | `drain_max`, s | `order_p99`, s |
 | --- | --- | --- | --- |
@@ -22,7 +22,7 @@ The three groups ran on different machines. Leaders wrote a line for each block 
 `short-stall` passed once with the first kind of rush: `proof_p99` 1.42 s, `order_p99` 0.54 s, 95% served. It was not run with the longer joins alone.
 `ten-minute-stall` and `ebb9798` were not run, so why that release was quicker is still unknown.
 
-## The two attempts
+## The first two attempts
 
 **Longer joins.** A receiver joined only the proofs of one read, and a read gives one TLS record. It now reads all that has arrived first.
 
@@ -75,12 +75,47 @@ A backlog had twelve times its weight for 3 s of work, and replicas put off thei
 | The same, on later rules | 2.70, 2.77, 2.74 | 1.28, 0.89, 1.44 |
 | The same, with every signature checked | 2.18, 3.21, 2.64 | 0.22, 1.79, 1.56 |
 
-That weight also took the share of liquidations and cancels, which an overload test caught. So in what is **kept**, only orders give way, and only to a backlog of 32,768 steps. That form has not been timed.
+That weight also took the share of liquidations and cancels, which an overload test caught. So in what is **kept**, only orders give way, and only to a backlog of 32,768 steps.
 
 Most timed proofs are results of seizures because each account is seized about fifteen times. A falling price puts it in breach again after each close, and each breach seizes first.
 A profile of the drain at a quarter of full size is flat: adding up positions takes 12% of the venue's thread, and nothing else in the rules over 7%.
 
+## A fourth attempt: cheaper locks, and the oldest first
+
+This time the venue's leader timed each phase of each block. Each pair of runs had its own machine, and the host of the second was busy.
+
+| Build | `proof_p99`, s | `drain_max`, s | `order_p99`, s | `cancel_p99`, s |
+| --- | --- | --- | --- | --- |
+| `5de0a1f3`, with what the third attempt kept | 3.33, 2.92 | 3.01, 2.58 | 2.59, 1.15 | 0.13, 0.06 |
+| Seizures move together, and sums by account (**kept**) | 2.23 | 2.20 | 1.79 | 0.56 |
+| The same, and an executed result reviews no account | 2.23 | 2.23 | 1.49 | 0.15 |
+| The first of those, and every second turn to the oldest (**kept**) | 2.01, 2.88 | 1.92, 1.99 | 1.21, 2.36 | 0.10, 0.46 |
+
+**Locks were dear.** One took 10 to 12 µs. A top-up or an extension moves the lien's unconfirmed seizures to its new expiry, and a minute of lag leaves a busy trader
+many: 15,000 moves carried about 200,000 seizures. Each was taken out of the account's tallies and five levels of sums, and put back, by itself. They now go together, and each account's sums
+are a small tree of their own. A lock takes about 5 µs, and blocks do exactly what they did.
+
+**The longest link waited for the others' results.** With equal turns, the small links went on to new proofs while the large one still had old ones. Every second turn now goes to the oldest echo.
+Giving it every turn would let one lying ledger shut out the others' backlogs.
+
+**Skipping the review after a result** took about a fifth off each result, and nothing that one run could show off `proof_p99`. It would be a new rule, so it was not kept.
+
+What remains, in milliseconds of the leader's thread over the 3.2 s of the run that took 2.01 s:
+
+| Work | ms |
+| --- | --- |
+| 475,000 results of seizures, and the reviews after them | about 950 |
+| 100,000 locks | about 600 |
+| 85,000 home releases, which plan 430,000 seizures and are mostly refused | 290 |
+| Prices, and the round of all accounts that a stale link calls for | 310 |
+| Commands, mostly cancels | 160 |
+| The frame, liquidation and copying rows for cuts | 420 |
+| Idle, nearly all in the first 1.6 s, while the collateral ledgers take 12 cores to drain | about 400 |
+
+The run that took 2.88 s had 53,000 more seizures, and a cut had begun just before the lag ended. In its first 0.8 s the venue applied 14,000 locks, where the other applied 44,000.
+
 ## What is left to try
 
-1. Time what is kept, and find whether the later rules or the machine made the second pair slower.
-2. Seize less often in a run of breaches. That needs a versioned rule, and leaves debts unseized for longer.
+1. Seize less often in a run of breaches. Results are the largest part, and the only one that could fall by half. That needs a versioned rule, and either leaves debts unseized for longer or closes more than cures a breach.
+2. Pause a cut that is running when a drain begins. It would save about 0.2 s in the runs that meet one, since rows that change must still be copied.
+3. Measure with a machine for each replica. In the first second the venue's threads of execution wait for a processor for a quarter to a third of the time.

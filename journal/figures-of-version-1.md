@@ -4,7 +4,7 @@ This was docs/performance.md at ebb9798. Its goals were looser than today's, and
 
 Every run below is of commit `1cac0bb`, with a clean [audit](../docs/audit.md), real syncs, every signature checked on every replica, and default settings.
 Full size is 180,000 traders, 2.4 million positions, 40,000 orders/s and 3,000 lien operations/s. The figures' names are
-defined in [drills.md](../docs/drills.md#expectations). HTTP, WebSocket, Python, start-up and the audit are in [interfaces-speed.md](../docs/interfaces-speed.md).
+defined in [drills.md](../docs/drills.md#expectations). HTTP, WebSocket, Python, start-up and the audit are in [figures-of-the-interfaces.md](figures-of-the-interfaces.md).
 
 All 20 replicas, the relays, the load and its audit share one virtual machine, with one virtual disk and 32 threads of an AMD EPYC of
 family 26 (Zen 5). **Other tenants [shared its cores](missed-goals.md#a-busy-host),** which slows it by up to half. The sign is the time that a drill takes to load

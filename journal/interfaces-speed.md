@@ -1,6 +1,6 @@
 # Idling, the audit's cost, and the checks' own time
 
-[Today's figures](../docs/interfaces-speed.md) have their own page. Comparisons here are of `89f50fa` and `8e0c7df`, run
+[The figures](figures-of-the-interfaces.md) have their own page. Comparisons here are of `89f50fa` and `8e0c7df`, run
 alternately three times each on an otherwise idle virtual machine with 32 AMD EPYC threads, unless they say otherwise. Other
 changes lie between those commits too, among them compressed records and the end of huge pages.
 

@@ -1,7 +1,7 @@
 # What-ifs, and adding and retiring a ledger
 
 A risk officer who tried the released venue could not ask who a crash would liquidate, list the accounts near a breach, or add a fourth ledger.
-[Interfaces' speed](../docs/interfaces-speed.md#the-risk-desk) has the figures.
+[The figures](figures-of-the-interfaces.md#the-risk-desk) have their own page.
 
 ## Where a what-if runs
 
