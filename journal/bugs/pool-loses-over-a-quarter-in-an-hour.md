@@ -10,6 +10,7 @@
 
 **Cost.** Once a quarter has left, nothing more may for an hour, where the bucket refilled steadily.
 
-**What failed on the way.** A smaller bucket and refill were dropped on paper. They would halve the largest payout.
+**What failed on the way.** A smaller bucket and refill were dropped on paper. They would halve the largest payout. An audit from an exported state then took what was
+available for the bucket's tokens, and raised a false alarm, as a review found. It now allows for two more sizes.
 
-**Test.** `no_hour_takes_more_than_a_quarter_of_a_pool`.
+**Test.** `no_hour_takes_more_than_a_quarter_of_a_pool`, `an_export_while_the_hours_outflow_is_used_up_leaves_the_bucket_its_tokens`.

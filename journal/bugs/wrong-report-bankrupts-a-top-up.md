@@ -17,7 +17,7 @@ debt that rests on them. It bears the same for every unit that was locked before
 
 **Still open.** A top-up that is too small at the reported price does not save its owner. Up to the jump, the venue's blocks are the same whether the report
 is right or wrong. If it is right, keeping the position leaves a debt with nothing behind it, and anyone could arrange that with collateral bought after the fall.
-No rule serves both, and margin must be backed.
+No rule serves both, and margin must be backed. The cost above is open for the same reason: at half-way the venue must seize at one price or the other.
 
-**Test.** `a_wrong_report_of_a_fall_does_not_bankrupt_a_trader_who_has_topped_up`, `a_debt_that_rests_on_it_waits_for_the_operators_until_half_way`.
-`a_top_up_saves_its_owner_even_if_it_is_too_small_at_a_wrong_report` is expected to fail.
+**Test.** `a_wrong_report_of_a_fall_does_not_bankrupt_a_trader_who_has_topped_up`, `a_debt_that_rests_on_it_waits_for_the_operators_and_costs_the_fund_nothing`.
+`a_top_up_saves_its_owner_even_if_it_is_too_small_at_a_wrong_report` and `a_true_fall_that_is_confirmed_too_late_costs_the_fund_nothing` are expected to fail.

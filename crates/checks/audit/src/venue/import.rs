@@ -114,9 +114,12 @@ impl Venue {
 
     fn import_risk(&mut self, risk: &Risk) {
         (self.sweep.pause, self.sweep.imported) = (risk.pause, risk.pause.is_some());
+        // What is available may be only what the last hour's payouts leave, and far below the tokens.
+        let sizes_hidden = if self.is_v3() { Wide(2) } else { ZERO };
         for said in &risk.assets {
             let (stock, filled_at) = (self.stocks.of_mut(said.asset), self.now.stamp);
-            let [size, tokens] = [said.outflow_limit, said.outflow_available].map(wide);
+            let [size, available] = [said.outflow_limit, said.outflow_available].map(wide);
+            let tokens = available + size * sizes_hidden;
             (stock.pool, stock.cap) = (wide(said.pool), wide(said.supply_cap));
             stock.bucket =
                 (size > ZERO).then_some(Bucket { size, tokens: tokens + Wide(1), filled_at });

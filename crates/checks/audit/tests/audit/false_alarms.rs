@@ -239,3 +239,20 @@ fn a_stop_whose_turn_comes_after_the_dip_slips_from_its_level() {
     assert_eq!(world.tape.events(VENUE).filter(is_sale).count(), 40);
     assert_eq!(world.tape.audit().violations, []);
 }
+
+#[test]
+fn an_export_while_the_hours_outflow_is_used_up_leaves_the_bucket_its_tokens() {
+    let mut world = World::found(Span::hours(1));
+    world.fund(DOLLARS, 1_000_000);
+    world.pass(3);
+    let draw = |world: &mut World, dollars| {
+        let (value, to) = (Usd::whole(dollars), trader("treasury").public());
+        world.operate(VENUE, Operation::DrawFund { asset: DOLLARS, value, to }).unwrap();
+    };
+    draw(&mut world, 250_000);
+    world.stop_for(Span::seconds(50 * 60));
+    let states = [VENUE, FIRST, SECOND].map(|ledger| world.export(ledger)).concat();
+    world.stop_for(Span::seconds(12 * 60));
+    draw(&mut world, 180_000);
+    assert_eq!(world.tape.audit_from(&states).violations, []);
+}

@@ -131,6 +131,14 @@ impl World {
         }
     }
 
+    /// Stops every ledger for `span`, and then runs them until their links and prices are back.
+    pub fn stop_for(&mut self, span: Span) {
+        self.moment.0 += span.0;
+        self.venue.now.stamp = self.venue.now.stamp.after(span);
+        self.collateral.iter_mut().for_each(|it| it.now.stamp = it.now.stamp.after(span));
+        self.pass(10);
+    }
+
     pub fn commit_at_venue(&mut self, proofs: Vec<Proof>, commands: Vec<Signed>) {
         let block = Block { allowance: self.allowance, ..self.venue.block(proofs, commands) };
         commit(&mut self.venue, block, &mut self.moment, &mut self.tape);

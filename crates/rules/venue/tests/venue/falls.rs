@@ -183,22 +183,41 @@ fn a_top_up_saves_its_owner_even_if_it_is_too_small_at_a_wrong_report() {
     assert_eq!(desk.position('A'), n("1000"), "the solvent trader was closed");
 }
 
-#[test]
-fn a_debt_that_rests_on_it_waits_for_the_operators_until_half_way() {
+/// ETH is reported at 100. `A` owes 9,700 beyond its dollars, on 500 ETH that are nearly half-way.
+fn debt_on_a_lapsed_top_up() -> (Desk, LienId) {
     let mut desk = eth_at("100")(usual().with_long(USD, "10300", "1000", DAY));
     let added = desk.lock_for('A', ETH, "500", minutes(31));
     desk.report_marks(&["80"]);
     desk.pass(minutes(15));
-    let from_added = |desk: &Desk| -> Amount {
-        seized(desk).iter().filter(|it| it.0 == added).map(|it| it.1).sum()
-    };
-    assert_eq!((from_added(&desk), desk.dropped(added)), (n("0"), n("0")));
-    let mut confirmed = desk.clone();
-    confirmed.price(ETH, "100.000001");
-    confirmed.pass(minutes(1));
-    assert_eq!(from_added(&confirmed).0 / 1_000_000, 99);
+    (desk, added)
+}
+
+#[test]
+fn a_debt_that_rests_on_it_waits_for_the_operators_and_costs_the_fund_nothing() {
+    let (mut desk, added) = debt_on_a_lapsed_top_up();
+    assert!(seized(&desk).iter().all(|it| it.0 != added) && desk.dropped(added) == n("0"));
+    desk.price(ETH, "100.000001");
     desk.pass(minutes(1));
-    assert_eq!((from_added(&desk), desk.margin('A').balance >= n("0")), (n("4.974359"), true));
+    assert!(desk.margin('A').balance >= n("0") && desk.risk().fund_value >= n("0"));
+    assert_eq!(desk.risk().written_down, n("0"));
+}
+
+#[test]
+fn a_debt_that_rests_on_it_is_paid_at_the_old_price_before_it_expires() {
+    let (mut desk, added) = debt_on_a_lapsed_top_up();
+    desk.pass(minutes(1));
+    assert_eq!(seized(&desk).last(), Some(&(added, n("4.974359"))));
+}
+
+/// A known issue: that seizure is right if the report is wrong, and the venue cannot tell.
+#[test]
+#[should_panic = "the fund bought it at the old price"]
+fn a_true_fall_that_is_confirmed_too_late_costs_the_fund_nothing() {
+    let (mut desk, _) = debt_on_a_lapsed_top_up();
+    desk.pass(minutes(1));
+    desk.price(ETH, "100.000001");
+    let risk = desk.risk();
+    assert!(risk.fund_value >= risk.written_down, "the fund bought it at the old price");
 }
 
 /// A known issue: the venue cannot tell it from an honest top-up, which must count.
