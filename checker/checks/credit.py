@@ -14,6 +14,8 @@ from checker.units import ONE, SECOND, VENUE, Json, millionths
 #: What a replica may still do with a proof that a relay handed it just before being killed.
 PROOF_IN_HAND = SECOND // 2
 INITIAL_MARGIN = 10
+#: A bound is this much above the estimate that credit goes by, after an unmeasured outage.
+UNMEASURED = 2**52
 
 
 def _claims(facts: Facts, owner: str) -> Iterator[tuple[int, Json]]:
@@ -91,7 +93,7 @@ def bounds_true(facts: Facts) -> Findings:
                 continue
             bound, real = link["bound"], heights[link["peer"]]
             facts.judged["fresh bounds" if bound["fresh"] else "stale bounds"] += 1
-            if bound["upper"] < real.at(stamped_after):
+            if bound["upper"] % UNMEASURED < real.at(stamped_after):
                 yield f"{link} at {read.body['at']}, when the height was {real.at(stamped_after)}"
             recently = real.at(stamped_after - facts.stale_after * 1_001 // 1_000)
             if bound["fresh"] and bound["proven"] < recently:

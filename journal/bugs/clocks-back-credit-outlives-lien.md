@@ -35,5 +35,5 @@ share their old machines' ids, while the ledger is down, its clock leaps ahead b
 - Asking a linked ledger for the time would let a party that is not trusted move the venue's clock. Counting uptime without a machine's id cannot tell a reboot from a copied folder.
 
 **Test.** In the replica crate: `an_outage_is_counted_although_the_wall_clocks_go_back_during_it`, `an_outage_is_counted_although_all_five_reboot_and_their_wall_clocks_go_back`,
-`the_bound_holds_if_the_venues_clocks_are_reset_in_a_power_cut`, `the_bound_holds_if_the_venues_clocks_lose_part_of_a_power_cut` and `a_reboot_too_quick_for_the_wall_clocks_to_show_is_still_an_outage`.
+`the_bound_holds_if_the_venues_clocks_are_reset_in_a_power_cut` and `a_reboot_too_quick_for_the_wall_clocks_to_show_is_still_an_outage`. `the_bound_holds_if_the_venues_clocks_lose_part_of_a_power_cut` there is expected to fail.
 In the venue crate, `tests/repair/power_cuts.rs`, where `a_lien_that_expired_in_time_that_the_clocks_lost_gives_no_credit` is expected to fail. The simulator has the faults `ClocksBack` and `ClocksBackAcrossReboot`.

@@ -71,7 +71,7 @@ impl Knowledge {
             proven: declared.proven,
             term: at.term,
             echo: link.lag.map(|lag| Stamp(at.stamp.0.saturating_sub(lag.0))),
-            tightest: declared.upper.map(pair),
+            tightest: declared.upper.map(Height::estimate).map(pair),
             ..Self::default()
         }
     }
@@ -137,6 +137,7 @@ impl Knowledge {
             out.name(ledger),
             age.map_or("unknown".to_owned(), |age| age.to_string())
         );
+        let upper = upper.map(Height::estimate);
         let Some(upper) = upper.filter(|_| !self.declared.is_retired()) else { return };
         let least = self.pairs().map(|pair| pair.upper(now, protocol.pace).max(proven)).min();
         require!(
@@ -154,7 +155,9 @@ impl Knowledge {
         if self.declared.fresh {
             (self.fresh_in_term, self.inherited) = (true, None);
         }
-        let upper = Upper { height: self.declared.upper, same_clock: self.fresh_in_term };
+        // After an outage that nothing measured, credit goes by the estimate.
+        let height = self.declared.upper.map(Height::estimate);
+        let upper = Upper { height, same_clock: self.fresh_in_term };
         if self.history.back().is_none_or(|(_, last)| *last != upper) {
             if self.history.len() == HISTORY_MAX {
                 self.history.pop_front();
