@@ -23,3 +23,5 @@ file, while no other gateway answers.
 refusal is true. So such a refusal is now an unknown outcome, whose message asks for the file or for `trusts_gateway`. That costs a program with a remote gateway and
 no file its refusals, until it has one of them. A gateway at `http://` is still believed: that is allowed only on the client's own machine, beside its key, and the
 released tutorial needs it. The test is `test_a_lone_gateways_false_refusal_is_not_believed`.
+
+**Still open:** That gateway at `http://`, if it is a tunnel to someone else's. `test_a_lone_local_gateways_false_refusal_is_not_believed` is expected to fail.

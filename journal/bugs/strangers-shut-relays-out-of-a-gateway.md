@@ -22,3 +22,4 @@ behind a proxy with it. It also kept a relay from catching up, with a thousand f
 
 **Still open:** A flood from the relay's own address, as behind a proxy, or from many addresses, can still take every place before a relay connects. It cannot
 be told from honest clients, since relays have no identity, by design.
+`a_flood_from_many_addresses_leaves_room_for_a_relay` is expected to fail.

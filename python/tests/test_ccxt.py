@@ -3,6 +3,7 @@
 import asyncio
 import subprocess
 import sys
+import tomllib
 
 import ccxt
 import pytest
@@ -138,3 +139,18 @@ def test_funding_and_fee_tiers_are_reported_and_asyncio_works(cluster, trader):
     assert (fee["taker"], fee["maker"]) == (0.0004, -0.0001)
     assert maker.fetch_funding_rate(SOL)["markPrice"] == 100
     cluster.propose("fee-tiers")
+
+
+def test_a_market_that_the_file_lacks_costs_only_its_own_ticker(cluster, tmp_path):
+    id = tomllib.loads((cluster.folder / "deployment.toml").read_text())["id"]
+    (file := tmp_path / "old.toml").write_text(
+        f'id = "{id}"\nledger = [{{ name = "tidewater" }}]\nmarket = [{{ id = 0, name = "BTC" }}]\n'
+    )
+    exchange = Tidewater(
+        {"urls": {"api": cluster.url}, "options": {"client": {"deployment": file}}}
+    )
+    with pytest.warns(RuntimeWarning, match="operator refresh"):
+        assert list(exchange.fetch_tickers()) == [BTC]
+    with pytest.raises(ccxt.BadSymbol):
+        exchange.fetch_tickers([BTC, ETH])
+    exchange.close()

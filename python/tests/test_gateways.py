@@ -319,6 +319,13 @@ def test_an_answer_that_does_not_fit_its_command_settles_nothing(gateway, done):
                 call()
 
 
+@pytest.mark.xfail(strict=True, reason="with no file, a lone gateway on this machine is believed")
+def test_a_lone_local_gateways_false_refusal_is_not_believed(gateway):
+    gateway.answers["/v1/commands"] = refused("funds_short", block=7)
+    with Client(gateway.url, KEY) as client, pytest.raises(OutcomeUnknown):
+        client.transfer("SALT", BOB, 7)
+
+
 def test_a_market_order_that_is_said_to_rest_is_not_believed(start_gateway):
     liar, honest = start_gateway(), start_gateway()
     with_a_market(liar)

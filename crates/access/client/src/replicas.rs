@@ -43,17 +43,22 @@ impl Ledger {
         asked.into_iter().zip(statuses).collect()
     }
 
-    /// Whether too few replicas are there for it to run. One that is only slow, or has no leader, still
-    /// accepts a connection. Whatever else has taken over its address fails the greeting.
+    /// Whether no replica answers a greeting, and too few accept a connection for it to be only slow.
+    /// Whatever else has taken over an address fails the greeting, or stays silent.
     pub async fn is_switched_off(&self) -> bool {
         let dialer = self.redialer().dialer();
-        let is_there = async |at: Endpoint| {
+        // Whether it greets, if it is there at all.
+        let greets = async |at: Endpoint| {
             let accepted = timeout(CONNECTING_TIME_MAX, dialer.host.net.connect(&at.address));
             let answers = join(accepted, timeout(CONNECTING_TIME_MAX, dialer.open(&at))).await;
-            matches!(answers, (Ok(Ok(_)), Ok(Ok(_)) | Err(_)))
+            match answers {
+                (_, Ok(Ok(_))) => Some(true),
+                (Ok(Ok(_)), Err(_)) => Some(false),
+                _ => None,
+            }
         };
-        let replicas = join_all(self.endpoints().into_iter().map(is_there)).await;
-        replicas.into_iter().filter(|it| *it).count() <= KEYS / 2
+        let replicas = join_all(self.endpoints().into_iter().map(greets)).await;
+        !replicas.contains(&Some(true)) && replicas.iter().flatten().count() <= KEYS / 2
     }
 
     /// Whether each replica runs version 2, if it answers within that time. That version cannot

@@ -86,3 +86,12 @@ fn the_last_places_go_to_addresses_that_have_few() {
     drop(held);
     assert_eq!((places.taken(), places.holders.lock().by_source.len()), (0, 0));
 }
+
+/// An open bug: `journal/bugs/strangers-shut-relays-out-of-a-gateway.md`.
+#[test]
+#[should_panic(expected = "the relay was shut out")]
+fn a_flood_from_many_addresses_leaves_room_for_a_relay() {
+    let places = Places::new(128);
+    let _flood = Vec::from_iter((0..128).map(|host| places.take(&format!("192.0.2.{host}:1"))));
+    assert!(places.take("198.51.100.1:1").is_some(), "the relay was shut out");
+}

@@ -1,5 +1,6 @@
 """The exchange's description, its connection, and the calls that need no account."""
 
+import warnings
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from datetime import timedelta
@@ -151,8 +152,15 @@ class MarketData(ccxt.Exchange):  # type: ignore[misc]
         since = (self.milliseconds() - 86_400_000) * 1_000
         for market in map(self.market, symbols or self.symbols):
             id = self._market_id(market["symbol"])
+            try:
+                book = self.client.book(id, 1)
+            except Refused as refusal:
+                if symbols or refusal.code != "unknown_market":
+                    raise
+                warnings.warn(f"a ticker is left out: {refusal}", RuntimeWarning, stacklevel=1)
+                continue
             day = list(self.client.candles(id, "15m", since=since, on_gap=self._warn_of))
-            fields = structures.ticker(listings.markets[id], self.client.book(id, 1), day)
+            fields = structures.ticker(listings.markets[id], book, day)
             now = self._now(market["symbol"])
             tickers[market["symbol"]] = self.safe_ticker({**fields, **now}, market)
         return tickers

@@ -342,3 +342,26 @@ async fn nor_is_one_from_a_venue_that_does_not_say_its_version() {
     };
     becomes((Some(4), true), is_in_doubt).await;
 }
+
+/// An open bug: `journal/bugs/slow-retired-ledger-passed-over.md`.
+#[tokio::test]
+#[should_panic(expected = "the ledger was taken to be switched off")]
+async fn a_client_with_no_way_to_the_replicas_misses_a_retired_ledger_that_stalls() {
+    let rig = Rig::start().await;
+    start_gateway(&rig).await;
+    rig.operate(VENUE, Operation::RetireLedger { ledger: SALTMARSH }).await.unwrap();
+    let gateway = rig.cluster.gateway(0).unwrap().stream.parse().ok();
+    let options = Options { gateway, ..Options::default() };
+    let client = Client::with_options(Host::real(), without_addresses(&rig), options);
+    (0..5)
+        .for_each(|seat| rig.cluster.pause(cluster::Process::Replica(SALTMARSH, ReplicaId(seat))));
+    // On a busy machine the venue may be too slow as well, and the ledger then has an error.
+    let mut error = Some(String::new());
+    let give_up = tokio::time::Instant::now() + PATIENCE;
+    while error.is_some() && tokio::time::Instant::now() < give_up {
+        let within = std::time::Duration::from_secs(3);
+        error = client::whereabouts(&client, Key::FUND, within).await.ledgers.remove(1).error;
+    }
+    drop(rig);
+    assert!(error.is_some(), "the ledger was taken to be switched off");
+}

@@ -351,8 +351,13 @@ async fn a_retired_ledger_is_passed_over_when_it_is_off_and_not_when_it_is_slow(
     let complaint = String::from_utf8_lossy(&revoked.stderr);
     assert!(!revoked.status.success() && complaint.contains("ferrow"), "{complaint}");
 
+    // Two replicas cannot run it, but show that it has not been switched off.
+    rig.cluster.kill_all(replicas[..3].to_vec());
+    replicas[3..].iter().for_each(|it| rig.cluster.resume(*it));
+    becomes(false, || rig.ledger(ferrow).is_switched_off()).await;
+
     // Something else listens at one of its addresses.
-    rig.cluster.kill_all(replicas);
+    rig.cluster.kill_all(replicas[3..].to_vec());
     let mut moved = Deployment::clone(rig.site().deployment());
     let tenant = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     moved.ledgers[2].replicas[0].client_address = tenant.local_addr().unwrap().to_string();
