@@ -7,7 +7,7 @@
 **Cause.** [After a power cut](clocks-back-credit-outlives-lien.md) the upper bound is past every expiry until the link answers. The last seizure took every lien to be about to
 expire. Claims in doubt were seized as if they could not wait, and liens that may have expired no longer came last.
 
-**Fix.** All three go by the wall clocks' estimate, as the grace does. So does the audit.
+**Fix.** All three go by the wall clocks' estimate, as the grace does. So do the audit and the expiries in the `risk` view.
 
 **Cost.** If those clocks are behind, a last seizure is late by as much.
 

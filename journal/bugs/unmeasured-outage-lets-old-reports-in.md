@@ -8,13 +8,14 @@ An order filled after its dead-man's switch had run out.
 **Cause.** The first block's stamp showed 2 s for the outage. Only the links were told that it might be short.
 
 **Fix.** The rules are told too. After an outage that only wall clocks measured, each reporter must send a steady stream for a second. Switches with up to half
-a seizure window left fire, and all do if the downtime is unknown. Such an outage is never taken for a short one, which would not renew the 30 s wait.
+a seizure window left fire, and all do if the downtime is unknown.
 
 **Cost.** After a power cut, prices come back a second later, and some switches fire early.
 
 **What failed on the way.** Those reports were first refused as `invalid`, at which every oracle exits (`power-cut-kills-the-oracles`, by the independent check of
 the fixes). They now get `prices_stale`, which released oracles wait out too. A gap of over `price_age_max` also began the second again, so a reporter that backed off
-was never heard (`slow-reporter-is-never-heard-again`). A longer fixed gap would not do, since a report that was signed late enough in the outage lands within its deadline.
+was never heard (`slow-reporter-is-never-heard-again`). Such an outage was also never taken for a short one, so repeated reboots kept an expired lien
+excused without end. That was undone. A longer fixed gap would not do, since a report that was signed late enough in the outage lands within its deadline.
 
 **Test.** `reports_that_waited_out_an_unmeasured_outage_set_no_mark`, `an_unmeasured_outage_fires_the_dead_mans_switches_that_may_have_run_out`,
-`an_unmeasured_outage_is_not_taken_for_a_short_one`, `a_reporter_that_backs_off_after_a_refusal_is_heard_at_its_next_try`.
+`repeated_power_cuts_do_not_keep_an_expired_lien_excused`, `a_reporter_that_backs_off_after_a_refusal_is_heard_at_its_next_try`.

@@ -207,8 +207,11 @@ impl Venue {
     fn asset_risk(&self, asset: &AssetState) -> AssetRisk {
         let bound = self.links.bound(asset.terms.ledger);
         let expiring = |within: Span| {
-            let last =
-                bound.upper.unwrap_or(bound.proven).plus(self.links.protocol.heights_ceil(within));
+            let last = bound
+                .upper
+                .unwrap_or(bound.proven)
+                .estimate()
+                .plus(self.links.protocol.heights_ceil(within));
             Expiring { within, amount: asset.expiries.by(last) }
         };
         AssetRisk {

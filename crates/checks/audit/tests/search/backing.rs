@@ -193,7 +193,9 @@ impl Backing {
                 && books.fetch(it.asset, it.amount) > CENT
         };
         let ending = Vec::from_iter(account.claims.iter().filter(is_ending));
-        let can_arrive = ending.iter().any(|it| books.bound(it.lien.ledger).fresh);
+        let is_added = |it: &&Claim| self.before_fall.get(&(key, it.asset)) == Some(&Amount::ZERO);
+        // What was locked during a doubt does not stand in for a seizure that may yet land.
+        let can_arrive = ending.iter().any(|it| books.bound(it.lien.ledger).fresh && !is_added(it));
         let debt = if can_arrive { unconfirmed(books, account) } else { 0.0 } - exposure.balance;
         // A claim in doubt pays only what the others could not.
         let is_sure = |it: &Claim| books.doubt(Priced::Asset { asset: it.asset }).is_none();
@@ -201,7 +203,6 @@ impl Backing {
             is_sure(it) && !books.is_down(it.lien.ledger) && !ending.iter().any(|it| is_sure(it))
         });
         let debt = debt - first.map(|it| books.fetch(it.asset, it.amount)).sum::<f64>();
-        let is_added = |it: &&Claim| self.before_fall.get(&(key, it.asset)) == Some(&Amount::ZERO);
         let debt = if ending.iter().all(is_added) {
             debt.min(self.shortfall(books, key, account))
         } else {

@@ -10,7 +10,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
 use ledger::stored::{read_flag_and, write_flag_and};
-use wire::{Bound, Change, Downtime, Event, Height, LedgerId, Protocol, Refusal, Span, Stage};
+use wire::{Bound, Change, Event, Height, LedgerId, Protocol, Refusal, Span, Stage};
 
 use super::awaited::Awaited;
 
@@ -106,10 +106,7 @@ impl Links {
         let run_down = |left: Span| Span(left.0.saturating_sub(elapsed.0));
         let wait = self.full_outage_wait();
         // Short outages do not renew the wait, or a series of them could put off lapses for ever.
-        let is_short = !was_held
-            && elapsed < wait
-            && context.downtime == Downtime::Measured
-            && context.version.has(Change::WaitsRunOut);
+        let is_short = !was_held && elapsed < wait && context.version.has(Change::WaitsRunOut);
         self.outage_wait = match was_down {
             true if is_short && self.follows_outage() => self.outage_wait,
             true => wait,

@@ -223,14 +223,17 @@ fn a_top_up_has_its_30_s_after_a_short_second_outage_too() {
 }
 
 #[test]
-fn an_unmeasured_outage_is_not_taken_for_a_short_one() {
-    let mut desk = usual().with_long(USD, "12000", "1000", minutes(50));
-    desk.set_link(USD, false);
-    desk.block_after(minutes(60), vec![]);
-    desk.wait(Span::seconds(28));
-    lose_time(&mut desk, Downtime::Unknown);
-    desk.wait(Span::seconds(29));
-    assert_eq!(desk.position('A'), n("1000"));
+fn repeated_power_cuts_do_not_keep_an_expired_lien_excused() {
+    for downtime in [Downtime::Estimated, Downtime::Unknown] {
+        let mut desk = usual().with_long(USD, "12000", "1000", minutes(50));
+        desk.set_link(USD, false);
+        desk.block_after(minutes(60), vec![]);
+        for _ in 0..2 {
+            lose_time(&mut desk, downtime);
+            desk.wait(Span::seconds(20));
+        }
+        assert_eq!(desk.position('A'), n("0"));
+    }
 }
 
 /// Every link is silent after an outage that only wall clocks have timed.
@@ -281,4 +284,12 @@ fn a_reporter_that_backs_off_after_a_refusal_is_heard_at_its_next_try() {
     desk.reporting = true;
     desk.tick();
     assert_eq!(desk.btc(), (n("100"), None));
+}
+
+#[test]
+fn the_risk_view_shows_no_long_lien_as_expiring_after_a_power_cut() {
+    let mut desk = usual();
+    desk.lock('A', USD, "100");
+    power_cut(&mut desk);
+    assert_eq!(risk_of(&desk, USD).expiries[0].amount, n("0"));
 }
