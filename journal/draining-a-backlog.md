@@ -90,6 +90,9 @@ This time the venue's leader timed each phase of each block. Each pair of runs h
 | Seizures move together, and sums by account (**kept**) | 2.23 | 2.20 | 1.79 | 0.56 |
 | The same, and an executed result reviews no account | 2.23 | 2.23 | 1.49 | 0.15 |
 | The first of those, and every second turn to the oldest (**kept**) | 2.01, 2.88 | 1.92, 1.99 | 1.21, 2.36 | 0.10, 0.46 |
+| The same without the timers, at `55d6cf43` | 2.85, 2.65 | 2.01, 1.82 | 2.28, 1.10 | 0.40, 0.10 |
+
+So what the lag held now lands in 2 s, where it took nearly 3. `proof_p99` gained less, and within the spread of the runs: the last results still wait for all the others.
 
 **Locks were dear.** One took 10 to 12 µs. A top-up or an extension moves the lien's unconfirmed seizures to its new expiry, and a minute of lag leaves a busy trader
 many: 15,000 moves carried about 200,000 seizures. Each was taken out of the account's tallies and five levels of sums, and put back, by itself. They now go together, and each account's sums

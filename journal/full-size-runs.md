@@ -53,3 +53,20 @@ and pair by pair 0.33, 0.26 and 0.26. The suspect named above was a small part: 
 Still to try: a connection with 22,500 feeds waits 0.65 to 2.6 s before it leaves a late follower, a rule that prices a move at 8 µs a feed. That price may have fallen since moves began to share one replay.
 
 `python -m checker --seed 1` is clean at full size on that code too, timed: 18,729 commands, 20,753 reads and 41 faults, beside 38,000 orders/s. Away from faults, the slowest proof of a lock took 964 ms.
+
+## Faults at the peak of `cascade`, in version 3
+
+One run at `55d6cf43`, with everything on one machine, lengthened to 80 s and untimed. The audit was clean, no seizure was missed, and every killed replica came back.
+
+| At, s | Fault |
+| --- | --- |
+| 14 | The venue's leader is killed for 3 s |
+| 18 | Saltmarsh's leader and a follower are killed for 3 s, and lose their disks |
+| 22 | Nothing goes from the venue to Ferrow for 5 s |
+| 25 | The venue's leader and a follower are killed for 3 s, as 20,000 accounts breach |
+| 30 | Nothing goes from Quillstone to the venue for 4 s |
+| 36 | All five of the venue's replicas are killed for 1 s |
+| 45 | A follower of the venue is killed for 1 s, and loses its disk |
+| 48 | The venue's leader is cut off for 3 s |
+
+`proof_p99` was 336 ms, `outage_max` 3.7 s and `seizure_max` 7.7 s, and 89% of orders were served. The slowest replica took 12 s to rejoin.
