@@ -7,7 +7,7 @@ pools, and was clean, although the ledger ran again. `audit --follow` did the sa
 
 **Cause:** A ledger that was once gone was not asked again, to spare each run the wait.
 
-**Fix:** A resumed audit asks it again unless too few replicas are there for it to run, and one that is following keeps watching it. If it answers, the audit goes on from its
+**Fix:** A resumed audit asks it again unless it [is switched off](slow-retired-ledger-passed-over.md), and one that is following keeps watching it. If it answers, the audit goes on from its
 exported state, and says so.
 
 **Cost:** Its blocks between the outage and that state are not checked. A gateway serves no export, so an audit through one then fails, as it does after a restore.
