@@ -138,6 +138,13 @@ impl Submit {
             proposal.merge(&Proposal::read(copy, client.deployment())?)?;
         }
         let ledger = client.ledger(proposal.signed().command.ledger)?;
+        // Another link's peer may have run its half while this one was being signed.
+        if let Operation::RepairLink { repair: half } = proposal.operation()
+            && ledger.id() == wire::LedgerId::VENUE
+        {
+            let venue = ledger.overview().await?.value;
+            operations::repair::require_no_epoch_taken(&client, &venue, half).await?;
+        }
         let (name, block) = (ledger.name(), proposal.submit(ledger).await?);
         output.show(
             &json!({ "ledger": name, "block": block }),

@@ -101,8 +101,15 @@ async fn a_repair_does_not_use_up_the_epoch_of_another_whose_first_half_has_run(
     }
     // As it was planned while the venue ran version 2.
     run(shell, "sed -i 's/\"epoch\": *100/\"epoch\": 1/' saltmarsh/*.json", &[]).await;
+    let (other, early) = ("repair-link ferrow/tidewater.json", shell.path().join("early.json"));
+    shell.text(&propose(&rig, VENUE, other)).await;
+    fs::rename(shell.path().join("change.json"), &early).unwrap();
+    for key in ["bob.key", "cyd.key"] {
+        shell.text(&format!("operator sign early.json --key {key}")).await;
+    }
     change(&rig, SALTMARSH, "repair-link saltmarsh/saltmarsh.json").await;
-    let other = "repair-link ferrow/tidewater.json";
+    let refusal = shell.fails("operator submit early.json", 2, "invalid").await;
+    assert!(refusal.contains("saltmarsh has run its half"), "{refusal}");
     let refusal = shell.fails(&propose(&rig, VENUE, other), 2, "invalid").await;
     assert!(refusal.contains("saltmarsh has run its half"), "{refusal}");
     change(&rig, VENUE, "repair-link saltmarsh/tidewater.json").await;
