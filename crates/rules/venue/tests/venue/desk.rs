@@ -217,11 +217,12 @@ impl Desk {
     pub fn block_after(&mut self, after: Span, mut actions: Vec<(Key, Action)>) -> Vec<Outcome> {
         self.now = self.now.after(after);
         let height = self.height_in(Span(0));
+        // Version 2 has no such bounds.
+        let unmeasured = self.unmeasured && self.recording.version(Version::CURRENT) > Version::V2;
         for (peer, fresh) in self.peers.iter_mut().zip(&self.fresh) {
             let Bound { proven, upper, .. } = peer.bound;
             let upper = (*fresh || upper.is_some()).then_some(height.plus(2));
-            let upper =
-                if self.unmeasured && !fresh { upper.map(Height::unmeasured) } else { upper };
+            let upper = if unmeasured && !fresh { upper.map(Height::unmeasured) } else { upper };
             peer.bound = Bound {
                 proven: if *fresh { Height(height.0 - self.lag) } else { proven },
                 upper,

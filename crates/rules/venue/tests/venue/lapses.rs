@@ -351,3 +351,15 @@ fn a_liquidation_for_want_of_a_rescue_on_a_dark_link_pays_no_fee() {
     desk.pass(minutes(21));
     assert_eq!((desk.position('A'), desk.risk().fund_balance), (n("0"), n("0")));
 }
+
+#[test]
+fn a_liquidation_for_want_of_a_seizure_on_a_dark_link_pays_no_fee() {
+    let mut desk = usual().with_long(USD, "10300", "1000", DAY);
+    let lien = desk.lock_for('A', FERRO, "2000", minutes(50));
+    desk.mark("92.9");
+    desk.place('B', limit(Buy, "1000", "92.9")).unwrap();
+    assert_eq!((seized(&desk)[0], desk.position('A')), ((lien, n("2000")), n("1000")));
+    desk.set_link(FERRO, false);
+    desk.pass(minutes(51));
+    assert_eq!((desk.position('A'), desk.risk().fund_balance), (n("0"), n("0")));
+}
