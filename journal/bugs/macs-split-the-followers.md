@@ -25,5 +25,7 @@ the loss should be far smaller, but that was not measured.
 
 **What failed on the way.** Two ways to keep MACs were worked through, and neither was built. [A vouching follower](../checking-signatures-once.md) needs timeouts, which fed on overload when it was tried.
 A follower whose MAC and signature both fail could ask the others whether theirs passed. That is free under an honest leader, but stalls while one of them is down, and no audit or restore could repeat the verdict.
+Followers then tried batches of at least 400 signatures, in place of 96. Run alternately at `55d6cf43`, that saved the venue half a core, but served 96.8, 96.2 and 99.3% against 99.6 and 98.1%, so it was not kept.
+Checking the leader's orders at normal priority was run once, on a host too busy to tell anything. [Performance](../../docs/performance.md#the-headline) has the cost as it now stands.
 
 **Test.** `a_lying_leader_and_client_together_cannot_split_a_collateral_ledger` and `a_lying_leader_and_client_together_cannot_split_the_venue`, in the replica crate.
