@@ -207,11 +207,23 @@ impl Detector {
                 }
                 deadline
             };
+            let slept_at = Instant::now();
             tokio::select! {
                 () = self.sleep_fairly(deadline) => {}
                 () = self.sooner.notified() => {}
             }
+            if deadline.elapsed() > self.silence {
+                self.was_paused(slept_at);
+            }
         }
+    }
+
+    /// A write that spanned the pause may already have lengthened the wait for a successor.
+    fn was_paused(&self, since: Instant) {
+        self.sync_time.was_paused(since);
+        let latest = Instant::now() + self.sync_time.allowance();
+        let mut times = self.times.lock();
+        times.handover_until = times.handover_until.min(latest);
     }
 }
 

@@ -4,10 +4,11 @@
 //! the most, promises frequent pulses. It gets a few times its longest recent gap, as TCP times a
 //! retransmission by the delays that it has seen. So a host that stalls often keeps its leader.
 
+use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// The least patience is this part of `silence`. A quarter lost leaders when load rose sharply.
@@ -24,18 +25,33 @@ const SYNC_MAX: Duration = Duration::from_secs(3);
 
 /// How long the last write to this replica's log took. Its peers' disks are taken to be alike.
 #[derive(Clone, Default)]
-pub(crate) struct SyncTime(Arc<AtomicU64>);
+pub(crate) struct SyncTime(Arc<Mutex<Latest>>);
+
+#[derive(Default)]
+struct Latest {
+    write: Option<Range<Instant>>,
+    pause: Option<Range<Instant>>,
+}
 
 impl SyncTime {
     /// Times a write from now until the result is called.
     pub fn begin(&self) -> impl FnOnce() + use<> {
-        let (micros, began) = (self.0.clone(), Instant::now());
-        move || micros.store(began.elapsed().min(SYNC_MAX).as_micros() as u64, Relaxed)
+        let (latest, began) = (self.0.clone(), Instant::now());
+        move || latest.lock().write = Some(began..Instant::now())
+    }
+
+    /// This process may not have run `since` then, which says nothing of the disk.
+    pub fn was_paused(&self, since: Instant) {
+        self.0.lock().pause = Some(since..Instant::now());
     }
 
     /// What the disks may add to a round of voting, or to a term's first entry.
     pub fn allowance(&self) -> Duration {
-        SYNCS_PER_STEP * Duration::from_micros(self.0.load(Relaxed))
+        let Latest { write: Some(write), pause } = &*self.0.lock() else { return Duration::ZERO };
+        let paused = pause.as_ref().map_or(Duration::ZERO, |pause| {
+            pause.end.min(write.end).saturating_duration_since(pause.start.max(write.start))
+        });
+        SYNCS_PER_STEP * (write.end - write.start - paused).min(SYNC_MAX)
     }
 }
 

@@ -312,3 +312,21 @@ async fn connections_from_before_a_fault_that_close_late_depose_nobody() {
     sleep(ms(1_000)).await;
     assert_eq!(ALL.map(|seat| group.status(seat).term), [term; 5]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_pause_during_a_write_is_not_taken_for_a_slow_disk() {
+    let mut group = Group::new(10).await;
+    let [a, b, rest @ ..] = group.cast().await;
+    group.machines.iter().for_each(|machine| machine.set_job_delay(ms(20)..ms(20)));
+    group.propose(a, "second");
+    sleep(ms(10)).await;
+    // No process runs meanwhile. Then the leader names a successor that the rest cannot hear, and dies.
+    tokio::time::advance(ms(4_000)).await;
+    sleep(ms(30)).await;
+    group.cut(b, &rest);
+    _ = tokio::time::timeout(ms(50), group.consensus(a).hand_over(Some(b))).await;
+    group.kill(a);
+    let killed = Instant::now();
+    group.until_some("another leads", |group| group.leading(&rest)).await;
+    assert!(killed.elapsed() < ms(2_000), "{:?}", killed.elapsed());
+}
