@@ -13,10 +13,10 @@ covers containers, which lose the witness at each restart.
 After a reboot it counts the machine's uptime, if the machine's id is the same and a second replica counts as much.
 
 For the time that the machines were off, a term's first block says whether it is measured, estimated or unknown. Unless it is measured, the bound on each link is past
-every expiry until that link echoes. If the wall clocks are over half a window behind what was counted, every lien counts as one that may have expired.
+every expiry until that link echoes. If the wall clocks are behind what was counted, every lien counts as one that may have expired.
 Otherwise every claim is `expiring`, and their estimate says which have lapsed, for half a window.
 
-**Still open.** Wall clocks that go back by less than the time for which the machines were off and half a window. Credit can then outlive a lien on a dark link for half a window, where there was no limit.
+**Still open.** Wall clocks that go back by less than the time for which the machines were off. Credit can then outlive a lien on a dark link for half a window, where there was no limit.
 On real processes, with a window of 10 s and the replicas' `clock` files deleted in place of a reboot, credit lasted 5 s where it lasted 18.
 
 **Cost.** After a power cut, home releases that were on their way are refused, and positions on a link that is not back within half a window are closed, with no fee, however long their liens. After clocks were reset, that takes 30 s.

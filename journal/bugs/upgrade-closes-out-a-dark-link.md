@@ -6,7 +6,7 @@
 
 **Cause.** The [rule for outages that nothing measured](clocks-back-credit-outlives-lien.md). Earlier releases noted no boot time, so every upgrade counted as such an outage.
 
-**Fix.** The block that upgrades a ledger takes the wall clocks at their word, as the earlier version did, unless they are over half a seizure window behind the ledger's clock.
+**Fix.** The block that upgrades a ledger takes the wall clocks at their word, as the earlier version did, unless they are behind the ledger's clock.
 
 **Cost.** Wall clocks that go back during the upgrade's stop, by less than its length and half a window, are not noticed.
 

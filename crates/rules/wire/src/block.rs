@@ -36,9 +36,9 @@ pub enum Downtime {
     /// Clocks that cannot be set have counted all of it.
     #[default]
     Measured,
-    /// Only wall clocks have, and nothing shows them to be far wrong.
+    /// Only wall clocks have, and nothing shows them to be wrong.
     Estimated,
-    /// Only wall clocks could have, and they have gone back by over half a seizure window.
+    /// Only wall clocks could have, and they have gone back.
     Unknown,
 }
 

@@ -54,10 +54,8 @@ impl LedgerClock {
         let tolerance = Span(protocol.seizure_window.0 / TOLERANCES_PER_WINDOW).min(TOLERANCE_MAX);
         let downtime = match is_measured {
             true => Downtime::Measured,
-            // A smaller error is no worse than those that an estimate can hide.
-            false if earliest.since(by_wall).0 <= protocol.seizure_window.0 / 2 => {
-                Downtime::Estimated
-            }
+            // The offset may be out by one tolerance already.
+            false if earliest.since(by_wall).0 <= 2 * tolerance.0 => Downtime::Estimated,
             false => {
                 tracing::warn!(
                     "the wall clocks went back during an outage, so its length is unknown"

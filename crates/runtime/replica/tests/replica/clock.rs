@@ -293,8 +293,7 @@ async fn a_new_leader_says_whether_it_could_measure_the_outage() {
     assert_eq!(downtime_after(3, 3_600).await, Downtime::Measured);
     assert_eq!(downtime_after(4, 0).await, Downtime::Estimated);
     assert_eq!(downtime_after(KEYS, 0).await, Downtime::Estimated);
-    assert_eq!(downtime_after(KEYS, 890).await, Downtime::Estimated);
-    assert_eq!(downtime_after(KEYS, 960).await, Downtime::Unknown);
+    assert_eq!(downtime_after(KEYS, 60).await, Downtime::Unknown);
 }
 
 #[tokio::test(start_paused = true)]
