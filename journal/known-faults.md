@@ -13,7 +13,7 @@ A name in brackets is a file in [bugs](bugs), which names the test.
 | W2, J12 | Proofs are late after a whole ledger restarts | Granted; check fixed | Replicas that are loading are no majority. That time now has its own bound, run only at a small scale (checker-ignored-four-seconds-after-a-fault) |
 | W3, J4, J18 | One peer's word for a snapshot's signers | Fixed | (snapshot-signers-on-one-peers-word). Two narrower cases are known issues (retired-operators-mislead-an-empty-replica, operators-replaced-before-upgrade) |
 | W4, J29 | A long outage frees a debtor | Granted | Collateral returns at expiry if no seizure is proven (outage-outlasts-a-lien) |
-| W5, J6 | Clocks that go back hide an outage | Known issue | Narrowed to a power cut, a dark link and half a window. What is left is a choice: ending credit after every unmeasured outage would keep P2, and close out sound traders whose relays return late (clocks-back-credit-outlives-lien) |
+| W5, J6 | Clocks that go back hide an outage | Known issue | Narrowed to a power cut or a restore, a dark link and half a window. Ending credit after every unmeasured outage was built, harmed sound traders in six ways, and was undone (clocks-back-credit-outlives-lien, power-cut-lapses-every-claim) |
 | W6, J19 | An old file finds no ledger after a repair | Fixed | For replacements from version 3 on. Earlier ones left no signatures (founding-file-after-repair) |
 | W7, J7 | MACs split the followers | Fixed | (macs-split-the-followers) |
 | W8 | A minted asset drains a pool | Known issue | Minted units look like any others, so the loss can only be capped and slowed (outflow-limit-inflated) |
@@ -27,8 +27,8 @@ A name in brackets is a file in [bugs](bugs), which names the test.
 | W16, J34 | 10% of orders are stale at 300 ms | Not there | Three trials had 0.9%, 0.1% and none |
 | W17 | One stale refusal excuses a drill | Fixed | Each now excuses one operation at most (one-stale-refusal-excused-a-drill) |
 | W18, J16 | Parts of a snapshot are unsigned | Fixed | (snapshot-label-and-blank-rows-unsigned) |
-| W19, J10 | A sudden turn to sweeps stalls everyone for 0.3 s | **Not settled** | Orders that meet ten makers are now bounded (sweeping-orders-stall-a-ledger). Those that meet a thousand are not: their test allows 380 ms, and fails the earlier 300 with 344 (sudden-sweeps-delay-everyone) |
-| W20, J22 | A lying gateway gets a command signed twice | Fixed | (j22-lying-gateway-in-rust). Reads, and Python with no file and one gateway, are known issues (j22-lying-gateway-in-python) |
+| W19, J10 | A sudden turn to sweeps stalls everyone for 0.3 s | Fixed | The test has its earlier bound of 300 ms again (sweeping-orders-stall-a-ledger, sudden-sweeps-delay-everyone) |
+| W20, J22 | A lying gateway gets a command signed twice | Fixed | (j22-lying-gateway-in-rust). Reads, and Python with no file and one gateway on its own machine, are known issues (j22-lying-gateway-in-python) |
 | W21, J28 | A dead price hides a bankruptcy | Not there | Since version 2 it is judged at the last accepted prices, as two trials showed |
 | W22 | Three old disks; a copy joins the real ledger | Granted; fixed | Only a minority of faults is promised (rehearsal-joins-real, rehearsal-folder-rolls-back-the-ledger) |
 | W23 | What a repair loses | Granted | A repair follows a lost majority, stolen keys or a suspension. For its receipts, see J36 |
@@ -38,16 +38,16 @@ A name in brackets is a file in [bugs](bugs), which names the test.
 | W27, J8 | Damage hides receipts | Fixed | (damage-hides-rows) |
 | W28 | A refused command runs later | Fixed | (w28-refused-then-runs) |
 | W29, J26 | Void orders block takers | Known issue | Passing over them was built, and left each taker's work unbounded (void-orders-block-takers) |
-| W30, J23 | Free keys and connections get many turns | Known issue | One attempt helped and one failed (fresh-keys-delay-a-batch). The public can also fill a gateway (strangers-shut-relays-out-of-a-gateway) |
+| W30, J23 | Free keys and connections get many turns | Known issue | One attempt helped and one failed (fresh-keys-delay-a-batch). A flood from very many addresses can also fill a gateway (strangers-shut-relays-out-of-a-gateway) |
 | W31, J25 | Work escapes a block's bound | Fixed | (restaging-escapes-a-blocks-bound) |
 | W31, J11 | A price's search starves liquidation | Not there | 3,000 breaches among 40,000 accounts took under 0.2 s. The rule is unchanged, and a venue that cuts only heights was not tried |
 | W32 | An upgrade strands three replicas | Fixed | (upgrade-strands-a-majority) |
 | W33, J47 | The long runs of seeds are of version 1 | **Not settled** | No run of that length is recorded since. The checker still has no model of the later rules |
 | W34 | Memory climbs in a soak | **Not settled** | It [levelled off](memory.md#a-staircase) at a quarter of full size. The hour was not run again |
-| W35 | An old report counts as new | Known issue | Fixed across an outage, but for a report's last 5 s. Refusing all long deadlines broke working reporters (old-report-counts-as-new, held-up-report-counts-as-new) |
+| W35 | An old report counts as new | Known issue | Fixed, but for reports that are all held up for the same time. Refusing all long deadlines broke working reporters (old-report-counts-as-new, held-up-report-counts-as-new) |
 | W36 | A lien ends one `pace` early | Granted | A lien has an expiry height, and no promised time |
 | W37, J27 | The deposit for orders can be moved away | Fixed | At most half of it: `every_order_and_agent_needs_a_deposit_and_goes_when_that_does` |
-| W37, J38 | Two accounts keep a fee tier for nothing | **Not settled** | It takes a tier whose rebate equals its taker fee, which operators may still set (fee-tier-kept-for-nothing) |
+| W37, J38 | Two accounts keep a fee tier for nothing | Fixed | (fee-tier-kept-for-nothing) |
 | J38 | An agent can lose margin to itself | Known issue | The venue cannot tell that from a bad trade with a stranger |
 | W37, J40 | Small silent answers | Fixed | (j40-filter-by-unknown-market, large-preview-has-empty-lists). A statement's ids are exact, whatever a spreadsheet makes of them |
 | W38 | Tests repeat stale refusals | Fixed in part | Most count them, against a loose bound. `persist` and a drill's loading only have a deadline. One simulated test forbids a stale link |
@@ -57,16 +57,16 @@ A name in brackets is a file in [bugs](bugs), which names the test.
 | J13 | `cascade` is shed on small machines | Known issue | Its peak is twice the brief's load. Checking every signature made it worse (macs-split-the-followers) |
 | J14 | An invented lien closes positions | Fixed | Credit that was never used frees nothing (unused-lock-closes-positions) |
 | J17 | A false snapshot costs a sound copy | Fixed | (false-snapshot-costs-a-sound-copy) |
-| J20 | `differences` omits a top-up | Fixed | (differences-omit-top-up) |
+| J20 | `differences` omits a top-up | Known issue | Fixed, but for a repair that is started again, where an attempt failed (differences-omit-top-up) |
 | J21 | A resumed feed keeps undone events | Fixed | (j21-resume-without-stamp) |
 | J24 | Replays delay a cancel | Fixed | (replays-delay-a-cancel) |
 | J30 | A history that is away too long has a gap | Known issue | Replicas' disks are finite. The gap is named, and an alert comes first |
 | J33 | `/ready` is slow | Fixed | (j33-ready-is-slow) |
 | J35 | Clients refuse a ledger that is ahead | Fixed | Python with only the id is a known issue (j35-python-refuses-a-ledger-that-is-ahead) |
 | J36 | Receipts fail after a repair | Fixed | A repair under version 2 is a known issue (j36-receipts-after-a-repair) |
-| J39 | Cheap ways to fill a history, or load a gateway with `--risk` | **Not settled** | Nothing was tried |
+| J39 | Cheap ways to fill a history, or load a gateway with `--risk` | **Not settled** | No code was tried. The first has an argument and a test (cheap-to-fill-a-history) |
 | J41 | A stop misses a dip | Fixed | (stop-misses-a-dip) |
-| J42 | A drill's progress line hides late operations | **Not settled** | Unchanged. The report counts them all |
+| J42 | A drill's progress line hides late operations | Fixed | The line shows what finished in that second, however late |
 | J43 | Old stalls, and one seed, that nobody traced | **Not settled** | Not looked for again |
 | J46 | Other bounds that were loosened | Not there | Each followed an intended change or mended a wrong guess, but for W19, W34 and W40 |
 | J48 | Runs that were never made | **Not settled** | None is recorded on 1,000 machines, or for an hour |
