@@ -68,7 +68,7 @@ A name in brackets is a file in [bugs](bugs), which names the test.
 | J41 | A stop misses a dip | Fixed | (stop-misses-a-dip) |
 | J42 | A drill's progress line hides late operations | Fixed | The line shows what finished in that second, however late |
 | J43 | Old stalls, and one seed, that nobody traced | **Not settled** | Not looked for again |
-| J46 | Other bounds that were loosened | Not there | Each followed an intended change or mended a wrong guess, but for W19, W34 and W40 |
+| J46 | Other bounds that were loosened | Not there | Each followed an intended change or mended a wrong guess, but for W34 |
 | J48 | Runs that were never made | **Not settled** | None is recorded on 1,000 machines, or for an hour |
 | X3, X8, E1, E2, E11, E13 | Pages differed because the product was wrong | Fixed | (refused-order-cancels-own, exit-1-when-done-in-part, summarised-order-is-not-listed), and W3, W20 and W28 |
 | X1 to X7, X9 to X14, X16 to X18, E3 to E10, E14 to E17, E19 | One page left out what another said | Fixed | Each now names the exception, or links to it |

@@ -6,47 +6,42 @@ A lead is a suspicion from reading, or from one run. It is not yet a [bug](bugs)
 
 Money:
 
-- `take_samples` runs before a block's proven messages, so it may cancel a maker whose top-up or extension is in that block.
-- A holder who renews by replacing a lien while a supply cap is full may be left with no reserve.
-- A seizure may leave a whole holding counted as spent if a keeper has used its half, which would block top-ups for the hour.
-- Home releases wait for any awaited price, so a flat account's may expire while one feed is slow.
-- A top-up that a repair hid is listed only by the first statement after the restore, even if that one is refused.
+- Held reports that come into their deadlines' range one by one may pass as a steady stream.
+- Accounts that a grace excuses count toward the crowd of 1,000, so a mild breach elsewhere may skip its wait for the book.
+- An order that was signed during an outage that no clock measured can run late by real time, though not by the ledger's clock.
+- An amendment that reduces can lose its rest if its own side fails at a later fill.
 - In `long-sleep` the books stay thin after the wake-up.
 
 Replicas:
 
+- `restart-in-crash` missed `outage_max` and `served_min` in its one run at full size. The cost of checking every signature is the likely cause, and was not traced.
+- On a starved machine, `slide`'s `order_p99` rose from 130 to 235 ms with the last changes. Closing the leader's window sooner may be why.
+- After a power cut at full size, every claim gets two events within a second or so. That has not been measured.
 - A busy leader whose answers about its status take over 0.5 s may hand over every 35 s. A wrong MTU on all five rotates leaders, ever more rarely.
-- With latency and overlapping faults, 35 of 1,889 proofs took over 2 s in one run. Three rebooted replicas took 3.4 s to commit again.
+- A relay that starts a round trip of 300 ms from a ledger needs up to 2.6 s for its first proofs. A blocked client port on the venue's leader holds some past 2 s too.
 - Once, on an overloaded machine, the venue was not healthy 60 s after all five restarted. 79 later restarts took at most 2.1 s.
-- Hand-made signatures of snapshots for another ledger have only been read about.
 
 Clients and tools:
 
-- A replaced replica that an old file still lists, or a rehearsal's copy, may sign a false outcome for a lying gateway. A false refusal of `amend --size` is not checked.
-- Python does not try another gateway on `history_damaged` or `unknown_ledger`, and a hung last gateway still takes a whole attempt.
-- Between a repair's halves, Python's `collateral()` once showed a top-up as `releasing`.
-- `oracle` and `maker` may exit with 1 after they have acted.
-- At a round trip of 300 ms through a gateway, the worst proof after an election took 1.9 s from the first commit.
-- `operator refresh` after a restore drops the lost listings from the file, and with them the check of their order.
-- A restored venue that starts a half-done repair again with the same cards is refused on a later link.
-- After a restore, records that were trimmed at exactly the last kept block are taken to start at a snapshot, so no gap is named before them.
-- A converted history's `/v1/liquidations` omits old deleveraged fills and names no gap. One from `ebb9798` shows an order that traded before the upgrade with no fills, marked `partial`.
-- With the venue paused, the dashboard's badge flickers between `degraded` and `no answer`. Once a retired ledger is off, each collateral statement waits 3 s.
-- `drill = true` in a real deployment's file is believed if a replica also has `--drill`. `fingerprint` leaves out `later`.
+- A hung last gateway takes a whole attempt in Python. Strangers can take a gateway's 64 readers of records, and perhaps its ports.
+- With six elections in 5 s, a gateway's quiet feed once ended with an error.
+- An oracle's source that holds a line for over 2 s after the oracle's pause still looks new, since lines carry no time.
+- A peer that runs an old plan's half just after the venue has submitted another link's may be frozen for stolen keys. Only the command line checks the epoch.
+- Once a retired ledger is off, each collateral statement waits 3 s and warns falsely.
+- A collateral statement from a history of `ebb9798` had `not_recorded` lines that nobody followed up.
+- `drill = true` in a real deployment's file is believed if a replica also has `--drill`. The fingerprint shows the edit.
 
 ## Checks that are looser than the rule
 
-- The overload test of a sudden turn to sweeps allows 380 ms where it allowed 300, and the test of a slow quorum was loosened too.
-- The checker's `seized_only_what_is_owed` allows margin in any grace. Its bound on an outage has not run at full size.
-- The audit only bounds a restored ledger's top-ups, and waits up to 8 s when it cannot tell whether a link is awaited.
-- No planted fault has failed the tests of P5 in simulated time, and their backlog is 0.2 s of work. `persist` and a drill's loading count no retries.
-- Drills trust their gateways, so they never check a refusal's signature. `set-price`'s status 4 has no test.
-- Tests that lack `strace` or `tokio_unstable` return early, and show as passed.
+- The test of a slow quorum allows more than it did.
+- The checker's `seized_only_what_is_owed` allows margin in any grace.
+- The audit only bounds a restored ledger's top-ups, and waits up to 8 s when it cannot tell whether a link is awaited. From an export, it misses one overdraft of the outflow limit.
+- No planted fault has failed the tests of P5 in simulated time. `persist` and a drill's loading count no retries.
+- Drills trust their gateways, so they never check a refusal's signature.
+- No corpus case shows two branches of `ProposalsExpireOnChange`, which write only what version 2 never stores. `version_2_notes_no_changes_that_a_restart_before_the_upgrade_would_lose` covers them.
 
 ## Changes that no independent check has tried to break
 
-- Money: late stops, locks before a first price, the bound on makers, and an outage after which the wall clocks are behind.
-- Replicas: the rules for retired keys, finding a ledger by its operators' signatures, giving way to a backlog, and unreadable summaries.
-- Tools: repairs between versions, and `order`'s status against version 2.
-- Changed tests: `a_reader_whose_place_is_too_old_costs_no_other_its_updates` and `the_keeper_renews_and_tops_up_until_its_budget_is_spent`, whose flakiness was
-  explained by reasoning and not reproduced; `two_replicas_of_a_linked_ledger_and_retired_keys_lead_no_client_astray`; the consensus tests' wait for a first block.
+- Money: top-ups after a reported fall, the wait of a deep liquidation, fee tiers, reserves under a supply cap, funding samples, and the excuse after repeated reboots.
+- Replicas: a paused process that is no longer taken for a slow disk, locks that wait for an echo behind a backlog, and wall clocks that are behind.
+- Tools: retired ledgers that count as switched off, a history's gap after a late return to a restore, `relay --once`, the oracle's pause, and `plan-repair`'s used keys.
