@@ -8,7 +8,7 @@
 
 **Fix.** The block that upgrades a ledger takes the wall clocks at their word, as the earlier version did, unless they are behind the ledger's clock.
 
-**Cost.** Wall clocks that go back during the upgrade's stop, by less than its length and half a window, are not noticed.
+**Cost.** Wall clocks that go back during the upgrade's stop, by less than its length, are not noticed.
 
 **What failed on the way.** Nothing.
 
