@@ -33,7 +33,6 @@ Clients and tools:
 
 ## Checks that are looser than the rule
 
-- The test of a slow quorum allows more than it did.
 - The checker's `seized_only_what_is_owed` allows margin in any grace.
 - The audit only bounds a restored ledger's top-ups, and waits up to 8 s when it cannot tell whether a link is awaited. From an export, it misses one overdraft of the outflow limit.
 - No planted fault has failed the tests of P5 in simulated time. `persist` and a drill's loading count no retries.

@@ -14,3 +14,4 @@
 however long it was off. Credit would then outlive a lien in the commonest case of a clock that goes back, so it was undone.
 
 **Test.** `a_new_leader_says_whether_it_could_measure_the_outage` in the replica crate pins the rule.
+`clocks_that_come_back_behind_close_out_no_trader_whose_link_is_40_s_late` is expected to fail.

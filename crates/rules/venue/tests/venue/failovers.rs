@@ -123,6 +123,22 @@ fn a_collateral_ledger_that_replaces_a_sick_leader_costs_no_maker_its_orders() {
     desk.place('A', market_order(Sell, "1")).unwrap();
 }
 
+/// A known issue: each sick leader leaves the link stale for about 3 s, and it has only 4 s to spend.
+#[test]
+#[should_panic = "the maker lost its orders"]
+fn two_sick_leaders_in_quick_succession_cost_no_maker_its_orders() {
+    let mut desk = long_over_a_book();
+    desk.mark("96");
+    for _ in 0..2 {
+        desk.set_link(FERRO, true);
+        desk.wait(Span::seconds(10));
+        desk.set_link(FERRO, false);
+        desk.wait(Span::seconds(3));
+    }
+    _ = desk.place('A', market_order(Sell, "1"));
+    assert_eq!(desk.account('M').orders.len(), 20, "the maker lost its orders");
+}
+
 #[test]
 fn a_breach_and_a_home_release_wait_for_a_link_that_has_just_gone_stale() {
     for mark in ["93.5", "92"] {

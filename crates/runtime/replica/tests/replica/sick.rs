@@ -343,6 +343,16 @@ async fn a_stranger_ends_no_term_of_a_leader_that_relays_reach_within_half_a_min
     assert!(terms(&group).await[0] - before <= 10);
 }
 
+/// A known issue: followers cannot tell a stranger from a relay that the leader does not hear.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the stranger moved the leadership")]
+async fn a_stranger_cannot_move_the_leadership() {
+    let group = Group::home().await;
+    let (before, _stranger) = (terms(&group).await[0], keep_calling(&group, 0..KEYS));
+    pass(60_000).await;
+    assert_eq!(terms(&group).await[0], before, "the stranger moved the leadership");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_stranger_that_makes_four_replicas_sit_out_keeps_no_sick_leader_in_place() {
     let mut group = Group::home().await;
