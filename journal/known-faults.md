@@ -43,7 +43,7 @@ A name in brackets is a file in [bugs](bugs), which names the test.
 | W31, J11 | A price's search starves liquidation | Not there | 3,000 breaches among 40,000 accounts took under 0.2 s. The rule is unchanged, and a venue that cuts only heights was not tried |
 | W32 | An upgrade strands three replicas | Fixed | (upgrade-strands-a-majority) |
 | W33, J47 | The long runs of seeds are of version 1 | **Not settled** | No run of that length is recorded since. The checker still has no model of the later rules |
-| W34 | Memory climbs in a soak | **Not settled** | It [levelled off](memory.md#a-staircase) at a quarter of full size. The hour was not run again |
+| W34 | Memory climbs in a soak | **Not settled** | It [levelled off](memory.md#a-staircase) at a quarter of full size. Two [hours at a fiftieth](memory.md#two-small-soaks) do not settle it |
 | W35 | An old report counts as new | Known issue | Fixed, but for reports that are all held up for the same time. Refusing all long deadlines broke working reporters (old-report-counts-as-new, held-up-report-counts-as-new) |
 | W36 | A lien ends one `pace` early | Granted | A lien has an expiry height, and no promised time |
 | W37, J27 | The deposit for orders can be moved away | Fixed | At most half of it: `every_order_and_agent_needs_a_deposit_and_goes_when_that_does` |
@@ -69,7 +69,7 @@ A name in brackets is a file in [bugs](bugs), which names the test.
 | J42 | A drill's progress line hides late operations | Fixed | The line shows what finished in that second, however late |
 | J43 | Old stalls, and one seed, that nobody traced | **Not settled** | Not looked for again |
 | J46 | Other bounds that were loosened | Not there | Each followed an intended change or mended a wrong guess, but for W34 |
-| J48 | Runs that were never made | **Not settled** | None is recorded on 1,000 machines, or for an hour |
+| J48 | Runs that were never made | **Not settled** | None is recorded on 1,000 machines, or for an hour at full size |
 | X3, X8, E1, E2, E11, E13 | Pages differed because the product was wrong | Fixed | (refused-order-cancels-own, exit-1-when-done-in-part, summarised-order-is-not-listed), and W3, W20 and W28 |
 | X1 to X7, X9 to X14, X16 to X18, E3 to E10, E14 to E17, E19 | One page left out what another said | Fixed | Each now names the exception, or links to it |
 | X15, E12, E18 | Full size, gaps in CCXT, resuming at a gateway | Not there | A crash doubles the load; CCXT has rules of its own; a gateway resumes from a follower, and its 5 s are for slow readers |

@@ -95,3 +95,15 @@ So we expected a gain from keeping them whole. There was none to have:
 The likely reason is that these machines' own memory is in small pages on their hosts, so a huge page saves no
 translation and its first touch costs 512 faults there. Bare metal may differ, and was not tried. Tidewater no longer
 asks for huge pages. A kernel that is set to give them always still does.
+
+## Two small soaks
+
+`scripts/soak` ran twice at a scale of 0.02 on a busy machine, with each replica's resident memory read every 30 s. Both audits were clean.
+
+| Commit | Minutes | Orders/s | Lien operations/s | Largest venue replica, MB | Largest collateral replica, MB |
+| --- | --- | --- | --- | --- | --- |
+| `5de0a1f3` | 60 | 800 | 60 | 208, then flat near 260 | 82 to 202 |
+| `8b418146` | 55 | 40 | 300 | 174, then flat near 245 | 90 to 211 |
+
+Five times the lien operations took hardly more memory, so the collateral replicas' growth does not follow their traffic. In the second run it had slowed to about
+0.5 MB a minute or less after 40 minutes. The log that is kept in memory is the likely cause. That was not traced, and neither run was long enough to show that it ends.
