@@ -1,17 +1,29 @@
-# Two sick leaders in quick succession cancel resting orders (open)
+# Two sick leaders in quick succession cancelled resting orders
 
 **Found by** an independent check of a record of clients' requests, in its scenario `far-leaders`.
 
 **How it showed.** Changes of leader cancelled 4 orders and refused 17 home releases, against the promise that they do neither.
 
 **Cause.** A leader whose client port is blocked leaves links stale for about 3 s before it is replaced. A link's makers are
-[spared](sick-collateral-leader-wipes-the-book.md) for 4 s, and it wins that back at a tenth of the rate. So a second such leader within about 30 s, on either
-ledger, finds the time used up.
+[spared](sick-collateral-leader-wipes-the-book.md) for 4 s, and three things cut that short:
 
-**Fix.** None has been tried. Takers are refused while makers are spared, so more time lets a relay that comes and goes block a market for longer.
+- The link won the time back at a tenth of the rate, as if a relay had been at fault. A second such leader within about 30 s found it used up.
+- The venue's next leader did not await a link that its sick one had left stale, so the election and the first echo had to fit in the last second.
+- A link that outlasted its wait after an election at the venue lost all 4 s, though its own ledger might be replacing a sick leader.
 
-**Cost.** None.
+**Fix.** A link gets its time back at once if it returns after an interruption of the venue, or under a new term of its own ledger. A link that has been dark for under
+4 s is awaited after an interruption, once. Time for which it is awaited does not count toward the 4 s.
 
-**What failed on the way.** Nothing.
+No credit depends on any of this. The waits hold up closes, and each is bounded until the link is fresh again: the two that are new last at most a tenth of a seizure window
+each. A collateral ledger could name a new term every few seconds, so what its terms give back comes from a reserve of 30 s, which refills at a tenth of the rate.
 
-**Test.** `two_sick_leaders_in_quick_succession_cost_no_maker_its_orders`, which is expected to fail.
+**Cost.** If a link dies as the venue changes leader, its makers hold up a book for 4 s longer. If it died just before, all liquidations and stops wait for up to 8 s.
+A ledger that keeps changing leaders can hold up a book for 34 s, and then for a sixth of the time.
+
+**What failed on the way.** Giving time back for every new term, with no reserve, was dropped on paper: one ledger could then block every market.
+
+**Limit.** Two sick leaders of one collateral ledger with no round trip between them look like a dead link, and are treated as one after 4 s.
+
+**Test.** `two_sick_leaders_in_quick_succession_cost_no_maker_its_orders`, `the_links_that_a_sick_leader_of_the_venue_cut_off_are_awaited_by_the_next`,
+`an_election_at_the_venue_takes_no_time_from_a_ledger_that_is_replacing_a_sick_leader`. For the opposite error: `elections_cannot_keep_a_dead_link_awaited`,
+`a_ledger_that_keeps_changing_leaders_holds_up_a_book_for_a_sixth_of_the_time_at_most`, `a_link_that_was_long_dark_is_not_awaited_after_an_election`.

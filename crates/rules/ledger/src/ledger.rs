@@ -450,6 +450,7 @@ impl<R: Rules> Ledger<R> {
             backlogged: link.outbox().backlog() >= self.protocol.backlog_max,
             backlog: link.outbox().backlog(),
             seen: link.seen(),
+            term: link.peer_term(),
         };
         Context {
             block: self.last,

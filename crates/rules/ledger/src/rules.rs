@@ -146,6 +146,8 @@ pub struct Peer {
     pub backlog: u64,
     /// The greatest height that the peer has signed for, even if earlier messages still wait.
     pub seen: Height,
+    /// The term of its newest checkpoint that is applied in full, or 0.
+    pub term: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -252,6 +252,11 @@ impl Link {
         self.bound.seen
     }
 
+    /// The term of the peer's newest checkpoint that is applied in full, or 0.
+    pub fn peer_term(&self) -> u64 {
+        self.inbox.echo().map_or(0, |echo| echo.term)
+    }
+
     /// Ends the block `now`, and returns its checkpoint if it gets one.
     pub fn finish_block(&mut self, now: &BlockInfo, version: Version) -> Option<Unsigned> {
         if version > Version::V1 {

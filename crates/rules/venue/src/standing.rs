@@ -245,7 +245,11 @@ impl Venue {
     /// A lien that may have expired is excused only while its ledger has had no time to answer.
     fn excuses_overdue(&self, holding: &Holding) -> bool {
         self.is_in_grace(holding)
-            && (self.links.follows_outage() || !self.version.has(Change::GraceEndsAtExpiry))
+            && (self.follows_outage(holding) || !self.version.has(Change::GraceEndsAtExpiry))
+    }
+
+    pub(crate) fn follows_outage(&self, holding: &Holding) -> bool {
+        self.links.follows_outage_on(self.listings[holding.asset].terms.ledger)
     }
 
     pub(crate) fn is_in_grace(&self, holding: &Holding) -> bool {

@@ -44,6 +44,8 @@ changes! {
     GraceEndsAtExpiry,
     /// A short outage does not renew the wait that follows an outage.
     WaitsRunOut,
+    /// An account that a grace keeps from liquidation is not counted as waiting for it.
+    ExcusedDoNotWait,
     /// A lapse on a dark link pays no fee.
     FreeLapseInTheDark,
     /// Cash counts at what the pools would pay with stale links lost and prices at their worse.

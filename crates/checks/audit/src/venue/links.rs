@@ -1,7 +1,7 @@
 //! What an interruption makes of each link. The records do not always tell, so each question can be
 //! asked both ways: whether something is surely so, and whether it may be.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use wire::*;
 
@@ -32,9 +32,12 @@ pub struct Interruptions {
     wait_left: Span,
     /// For how much longer each link is awaited whenever it is not fresh.
     awaited: BTreeMap<LedgerId, Span>,
-    /// For how long each link that is stale has been.
+    /// For how long each link that is stale has been dark. It may be more than this.
     stale_for: BTreeMap<LedgerId, Span>,
-    /// Whether a link has frozen or been repaired during these waits, which may have ended one.
+    /// The links that an interruption has found dark since they were last fresh.
+    found_dark: BTreeSet<LedgerId>,
+    /// Whether one of these waits may have ended or never begun: a link has frozen or been repaired,
+    /// or was dark already.
     is_disturbed: bool,
 }
 
@@ -50,7 +53,7 @@ impl Venue {
         let stale_after = self.world.protocol.stale_after;
         let is_interrupted = record.term != self.now.term || passed.0 > stale_after.0 / 2;
         let was_down = passed > stale_after || self.sweep.pause == Some(Pause::Restored);
-        let wait = self.outage_wait();
+        let (wait, brief, knows_waits) = (self.outage_wait(), self.brief(), self.knows_waits());
         let it = &mut self.interruptions;
         // A shorter outage renews no wait that is running.
         let may_be_waiting = it.since_outage.unwrap_or(it.followed) < wait;
@@ -66,18 +69,32 @@ impl Venue {
             false => it.since_outage.map(|since| Span(since.0 + passed.0)),
         };
         let used = if is_interrupted { passed.0.min(stale_after.0 / 4) } else { passed.0 };
+        let was_awaited = Vec::from_iter(it.awaited.keys().copied());
         it.awaited.values_mut().for_each(|left| left.0 = left.0.saturating_sub(used));
         it.is_disturbed &= !it.awaited.is_empty();
         for ledger in self.world.scene.ledgers() {
             let Bound { proven, upper, fresh } = self.world.scene.bound(ledger);
-            match fresh {
-                true => _ = it.stale_for.remove(&ledger),
-                false => it.stale_for.entry(ledger).or_default().0 += used,
+            let heights = proven.plus(2).until(upper.unwrap_or_default());
+            let lag = heights.saturating_mul(self.world.protocol.pace.0).min(stale_after.0);
+            let full_wait = stale_after.0 + wait.0.min(LAGS_AWAITED * lag);
+            if fresh {
+                it.stale_for.remove(&ledger);
+                it.found_dark.remove(&ledger);
+            } else if !was_awaited.contains(&ledger) {
+                let dark_for = it.stale_for.entry(ledger).or_default();
+                let is_late =
+                    is_interrupted && *dark_for <= brief && !it.found_dark.contains(&ledger);
+                if is_late && upper.is_some() && record.block.version >= Version::V3 {
+                    it.awaited.insert(ledger, Span(wait.0.min(full_wait)));
+                    it.is_disturbed = true;
+                }
+                if knows_waits {
+                    dark_for.0 += used;
+                    it.found_dark.extend(is_interrupted.then_some(ledger));
+                }
             }
             if is_interrupted && record.block.version >= Version::V3 && fresh {
-                let heights = proven.plus(2).until(upper.unwrap_or_default());
-                let lag = heights.saturating_mul(self.world.protocol.pace.0).min(stale_after.0);
-                it.awaited.insert(ledger, Span(stale_after.0 + wait.0.min(LAGS_AWAITED * lag)));
+                it.awaited.insert(ledger, Span(full_wait));
             }
             // This block may end the hold.
             if self.sweep.pause == Some(Pause::Restored) && record.block.version >= Version::V3 {
@@ -108,17 +125,26 @@ impl Venue {
         }
     }
 
+    /// How long a link that is not awaited may be stale and keep its makers.
+    fn brief(&self) -> Span {
+        self.outage_wait().min(Span(2 * self.world.protocol.stale_after.0))
+    }
+
+    /// Whether every wait for a link that began before the audit did is over.
+    fn knows_waits(&self) -> bool {
+        let stale_after = self.world.protocol.stale_after.0;
+        let longest = stale_after + self.outage_wait().0.min(LAGS_AWAITED * stale_after);
+        self.interruptions.followed.0 > longest
+    }
+
     fn is_awaited(&self, ledger: LedgerId, lean: Lean) -> bool {
         let (it, bound) = (&self.interruptions, self.world.scene.bound(ledger));
         if !self.is_v3() || bound.fresh || bound.upper.is_none() && lean == Lean::Surely {
             return false;
         }
-        let stale_after = self.world.protocol.stale_after.0;
-        let is_unknown =
-            it.followed.0 <= stale_after + self.outage_wait().0.min(LAGS_AWAITED * stale_after);
         match lean {
             Lean::Surely => it.awaited.contains_key(&ledger) && !it.is_disturbed,
-            Lean::Maybe => it.awaited.contains_key(&ledger) || is_unknown,
+            Lean::Maybe => it.awaited.contains_key(&ledger) || !self.knows_waits(),
         }
     }
 
@@ -137,9 +163,8 @@ impl Venue {
 
     /// Whether a link may have gone stale so lately that its makers and home releases are waited for.
     pub(super) fn may_be_briefly_stale(&self) -> bool {
-        let (it, stale_after) = (&self.interruptions, self.world.protocol.stale_after.0);
-        let most = self.outage_wait().0.min(2 * stale_after);
-        let is_brief = |ledger| it.stale_for.get(&ledger).is_none_or(|it| it.0 <= most);
+        let stale_for = &self.interruptions.stale_for;
+        let is_brief = |ledger| stale_for.get(&ledger).is_none_or(|it| *it <= self.brief());
         self.is_v3()
             && self
                 .world

@@ -17,6 +17,8 @@ pub struct Books {
     /// Views say neither of these, so the judge works them out. A link is awaited for this much
     /// longer whenever it is not fresh.
     pub awaited: BTreeMap<LedgerId, Span>,
+    /// How much longer each link can be down and still be awaited after an election.
+    pub awaitable: BTreeMap<LedgerId, Span>,
     pub in_grace: bool,
 }
 
@@ -38,9 +40,9 @@ impl Books {
             panic!("the wrong views")
         };
         let accounts = traders.iter().map(|key| (*key, account(*key))).collect();
-        let (links, awaited) = (overview.links, BTreeMap::new());
+        let (links, awaited, awaitable) = (overview.links, BTreeMap::new(), BTreeMap::new());
         let fund = account(Key::FUND);
-        Self { accounts, fund, risk: *risk, listings, links, awaited, in_grace: false }
+        Self { accounts, fund, risk: *risk, listings, links, awaited, awaitable, in_grace: false }
     }
 
     pub fn bound(&self, ledger: LedgerId) -> Bound {
@@ -67,15 +69,25 @@ impl Books {
         let longest = protocol.stale_after;
         let is_interrupted = is_new_term || passed.0 > longest.0 / 2;
         let used = if is_interrupted { passed.0.min(longest.0 / 4) } else { passed.0 };
+        let tenth = protocol.seizure_window.0 / 10;
         for link in &self.links {
+            let Bound { proven, upper, fresh } = before.bound(link.peer);
+            let awaitable = before.awaitable.get(&link.peer).map_or(0, |it| it.0);
+            let lag =
+                proven.plus(2).until(upper.unwrap_or_default()).saturating_mul(protocol.pace.0);
+            let whole = longest.0 + (3 * lag.min(longest.0)).min(tenth);
             let left = match before.awaited.get(&link.peer) {
-                _ if is_interrupted && before.bound(link.peer).fresh => {
-                    let Bound { proven, upper, .. } = before.bound(link.peer);
-                    let lag = proven.plus(2).until(upper.unwrap()).saturating_mul(protocol.pace.0);
-                    longest.0 + (3 * lag.min(longest.0)).min(protocol.seizure_window.0 / 10)
-                }
+                _ if is_interrupted && fresh => whole,
+                None if is_interrupted && awaitable > 0 => whole.min(tenth),
                 left => left.map_or(0, |left| left.0.saturating_sub(used)),
             };
+            let awaitable = match before.is_down(link.peer) {
+                _ if self.bound(link.peer).fresh => (2 * longest.0).min(tenth),
+                true if is_interrupted => 0,
+                true => awaitable.saturating_sub(passed.0),
+                false => awaitable,
+            };
+            self.awaitable.insert(link.peer, Span(awaitable));
             self.awaited.extend((left > 0).then_some((link.peer, Span(left))));
         }
     }

@@ -156,7 +156,7 @@ impl Venue {
 
     /// The excused claims that may only seem to have lapsed, as their link has yet to answer.
     fn counted_claims(&self, holding: &Holding) -> Amount {
-        match self.is_dark(holding) || self.links.follows_outage() {
+        match self.is_dark(holding) || self.follows_outage(holding) {
             true => self.excused_claims(holding),
             false => Amount::ZERO,
         }

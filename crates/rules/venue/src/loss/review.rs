@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{Event, Stamp, Usd};
+use wire::{Change, Event, Stamp, Usd};
 
 use super::liquidation::Need;
 use super::watch::Threshold;
@@ -36,7 +36,7 @@ pub(crate) struct Trouble {
     /// Everyone in breach or with a lapsed claim, and how many are due another review.
     watched: Queue,
     due: u64,
-    /// How many accounts are in breach with something left to seize or close.
+    /// How many accounts are in breach with something left to seize or close, and not excused.
     pub in_breach: u64,
     rechecked: Stamp,
     /// Where the round has got to, and how many accounts it has not seen since prices moved.
@@ -216,7 +216,9 @@ impl Venue {
             self.queue_for_sweep(id, standing.solvency());
         }
         let account = &mut self.accounts[id];
-        let waiting = breached && account.follows_prices();
+        let in_trouble = breached && account.follows_prices();
+        let is_excused = standing.excused_equity() >= standing.exposure.maintenance;
+        let waiting = in_trouble && !(is_excused && self.version.has(Change::ExcusedDoNotWait));
         let was_waiting = account.waiting;
         self.trouble.in_breach += u64::from(waiting);
         self.trouble.in_breach -= u64::from(was_waiting);
@@ -224,7 +226,7 @@ impl Venue {
         if account.is_empty() {
             self.accounts.emptied.push(id);
         }
-        if self.review_lapses(id, &standing) || waiting || standing.has_lapsed {
+        if self.review_lapses(id, &standing) || in_trouble || standing.has_lapsed {
             self.trouble.watched.add(id);
         } else if was_waiting {
             self.trouble.watched.remove(id);

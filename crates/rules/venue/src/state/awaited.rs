@@ -6,23 +6,22 @@ use ledger::{Context, LinkState, Peer};
 use wire::{Amount, Height, Key, LedgerId, LienId, Priced, Span, Usd};
 
 use super::collections::Sorted;
-
-/// A link must be fresh this many times as long as it was stale, so one that comes and goes cannot
-/// hold up a book for more than a small share of the time.
-const FRESH_PER_STALE: u64 = 10;
+use super::staleness::{Limits, Staleness};
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Awaited {
-    /// For each link that was fresh before a recent interruption: how much longer it may be awaited.
+    /// For each link that was fresh at a recent interruption, or just before: how much longer it may
+    /// be awaited.
     allowed: Sorted<LedgerId, Span>,
     /// Those of them that are not fresh.
     links: Sorted<LedgerId>,
     /// For each price that an outage has made old: how much longer it may be awaited.
     prices: Sorted<Priced, Span>,
-    /// How much each link has used of the time for which it may be stale and keep its resting orders.
-    stale_for: Sorted<LedgerId, Span>,
+    staleness: Sorted<LedgerId, Staleness>,
     /// How much longer liquidations wait for top-ups that were made during the last outage.
     pub top_ups: Span,
+    /// For each link that has not been fresh since an outage: what is left of its time to answer.
+    unanswered: Sorted<LedgerId, Span>,
     /// In order of arrival.
     releases: Sorted<u64, HomeRelease>,
 }
@@ -47,11 +46,16 @@ impl Awaited {
         (was_fresh, was_held): (bool, bool),
         elapsed: Span,
         (stale_after, way_back): (Span, Span),
+        limits: Limits,
     ) {
+        let mut staleness = self.staleness(peer.ledger);
+        let was_dark = !was_fresh && !self.contains(peer.ledger);
+        let is_late = was_dark && staleness.starts_late_wait(context.interrupted, elapsed);
         let allowed = self.allowed.remove(&peer.ledger).unwrap_or_default().0;
         let left = match context.interrupted {
             _ if was_held && !context.held && !peer.bound.is_retired() => stale_after.0,
             true if was_fresh => stale_after.0 + way_back.0,
+            _ if is_late => limits.extra.0.min(stale_after.0 + way_back.0),
             // Renewing this would let a dead link make the wait endless.
             true => allowed.saturating_sub(elapsed.0.min(stale_after.0 / 4)),
             false => allowed.saturating_sub(elapsed.0),
@@ -63,25 +67,25 @@ impl Awaited {
                 self.links.add(peer.ledger);
             }
         }
+        staleness.count(peer, (context.interrupted, self.contains(peer.ledger)), elapsed, limits);
+        self.staleness.insert(peer.ledger, staleness);
     }
 
-    /// Counts a link's stale time, up to `most`, or lets fresh time win some of it back. It must be
-    /// called after [`follow`](Self::follow). A link that outlasts its wait has none left.
-    pub fn count_stale_time(&mut self, peer: &Peer, was_awaited: bool, elapsed: Span, most: Span) {
-        let used = self.stale_for.remove(&peer.ledger).unwrap_or_default().0;
-        let used = match peer.bound.fresh {
-            true => used.saturating_sub(elapsed.0 / FRESH_PER_STALE),
-            false if self.contains(peer.ledger) => used,
-            false if was_awaited || peer.state != LinkState::Open || peer.bound.is_retired() => {
-                most.0
-            }
-            false => used.saturating_add(elapsed.0).min(most.0),
+    pub fn staleness(&self, ledger: LedgerId) -> Staleness {
+        self.staleness.get(&ledger).copied().unwrap_or_default()
+    }
+
+    /// Follows a link's time to answer, which is `wait` from the first outage since it was fresh.
+    pub fn await_answer(&mut self, peer: &Peer, was_down: bool, elapsed: Span, wait: Span) {
+        let left = match self.unanswered.remove(&peer.ledger) {
+            left if was_down => left.or(Some(wait)),
+            left => left.map(|left| Span(left.0.saturating_sub(elapsed.0))),
         };
-        self.stale_for.extend((used > 0).then_some((peer.ledger, Span(used))));
+        self.unanswered.extend(left.filter(|_| !peer.bound.fresh).map(|left| (peer.ledger, left)));
     }
 
-    pub fn stale_for(&self, ledger: LedgerId) -> Span {
-        self.stale_for.get(&ledger).copied().unwrap_or_default()
+    pub fn has_time_to_answer(&self, ledger: LedgerId) -> bool {
+        self.unanswered.get(&ledger).is_some_and(|left| *left > Span(0))
     }
 
     pub fn await_price(&mut self, of: Priced, wait: Span) {

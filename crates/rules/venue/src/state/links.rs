@@ -13,6 +13,7 @@ use ledger::stored::{read_flag_and, write_flag_and};
 use wire::{Bound, Change, Event, Height, LedgerId, Protocol, Refusal, Span, Stage};
 
 use super::awaited::Awaited;
+use super::staleness::Limits;
 
 /// How long after an outage liquidation waits for top-ups, and a lapse for prices. It is cut to a
 /// tenth of a short seizure window, which leaves the rest for seizures to arrive.
@@ -85,15 +86,14 @@ impl Links {
     /// Takes the bounds of a block that comes `elapsed` after the last. A restored venue's hold
     /// counts as part of its outage, so the grace runs only from the end of that.
     pub fn advance(&mut self, context: &mut Context, elapsed: Span, was_held: bool) {
+        let (was_down, wait) = (was_held || self.is_jump(elapsed), self.full_outage_wait());
         for peer in &context.peers {
             let bound = peer.bound;
             if context.version.has(Change::AwaitedLinks) {
                 let times = (self.protocol.stale_after, self.way_back(peer.ledger));
                 let before = (self.bound(peer.ledger).fresh, was_held);
-                let (was_awaited, most) =
-                    (self.awaited.contains(peer.ledger), self.brief_staleness());
-                self.awaited.follow(context, peer, before, elapsed, times);
-                self.awaited.count_stale_time(peer, was_awaited, elapsed, most);
+                self.awaited.follow(context, peer, before, elapsed, times, self.stale_limits());
+                self.awaited.await_answer(peer, was_down, elapsed, wait);
             }
             let link = &mut self.links[peer.ledger.index() - 1];
             let run_on = link.bound.upper.map(|it| it.plus(self.protocol.heights_ceil(elapsed)));
@@ -101,10 +101,8 @@ impl Links {
             link.seen = peer.seen.max(bound.proven);
             link.bound = bound;
         }
-        let (window, was_down) =
-            (self.protocol.seizure_window.0, was_held || self.is_jump(elapsed));
+        let window = self.protocol.seizure_window.0;
         let run_down = |left: Span| Span(left.0.saturating_sub(elapsed.0));
-        let wait = self.full_outage_wait();
         // Short outages do not renew the wait, or a series of them could put off lapses for ever.
         let is_short = !was_held && elapsed < wait && context.version.has(Change::WaitsRunOut);
         self.outage_wait = match was_down {
@@ -173,6 +171,11 @@ impl Links {
         self.outage_wait > Span(0)
     }
 
+    /// The same for one link. If it had answered since the outage before, even a short one starts its time again.
+    pub fn follows_outage_on(&self, ledger: LedgerId) -> bool {
+        self.follows_outage() || self.awaited.has_time_to_answer(ledger)
+    }
+
     /// Whether a top-up may be waiting on a link since an outage that did not renew that time.
     pub fn awaits_top_ups(&self) -> bool {
         self.in_grace && self.awaited.top_ups > Span(0)
@@ -183,15 +186,15 @@ impl Links {
         !self.bound(ledger).fresh && !self.awaited.contains(ledger)
     }
 
-    /// How long a link can be stale because its own ledger is replacing a sick leader.
-    fn brief_staleness(&self) -> Span {
-        Span(2 * self.protocol.stale_after.0).min(self.full_outage_wait())
+    /// A sick leader, on either ledger, leaves a link stale for under twice `stale_after`.
+    fn stale_limits(&self) -> Limits {
+        let wait = self.full_outage_wait();
+        Limits { brief: Span(2 * self.protocol.stale_after.0).min(wait), extra: wait }
     }
 
     /// Whether a link has gone stale so lately that it may be about to come back.
     pub fn is_briefly_stale(&self, ledger: LedgerId) -> bool {
-        let stale_for = self.awaited.stale_for(ledger);
-        !self.bound(ledger).fresh && stale_for > Span(0) && stale_for < self.brief_staleness()
+        !self.bound(ledger).fresh && self.awaited.staleness(ledger).is_brief(self.stale_limits())
     }
 
     pub fn any_awaited(&self) -> bool {

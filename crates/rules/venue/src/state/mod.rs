@@ -27,6 +27,7 @@ pub(crate) mod pricing;
 pub(crate) mod queue;
 pub(crate) mod reporting;
 pub(crate) mod stake;
+mod staleness;
 pub(crate) mod stops;
 mod stripes;
 mod sums;

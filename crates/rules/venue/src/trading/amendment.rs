@@ -1,5 +1,7 @@
 //! Changing an open order. Every part that is named changes, or the whole is refused.
 
+use std::collections::BTreeSet;
+
 use ledger::Context;
 use wire::{NewOrder, OrderChange, OrderKind, OrderRef, Price, Refusal, Size, Trigger};
 
@@ -95,7 +97,7 @@ impl Venue {
     }
 
     /// Refuses to replace the order in `old` by `taker` if that would fail at its first fill, or
-    /// stop at a maker that is spared. Its rest could not stay across such a maker's price.
+    /// stop where either side is spared. Its rest could not stay across that maker's price.
     pub(super) fn look_ahead(
         &mut self,
         old: Slot,
@@ -105,19 +107,28 @@ impl Venue {
     ) -> Result<(), Refusal> {
         let mut next =
             own.next(&self.listings[taker.market].book, &self.orders, taker.side.opposite());
-        let (mut wanted, mut seen) = (taker.size, 0);
+        let (mut wanted, mut seen, mut owners) = (taker.size, 0, BTreeSet::new());
         while let Some((price, slot)) = next.filter(|it| is_within(taker.side, it.0, taker.limit))
             && wanted > Size::ZERO
         {
             match self.offer(taker, wanted, slot, price) {
                 Ok(Offer { deal, only_reduces }) => {
-                    if seen == 0 {
-                        self.without_reserve(old, |venue| venue.check_taker(&deal))?;
-                    } else if only_reduces && !self.orders[slot].terms.reduce_only {
+                    if let Err(refusal) =
+                        self.without_reserve(old, |venue| venue.check_taker(&deal))
+                    {
+                        if seen == 0 {
+                            return Err(refusal);
+                        }
+                        self.require_not_spared(old, change_for(&refusal))?;
+                    }
+                    if seen > 0 && only_reduces && !self.orders[slot].terms.reduce_only {
                         // An earlier fill may use up the position that lets this one through.
                         self.require_not_spared(slot, OrderChange::LinkStale)?;
                     }
-                    wanted -= deal.size;
+                    // An owner's first fill may leave it no position or margin for the others.
+                    if owners.insert(deal.maker.id) {
+                        wanted -= deal.size;
+                    }
                 }
                 Err(change) => self.require_not_spared(slot, change)?,
             }

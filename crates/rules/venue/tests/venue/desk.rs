@@ -95,6 +95,8 @@ pub struct Desk {
     pub downtime: Downtime,
     /// Whether stale links have the bounds that follow a power cut.
     pub unmeasured: bool,
+    /// How much further their upper bounds have run on.
+    pub uncounted: Span,
     /// Whether they say that its links are yet to be repaired after that.
     pub held: bool,
     /// How long the collateral ledgers turn out to have been stopped for.
@@ -152,6 +154,7 @@ impl Desk {
             interrupted: false,
             downtime: Downtime::Measured,
             unmeasured: false,
+            uncounted: Span(0),
             held: false,
             stalled: Span(0),
             lag: 0,
@@ -222,6 +225,8 @@ impl Desk {
         for (peer, fresh) in self.peers.iter_mut().zip(&self.fresh) {
             let Bound { proven, upper, .. } = peer.bound;
             let upper = (*fresh || upper.is_some()).then_some(height.plus(2));
+            let uncounted = if *fresh { 0 } else { self.uncounted.0 / PACE.0 };
+            let upper = upper.map(|it| it.plus(uncounted));
             let upper = if unmeasured && !fresh { upper.map(Height::unmeasured) } else { upper };
             peer.bound = Bound {
                 proven: if *fresh { Height(height.0 - self.lag) } else { proven },

@@ -81,7 +81,9 @@ fn an_order_stops_at_an_awaited_maker_and_cancels_it_only_once_its_link_is_dark(
         assert_eq!(code(desk.place('A', order)), "link_stale");
     }
     assert_eq!(desk.account('M').orders.len(), 20);
-    desk.wait(Span::millis(1_700));
+    desk.wait(Span::millis(1_600));
+    desk.wait(Span::millis(3_800));
+    assert_eq!(code(desk.place('A', market_order(Sell, "1"))), "link_stale");
     assert_eq!(code(desk.place('A', market_order(Sell, "1"))), "no_liquidity");
     assert_eq!(desk.account('M').orders.len(), 0);
 }
@@ -95,7 +97,8 @@ fn a_link_whose_relays_are_far_is_awaited_for_longer() {
     desk.tick();
     fail_over(&mut desk, PACE);
     desk.set_link(USD, true);
-    desk.wait(Span::millis(4_200));
+    desk.wait(Span::millis(4_300));
+    desk.wait(Span::millis(3_800));
     assert_eq!(code(desk.place('A', market_order(Sell, "1"))), "link_stale");
     assert_eq!(desk.account('M').orders.len(), 20);
     assert_eq!(code(desk.place('A', market_order(Sell, "1"))), "no_liquidity");
@@ -123,20 +126,89 @@ fn a_collateral_ledger_that_replaces_a_sick_leader_costs_no_maker_its_orders() {
     desk.place('A', market_order(Sell, "1")).unwrap();
 }
 
-/// A known issue: each sick leader leaves the link stale for about 3 s, and it has only 4 s to spend.
+/// Whether `M` still has its bids once an order has met them.
+fn keeps_its_orders(desk: &Desk) -> bool {
+    let mut desk = desk.clone();
+    desk.venue = reload(&desk.venue);
+    _ = desk.place('A', market_order(Sell, "1"));
+    desk.account('M').orders.len() == 20
+}
+
+/// `M`'s link comes back under a new leader of its own ledger.
+fn hear_a_new_leader(desk: &mut Desk) {
+    desk.peers[ledger_of(FERRO).index() - 1].term += 1;
+    hear_echoes(desk);
+}
+
 #[test]
-#[should_panic = "the maker lost its orders"]
 fn two_sick_leaders_in_quick_succession_cost_no_maker_its_orders() {
+    for at_venue in [[false, false], [false, true], [true, false], [true, true]] {
+        let mut desk = long_over_a_book();
+        desk.mark("96");
+        for is_at_venue in at_venue {
+            desk.set_link(FERRO, false);
+            desk.wait(Span::seconds(3));
+            assert!(keeps_its_orders(&desk), "{at_venue:?}");
+            if is_at_venue {
+                fail_over(&mut desk, PACE);
+                hear_echoes(&mut desk);
+            } else {
+                hear_a_new_leader(&mut desk);
+            }
+        }
+    }
+}
+
+#[test]
+fn the_links_that_a_sick_leader_of_the_venue_cut_off_are_awaited_by_the_next() {
+    let mut desk = long_over_a_book();
+    desk.fresh = vec![false; 4];
+    desk.wait(Span::seconds(3));
+    desk.marks[0] = n("92");
+    fail_over(&mut desk, Span::seconds(1));
+    desk.wait(Span::seconds(5));
+    assert_eq!((desk.position('A'), desk.account('M').orders.len()), (n("1000"), 20));
+    hear_echoes(&mut desk);
+    desk.finish_work();
+    assert_eq!(['A', 'B', 'M'].map(|name| desk.position(name)), ["0", "-1000", "1000"].map(n));
+}
+
+#[test]
+fn an_election_at_the_venue_takes_no_time_from_a_ledger_that_is_replacing_a_sick_leader() {
     let mut desk = long_over_a_book();
     desk.mark("96");
-    for _ in 0..2 {
-        desk.set_link(FERRO, true);
-        desk.wait(Span::seconds(10));
+    fail_over(&mut desk, PACE);
+    desk.set_link(USD, true);
+    (0..50).for_each(|_| desk.tick());
+    assert!(keeps_its_orders(&desk));
+}
+
+#[test]
+fn a_ledger_that_keeps_changing_leaders_holds_up_a_book_for_a_sixth_of_the_time_at_most() {
+    let mut desk = long_over_a_book();
+    desk.mark("96");
+    let mut is_spared = |fresh_for| {
+        desk.wait(Span::seconds(fresh_for));
         desk.set_link(FERRO, false);
         desk.wait(Span::seconds(3));
-    }
-    _ = desk.place('A', market_order(Sell, "1"));
-    assert_eq!(desk.account('M').orders.len(), 20, "the maker lost its orders");
+        let is_spared = keeps_its_orders(&desk);
+        hear_a_new_leader(&mut desk);
+        is_spared
+    };
+    assert_eq!([0; 13].map(&mut is_spared).iter().position(|it| !it), Some(11));
+    assert_eq!([10; 5].map(&mut is_spared), [false; 5]);
+    assert_eq!([20; 5].map(&mut is_spared), [false, true, true, true, true]);
+}
+
+#[test]
+fn a_link_that_was_long_dark_is_not_awaited_after_an_election() {
+    let mut desk = long_over_a_book();
+    desk.set_link(FERRO, false);
+    desk.mark("96");
+    desk.wait(Span::seconds(4));
+    fail_over(&mut desk, PACE);
+    desk.fresh = vec![true, true, false, true];
+    assert!(!keeps_its_orders(&desk));
 }
 
 #[test]
@@ -193,7 +265,8 @@ fn an_amendment_that_meets_a_spared_maker_is_refused_and_leaves_its_order() {
 fn elections_cannot_keep_a_dead_link_awaited() {
     let mut desk = long_over_a_book();
     desk.marks[0] = n("92");
-    (0..4).for_each(|_| fail_over(&mut desk, Span::seconds(1)));
+    // Four use up its wait. The link then gets one more of 8 s, and the 4 s of any stale link.
+    (0..23).for_each(|_| fail_over(&mut desk, Span::seconds(1)));
     assert_eq!(desk.position('A'), n("1000"));
     fail_over(&mut desk, Span::seconds(1));
     assert_eq!(desk.position('A'), n("0"));
@@ -256,7 +329,9 @@ fn a_home_release_is_answered_when_an_awaited_link_stays_silent() {
     ask_at_home(&mut desk, lien, "10", minutes(1));
     fail_over(&mut desk, PACE);
     assert_eq!(refusals(&desk), [""; 0]);
-    desk.wait(Span::seconds(2));
+    (0..58).for_each(|_| desk.tick());
+    assert_eq!(refusals(&desk), [""; 0]);
+    desk.tick();
     assert_eq!(refusals(&desk), ["link_stale"]);
 }
 
@@ -386,4 +461,35 @@ fn an_amendment_that_would_fill_in_part_before_a_spared_maker_is_refused_whole()
     assert_eq!(code(desk.instruct('A', amend("2"))), "link_stale");
     assert_eq!(desk.account('A').orders, before);
     assert_eq!(desk.instruct('A', amend("1")), Ok((order, n("1"), n("0"))));
+}
+
+#[test]
+fn a_reducing_amendment_that_its_own_awaited_link_would_stop_is_refused_whole() {
+    let desk = usual_with(1, |it| it.markets[0].band = Rate(200_000));
+    let mut desk = desk.with_long(FERRO, "13750", "1000", DAY);
+    for price in ["100", "85"] {
+        desk.place('B', limit(Buy, "1", price)).unwrap();
+    }
+    let (order, ..) = desk.place('A', limit(Sell, "3", "101")).unwrap();
+    let before = desk.account('A').orders;
+    fail_over(&mut desk, PACE);
+    desk.set_link(USD, true);
+    assert_eq!(code(desk.instruct('A', crate::orders::amend(order, "3", "85"))), "link_stale");
+    assert_eq!(desk.account('A').orders, before);
+}
+
+#[test]
+fn an_amendment_counts_on_no_position_twice_to_keep_it_from_a_spared_maker() {
+    let mut desk = long_over_a_book();
+    desk.mark("96");
+    desk.lock('C', USD, "1000");
+    desk.cross('B', 'C', "1");
+    for _ in 0..2 {
+        desk.place('C', NewOrder { reduce_only: true, ..limit(Buy, "1", "95") }).unwrap();
+    }
+    let (order, ..) = desk.place('A', limit(Sell, "2", "99")).unwrap();
+    let before = desk.account('A').orders;
+    desk.set_link(FERRO, false);
+    assert_eq!(code(desk.instruct('A', crate::orders::amend(order, "2", "91.9"))), "link_stale");
+    assert_eq!(desk.account('A').orders, before);
 }

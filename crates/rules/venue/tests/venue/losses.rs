@@ -159,6 +159,27 @@ fn a_thousand_accounts_may_wait_for_the_book_and_no_more() {
 }
 
 #[test]
+fn accounts_that_a_grace_excuses_take_nobodys_wait_for_the_book() {
+    let mut desk = crowd(ALT);
+    desk.lock_for('A', USD, "100", Span(2 * DAY.0));
+    ['B', 'C']
+        .into_iter()
+        .for_each(|name| _ = desk.lock_for(name, USD, "1000000", Span(2 * DAY.0)));
+    desk.cross_in(SOL, 'A', 'C', "10");
+    desk.set_link(ALT, false);
+    desk.block_after(Span(DAY.0 - minutes(25).0), vec![]);
+    desk.wait(Span::seconds(32));
+    desk.marks[SOL.index()] = n("92.75");
+    desk.tick();
+    desk.finish_work();
+    assert_eq!((desk.account('A').positions.len(), desk.risk().breaches), (1, 1_001));
+    assert_eq!(desk.risk().in_breach, 1);
+    desk.wait(minutes(15));
+    desk.finish_work();
+    assert_eq!(desk.account('\u{1000}').positions, [], "the excuse ends with the grace");
+}
+
+#[test]
 fn hourly_settlement_seizes_every_debt_over_several_blocks() {
     let mut desk = crowd(USD);
     desk.allowance = 256;

@@ -236,6 +236,24 @@ fn repeated_power_cuts_do_not_keep_an_expired_lien_excused() {
     }
 }
 
+#[test]
+fn a_link_that_has_answered_since_the_last_outage_has_its_whole_30_s_again() {
+    for is_other_link_back in [true, false] {
+        let mut desk = usual().with_long(USD, "12000", "1000", minutes(50));
+        desk.fresh = vec![false; 4];
+        desk.block_after(Span::seconds(3), vec![]);
+        desk.fresh = vec![true, true, is_other_link_back, true];
+        desk.wait(Span::seconds(25));
+        // Clocks that are behind make every lien look expired.
+        (desk.fresh, desk.uncounted) = (vec![false; 4], DAY);
+        lose_time(&mut desk, Downtime::Unknown);
+        desk.wait(Span::seconds(29));
+        assert_eq!(desk.position('A'), n("1000"));
+        desk.wait(Span::seconds(1));
+        assert_eq!(desk.position('A'), n("0"));
+    }
+}
+
 /// Every link is silent after an outage that only wall clocks have timed.
 fn power_cut(desk: &mut Desk) {
     (desk.fresh, desk.unmeasured) = (vec![false; 4], true);
