@@ -10,7 +10,6 @@ use crate::Venue;
 use crate::oracle::check_price;
 use crate::state::account::FUND;
 use crate::state::listings::{AssetState, MarketState};
-use crate::state::pricing::Pricing;
 
 impl Venue {
     /// Refuses a proposal that another change has overtaken, in this block or before it.
@@ -124,10 +123,10 @@ impl Venue {
 
     fn set_terms(&mut self, terms: &VenueTerms) -> Result<(), Refusal> {
         terms.check()?;
-        if terms.reporters != self.terms.reporters {
-            self.listings.pricings().for_each(Pricing::forget);
+        let old = std::mem::replace(&mut self.terms, terms.clone());
+        if terms.reporters != old.reporters {
+            self.forget_prices();
         }
-        self.terms = terms.clone();
         Ok(())
     }
 

@@ -55,20 +55,28 @@ impl Venue {
         Ok(Done::Accepted)
     }
 
-    /// Reports do not outlive an outage. Each price that this makes old is awaited, for as long as a
-    /// report may last. A further outage does not renew that time, and uses up at most a quarter.
+    /// Reports do not outlive an outage. One does not renew the wait for a price, and uses up at most a quarter.
     pub(crate) fn forget_prices_after_outage(&mut self, elapsed: Span) {
-        let wait = self.terms.price_age_max.min(self.links.full_outage_wait());
         if !self.links.is_jump(elapsed) {
             return self.links.awaited.age_prices(elapsed);
         }
+        self.links.awaited.age_prices(elapsed.min(Span(self.price_wait().0 / 4)));
+        self.forget_prices();
+    }
+
+    /// Drops every report. Each price that this makes old is awaited, for as long as a report may last.
+    pub(crate) fn forget_prices(&mut self) {
         if self.version.has(Change::AwaitedLinks) {
-            self.links.awaited.age_prices(elapsed.min(Span(wait.0 / 4)));
+            let wait = self.price_wait();
             for (of, _) in self.listings.priced().filter(|(_, it)| !it.is_missing()) {
                 self.links.awaited.await_price(of, wait);
             }
         }
         self.listings.pricings().for_each(Pricing::forget);
+    }
+
+    fn price_wait(&self) -> Span {
+        self.terms.price_age_max.min(self.links.full_outage_wait())
     }
 
     /// Sets the prices that this whole block is judged at.

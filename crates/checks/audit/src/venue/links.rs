@@ -28,6 +28,8 @@ pub struct Interruptions {
     /// For how long the audit has followed the venue.
     followed: Span,
     since_outage: Option<Span>,
+    /// For how much longer prices may be awaited, since the reporters were changed.
+    prices_left: Span,
     /// What is surely left of the wait that follows an outage.
     wait_left: Span,
     /// For how much longer each link is awaited whenever it is not fresh.
@@ -63,6 +65,7 @@ impl Venue {
             true => it.wait_left,
             false => Span(it.wait_left.0.saturating_sub(passed.0)),
         };
+        it.prices_left.0 = it.prices_left.0.saturating_sub(if was_down { 0 } else { passed.0 });
         it.followed.0 += if is_interrupted { 0 } else { passed.0 };
         it.since_outage = match was_down {
             true => Some(Span(0)),
@@ -155,10 +158,19 @@ impl Venue {
     /// Whether a close may have stopped at a resting order whose owner's price is on its way.
     pub(super) fn may_await_a_price(&self) -> bool {
         let since_outage = self.interruptions.since_outage.unwrap_or(self.interruptions.followed);
+        let after_outage =
+            self.follows_outage(Lean::Maybe) && since_outage < self.world.terms.price_age_max;
         self.is_v3()
-            && self.follows_outage(Lean::Maybe)
-            && since_outage < self.world.terms.price_age_max
+            && (after_outage || self.interruptions.prices_left > Span(0))
             && self.doubts.any_is_old()
+    }
+
+    /// Must be called before the model takes `terms`.
+    pub(super) fn follow_reporters(&mut self, terms: &VenueTerms) {
+        if terms.reporters != self.world.terms.reporters {
+            let wait = terms.price_age_max.min(self.outage_wait());
+            self.interruptions.prices_left = self.interruptions.prices_left.max(wait);
+        }
     }
 
     /// Whether a link may have gone stale so lately that its makers and home releases are waited for.

@@ -317,6 +317,9 @@ impl Venue {
                 self.accrue(out);
                 let asked = take_first(&mut self.block.operations, |asked| *asked == **operation);
                 require!(out, asked.is_some(), Unauthorised, "no operator asked for {operation:?}");
+                if let Operation::SetTerms { terms } = &**operation {
+                    self.follow_reporters(terms);
+                }
                 self.operate(operation);
             }
             Event::Prices { ref markets, ref assets } => self.move_prices(markets, assets, out),

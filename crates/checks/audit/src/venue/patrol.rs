@@ -193,9 +193,10 @@ impl Venue {
         }
     }
 
-    /// Just after an outage, a lapse waits for prices that have been reported since.
+    /// Just after an outage or a change of reporters, a lapse waits for prices that have been reported since.
     fn waits_for_prices(&self, book: &Book) -> bool {
-        self.follows_outage(Lean::Maybe) && !self.is_freshly_priced(book)
+        (self.follows_outage(Lean::Maybe) || self.may_await_a_price())
+            && !self.is_freshly_priced(book)
     }
 
     /// The claims that must now pay for what is unsure, and surely can.

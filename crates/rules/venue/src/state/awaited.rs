@@ -15,7 +15,7 @@ pub(crate) struct Awaited {
     allowed: Sorted<LedgerId, Span>,
     /// Those of them that are not fresh.
     links: Sorted<LedgerId>,
-    /// For each price that an outage has made old: how much longer it may be awaited.
+    /// For each price that an outage or a change of reporters has made old: how much longer it may be awaited.
     prices: Sorted<Priced, Span>,
     staleness: Sorted<LedgerId, Staleness>,
     /// How much longer liquidations wait for top-ups that were made during the last outage.

@@ -378,6 +378,26 @@ fn a_stall_costs_no_maker_its_orders_while_its_collateral_price_is_on_its_way() 
 }
 
 #[test]
+fn a_change_of_reporters_costs_no_order_or_home_release_while_their_prices_are_on_the_way() {
+    let mut desk = usual().with_long(ETH, "20", "1000", DAY);
+    let lien = desk.account('A').claims[0].lien;
+    desk.join(&[('M', ETH, "1000"), ('C', USD, "1000")]);
+    (0..20).for_each(|_| _ = desk.place('M', limit(Buy, "100", "99")).unwrap());
+    desk.deployment.venue.reporters[0] = desk.deployment.assets[0].issuer;
+    desk.dead_feeds = true;
+    desk.operate(Operation::SetTerms { terms: desk.deployment.venue.clone() }).unwrap();
+    ask_at_home(&mut desk, lien, "1", minutes(1));
+    desk.wait(Span::seconds(6));
+    assert_eq!(code(desk.place('C', market_order(Sell, "1"))), "prices_stale");
+    let mut unreported = desk.clone();
+    desk.dead_feeds = false;
+    desk.tick();
+    assert_eq!((desk.dropped(lien), desk.account('M').orders.len()), (n("1"), 20));
+    unreported.wait(Span::seconds(4));
+    assert_eq!(code(unreported.place('C', market_order(Sell, "1"))), "no_liquidity");
+}
+
+#[test]
 fn stalls_cannot_keep_a_dead_price_awaited() {
     let mut desk = stall_without_eth("92");
     (0..4).for_each(|_| _ = desk.block_after(Span::seconds(3), vec![]));
