@@ -8,7 +8,7 @@
 
 **Fix.** The leader sends each follower 4 KiB every 2 s, to be sent back. It steps down if three that answer small questions do not return that.
 
-**Cost.** 16 KiB a second for each ledger. A fault on the clients' path alone is not seen.
+**Cost.** 16 KiB a second for each ledger. A fault on the clients' path alone is left to [the relay](wrong-mtu-between-a-relay-and-a-leader.md).
 
 **What failed on the way.** Counting proofs in place of relays' calls was dropped on paper, since the small proofs of other lanes still arrive.
 

@@ -75,6 +75,8 @@ struct Known {
     connections: Mutex<[Option<Connection>; KEYS]>,
     /// Since when each has been asked in vain.
     unanswered: Mutex<[Option<Instant>; KEYS]>,
+    /// The term of a leader that answers surveys but not a caller's work, and how long that is believed.
+    blocked: Mutex<Option<(u64, Instant)>>,
 }
 
 impl Finder {
@@ -88,6 +90,7 @@ impl Finder {
             statuses: Mutex::default(),
             connections: Mutex::default(),
             unanswered: Mutex::default(),
+            blocked: Mutex::default(),
         };
         Self { known: Arc::new(known), surveys: watch::Sender::new(()), started: Once::new() }
     }
@@ -147,6 +150,12 @@ impl Finder {
     /// Stops believing in `leader`, unless another has been found since.
     pub fn forget(&self, leader: &Leader) {
         self.known.leader.send_if_modified(|known| known.take_if(|it| it == leader).is_some());
+    }
+
+    /// Has the followers told, for a `time`, that the present leader is missed.
+    pub fn miss_leader(&self, time: Duration) {
+        let term = self.known.leader.borrow().as_ref().map(|it| it.term);
+        *self.known.blocked.lock() = term.map(|term| (term, Instant::now() + time));
     }
 
     /// The seats whose replicas last said that they have `role`, and were within `lag_max` of the best.
@@ -276,7 +285,10 @@ impl Known {
     /// Whether someone here needs the leader that this follower names, and that does not answer.
     fn misses_leader_of(&self, follower: &ReplicaStatus) -> bool {
         let since = follower.leader.and_then(|it| *self.unanswered.lock().get(it.index())?);
-        self.leader.receiver_count() > 0 && since.is_some_and(|it| it.elapsed() >= UNANSWERED_MAX)
+        let is_silent = since.is_some_and(|it| it.elapsed() >= UNANSWERED_MAX);
+        let is_blocked = (*self.blocked.lock())
+            .is_some_and(|(term, until)| term == follower.term && Instant::now() < until);
+        self.leader.receiver_count() > 0 && (is_silent || is_blocked)
     }
 
     fn believe(&self, endpoint: &Endpoint, status: &ReplicaStatus) {

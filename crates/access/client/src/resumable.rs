@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use wire::Refusal;
 use wire::stream::{Request, Response};
 
@@ -11,6 +11,10 @@ use crate::driver::Mark;
 use crate::{Connection, Ledger, Overflow, Subscription};
 
 const DOUBLINGS_MAX: u32 = 3;
+/// A server that greets and then falls silent this many times in a row may be unable to send here.
+const SILENCES_BEFORE_DETOUR: u32 = 2;
+/// How long a follower stands in for it.
+const DETOUR_TIME: Duration = Duration::from_secs(30);
 
 /// A subscription that reconnects and resumes by itself, for as long as it is read.
 pub(crate) struct Resumable {
@@ -22,6 +26,8 @@ pub(crate) struct Resumable {
     quiet_max: Option<Duration>,
     /// Servers left in a row for their silence. Each doubles the wait, for the sake of a slow path.
     silences: u32,
+    /// The follower that stands in for a silent server, and since when.
+    detour: Option<(Ledger, Instant)>,
     /// The mark up to which the last subscription left nothing of any feed unread.
     read_through: Mark,
 }
@@ -35,6 +41,7 @@ impl Resumable {
             backoff: Backoff::default(),
             quiet_max: None,
             silences: 0,
+            detour: None,
             read_through: Mark::default(),
         }
     }
@@ -52,8 +59,20 @@ impl Resumable {
         R: IntoIterator<Item = (u64, Request)>,
     {
         loop {
+            if self.detour.take_if(|(_, since)| since.elapsed() >= DETOUR_TIME).is_some() {
+                self.restart();
+            }
+            let quiet_max = self.quiet_max.map(|it| it * (1 << self.silences));
+            let ledger = self.detour.as_ref().map_or(&self.ledger, |(follower, _)| follower);
             let Some(subscription) = &mut self.subscription else {
-                let connection = self.ledger.connection().await;
+                let connection = match quiet_max.filter(|_| self.detour.is_some()) {
+                    Some(quiet) => timeout(quiet, ledger.connection()).await.ok(),
+                    None => Some(ledger.connection().await),
+                };
+                let Some(connection) = connection else {
+                    self.leave_silent_server();
+                    continue;
+                };
                 let requests = resume(std::mem::take(&mut self.read_through));
                 self.subscription = subscribe_all(&connection, requests, self.overflow);
                 if self.subscription.is_none() {
@@ -61,19 +80,21 @@ impl Resumable {
                 }
                 continue;
             };
-            let response = match self.quiet_max.map(|it| it * (1 << self.silences)) {
-                Some(quiet) => {
-                    timeout(quiet, subscription.next()).await.unwrap_or_else(|silence| {
-                        subscription.connection().close();
-                        self.silences = DOUBLINGS_MAX.min(self.silences + 1);
-                        Some((0, Response::Refused(Refusal::unavailable(silence))))
-                    })
-                }
-                None => subscription.next().await,
+            let response = match quiet_max {
+                Some(quiet) => timeout(quiet, subscription.next()).await.ok(),
+                None => Some(subscription.next().await),
+            };
+            let Some(response) = response else {
+                subscription.connection().close();
+                let silence = Refusal::unavailable("it fell silent");
+                ledger.redialer().reroute(subscription.connection(), &silence);
+                self.leave_silent_server();
+                self.ledger.pause(&mut self.backoff).await;
+                continue;
             };
             match response {
                 Some((_, Response::Refused(refusal)))
-                    if self.ledger.redialer().reroute(subscription.connection(), &refusal)
+                    if ledger.redialer().reroute(subscription.connection(), &refusal)
                         || refusal == Refusal::Overloaded =>
                 {
                     self.restart();
@@ -86,6 +107,14 @@ impl Resumable {
                 None => self.restart(),
             }
         }
+    }
+
+    /// Goes back and forth between the usual server and a follower, once silences repeat.
+    fn leave_silent_server(&mut self) {
+        self.restart();
+        self.silences = DOUBLINGS_MAX.min(self.silences + 1);
+        let is_due = self.detour.is_none() && self.silences >= SILENCES_BEFORE_DETOUR;
+        self.detour = is_due.then(|| (self.ledger.follower(), Instant::now()));
     }
 
     /// Drops whatever is on its way, so that the next read subscribes again.

@@ -27,6 +27,8 @@ const CURSOR_POLL: Duration = Duration::from_secs(1);
 /// cut in the network TCP may not try again for seconds. A slow path gets longer, up to a limit.
 const ANSWER_TIME_MIN: Duration = Duration::from_secs(1);
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(8);
+/// After this many such waits in a row, in which nobody moved the lane, another leader is asked for.
+const STALLS_MAX: u32 = 3;
 /// When other relays are this many messages ahead, it is quicker to skip to where they are.
 const BEHIND_MAX: u64 = 64 * RUN_MESSAGES_MAX as u64;
 
@@ -42,6 +44,8 @@ pub(crate) struct Carrier {
     backoff: Option<Backoff>,
     /// Four times what the last answer took, or twice the last wait if that ran out.
     answer_time: Duration,
+    /// Where the lane stood when a wait last ran out, and how many have run out there since a proof was taken.
+    stalls: Option<(Cursor, u32)>,
 }
 
 /// What has come from the source since one cursor, and what is still to come.
@@ -85,6 +89,7 @@ impl Carrier {
             duplicates,
             backoff,
             answer_time,
+            stalls: None,
         })
     }
 
@@ -178,6 +183,7 @@ impl Carrier {
                     self.answer_time = (4 * took).clamp(ANSWER_TIME_MIN, ANSWER_TIME_MAX);
                     if let Some(Response::Delivered(delivered)) = &answer {
                         self.duplicates.count(delivered.is_news);
+                        self.stalls = None;
                     }
                     match self.judge(answer, expected, supply.recent.head()) {
                         Ok(cursor) => (known, self.backoff) = (cursor, None),
@@ -188,6 +194,7 @@ impl Carrier {
                 () = to.closed() => return Setback::Moved,
                 () = sleep_until(waiting_since + self.answer_time), if !in_flight.is_empty() => {
                     self.answer_time = ANSWER_TIME_MAX.min(2 * self.answer_time);
+                    self.note_stall(known);
                     to.close();
                     return Setback::Moved;
                 }
@@ -197,6 +204,16 @@ impl Carrier {
             }
             window.sent(weight);
             in_flight.push_back(to.call(&request).map(move |answer| (answer, expected)));
+        }
+    }
+
+    /// A path that loses only large packets passes every call but a delivery, so the leader sees no fault.
+    fn note_stall(&mut self, at: Cursor) {
+        let count = 1 + self.stalls.filter(|(last, _)| *last == at).map_or(0, |(_, count)| count);
+        self.stalls = Some((at, count));
+        if count >= STALLS_MAX {
+            tracing::warn!(route = ?self.route, "deliveries get no answer; is the path's MTU wrong?");
+            self.destination.miss_leader(ANSWER_TIME_MAX + CURSOR_POLL);
         }
     }
 

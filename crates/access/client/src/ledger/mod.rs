@@ -141,6 +141,14 @@ impl Ledger {
         self.redialer().connection().await
     }
 
+    /// Asks for another leader for a `time`, because this one answers small calls and no others.
+    /// Through a gateway it does nothing.
+    pub fn miss_leader(&self, time: Duration) {
+        if let Access::Replicas(finder, _) = self.redialer().access() {
+            finder.miss_leader(time);
+        }
+    }
+
     pub(crate) fn uses_gateway(&self) -> bool {
         self.0.direct.is_some()
     }

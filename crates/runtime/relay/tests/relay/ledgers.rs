@@ -14,6 +14,7 @@ use wire::*;
 
 use crate::counting::{Counting, Flow};
 use crate::lossy::Lossy;
+use crate::narrow::Narrow;
 
 pub struct Ledgers {
     pub world: World,
@@ -81,6 +82,16 @@ impl Ledgers {
         client::Client::new(host, self.client.deployment().clone())
     }
 
+    /// An honest relay whose path to the present leader of `ledger` is [`Narrow`].
+    pub async fn narrow_relay(&self, ledger: LedgerId) {
+        let seat = self.leader(ledger).await.replica.index();
+        let deployment = self.client.deployment().clone();
+        let address = deployment.ledgers[ledger.index()].replicas[seat].client_address.clone();
+        let mut host = self.world.machine("relay").start();
+        host.net = Arc::new(Narrow { net: host.net, address });
+        tokio::spawn(tidewater_relay::run(host, Config::new(deployment)));
+    }
+
     pub fn cut_off_relays(&self) {
         for (relay, (replica, _)) in self
             .relays
@@ -109,10 +120,14 @@ impl Ledgers {
         }
     }
 
-    async fn leader_first(&self, ledger: LedgerId) -> [&(Machine, AbortHandle); KEYS] {
+    pub async fn leader(&self, ledger: LedgerId) -> ReplicaStatus {
         let statuses =
             self.client.ledger(ledger).unwrap().statuses(Duration::from_millis(50)).await;
-        let leader = statuses.into_iter().flatten().find(|it| it.role == Role::Leader).unwrap();
+        statuses.into_iter().flatten().find(|it| it.role == Role::Leader).unwrap()
+    }
+
+    async fn leader_first(&self, ledger: LedgerId) -> [&(Machine, AbortHandle); KEYS] {
+        let leader = self.leader(ledger).await;
         let seat = |rank| (leader.replica.index() + rank) % KEYS;
         std::array::from_fn(|rank| &self.replicas[ledger.index() * KEYS + seat(rank)])
     }

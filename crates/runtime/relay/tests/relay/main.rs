@@ -3,6 +3,7 @@
 mod counting;
 mod ledgers;
 mod lossy;
+mod narrow;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -294,6 +295,51 @@ async fn a_relay_leaves_a_follower_that_keeps_up_but_gathers_no_signatures() {
         future::join_all(Flow::ALL.map(|flow| ledgers.wait_for(flow, rank as u64))).await;
         assert!(sent.elapsed() < 2_000 * MS, "{:?}", sent.elapsed());
     }
+}
+
+/// Two ledgers whose leaders are 30 s old, with 5,000 messages waiting for the venue.
+async fn backlog_for_the_venue() -> Ledgers {
+    let ledgers = Ledgers::start().await;
+    sleep(31_000 * MS).await;
+    ledgers.send(Flow::ToVenue, 5_000).await;
+    ledgers
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_gets_no_large_packets_from_a_leader_reads_from_a_follower() {
+    let ledgers = backlog_for_the_venue().await;
+    let (source, began) = (LedgerId(1), Instant::now());
+    let term = ledgers.leader(source).await.term;
+    ledgers.narrow_relay(source).await;
+    ledgers.wait_for(Flow::ToVenue, 5_000).await;
+    assert!(began.elapsed() < 3_000 * MS, "{:?}", began.elapsed());
+    // Once it is back with the leader.
+    sleep(35_000 * MS).await;
+    ledgers.send(Flow::ToVenue, 5_000).await;
+    ledgers.wait_for(Flow::ToVenue, 10_000).await;
+    assert_eq!(ledgers.leader(source).await.term, term);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_gets_no_large_packets_from_the_only_relay_is_replaced() {
+    let (ledgers, began) = (backlog_for_the_venue().await, Instant::now());
+    ledgers.narrow_relay(LedgerId::VENUE).await;
+    ledgers.wait_for(Flow::ToVenue, 5_000).await;
+    assert!(began.elapsed() < 15_000 * MS, "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_whose_large_packets_are_lost_deposes_no_leader_that_another_relay_serves() {
+    let ledgers = backlog_for_the_venue().await;
+    let term = ledgers.leader(LedgerId::VENUE).await.term;
+    ledgers.narrow_relay(LedgerId::VENUE).await;
+    ledgers.relay(slow(50 * MS, &Arc::default()));
+    for round in 2..20 {
+        sleep(2_000 * MS).await;
+        ledgers.send(Flow::ToVenue, 5_000).await;
+        ledgers.wait_for(Flow::ToVenue, 5_000 * round).await;
+    }
+    assert_eq!(ledgers.leader(LedgerId::VENUE).await.term, term);
 }
 
 #[tokio::test(start_paused = true)]
