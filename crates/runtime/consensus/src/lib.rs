@@ -41,7 +41,7 @@ pub use error::{Refusal, StartError};
 pub use folder::{Contents, found, mark_backup, override_doubt, read_folder, skip_terms};
 pub use handle::{Consensus, Note};
 pub use machine::{
-    Checker, Cut, CutSlot, Cuts, Entry, Position, Preview, Saved, StateHash, StateMachine,
+    Checker, Cut, CutSlot, Cuts, Disowned, Entry, Position, Preview, Saved, StateHash, StateMachine,
 };
 pub use memo::{FILE as ROSTER_FILE, RETIRED};
 pub use net::protocol::VERSION;

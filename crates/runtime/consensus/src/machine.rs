@@ -121,9 +121,9 @@ pub trait StateMachine: Send + Sync + 'static {
         |_| true
     }
 
-    /// The entries so far may have led to a wrong state, or been given up by an override or a restore. A `restore` follows,
-    /// perhaps in a later process, and nothing that is kept about them may outlast it.
-    fn disown(&mut self) -> BoxFuture<'_, io::Result<()>> {
+    /// The entries so far no longer count. A `restore` follows, perhaps in a later process, and nothing
+    /// that is kept about them may outlast it.
+    fn disown(&mut self, _cause: Disowned) -> BoxFuture<'_, io::Result<()>> {
         Box::pin(async { Ok(()) })
     }
 
@@ -140,6 +140,15 @@ pub trait StateMachine: Send + Sync + 'static {
     fn preview(&self) -> Preview {
         Box::new(|_, _| ())
     }
+}
+
+/// See [`StateMachine::disown`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Disowned {
+    /// The entries led to another state at the peers.
+    Outvoted,
+    /// An override or a restore may have given them up, which is no fault of this replica.
+    GivenUp,
 }
 
 /// See [`StateMachine::preview`]. It must return at once.

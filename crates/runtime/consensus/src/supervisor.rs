@@ -20,7 +20,7 @@ use crate::node::Node;
 use crate::raft::{self, Log, Network, Raft, SharedMachine, State, WrongState};
 use crate::rejoin::{self, Floor};
 use crate::service::Service;
-use crate::{Position, Preview, Progress, Readiness};
+use crate::{Disowned, Position, Preview, Progress, Readiness};
 use crate::{election, folder, leader, net, reads, shortcut, watchdog};
 
 /// A replica that has no floor by then loads its own snapshot while it waits, perhaps in vain.
@@ -131,7 +131,11 @@ impl Supervisor {
         }
         let end = match end {
             End::Outvoted | End::GivenUp => {
-                let disowning = async { self.machine.lock().await.disown().await };
+                let cause = match end {
+                    End::Outvoted => Disowned::Outvoted,
+                    _ => Disowned::GivenUp,
+                };
+                let disowning = async { self.machine.lock().await.disown(cause).await };
                 match self.stop.run_until_cancelled(disowning).await {
                     Some(disowned) => {
                         disowned.map_or_else(|error| End::Stop(error.to_string()), |()| end)

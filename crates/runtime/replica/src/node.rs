@@ -29,6 +29,8 @@ pub struct Node {
     pub head: watch::Receiver<Option<Head>>,
     /// Set when three peers agree on another state, and cleared when theirs has been loaded.
     pub diverged: Arc<AtomicBool>,
+    /// Set when a restore or an override may have given up its blocks, and cleared in the same way.
+    pub given_up: Arc<AtomicBool>,
     pub anchor: Anchor,
     pub metrics: Arc<Metrics>,
 }
@@ -69,7 +71,7 @@ impl Node {
         if self.diverged.load(Relaxed) {
             return Err(Refusal::unavailable("this replica's state differs from its peers'"));
         }
-        if !self.status.borrow().is_sound() {
+        if self.given_up.load(Relaxed) || !self.status.borrow().is_sound() {
             return Err(Refusal::unavailable("this replica is starting or rejoining"));
         }
         Ok(())
@@ -126,6 +128,7 @@ impl Node {
             _ if self.diverged.load(Relaxed) => (Role::Diverged, vec![]),
             Readiness::InDoubt { waiting_for } => (Role::InDoubt, waiting_for),
             Readiness::CatchingUp { waiting_for, .. } => (Role::CatchingUp, waiting_for),
+            Readiness::Sound if self.given_up.load(Relaxed) => (Role::CatchingUp, vec![]),
             Readiness::Sound if status.leading.is_some() => (Role::Leader, vec![]),
             Readiness::Sound if status.leader.is_some() => (Role::Follower, vec![]),
             Readiness::Sound => (Role::Candidate, vec![]),

@@ -111,11 +111,12 @@ async fn start<R: Rules>(
         head: watch::Sender::new(None),
         replicas: watch::Sender::new(vec![]),
         diverged: Arc::default(),
+        given_up: Arc::default(),
         history: archive.clone(),
         metrics: metrics.clone(),
     };
     let (head, replicas) = (outputs.head.subscribe(), outputs.replicas.subscribe());
-    let diverged = outputs.diverged.clone();
+    let (diverged, given_up) = (outputs.diverged.clone(), outputs.given_up.clone());
     let machine = Machine::<R>::new(&host, &config, outputs);
     let (rechecks, reader) = (machine.rechecks(), machine.reader());
     tasks.spawn(machine.copy_between_blocks());
@@ -125,7 +126,17 @@ async fn start<R: Rules>(
     let anchor = Anchor::recall(&host, &config.folder).await?;
     let (consensus, notes) = Consensus::start(host.clone(), replication, machine).await?;
     let status = consensus.status();
-    let node = Arc::new(Node { host, config, consensus, status, head, diverged, anchor, metrics });
+    let node = Arc::new(Node {
+        host,
+        config,
+        consensus,
+        status,
+        head,
+        diverged,
+        given_up,
+        anchor,
+        metrics,
+    });
 
     show_vitals(&node, backlog, callers.clone());
     tasks.spawn(node.anchor.keep(node.protocol()));

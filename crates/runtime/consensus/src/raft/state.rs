@@ -17,7 +17,7 @@ use crate::cuts::Chain;
 use crate::endorsement::read_meta;
 use crate::role::Role;
 use crate::skip::has_skipped;
-use crate::{Entry, Position, Saved, StateMachine};
+use crate::{Disowned, Entry, Position, Saved, StateMachine};
 
 /// The state machine outlives each run of Raft, and passes from one to the next.
 pub(crate) type SharedMachine = Arc<Mutex<dyn StateMachine>>;
@@ -79,7 +79,7 @@ impl State {
     /// Installs a peer's snapshot in the store.
     pub async fn accept(&mut self, file: store::Snapshot) -> io::Result<()> {
         if self.disowns_for(file.last().into()) {
-            self.machine.disown().await?;
+            self.machine.disown(Disowned::GivenUp).await?;
         }
         Ok(self.store.install_snapshot(file).await?)
     }

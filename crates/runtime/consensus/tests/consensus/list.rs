@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{self, BoxFuture};
 use parking_lot::Mutex;
-use tidewater_consensus::{Cut, Cuts, Entry, Position, Saved, StateHash, StateMachine};
+use tidewater_consensus::{Cut, Cuts, Disowned, Entry, Position, Saved, StateHash, StateMachine};
 use tokio::time::{Instant, sleep, sleep_until};
 
 /// A cut holds the new blocks and one in this many of the others, so this many cuts hold them all.
@@ -135,7 +135,7 @@ impl StateMachine for List {
         future::ready(self.0.lock().history_end).boxed()
     }
 
-    fn disown(&mut self) -> BoxFuture<'_, io::Result<()>> {
+    fn disown(&mut self, _: Disowned) -> BoxFuture<'_, io::Result<()>> {
         self.0.lock().is_disowned = true;
         future::ok(()).boxed()
     }

@@ -74,12 +74,14 @@ impl<R: Rules> Executor<R> {
         require_agreement(&self.file.0, self.file.1, &ledger).map_err(io::Error::other)?;
         ledger.prepare();
         let outputs = &self.outputs;
-        outputs.history.reopen(*ledger.last(), !outputs.diverged.load(Relaxed));
+        let is_disowned = outputs.diverged.load(Relaxed) || outputs.given_up.load(Relaxed);
+        outputs.history.reopen(*ledger.last(), !is_disowned);
         (outputs.publish)(Progress::Restored(ledger.last().number));
         outputs.replicas.send_replace(ledger.replicas().to_vec());
         let state = State { privileged: privileged(&ledger), ledger };
         outputs.head.send_replace(Some(state.head(position, 0)));
         outputs.diverged.store(false, Relaxed);
+        outputs.given_up.store(false, Relaxed);
         self.cutter.restart(state.ledger.effort(), recorder, cuts);
         self.state = Some(state);
         self.exports.restart();

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use consensus::{Cuts, Entry, Preview, Saved, StateMachine};
+use consensus::{Cuts, Disowned, Entry, Preview, Saved, StateMachine};
 use futures::future::BoxFuture;
 use host::{Host, Worker};
 use ledger::Rules;
@@ -147,8 +147,12 @@ impl<R: Rules> StateMachine for Machine<R> {
         |saved| super::executor::load::<R>(saved).is_ok()
     }
 
-    fn disown(&mut self) -> BoxFuture<'_, io::Result<()>> {
-        self.outputs.diverged.store(true, Relaxed);
+    fn disown(&mut self, cause: Disowned) -> BoxFuture<'_, io::Result<()>> {
+        let flag = match cause {
+            Disowned::Outvoted => &self.outputs.diverged,
+            Disowned::GivenUp => &self.outputs.given_up,
+        };
+        flag.store(true, Relaxed);
         self.outputs.history.disown()
     }
 

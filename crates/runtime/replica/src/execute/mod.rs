@@ -122,6 +122,7 @@ pub struct Outputs {
     pub head: watch::Sender<Option<Head>>,
     pub replicas: watch::Sender<Vec<ReplicaInfo>>,
     pub diverged: Arc<AtomicBool>,
+    pub given_up: Arc<AtomicBool>,
     pub history: Arc<dyn History>,
     pub metrics: Arc<Metrics>,
 }

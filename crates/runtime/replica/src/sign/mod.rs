@@ -85,6 +85,7 @@ impl Signer {
         let node = &self.node;
         match self.comparison.add(from, fingerprint) {
             Some(Verdict::Agrees) => _ = node.metrics.state_comparisons.inc(),
+            Some(Verdict::Differs) if node.given_up.load(Relaxed) => {}
             Some(Verdict::Differs) if !node.diverged.swap(true, Relaxed) => {
                 tracing::error!(?fingerprint, "three peers agree on another state; rebuilding");
                 node.metrics.divergences.inc();

@@ -3,9 +3,9 @@
 use std::cell::RefCell;
 
 use futures::future::{join, join_all};
-use wire::Query;
 use wire::stream::Consistency::{Committed, Linearizable};
 use wire::stream::Request;
+use wire::{Query, Role};
 
 use crate::group::{Group, Seat};
 use crate::held::Held;
@@ -51,13 +51,10 @@ async fn connections_take_turns_at_the_thread_that_finishes_answers() {
     assert!(answer.is_finished());
 }
 
-/// A known issue: to a replica that is cut off, a restore looks like any other silence.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "it serves what the restore gave up")]
-async fn a_survivor_that_is_cut_off_serves_nothing_that_a_restore_gave_up() {
-    let (mut group, me) = (Group::home().await, alice().public());
+/// Restores four replicas to before Alice's counter was 3, while the fifth is cut off.
+async fn restore_without_the_fifth(group: &mut Group) {
     let backups = Vec::from_iter(group.seats.iter().map(|seat| seat.machine.disk_image()));
-    group.run(&alice(), add(me, 3)).await;
+    group.run(&alice(), add(alice().public(), 3)).await;
     pass(500).await;
     group.isolate(4);
     group.seats[..4].iter_mut().for_each(Seat::power_off);
@@ -66,6 +63,30 @@ async fn a_survivor_that_is_cut_off_serves_nothing_that_a_restore_gave_up() {
         seat.start_restored().await;
     }
     group.serving(0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_survivor_that_drops_what_a_restore_gave_up_has_not_diverged() {
+    let (mut group, me) = (Group::home().await, alice().public());
+    let thread = Held::restart(&mut group.seats[4], "execute");
+    group.serving(4).await;
+    restore_without_the_fifth(&mut group).await;
+    thread.hold();
+    group.world.heal();
+    pass(3_000).await;
+    let role = group.status(4).await.unwrap().role;
+    assert!(matches!(role, Role::InDoubt | Role::CatchingUp), "{role:?}");
+    thread.release();
+    group.serving(4).await;
+    assert_eq!(group.read(4, me, Committed).await, Ok(counter(0)));
+}
+
+/// A known issue: to a replica that is cut off, a restore looks like any other silence.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it serves what the restore gave up")]
+async fn a_survivor_that_is_cut_off_serves_nothing_that_a_restore_gave_up() {
+    let (mut group, me) = (Group::home().await, alice().public());
+    restore_without_the_fifth(&mut group).await;
     assert_eq!(group.read(0, me, Linearizable).await, Ok(counter(0)));
     assert!(group.read(4, me, Linearizable).await.is_err());
     let committed = group.read(4, me, Committed).await;
