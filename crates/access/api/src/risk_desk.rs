@@ -2,11 +2,15 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::State;
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use client::At;
-use risk::{ACCOUNTS_USUAL, Cap, Forecast, Monitor, Nearest, Sample, Scenario};
+use gateway::{Permit, Turn, Turns};
+use risk::{ACCOUNTS_USUAL, Cap, Forecast, Monitor, Nearest, Sample, Scenario, VenueCopy};
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -18,9 +22,17 @@ use crate::queries::Read;
 
 #[derive(Clone)]
 pub struct RiskDesk {
-    pub monitor: Arc<Monitor>,
-    /// Whether it may load copies of the venue's state.
-    pub has_copies: bool,
+    monitor: Arc<Monitor>,
+    /// `None` unless it may load copies of the venue's state.
+    queues: Option<Arc<Queues>>,
+}
+
+/// One scenario runs at a time, since each takes a core and a clone of the state. So does one list,
+/// which may be megabytes long.
+#[derive(Default)]
+struct Queues {
+    scenarios: Turns,
+    lists: Turns,
 }
 
 pub fn routes() -> OpenApiRouter<RiskDesk> {
@@ -32,22 +44,44 @@ pub fn routes() -> OpenApiRouter<RiskDesk> {
 }
 
 impl RiskDesk {
-    fn copies(self) -> Result<Arc<Monitor>, Problem> {
-        Ok(self.has_copies.then_some(self.monitor).ok_or(Fault::RiskOff)?)
+    pub fn new(monitor: Arc<Monitor>, has_copies: bool) -> Self {
+        Self { monitor, queues: has_copies.then(Arc::default) }
+    }
+
+    fn queues(&self) -> Result<&Queues, Fault> {
+        self.queues.as_deref().ok_or(Fault::RiskOff)
+    }
+
+    /// Works an answer out and encodes it, away from the threads that serve connections. `work` can
+    /// ask whether its caller still waits, and keeps the `turn` until it ends.
+    async fn ask_copy<T: Serialize>(
+        self,
+        turn: Turn,
+        work: impl FnOnce(&VenueCopy, &dyn Fn() -> bool) -> Result<T, Refusal> + Send + 'static,
+    ) -> Result<Response, Problem> {
+        let copy = self.monitor.copy().await.map_err(refusal_of)?;
+        let (answer, answered) = oneshot::channel();
+        spawn_blocking(move || {
+            let response = work(&copy, &|| !answer.is_closed()).map(|it| Json(it).into_response());
+            drop(turn);
+            answer.send(response).is_ok()
+        });
+        Ok(answered.await.map_err(Refusal::unavailable)??)
     }
 }
 
-fn answer<T>(result: client::Result<T>) -> Answer<T> {
-    result.map(Json).map_err(|error| match error {
-        client::Error::Refused(refusal) => refusal.into(),
-        other => Refusal::unavailable(other).into(),
-    })
+fn refusal_of(error: client::Error) -> Refusal {
+    match error {
+        client::Error::Refused(refusal) => refusal,
+        other => Refusal::unavailable(other),
+    }
 }
 
 /// Exposure against each cap, fullest first
 #[utoipa::path(get, path = "/v1/risk/caps", responses((status = OK, body = Read<Vec<Cap>>)))]
 async fn caps(State(desk): State<RiskDesk>) -> Answer<Read<Vec<Cap>>> {
-    answer(desk.monitor.caps().await.map(|At { at, value }| Read { at, value }))
+    let At { at, value } = desk.monitor.caps().await.map_err(refusal_of)?;
+    Ok(Json(Read { at, value }))
 }
 
 #[derive(Serialize, ToSchema)]
@@ -76,9 +110,11 @@ struct Limit {
 #[utoipa::path(get, path = "/v1/risk/accounts", params(Limit), responses((status = OK, body = Nearest)))]
 async fn nearest(
     State(desk): State<RiskDesk>,
+    Extension(permit): Extension<Permit>,
     Params(Limit { limit }): Params<Limit>,
-) -> Answer<Nearest> {
-    answer(desk.copies()?.nearest(limit.unwrap_or(ACCOUNTS_USUAL)).await)
+) -> Result<Response, Problem> {
+    let turn = desk.queues()?.lists.take(&permit).await?;
+    desk.ask_copy(turn, move |copy, _| copy.nearest(limit.unwrap_or(ACCOUNTS_USUAL))).await
 }
 
 /// Who would be liquidated, what would be seized, and what the fund would lose
@@ -88,7 +124,14 @@ async fn nearest(
 #[utoipa::path(post, path = "/v1/risk/what-if", request_body = Scenario, responses((status = OK, body = Forecast)))]
 async fn what_if(
     State(desk): State<RiskDesk>,
-    Body(scenario, _): Body<Scenario>,
-) -> Answer<Forecast> {
-    answer(desk.copies()?.what_if(scenario).await)
+    Extension(permit): Extension<Permit>,
+    Body(scenario, bytes): Body<Scenario>,
+) -> Result<Response, Problem> {
+    let turns = &desk.queues()?.scenarios;
+    scenario.check()?;
+    let turn = {
+        let _room_while_waiting = permit.room_to_receive(bytes).await;
+        turns.take(&permit).await?
+    };
+    desk.ask_copy(turn, move |copy, is_wanted| copy.what_if_while(&scenario, is_wanted)).await
 }

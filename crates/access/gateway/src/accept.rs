@@ -13,7 +13,7 @@ use wire::{ProofFault, Refusal};
 
 use crate::Gateway;
 use crate::limits::{JUNK_COST, UNSENT_BYTES_PAUSE};
-use crate::places::Place;
+use crate::places::{Place, Source};
 use crate::unsent::{Room, Unsent};
 
 /// The pause after failing to accept, which is usually for want of file descriptors.
@@ -24,7 +24,7 @@ const ROOM_PAUSE: Duration = Duration::from_millis(50);
 /// One connection's place under the limit. It is free again when the last clone is dropped.
 #[derive(Clone)]
 pub struct Permit {
-    _place: Arc<Place>,
+    place: Arc<Place>,
     /// Slows the connection when it sends junk, or opens subscriptions too fast.
     pub throttle: Arc<Throttle>,
     junk: Counter,
@@ -34,6 +34,10 @@ pub struct Permit {
 }
 
 impl Permit {
+    pub(crate) fn source(&self) -> Source {
+        self.place.source()
+    }
+
     /// Slows the connection if `refusal` shows that it sent junk.
     pub fn charge_for(&self, refusal: &Refusal) {
         if is_junk(refusal) {
@@ -97,7 +101,7 @@ impl Gateway {
                         continue;
                     };
                     let permit = Permit {
-                        _place: Arc::new(place),
+                        place: Arc::new(place),
                         throttle: Arc::new(self.0.throttle.sibling()),
                         junk: self.0.metrics.junk.clone(),
                         unsent: self.0.unsent.clone(),

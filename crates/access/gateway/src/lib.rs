@@ -19,6 +19,7 @@ mod quota;
 mod sharing;
 pub mod stream;
 mod subscriptions;
+mod turns;
 mod unsent;
 mod upstream;
 
@@ -38,6 +39,7 @@ pub use metrics::Metrics;
 pub use proofs::{Courier, ProofReader};
 pub use quota::Quota;
 pub use subscriptions::Subscriptions;
+pub use turns::{Turn, Turns};
 pub use upstream::Upstream;
 
 use crate::limits::*;

@@ -49,6 +49,8 @@ pub const CONNECTION_QUERIES_MAX: usize = 64;
 pub const QUERIES_MAX: usize = 1_024;
 /// Of those, the queries of margin feeds, which thus leave room for all others.
 pub const MARGIN_QUERIES_MAX: usize = QUERIES_MAX / 2;
+/// How long a caller waits for a turn at a copy of the venue. The longest scenarios take under 20 s.
+pub const TURN_WAIT_MAX: Duration = Duration::from_secs(30);
 
 /// Subscriptions on one connection.
 pub const CONNECTION_SUBSCRIPTIONS_MAX: usize = client::GATEWAY_SUBSCRIPTIONS_MAX;

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use crate::limits::{CONNECTIONS_KEPT_MAX, CONNECTIONS_KEPT_ONE_IN, FEW_CONNECTIONS};
 
 /// An IPv4 address, or the first 64 bits of an IPv6 address, which one machine may have all of.
-type Source = Option<IpAddr>;
+pub(crate) type Source = Option<IpAddr>;
 
 pub(crate) struct Places {
     size: usize,
@@ -55,6 +55,12 @@ impl Places {
             holders.total += 1;
             Place(self.clone(), source)
         })
+    }
+}
+
+impl Place {
+    pub fn source(&self) -> Source {
+        self.1
     }
 }
 

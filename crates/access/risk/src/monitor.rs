@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use client::{At, Client};
 use serde::Serialize;
-use tokio::sync::{Mutex, Semaphore, oneshot};
+use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use utoipa::ToSchema;
 use wire::*;
 
 use crate::scenario::prices;
-use crate::{Cap, Forecast, Nearest, Scenario, VenueCopy};
+use crate::{Cap, VenueCopy};
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(5);
 const SAMPLES_KEPT: Span = Span::hours(1);
@@ -29,8 +29,6 @@ pub struct Monitor {
     client: Client,
     samples: parking_lot::Mutex<VecDeque<Sample>>,
     copy: Mutex<Option<Arc<VenueCopy>>>,
-    /// One scenario runs at a time, since each takes a core and a clone of the state.
-    turn: Arc<Semaphore>,
 }
 
 /// The venue's totals at one moment.
@@ -49,9 +47,8 @@ pub struct Sample {
 impl Monitor {
     /// Starts sampling, for as long as the runtime lasts.
     pub fn start(client: Client) -> Arc<Self> {
-        let (samples, copy, turn) =
-            (Default::default(), Mutex::default(), Semaphore::new(1).into());
-        let monitor = Arc::new(Self { client, samples, copy, turn });
+        let (samples, copy) = Default::default();
+        let monitor = Arc::new(Self { client, samples, copy });
         let sampler = monitor.clone();
         tokio::spawn(async move {
             loop {
@@ -71,27 +68,8 @@ impl Monitor {
         crate::caps(self.client.venue()).await
     }
 
-    pub async fn nearest(self: Arc<Self>, limit: usize) -> client::Result<Nearest> {
-        let copy = self.copy().await?;
-        Ok(spawn_blocking(move || copy.nearest(limit)).await.map_err(Refusal::unavailable)??)
-    }
-
-    /// The scenario stops when this future is dropped.
-    pub async fn what_if(self: Arc<Self>, scenario: Scenario) -> client::Result<Forecast> {
-        scenario.check()?;
-        let turn = self.turn.clone().try_acquire_owned().map_err(|_| Refusal::Overloaded)?;
-        let copy = self.copy().await?;
-        let (answer, run) = oneshot::channel();
-        spawn_blocking(move || {
-            let forecast = copy.what_if_while(&scenario, || !answer.is_closed());
-            drop(turn);
-            answer.send(forecast).is_ok()
-        });
-        Ok(run.await.map_err(Refusal::unavailable)??)
-    }
-
     /// The recent copy, or else a new one. It is fetched even if its caller hangs up.
-    async fn copy(self: Arc<Self>) -> client::Result<Arc<VenueCopy>> {
+    pub async fn copy(self: Arc<Self>) -> client::Result<Arc<VenueCopy>> {
         let fetch = async move {
             let mut kept = self.copy.lock().await;
             if let Some(copy) = &*kept {

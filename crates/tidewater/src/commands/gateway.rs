@@ -70,7 +70,7 @@ impl Gateway {
             let sites = api::Sites { has_certificate: tls.is_some(), allowed: self.allow_host };
             let history = writer.as_ref().map(history::Writer::history);
             let monitor = risk::Monitor::start(gateway.followers().clone());
-            let risk = api::RiskDesk { monitor, has_copies: self.risk };
+            let risk = api::RiskDesk::new(monitor, self.risk);
             let router = api::router(gateway.clone(), history, risk, sites);
             tokio::spawn(api::serve(gateway.clone(), router, listener, tls));
         }

@@ -261,6 +261,18 @@ async fn a_copy_that_waited_out_an_outage_is_soon_replaced() {
 }
 
 #[tokio::test]
+async fn what_ifs_that_come_together_wait_their_turns() {
+    let rig = Rig::start().await;
+    let address = start_gateway(&rig).await.address;
+    let ask = async || {
+        let mut web = Web::open(&address).await;
+        web.json("POST", "/v1/risk/what-if", json!({ "markets": "-1%" })).await.0
+    };
+    assert_eq!(futures::future::join_all([(); 4].map(|()| ask())).await, [200; 4]);
+    rig.finish().await;
+}
+
+#[tokio::test]
 async fn a_what_if_stops_as_soon_as_nobody_waits_for_it() {
     let rig = Rig::start().await;
     let copy = risk::VenueCopy::fetch(&rig.client).await.unwrap();
