@@ -405,6 +405,14 @@ def test_a_short_patience_still_gives_one_gateway_the_time_for_a_slow_route(star
         assert client.collateral().ledgers[1].error == "dark"
 
 
+def test_a_collateral_statement_names_the_retired_ledger_that_it_could_not_check(gateway):
+    marks = {"tidewater-history-only": "true", "tidewater-history-retired": "ferrow"}
+    answer = 200, {"Content-Type": "text/csv", **marks}, b"kind\n"
+    gateway.answers[f"{ACCOUNT}/collateral-statement"] = answer
+    with Client(gateway.url, KEY) as client, pytest.warns(RuntimeWarning, match="but for ferrow"):
+        assert client.statement(collateral=True) == "kind\n"
+
+
 def test_a_statement_comes_from_the_gateway_that_has_heard_the_most(start_gateway):
     gateways, stored = [start_gateway(), start_gateway()], {"tidewater-history-only": "true"}
     for stamp, it in enumerate(gateways):

@@ -23,6 +23,7 @@ STATEMENT_SILENCE_SECONDS = 40.0
 """A statement may pass over many entries between its lines. A longer patience is allowed too."""
 GAPS_HEADER = "tidewater-history-gaps"
 STORED_ONLY_HEADER = "tidewater-history-only"
+RETIRED_HEADER = "tidewater-history-retired"
 END_MARK_HEADER, END_MARK = "tidewater-end-mark", b"#end\n"
 """A proxy may end a statement that broke off as if it were whole, so the gateway marks its end."""
 
@@ -128,6 +129,18 @@ def _lacks_end(coverage: Json) -> bool:
     return any(gap["after"] == coverage.get("through") for gap in coverage["gaps"])
 
 
+def _shortfall(statement: aiohttp.ClientResponse) -> str | None:
+    """What a statement may lack, in words."""
+    if names := statement.headers.get(RETIRED_HEADER):
+        return (
+            f"the statement is current but for {names} (retired and silent), "
+            "whose lines end at the last block stored"
+        )
+    if statement.headers.get(STORED_ONLY_HEADER) == "true":
+        return "no gateway hears the ledger, so the statement ends at the last block stored"
+    return None
+
+
 async def write_statement(
     transport: Transport,
     account_path: str,
@@ -143,7 +156,7 @@ async def write_statement(
 
     async def copy(
         is_last_resort: bool, gateway: str, response: aiohttp.ClientResponse
-    ) -> tuple[str, int, bool] | None:
+    ) -> tuple[str, int, str | None] | None:
         if response.content_type != "text/csv":
             raise Unreachable(f"the answer is {response.content_type}, and not a statement")
         is_stored_only = response.headers.get(STORED_ONLY_HEADER) == "true"
@@ -159,7 +172,7 @@ async def write_statement(
             tail = received[cut:]
         if tail != mark:
             raise Unreachable("the statement broke off")
-        return gateway, int(response.headers.get(GAPS_HEADER, 0)), is_stored_only
+        return gateway, int(response.headers.get(GAPS_HEADER, 0)), _shortfall(response)
 
     name = "collateral-statement" if of_collateral else "statement"
     path = f"{account_path}/{name}?{urlencode(period_query(*period))}"
@@ -173,10 +186,9 @@ async def write_statement(
     while not (copied := await fetch(partial(copy, best is not None), gateway=best)):
         await (furthest := entries()).next(limit=1)
         best = furthest.gateway
-    gateway, gaps, is_stored_only = copied
-    if is_stored_only:
-        message = "no gateway hears the ledger, so the statement ends at the last block stored"
-        warnings.warn(message, RuntimeWarning, stacklevel=1)
+    gateway, gaps, shortfall = copied
+    if shortfall:
+        warnings.warn(shortfall, RuntimeWarning, stacklevel=1)
     if gaps:
         pages = entries(gateway)
         await pages.next(limit=1)

@@ -15,7 +15,9 @@ use ureq::http::Response;
 use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 use ureq::{Agent, Body};
 
-use crate::statement::{END_MARK, END_MARK_HEADER, GAPS_HEADER, HISTORY_ONLY_HEADER};
+use crate::statement::{
+    END_MARK, END_MARK_HEADER, GAPS_HEADER, HISTORY_ONLY_HEADER, RETIRED_HEADER,
+};
 
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(5);
 /// A gateway waits for a ledger, for its history and for a turn, each for at most 10 s.
@@ -46,6 +48,8 @@ pub struct RemoteStatement {
     pub gaps: usize,
     /// Whether a ledger was silent, so that it ends at the last block stored.
     pub history_only: bool,
+    /// The names of the silent ledgers, if all are retired and it lacks no other.
+    pub retired: Option<String>,
 }
 
 /// Reads a body up to its [`END_MARK`], and fails if it ends in anything else.
@@ -137,13 +141,14 @@ impl Remote {
         let header = |name| response.headers().get(name).and_then(|value| value.to_str().ok());
         let gaps = header(GAPS_HEADER).and_then(|gaps| gaps.parse().ok());
         let gaps = gaps.ok_or_else(|| self.unreachable("its answer is not a statement"))?;
+        let retired = header(RETIRED_HEADER).map(str::to_owned);
         let (is_marked, body) =
             (header(END_MARK_HEADER).is_some(), response.into_body().into_reader());
         let csv: Box<dyn Read> = match is_marked {
             true => Box::new(Marked { body, held: VecDeque::new() }),
             false => Box::new(body),
         };
-        Ok(RemoteStatement { csv, gaps, history_only: self.was_stored_only() })
+        Ok(RemoteStatement { csv, gaps, history_only: self.was_stored_only(), retired })
     }
 
     fn get(&self, route: &str) -> Result<Response<Body>, RemoteError> {

@@ -32,6 +32,8 @@ use crate::problem::{Problem, unexpected_view};
 pub const GAPS_HEADER: &str = "tidewater-history-gaps";
 /// Whether one of them was silent, so that the statement ends at the last block stored.
 pub const HISTORY_ONLY_HEADER: &str = "tidewater-history-only";
+/// The names of the silent ledgers, if all are retired and the statement lacks no other.
+pub const RETIRED_HEADER: &str = "tidewater-history-retired";
 /// In a request, it asks for [`END_MARK`] after the last line. In the answer, it promises that.
 pub const END_MARK_HEADER: &str = "tidewater-end-mark";
 pub const END_MARK: &[u8] = b"#end\n";
@@ -97,6 +99,7 @@ async fn statement(
     responses((status = OK, body = str, content_type = "text/csv", headers(
         ("tidewater-history-gaps" = u32, description = "Runs of blocks not stored"),
         ("tidewater-history-only" = bool, description = "A ledger was silent, so its part ends at the last block stored, or is not in the gateway's deployment file"),
+        ("tidewater-history-retired" = String, description = "The silent ledgers, if all are retired and every other ledger's part is current"),
     )), (status = UNPROCESSABLE_ENTITY, body = Problem, description = "It would end within a gap")))]
 async fn collateral_statement(
     State(archive): State<Archive>,
@@ -111,9 +114,25 @@ async fn collateral_statement(
     let ends = closings.iter().map(|it| it.as_ref().map(|(at, _)| *at));
     let ends = Vec::from_iter(homes.into_iter().zip(ends));
     let headers = headers(&archive, period, &ends, may_lack_a_ledger).await?;
+    let retired = if may_lack_a_ledger { None } else { retired_header(&archive, &ends).await };
     let statement =
         archive.read(move |it| it.collateral_statement(owner, period, closings)).await?;
-    Ok((headers, body(archive, statement, ending).await?))
+    Ok((headers, retired, body(archive, statement, ending).await?))
+}
+
+/// Names the ledgers that did not answer, if there are any and the venue has retired them all.
+async fn retired_header(
+    archive: &Archive,
+    ends: &[(LedgerId, Option<BlockInfo>)],
+) -> Option<[(&'static str, String); 1]> {
+    let (gateway, mut names) = (&archive.gateway, vec![]);
+    for &(home, _) in ends.iter().filter(|(_, end)| end.is_none()) {
+        if !gateway.has_retired(home).await {
+            return None;
+        }
+        names.push(gateway.deployment().ledgers[home.index()].name.as_str());
+    }
+    (!names.is_empty()).then(|| [(RETIRED_HEADER, names.join(", "))])
 }
 
 /// Waits until the history has the block at which each ledger answered, and returns the headers.
@@ -173,8 +192,15 @@ async fn closing(archive: &Archive, account: Key) -> Result<Closing, Refusal> {
 }
 
 async fn holdings(archive: &Archive, home: LedgerId, owner: Key) -> Option<(BlockInfo, Holdings)> {
-    let asked = archive.gateway.upstream(home).ok()?.query(Query::Holdings { owner }, Linearizable);
-    let At { at, value } = timeout(VENUE_WAIT, asked).await.ok()?.ok()?;
+    let upstream = archive.gateway.upstream(home).ok()?;
+    let asked = async {
+        // A retired ledger may stay silent for good, so it is not waited for again and again.
+        if upstream.require_heard().is_err() && archive.gateway.has_retired(home).await {
+            return None;
+        }
+        upstream.query(Query::Holdings { owner }, Linearizable).await.ok()
+    };
+    let At { at, value } = timeout(VENUE_WAIT, asked).await.ok()??;
     if let View::Holdings(holdings) = value { Some((at, holdings)) } else { None }
 }
 

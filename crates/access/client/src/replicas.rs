@@ -12,6 +12,8 @@ use crate::{Endpoint, KnownKeys, Ledger, Result};
 
 /// A round trip between continents, with time to spare.
 const CONNECTING_TIME_MAX: Duration = Duration::from_millis(500);
+/// Time to greet a linked ledger and read its notices. One of its replicas that hangs would take longer.
+const NOTICES_TIME_MAX: Duration = Duration::from_secs(1);
 
 impl Ledger {
     /// Waits until three replicas, or their notices, confirm holders as late as those that one of
@@ -46,6 +48,12 @@ impl Ledger {
     /// Whether no replica answers a greeting, and too few accept a connection for it to be only slow.
     /// Whatever else has taken over an address fails the greeting, or stays silent.
     pub async fn is_switched_off(&self) -> bool {
+        // Its replicas may all have moved. A client that has searched for them once keeps doing so.
+        if let Access::Replicas(finder, _) = self.redialer().access()
+            && !finder.roster().borrow().is_searched
+        {
+            _ = timeout(NOTICES_TIME_MAX, finder.consult(None)).await;
+        }
         let dialer = self.redialer().dialer();
         // Whether it greets, if it is there at all.
         let greets = async |at: Endpoint| {

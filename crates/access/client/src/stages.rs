@@ -3,8 +3,8 @@
 
 use wire::{Deployment, LedgerId, LedgerView, Listings, Risk};
 
-use crate::Reading;
 use crate::survey::link_to;
+use crate::{Client, Reading};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ListedLedger {
@@ -57,6 +57,17 @@ pub fn list_ledgers(
             ListedLedger { id, name: added.info.name.clone(), stage: LedgerStage::NotInFile }
         });
     in_file.chain(added).collect()
+}
+
+impl Client {
+    /// Whether `home` is retired, and neither the `venue` nor this client hears from it. It may only
+    /// be cut off, so whoever goes on without it must say so.
+    pub async fn seems_gone(&self, home: LedgerId, venue: &LedgerView) -> bool {
+        let is_heard = link_to(venue, home).and_then(|it| it.bound).is_some_and(|it| it.fresh);
+        venue.has_retired(home)
+            && !is_heard
+            && self.direct().ledgers()[home.index()].is_switched_off().await
+    }
 }
 
 /// A reading for each ledger that is not in the file. It is an error unless the ledger is retired.

@@ -30,6 +30,13 @@ pub struct Reading {
     pub error: Option<String>,
 }
 
+impl Reading {
+    /// Whether the ledger is retired and was not read. It may be off for good, or only out of reach.
+    pub fn is_left_out(&self) -> bool {
+        self.at.is_none() && self.error.is_none()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct LedgerSurvey {
     #[serde(flatten)]

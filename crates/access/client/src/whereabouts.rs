@@ -14,7 +14,7 @@ use wire::*;
 
 use crate::stages::not_in_file;
 use crate::survey::{link_to, read};
-use crate::{AssetTotals, Client, Ledger, Reading};
+use crate::{AssetTotals, At, Client, Ledger, Reading};
 
 /// How long a ledger is silent before it is asked whether it is gone: several round trips between
 /// continents, and less than any caller waits.
@@ -72,8 +72,9 @@ pub struct InFlight {
 }
 
 /// Reads the collateral ledgers and then the venue, and waits at most `within` each time. A retired
-/// ledger that is switched off has no `error`, since that may be for good. One that is not in
-/// the deployment file has an `error`, and only the venue's side of its liens.
+/// ledger that seems to be switched off is [left out](Reading::is_left_out), which does not show that
+/// it holds nothing. Any other that is not in the deployment file has an `error`, and only the venue's
+/// side of its liens.
 pub async fn whereabouts(client: &Client, account: Key, within: Duration) -> Whereabouts {
     whereabouts_on(client, &client.ledgers()[1..], account, within).await
 }
@@ -164,14 +165,14 @@ pub async fn whereabouts_on(
     all
 }
 
-/// What there is to say of `home`, if the venue says that it is retired and it is switched off.
+/// What there is to say of `home`, if it seems to be gone.
 async fn found_gone(client: &Client, home: &Ledger) -> Option<Home> {
-    let (venue, direct) = (client.venue(), client.direct());
-    let at = venue.overview().await.ok().filter(|it| it.value.has_retired(home.id()))?.at;
+    let venue = client.venue();
+    let At { at, value: overview } = venue.overview().await.ok()?;
     let reading =
         |of: &Ledger, at| Reading { ledger: of.id(), name: of.name().into(), at, error: None };
     let gone = Home::unread(reading(home, None), reading(venue, Some(at)));
-    direct.ledgers()[home.id().index()].is_switched_off().await.then_some(gone)
+    client.seems_gone(home.id(), &overview).await.then_some(gone)
 }
 
 /// What one collateral ledger holds of a trader's, and what is on its link.

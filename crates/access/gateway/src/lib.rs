@@ -161,13 +161,20 @@ impl Gateway {
     /// Whether the venue names a ledger that was added after this gateway's deployment file was written,
     /// or does not say.
     pub async fn may_lack_a_ledger(&self) -> bool {
-        let venue = self.venue().query(wire::Query::Ledger, wire::stream::Consistency::Committed);
-        let Ok(Ok(client::At { value: wire::View::Ledger(venue), .. })) =
-            tokio::time::timeout(SURVEY_TIME, venue).await
-        else {
-            return true;
-        };
+        let Some(venue) = self.committed_overview().await else { return true };
         venue.links.iter().any(|link| self.upstream(link.peer).is_err())
+    }
+
+    /// Whether the venue says that it has retired `ledger`.
+    pub async fn has_retired(&self, ledger: LedgerId) -> bool {
+        self.committed_overview().await.is_some_and(|venue| venue.has_retired(ledger))
+    }
+
+    /// The venue's overview, if a replica gives it in time. This needs no leader.
+    async fn committed_overview(&self) -> Option<Box<wire::LedgerView>> {
+        let venue = self.venue().query(wire::Query::Ledger, wire::stream::Consistency::Committed);
+        let answer = tokio::time::timeout(SURVEY_TIME, venue).await.ok()?.ok()?;
+        if let wire::View::Ledger(venue) = answer.value { Some(venue) } else { None }
     }
 
     /// Fails if it hears no ledger at all, which most likely means that it is cut off itself.

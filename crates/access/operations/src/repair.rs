@@ -163,6 +163,21 @@ pub async fn require_unretired(ends: [&Ledger; 2], half: &Repair) -> Result<()> 
     }
 }
 
+/// Refuses a half whose epoch the other end has used up since the plan was made, so that it can never
+/// run its own. Its old lanes would then be signed in this epoch, and be taken for a forgery.
+pub async fn require_epoch_free(client: &Client, ledger: LedgerId, half: &Repair) -> Result<()> {
+    let peer = client.ledger(half.peer)?;
+    let Ok(Ok(other)) = tokio::time::timeout(KEYS_WAIT, End::read(peer, ledger)).await else {
+        return Ok(());
+    };
+    let (name, epoch) = (peer.name(), half.epoch);
+    let cause = format_args!(
+        "{name} has used epoch {epoch} since this plan was made, and cannot run its half; run \
+         `plan-repair` again"
+    );
+    Ok(Refusal::unless(other.last_epoch() < epoch || other.link.lane_epoch == epoch, cause)?)
+}
+
 /// Refuses the venue's `half` if it would rotate another link onto the epoch of a repair whose other
 /// half has run, which a plan from under version 2 allows. That peer would take it for a forgery.
 pub async fn require_no_epoch_taken(

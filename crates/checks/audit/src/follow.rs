@@ -80,8 +80,8 @@ pub async fn follow(
             **start != Start::Never && venue.value.has_retired(it.id())
         };
         for (ledger, start) in client.ledgers().iter().zip(&mut starts).filter(retired) {
-            let is_still_off = *start == Start::Gone
-                && client.direct().ledgers()[ledger.id().index()].is_switched_off().await;
+            let is_still_off =
+                *start == Start::Gone && !ledger.uses_gateway() && ledger.is_switched_off().await;
             if is_still_off || ledger.overview().await.is_err() {
                 *start = Start::Never;
                 gone.push(ledger.id());

@@ -86,10 +86,10 @@ async fn serve_metrics(address: String, client: Client, config: &Config) -> Outc
     Ok(())
 }
 
-/// Drops the retired ledgers that are switched off from `homes`, and names any that the file lacks.
+/// Drops the retired ledgers that seem to be switched off from `homes`. Names those, and any that the
+/// file lacks.
 async fn leave_out_unreachable(client: &Client, homes: &mut Vec<LedgerId>) {
     let Ok(Ok(venue)) = timeout(OVERVIEW_WAIT, client.venue().overview()).await else { return };
-    let direct = client.direct();
     for ListedLedger { id, name, stage } in list_ledgers(client.deployment(), &venue.value, None) {
         let is_retired = venue.value.has_retired(id);
         match stage {
@@ -98,12 +98,22 @@ async fn leave_out_unreachable(client: &Client, homes: &mut Vec<LedgerId>) {
                  `tidewater operator refresh`"
             )),
             LedgerStage::NotInFile => {}
-            _ if is_retired && direct.ledgers()[id.index()].is_switched_off().await => {
+            _ if is_retired
+                && !answers_through_gateway(&client.ledgers()[id.index()]).await
+                && client.seems_gone(id, &venue.value).await =>
+            {
+                print_aside(format_args!(
+                    "note: this leaves out {name}, which is retired and was not reached"
+                ));
                 homes.retain(|home| *home != id)
             }
             _ => {}
         }
     }
+}
+
+async fn answers_through_gateway(home: &client::Ledger) -> bool {
+    home.uses_gateway() && matches!(timeout(OVERVIEW_WAIT, home.overview()).await, Ok(Ok(_)))
 }
 
 /// A link that fails keeps no other from being carried.

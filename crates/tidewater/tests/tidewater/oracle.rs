@@ -77,6 +77,21 @@ async fn lines_that_waited_for_a_paused_oracle_are_not_reported() {
 }
 
 #[tokio::test]
+async fn a_slow_pace_makes_no_price_too_old() {
+    let rig = unreported().await;
+    let mut slow = Deployment::clone(rig.site().deployment());
+    (slow.protocol.pace, slow.protocol.stale_after) = (Span::seconds(4), Span::seconds(16));
+    std::fs::write(rig.shell.path().join("slow.toml"), slow.to_toml()).unwrap();
+    let is_reported = async || {
+        let mut oracle = oracle(&rig, "--stdin --deployment slow.toml", Stdio::piped());
+        write(&mut oracle, "BTC 101\n").await;
+        oracle.wait().await.unwrap().success()
+    };
+    becomes(true, is_reported).await;
+    assert_eq!(marks(&rig).await[0], Some(Price::whole(101)));
+}
+
+#[tokio::test]
 async fn lines_from_before_the_venue_or_the_oracle_was_up_are_not_reported() {
     let rig = unreported().await;
     let majority = [0, 1, 2].map(|seat| Process::Replica(VENUE, ReplicaId(seat)));

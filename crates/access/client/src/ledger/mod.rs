@@ -149,7 +149,8 @@ impl Ledger {
         }
     }
 
-    pub(crate) fn uses_gateway(&self) -> bool {
+    /// Whether its calls go through a gateway. It may then have no way to the replicas.
+    pub fn uses_gateway(&self) -> bool {
         self.0.direct.is_some()
     }
 

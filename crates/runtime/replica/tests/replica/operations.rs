@@ -296,6 +296,23 @@ async fn find_after_a_repair_and_replacements(replaced: usize) {
     assert_eq!(read.expect("the ledger was not found").value, counter(3));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_ledger_whose_replicas_have_all_moved_is_not_taken_to_be_switched_off() {
+    let mut home = Group::home().await;
+    let _venue = Group::start(&home.world, VENUE, Options::default()).await;
+    for seat in 0..KEYS {
+        replace(&mut home, seat).await;
+    }
+    pass(5_000).await;
+    let is_off = async |home: &Group, machine| {
+        let client = Client::new(home.world.machine(machine).start(), deployment(1));
+        client.ledger(HOME).unwrap().is_switched_off().await
+    };
+    assert!(!is_off(&home, "first").await);
+    home.seats.iter_mut().for_each(Seat::kill);
+    assert!(is_off(&home, "second").await);
+}
+
 /// Has the set of `keys` for `HOME` tell the `venue` that a stranger holds the seat `place`.
 async fn announce_a_stranger(venue: &Group, place: usize, keys: &str) {
     let deployment = deployment(1);

@@ -125,6 +125,7 @@ impl Change {
             Self::RepairLink { plan } => {
                 let half = repair::read_half(&plan, ledger, &view)?;
                 repair::require_unretired([ledger, client.ledger(half.peer)?], &half).await?;
+                repair::require_epoch_free(client, ledger.id(), &half).await?;
                 repair::require_no_epoch_taken(client, &view, &half).await?;
                 Operation::RepairLink { repair: Box::new(half) }
             }

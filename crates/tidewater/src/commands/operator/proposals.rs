@@ -138,12 +138,13 @@ impl Submit {
             proposal.merge(&Proposal::read(copy, client.deployment())?)?;
         }
         let ledger = client.ledger(proposal.signed().command.ledger)?;
-        // Another link's peer may have run its half while this one was being signed.
-        if let Operation::RepairLink { repair: half } = proposal.operation()
-            && ledger.id() == wire::LedgerId::VENUE
-        {
-            let venue = ledger.overview().await?.value;
-            operations::repair::require_no_epoch_taken(&client, &venue, half).await?;
+        // A half of another link's repair may have run while this one was being signed.
+        if let Operation::RepairLink { repair: half } = proposal.operation() {
+            operations::repair::require_epoch_free(&client, ledger.id(), half).await?;
+            if ledger.id() == wire::LedgerId::VENUE {
+                let venue = ledger.overview().await?.value;
+                operations::repair::require_no_epoch_taken(&client, &venue, half).await?;
+            }
         }
         let (name, block) = (ledger.name(), proposal.submit(ledger).await?);
         output.show(

@@ -82,10 +82,11 @@ impl Source {
     }
 
     async fn report_until_end(&self, reporters: &Reporters, fixed: Prices) -> Outcome {
-        let pace = reporters.client.deployment().protocol.pace;
+        // Prices age while this waits, so a slow pace is not waited out.
+        let every = REPORT_EVERY.min(reporters.client.deployment().protocol.pace.into());
         let mut is_last = false;
         while !is_last {
-            let next = Instant::now() + pace.into();
+            let next = Instant::now() + every;
             let Some(listings) = self.unless_too_late(reporters.listings()).await? else { break };
             sleep_until(next).await;
             let (taken, mut quotes) = (Moment::now(), BTreeMap::new());

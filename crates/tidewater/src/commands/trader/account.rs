@@ -7,7 +7,7 @@ use wire::Key;
 use super::debts::settlement_note;
 use super::{Labels, READ_WAIT, Signer, show, stuck};
 use crate::failure::{Failure, Outcome};
-use crate::output::Output;
+use crate::output::{Output, print_aside};
 use crate::printer::{Printer, reader_gone};
 use crate::service::until_stopped;
 
@@ -84,7 +84,13 @@ impl Collateral {
     }
 }
 
+/// Fails if a ledger did not answer. One that is retired and seems to be off is only named.
 pub(super) fn require_answers(ledgers: &[Reading]) -> Outcome {
+    for Reading { name, .. } in ledgers.iter().filter(|it| it.is_left_out()) {
+        print_aside(format_args!(
+            "note: this leaves out {name}, which is retired and was not reached"
+        ));
+    }
     match ledgers.iter().find_map(|reading| reading.error.as_ref()) {
         Some(error) => Err(Failure::new("unreachable", format!("this is incomplete: {error}"))),
         None => Ok(()),

@@ -130,9 +130,14 @@ impl Statement {
         };
         let (route, period) =
             (format!("/v1/accounts/{account}/{name}"), Period { from: self.from, to: self.to });
-        let RemoteStatement { mut csv, gaps, history_only } =
+        let RemoteStatement { mut csv, gaps, history_only, retired } =
             self.api.connect()?.statement(&route, period)?;
-        if history_only {
+        if let Some(names) = retired {
+            eprintln!(
+                "note: this is current but for {names} (retired and silent), whose lines end at the \
+                 last block stored"
+            );
+        } else if history_only {
             eprintln!("warning: {silent}, so this ends with the {end} last recorded");
         }
         warn_of(gaps, "what they changed is on the not_recorded lines");

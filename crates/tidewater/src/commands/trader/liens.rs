@@ -14,6 +14,10 @@ use super::{Labels, READ_WAIT, Signer, names, show};
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 
+/// The venue's bound on a ledger's height runs several ahead, even on a sound link. At a slow pace, a
+/// command's deadline would leave a home release fewer than that.
+const ARRIVAL_HEIGHTS_MIN: u64 = 10;
+
 /// Lock collateral on its own ledger, to be given credit for it at the venue
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tidewater lock SALT 5000 --life 3days")]
@@ -105,7 +109,7 @@ pub struct Release {
     /// Ask on the lien's own ledger. The venue then judges it when the request arrives
     #[arg(long, conflicts_with_all = ["preview", "all"])]
     at_home: bool,
-    /// With --at-home: how long the request may take to arrive [default: the command's deadline]
+    /// With --at-home: how long the request may take to arrive [default: the command's deadline, or ten paces if that is longer]
     #[arg(long, value_name = "DURATION", requires = "at_home")]
     within: Option<Span>,
     /// Refuse the release if more than this would be seized first [default: no limit]
@@ -127,6 +131,8 @@ impl Release {
             return preview(&trader, action, output).await;
         }
         if self.at_home {
+            let slow = trader.client().deployment().protocol.span_of(ARRIVAL_HEIGHTS_MIN);
+            let within = within.or((slow > client::Options::default().deadline).then_some(slow));
             trader.release_at_home(lien, amount, seize_max, within).await?;
             let text = match find(&trader, lien).await {
                 (true, _) => "Asked. `tidewater collateral` shows what comes back.".to_owned(),

@@ -162,7 +162,7 @@ pub fn whereabouts(all: &Whereabouts, labels: &Labels, liens_max: usize) -> Stri
     let sections = Vec::from_iter([totals, liens, cut, payouts, keepers].into_iter().flatten());
     if !sections.is_empty() {
         sections.join("\n\n")
-    } else if all.ledgers.iter().all(|it| it.error.is_none()) {
+    } else if all.ledgers.iter().all(|it| it.at.is_some()) {
         "No funds or liens were found.".to_owned()
     } else {
         "The ledgers that answered have no funds or liens of this account's.".to_owned()

@@ -343,25 +343,39 @@ async fn nor_is_one_from_a_venue_that_does_not_say_its_version() {
     becomes((Some(4), true), is_in_doubt).await;
 }
 
-/// An open bug: `journal/bugs/slow-retired-ledger-passed-over.md`.
 #[tokio::test]
-#[should_panic(expected = "the ledger was taken to be switched off")]
-async fn a_client_with_no_way_to_the_replicas_misses_a_retired_ledger_that_stalls() {
+async fn a_relay_with_no_way_to_the_replicas_carries_for_a_retired_ledger() {
     let rig = Rig::start().await;
     start_gateway(&rig).await;
+    let ann = rig.margined("ann", 10).await.0;
+    rig.cluster.kill(RELAY);
     rig.operate(VENUE, Operation::RetireLedger { ledger: SALTMARSH }).await.unwrap();
-    let gateway = rig.cluster.gateway(0).unwrap().stream.parse().ok();
-    let options = Options { gateway, ..Options::default() };
-    let client = Client::with_options(Host::real(), without_addresses(&rig), options);
+    std::fs::write(rig.shell.path().join("far.toml"), without_addresses(&rig).to_toml()).unwrap();
+    let gateway = rig.cluster.gateway(0).unwrap().stream;
+    let once = format!("relay --once --deployment far.toml --gateway {gateway}");
+    let returned = async || {
+        rig.shell.run(&once).await;
+        ann.free(SALT).await.unwrap()
+    };
+    becomes(false, async || rig.link().await.bound.unwrap().fresh).await;
+    becomes(Amount::whole(10), returned).await;
+}
+
+#[tokio::test]
+async fn a_client_with_no_way_to_the_replicas_never_revokes_past_a_retired_ledger_that_stalls() {
+    let rig = Rig::start().await;
+    let (shell, keeper) = (&rig.shell, SecretKey::from_phrase("keeper").public());
+    start_gateway(&rig).await;
+    for command in ["keys new", "faucet SALT 50", &format!("keeper approve {keeper} SALT=5")] {
+        shell.text(command).await;
+    }
+    rig.operate(VENUE, Operation::RetireLedger { ledger: SALTMARSH }).await.unwrap();
+    std::fs::write(shell.path().join("far.toml"), without_addresses(&rig).to_toml()).unwrap();
+    let gateway = rig.cluster.gateway(0).unwrap().stream;
+    let revoke = format!("keeper revoke --deployment far.toml --gateway {gateway}");
     (0..5)
         .for_each(|seat| rig.cluster.pause(cluster::Process::Replica(SALTMARSH, ReplicaId(seat))));
-    // On a busy machine the venue may be too slow as well, and the ledger then has an error.
-    let mut error = Some(String::new());
-    let give_up = tokio::time::Instant::now() + PATIENCE;
-    while error.is_some() && tokio::time::Instant::now() < give_up {
-        let within = std::time::Duration::from_secs(3);
-        error = client::whereabouts(&client, Key::FUND, within).await.ledgers.remove(1).error;
-    }
-    drop(rig);
-    assert!(error.is_some(), "the ledger was taken to be switched off");
+    // Until it seems to be switched off, it is missed as any other ledger is.
+    let complaint = async || shell.fails(&revoke, 1, "unreachable").await;
+    becomes(true, async || complaint().await.contains("any keeper there stays approved")).await;
 }

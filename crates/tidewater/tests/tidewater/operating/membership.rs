@@ -367,6 +367,49 @@ async fn a_retired_ledger_is_passed_over_when_it_is_off_and_not_when_it_is_slow(
     }
 }
 
+#[tokio::test]
+async fn whatever_goes_on_without_a_retired_ledger_says_so() {
+    let rig = Rig::with(|plan| plan.collateral_ledgers = 2).await;
+    let (shell, ferrow) = (&rig.shell, LedgerId(2));
+    let (web, keeper) = (start_gateway(&rig).await, SecretKey::from_phrase("keeper").public());
+    for command in ["keys new", "faucet SALT 50", &format!("keeper approve {keeper} SALT=5")] {
+        shell.text(command).await;
+    }
+    rig.operate(VENUE, Operation::RetireLedger { ledger: ferrow }).await.unwrap();
+    let says = async |command: &str, status, words: &str| {
+        let ending = async || {
+            let output = shell.run(command).await;
+            (output.status.code(), String::from_utf8_lossy(&output.stderr).contains(words))
+        };
+        becomes((Some(status), true), ending).await
+    };
+
+    // The venue still hears it, so it is only out of this client's reach.
+    let mut far = Deployment::clone(rig.site().deployment());
+    far.ledgers[2].replicas.iter_mut().for_each(|it| it.client_address = "127.0.0.1:1".into());
+    fs::write(shell.path().join("far.toml"), far.to_toml()).unwrap();
+    says("collateral --deployment far.toml", 1, "this is incomplete: ferrow").await;
+
+    rig.cluster.kill_all((0..5).map(|seat| replica(ferrow, seat)));
+    for command in ["collateral", "extend --all --life 1day", "relay --once"] {
+        says(command, 0, "this leaves out ferrow").await;
+    }
+    says("keeper revoke", 1, "any keeper there stays approved").await;
+
+    let statement = format!("statement --collateral --api http://{}", web.address);
+    says(&statement, 0, "current but for ferrow").await;
+    let route = format!("/v1/accounts/{}/collateral-statement", Key::FUND);
+    let is_prompt = async || {
+        let began = std::time::Instant::now();
+        reach(&web, &route).await == (200, true) && began.elapsed().as_secs() < 3
+    };
+    becomes(true, is_prompt).await;
+
+    // A ledger that is not retired is never excused with it.
+    rig.cluster.kill_all((0..5).map(|seat| replica(SALTMARSH, seat)));
+    says(&statement, 0, "a ledger did not answer").await;
+}
+
 /// An open bug: `journal/bugs/history-misses-a-gone-ledgers-end.md`.
 #[tokio::test]
 #[should_panic(expected = "the history passes as whole")]

@@ -91,6 +91,38 @@ async fn a_top_up_between_the_halves_of_a_repair_is_on_its_way_to_the_venue() {
 }
 
 #[tokio::test]
+async fn a_half_is_refused_once_the_other_end_has_used_up_its_epoch() {
+    let rig = Rig::with(|plan| plan.collateral_ledgers = 2).await;
+    let shell = &rig.shell;
+    rig.margined("ann", 10).await;
+    let (own, its) = (new_cards(&rig, VENUE).await, new_cards(&rig, SALTMARSH).await);
+    let ferrows = new_cards(&rig, LedgerId(2)).await;
+    shell.text(&format!("operator plan-repair saltmarsh {own}{its}--out saltmarsh")).await;
+    shell.text(&format!("operator plan-repair ferrow {own}{ferrows}--out ferrow")).await;
+    // As it was planned while the venue ran version 2.
+    run(shell, "sed -i 's/\"epoch\": *100/\"epoch\": 1/' saltmarsh/*.json", &[]).await;
+    let old = "repair-link saltmarsh/saltmarsh.json";
+    shell.text(&propose(&rig, SALTMARSH, old)).await;
+    fs::rename(shell.path().join("change.json"), shell.path().join("early.json")).unwrap();
+    for key in ["bob.key", "cyd.key"] {
+        shell.text(&format!("operator sign early.json --key {key}")).await;
+    }
+
+    // This rotates the link with saltmarsh, which does not hear of it.
+    rig.cluster.kill(RELAY);
+    change(&rig, VENUE, "repair-link ferrow/tidewater.json").await;
+    for command in ["operator submit early.json", &propose(&rig, SALTMARSH, old)] {
+        let refusal = shell.fails(command, 2, "invalid").await;
+        assert!(refusal.contains("tidewater has used epoch 1"), "{refusal}");
+    }
+    rig.cluster.start(RELAY).unwrap();
+    let peer_epoch =
+        async || rig.ledger(SALTMARSH).overview().await.unwrap().value.links[0].peer_epoch;
+    becomes(1, peer_epoch).await;
+    becomes(true, async || rig.link().await.bound.unwrap().fresh).await;
+}
+
+#[tokio::test]
 async fn a_repair_does_not_use_up_the_epoch_of_another_whose_first_half_has_run() {
     let rig = Rig::with(|plan| plan.collateral_ledgers = 2).await;
     let shell = &rig.shell;

@@ -138,6 +138,14 @@ impl Revoke {
     async fn kept(&self, owner: &Trader) -> Outcome<(Vec<AssetId>, Vec<Reading>)> {
         let Some(name) = &self.asset else {
             let mut all = client::whereabouts(owner.client(), owner.key(), READ_WAIT).await;
+            // No silence shows that a ledger is off for good, and an approval outlasts a restart.
+            for home in all.ledgers.iter_mut().filter(|it| it.is_left_out()) {
+                home.error = Some(format!(
+                    "{} is retired and was not reached, so any keeper there stays approved; if it is \
+                     switched off for good, name each asset to revoke",
+                    home.name
+                ));
+            }
             return Ok((all.keepers.iter().map(|it| it.asset).collect(), all.ledgers.split_off(1)));
         };
         let asset = names::held_asset(owner.client(), name).await?;
