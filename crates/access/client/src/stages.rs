@@ -63,18 +63,21 @@ impl Client {
     /// Whether `home` is retired, and neither the `venue` nor this client hears from it. It may only
     /// be cut off, so whoever goes on without it must say so.
     pub async fn seems_gone(&self, home: LedgerId, venue: &LedgerView) -> bool {
-        let is_heard = link_to(venue, home).and_then(|it| it.bound).is_some_and(|it| it.fresh);
-        venue.has_retired(home)
-            && !is_heard
+        is_retired_and_unheard(venue, home)
             && self.direct().ledgers()[home.index()].is_switched_off().await
     }
 }
 
-/// A reading for each ledger that is not in the file. It is an error unless the ledger is retired.
+fn is_retired_and_unheard(venue: &LedgerView, home: LedgerId) -> bool {
+    link_to(venue, home).is_some_and(|it| it.retired && !it.bound.is_some_and(|it| it.fresh))
+}
+
+/// A reading for each ledger that is not in the file. It is an error unless the ledger is retired, and
+/// the venue no longer hears from it.
 pub(crate) fn not_in_file(deployment: &Deployment, venue: Option<&LedgerView>) -> Vec<Reading> {
     let Some(venue) = venue else { return vec![] };
     let reading = |ListedLedger { id, name, .. }| {
-        let error = (!venue.has_retired(id)).then(|| {
+        let error = (!is_retired_and_unheard(venue, id)).then(|| {
             format!(
                 "{name} was added after this deployment file was written; run `tidewater operator \
                  refresh`, and restart whatever uses the file"

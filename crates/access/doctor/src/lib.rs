@@ -216,6 +216,11 @@ impl Facts {
     }
 }
 
+/// The least that a ledger's clock is from `now`. When it is idle, its `last` block is up to a `pace` old.
+fn clock_error(last: Stamp, pace: Span, now: Stamp) -> Span {
+    now.since(last.after(pace)).max(last.since(now))
+}
+
 impl LedgerFacts {
     /// All its links but those that have signed nothing since a restore.
     pub fn signing_links(&self) -> impl Iterator<Item = &LinkView> {
@@ -253,7 +258,7 @@ impl LedgerFacts {
                 .collect(),
             clock_error: overview
                 .as_ref()
-                .map(|(it, now)| now.since(it.at.stamp).max(it.at.stamp.since(*now))),
+                .map(|(it, now)| clock_error(it.at.stamp, it.value.protocol.pace, *now)),
             statement: None,
             view: overview.map(|(overview, _)| overview.value),
             assets: supply.map(|supply| supply.value.into_iter().map(|it| it.asset).collect()),

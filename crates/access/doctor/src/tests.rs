@@ -274,6 +274,13 @@ fn a_gone_ledgers_link_is_named_while_it_keeps_a_restored_venue_paused() {
 }
 
 #[test]
+fn the_wait_for_a_slow_ledgers_next_block_is_no_clock_error() {
+    let at = |seconds| Stamp(0).after(Span::seconds(seconds));
+    let errors = [96, 100, 109, 114].map(|now| clock_error(at(100), Span::seconds(10), at(now)));
+    assert_eq!(errors, [4, 0, 0, 4].map(Span::seconds));
+}
+
+#[test]
 fn a_link_that_is_silent_after_a_restore_needs_no_key() {
     let mut venue = healthy().ledgers.remove(0);
     assert_eq!(venue.signing_links().count(), 1);

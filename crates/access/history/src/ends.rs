@@ -26,11 +26,24 @@ impl History {
 
     /// When it was [noted](crate::Writer::store_end) that `ledger` had stopped at the `proven` height.
     pub fn ended_by(&self, ledger: LedgerId, proven: Height) -> Result<Option<Stamp>, Error> {
-        let list = List::whole(Subject::Ends(ledger));
-        let Some(row) = self.read(|database| self.newest_row(database, list))? else {
-            return Ok(None);
+        Ok(self.noted_end(ledger)?.filter(|(height, _)| *height == proven).map(|(_, end)| end))
+    }
+
+    /// When it was noted that `ledger` had stopped, if the history is still short of that. A venue that
+    /// is restored forgets its last proofs, and the note does not.
+    pub fn short_of_noted_end(&self, ledger: LedgerId) -> Result<Option<Stamp>, Error> {
+        let stored = self.progress(ledger);
+        // A later block shows that the ledger ran again, perhaps from a backup of a lower height.
+        let is_short = |&(proven, end): &(Height, Stamp)| {
+            stored.stamp <= end && stored.height.is_none_or(|it| it.until(proven) > 1)
         };
-        Ok((decode::<Height>(&row.body)? == proven).then_some(row.label.stamp))
+        Ok(self.noted_end(ledger)?.filter(is_short).map(|(_, end)| end))
+    }
+
+    fn noted_end(&self, ledger: LedgerId) -> Result<Option<(Height, Stamp)>, Error> {
+        let list = List::whole(Subject::Ends(ledger));
+        let row = self.read(|database| self.newest_row(database, list))?;
+        row.map(|row| Ok((decode(&row.body)?, row.label.stamp))).transpose()
     }
 
     /// Says that `ledger` had blocks after the last one stored, and by when they ended. This holds until

@@ -93,11 +93,10 @@ async fn leave_out_unreachable(client: &Client, homes: &mut Vec<LedgerId>) {
     for ListedLedger { id, name, stage } in list_ledgers(client.deployment(), &venue.value, None) {
         let is_retired = venue.value.has_retired(id);
         match stage {
-            LedgerStage::NotInFile if !is_retired => print_aside(format_args!(
+            LedgerStage::NotInFile => print_aside(format_args!(
                 "warning: nothing is carried for {name}, which this deployment file lacks; run \
                  `tidewater operator refresh`"
             )),
-            LedgerStage::NotInFile => {}
             _ if is_retired
                 && !answers_through_gateway(&client.ledgers()[id.index()]).await
                 && client.seems_gone(id, &venue.value).await =>

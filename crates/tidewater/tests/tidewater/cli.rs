@@ -20,21 +20,6 @@ async fn the_demo_tells_the_whole_story() {
 }
 
 #[tokio::test]
-async fn a_home_release_has_time_to_arrive_at_a_slow_pace() {
-    let slow =
-        |it: &mut Protocol| (it.pace, it.stale_after) = (Span::seconds(5), Span::seconds(40));
-    let rig = Rig::with(|plan| slow(&mut plan.protocol)).await;
-    let (ann, lien) = rig.margined("ann", 1_000).await;
-    cluster::keys::write(&rig.shell.path().join("ann.key"), &SecretKey::from_phrase("ann"))
-        .unwrap();
-    let has_come_back = async || {
-        rig.shell.run(&format!("release {lien} 1 --at-home --key ann.key")).await;
-        ann.free(SALT).await.unwrap() > Amount::ZERO
-    };
-    becomes(true, has_come_back).await;
-}
-
-#[tokio::test]
 async fn every_command_has_an_example_a_completion_and_a_place_in_the_manual() {
     let shell = Shell::new();
     let (help, completions) = (shell.text("--help").await, shell.text("completions bash").await);

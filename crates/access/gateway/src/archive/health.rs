@@ -95,7 +95,7 @@ impl Keeper {
                     let proven = link.bound.map_or(Height(0), |it| it.proven);
                     let has_stopped = last_proven.insert(ledger, proven) == Some(proven);
                     let end = match self.history.is_short_of(link, at.stamp) {
-                        false => None,
+                        false => self.noted_end(ledger).await,
                         true if has_stopped => Some(self.end_of(ledger, proven, at.stamp).await),
                         true => Some(Stamp(u64::MAX)),
                     };
@@ -105,6 +105,15 @@ impl Keeper {
             }
             sleep(LOOK_ENDS_EVERY).await;
         }
+    }
+
+    /// The end of a gap that was named earlier, and is still open.
+    async fn noted_end(&self, ledger: LedgerId) -> Option<Stamp> {
+        let find = move |writer: &mut Writer| writer.history().short_of_noted_end(ledger);
+        self.writer.run(find).await.unwrap_or_else(|error| {
+            tracing::error!(%ledger, %error, "the history cannot read when a ledger stopped");
+            None
+        })
     }
 
     /// When `ledger` was first found to have stopped at the `proven` height, which may be `now`.

@@ -18,6 +18,35 @@ pub(crate) struct Stray {
     pub stamp: Stamp,
 }
 
+/// An amendment that left nothing open. If the order was stopped, no event has the size that it asked for.
+struct LastAmendment {
+    asked: Asked,
+    /// What it traded at once.
+    filled: Size,
+}
+
+enum Asked {
+    Total(Size),
+    /// The size left. From version 2 on, the total cannot pass both this and what it was.
+    Left {
+        size: Size,
+        is_capped: bool,
+    },
+}
+
+impl LastAmendment {
+    /// Of an `order` whose fills have all been counted.
+    fn whole_size(&self, order: &OrderReport) -> Size {
+        match self.asked {
+            Asked::Total(total) => total,
+            Asked::Left { size, is_capped } => {
+                let total = order.filled - self.filled + size;
+                if is_capped { total.min(size.max(order.order.size)) } else { total }
+            }
+        }
+    }
+}
+
 pub(crate) struct Tracker<'a> {
     recent: &'a Recent,
     /// The orders that this batch has changed. Nothing else sees them until it commits.
@@ -53,6 +82,7 @@ impl<'a> Tracker<'a> {
             self.follow(account, order);
             immediate.extend((left == Size::ZERO).then_some((account, open.id)));
         }
+        let last_amendments = HashMap::from_iter(last_amendments(record));
         // In a whole record, an event with the order's terms follows its fill. A summary has none.
         let (mut strays, (block, stamp)) = (vec![], self.now);
         for event in &record.effects.events {
@@ -67,7 +97,7 @@ impl<'a> Tracker<'a> {
                     if self.touch(account, order.id).is_none() {
                         self.adopt(account, order, &mut strays);
                     }
-                    self.change(account, order, change);
+                    self.change(account, order, change, last_amendments.get(&order.id));
                 }
                 _ => {}
             }
@@ -119,12 +149,15 @@ impl<'a> Tracker<'a> {
         account: Key,
         OpenOrder { id, order: terms }: OpenOrder,
         change: OrderChange,
+        last_amendment: Option<&LastAmendment>,
     ) {
         let Some(order) = self.touch(account, id) else { return };
         let is_over = terms.size == Size::ZERO;
         let is_filled = matches!(change, OrderChange::Filled | OrderChange::Triggered);
         let size = match is_over && !is_filled {
-            true => order.order.size.max(order.filled),
+            true => (last_amendment.map(|it| it.whole_size(order)))
+                .filter(|size| *size > order.filled)
+                .unwrap_or(order.order.size.max(order.filled)),
             false => order.filled + terms.size,
         };
         if size != order.order.size {
@@ -151,6 +184,33 @@ impl<'a> Tracker<'a> {
 
 /// The orders that a block accepted: whose each is, as it was sent, and how much of it was left open.
 fn placements(record: &Record) -> impl Iterator<Item = (Key, OpenOrder, Size)> {
+    instructions(record).filter_map(|it| match it {
+        (
+            account,
+            &Instruction::Place { order },
+            &InstructionResult::Placed { order: id, open, .. },
+        ) => Some((account, OpenOrder { id, order }, open)),
+        _ => None,
+    })
+}
+
+fn last_amendments(record: &Record) -> impl Iterator<Item = (OrderId, LastAmendment)> {
+    let is_capped = record.block.version > Version::V1;
+    instructions(record).filter_map(move |(_, instruction, result)| {
+        let InstructionResult::Placed { order, filled, open: Size::ZERO, .. } = *result else {
+            return None;
+        };
+        let asked = match *instruction {
+            Instruction::Modify { total, .. } => Asked::Total(total?),
+            Instruction::Amend { size, .. } => Asked::Left { size, is_capped },
+            _ => return None,
+        };
+        Some((order, LastAmendment { asked, filled }))
+    })
+}
+
+/// The instructions that a block ran, each with its account and its result.
+fn instructions(record: &Record) -> impl Iterator<Item = (Key, &Instruction, &InstructionResult)> {
     let commands = record.block.commands.iter().zip(&record.effects.receipts);
     // A command that is sent again gets the receipt of the block that ran it.
     let batches = commands.filter(|(_, receipt)| receipt.block == record.number).filter_map(
@@ -161,12 +221,5 @@ fn placements(record: &Record) -> impl Iterator<Item = (Key, OpenOrder, Size)> {
             _ => None,
         },
     );
-    batches.flat_map(|(account, batch)| {
-        batch.filter_map(move |pair| match pair {
-            (&Instruction::Place { order }, &InstructionResult::Placed { order: id, open, .. }) => {
-                Some((account, OpenOrder { id, order }, open))
-            }
-            _ => None,
-        })
-    })
+    batches.flat_map(|(account, batch)| batch.map(move |(asked, result)| (account, asked, result)))
 }

@@ -58,6 +58,35 @@ fn an_order_is_followed_through_fills_an_amendment_and_restarts() {
 }
 
 #[test]
+fn an_amendment_that_is_stopped_still_gives_the_order_its_size() {
+    let (order, name) = (TestOrder::new(ADA, 5, 10), by_id(5));
+    let modify = |total| Instruction::Modify { order: name, price: None, total, trigger: None };
+    let amend = |size| Instruction::Amend { order: name, price: Price::whole(101), size };
+    for (asked, size) in [
+        (modify(Some(Size::whole(50))), 50),
+        (modify(Some(Size::whole(8))), 8),
+        (modify(None), 10),
+        (amend(Size::whole(50)), 50),
+        (amend(Size::whole(8)), 10),
+        (amend(Size::whole(3)), 7),
+    ] {
+        let (_folder, mut writer) = open();
+        let before =
+            order.rests().and(order.fills(4)).and(order.left(6, OrderChange::PartlyFilled));
+        let mut stopped = order.takes(2).and(order.left(0, OrderChange::MarginShort)).in_block(2);
+        let Record { block, effects, .. } = &mut stopped.1;
+        block.version = Version::CURRENT;
+        block.commands[0].command.action =
+            Action::Trade { account: None, instructions: vec![asked] };
+        let (filled, notional, open) = (Size::whole(2), usd("200"), Size::ZERO);
+        let results = vec![InstructionResult::Placed { order: OrderId(5), filled, notional, open }];
+        effects.receipts[0].outcome = Ok(Done::Traded { results });
+        writer.store(&[before.in_block(1), stopped]).unwrap();
+        assert_eq!(find(&writer, name), Some(whole(5, Cancelled, size, 6)), "{asked:?}");
+    }
+}
+
+#[test]
 fn an_order_that_never_waits_is_found_in_its_command_and_only_once() {
     let (_folder, mut writer) = open();
     let (all, some) = (TestOrder::new(ADA, 1, 3), TestOrder::new(ADA, 2, 3));

@@ -237,3 +237,18 @@ async fn callers_who_ask_together_where_collateral_is_share_two_answers() {
     assert!(answers.len() <= 2 && answers[0].liens.len() == 1);
     rig.finish().await;
 }
+
+#[tokio::test]
+async fn a_home_release_has_time_to_arrive_at_a_slow_pace() {
+    let slow =
+        |it: &mut wire::Protocol| (it.pace, it.stale_after) = (Span::seconds(5), Span::seconds(40));
+    let rig = Rig::with(|plan| slow(&mut plan.protocol)).await;
+    let (ann, lien) = rig.margined("ann", 1_000).await;
+    cluster::keys::write(&rig.shell.path().join("ann.key"), &SecretKey::from_phrase("ann"))
+        .unwrap();
+    let has_come_back = async || {
+        rig.shell.run(&format!("release {lien} 1 --at-home --key ann.key")).await;
+        ann.free(SALT).await.unwrap() > Amount::ZERO
+    };
+    becomes(true, has_come_back).await;
+}

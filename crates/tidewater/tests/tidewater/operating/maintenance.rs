@@ -130,6 +130,20 @@ async fn the_leader_is_replaced_by_a_machine_with_a_new_address_and_keys() {
     run(&own, section.next(), &there).await;
     assert_eq!(generation(), 1);
 
+    // A file that leads to no running replica does not let a restore join them.
+    let mut lost = Deployment::clone(rig.site().deployment());
+    lost.ledgers[1].replicas.iter_mut().for_each(|it| it.client_address = "127.0.0.1:1".into());
+    fs::write(shell.path().join("lost.toml"), lost.to_toml()).unwrap();
+    let running = text(&rig.site().data(replica(SALTMARSH, (seat + 1) % 5)));
+    shell.text(&format!("operator backup --ledger saltmarsh --data {running} --out copy")).await;
+    let is_refused = async || {
+        _ = fs::remove_dir_all(shell.path().join("other"));
+        let restore =
+            "operator restore copy --ledger saltmarsh --data other --deployment lost.toml";
+        String::from_utf8_lossy(&shell.run(restore).await.stderr).contains("still_running")
+    };
+    becomes(true, is_refused).await;
+
     // With two more gone, nothing commits or is signed without the newcomer.
     rig.cluster.kill_all([1, 2].map(|after| replica(SALTMARSH, (seat + after) % 5)));
     backlog.lands(&rig).await;

@@ -134,6 +134,12 @@ async fn a_ledger_joins_backs_a_position_and_is_retired_with_no_replica_restarte
     becomes("895.641025".parse().unwrap(), || free_moss(&ann)).await;
     let account = ann.account().await.unwrap();
     assert_eq!((account.positions, account.margin.credit), (vec![], Usd::ZERO));
+    // It still runs, so a client whose file lacks it must not pass over it.
+    let error = async || client::whereabouts(&rig.client, ann.key(), PATIENCE).await.ledgers.pop();
+    becomes(true, async || {
+        error().await.is_some_and(|it| it.name == "mossgate" && it.error.is_some())
+    })
+    .await;
     becomes(vec!["retirement_unfinished".to_owned()], || findings(shell, "")).await;
     let list = format!(
         "{PROPOSE} --ledger tidewater list-asset FERN --home mossgate --issuer {}",
@@ -295,6 +301,7 @@ async fn a_history_has_a_gap_at_a_retired_ledgers_end_only_if_the_venue_has_proo
         becomes(true, async || status().await["through"].as_u64() >= Some(newest.number)).await;
         newest
     };
+    back_up(&rig, VENUE).await;
     store_newest().await;
     rig.cluster.stop([GATEWAY]).await;
     let (folder, early) = (rig.site().data(GATEWAY), rig.shell.path().join("early"));
@@ -332,6 +339,12 @@ async fn a_history_has_a_gap_at_a_retired_ledgers_end_only_if_the_venue_has_proo
     let after_the_end = now().await;
     restart().await;
     becomes([1, 0], || gaps(after_the_end)).await;
+
+    // The restored venue has proof of no more than the history holds.
+    destroy_disks(&rig, VENUE);
+    restore_and_start(&rig, VENUE).await;
+    restart().await;
+    assert_eq!(status().await["gaps"].as_array().unwrap().len(), 1);
 }
 
 #[tokio::test]
