@@ -42,9 +42,9 @@ impl Ledger {
     /// The encoded state, with all that was acknowledged before this call. It rests on the word of
     /// one replica, which is a follower if any will give it. A gateway serves none.
     pub async fn state(&self) -> Result<Vec<u8>> {
-        let (present, mut replicas) =
-            tokio::join!(self.overview(), self.current_statuses(STATUS_TIME_MAX));
-        let (present, mut cause) = (present?.at, String::new());
+        // This comes first, since it finds replicas that have moved, however long that takes.
+        let (present, mut cause) = (self.overview().await?.at, String::new());
+        let mut replicas = self.current_statuses(STATUS_TIME_MAX).await;
         replicas.sort_by_key(|(_, status)| {
             let role = status.as_ref().ok().map(|it| it.role);
             (role != Some(Role::Follower), role != Some(Role::Leader))

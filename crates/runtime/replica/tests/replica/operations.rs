@@ -313,6 +313,17 @@ async fn a_ledger_whose_replicas_have_all_moved_is_not_taken_to_be_switched_off(
     assert!(is_off(&home, "second").await);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_ledger_whose_replicas_have_all_moved_gives_its_state_at_the_first_try() {
+    let mut home = Group::home().await;
+    let _venue = Group::start(&home.world, VENUE, Options::default()).await;
+    for seat in 0..KEYS {
+        replace(&mut home, seat).await;
+    }
+    let latecomer = Client::new(home.world.machine("latecomer").start(), deployment(1));
+    assert!(!latecomer.ledger(HOME).unwrap().state().await.unwrap().is_empty());
+}
+
 /// Has the set of `keys` for `HOME` tell the `venue` that a stranger holds the seat `place`.
 async fn announce_a_stranger(venue: &Group, place: usize, keys: &str) {
     let deployment = deployment(1);
