@@ -92,7 +92,7 @@ impl HeightBound {
             && let Some(echo) = checkpoint.echo.filter(|_| doubt.ends_with(checkpoint))
         {
             let pairs = [(height, old), (checkpoint.height, Echo { term: 0, ..echo })];
-            let highest = pairs.into_iter().max_by_key(|pair| run_on(*pair, now, protocol));
+            let highest = pairs.into_iter().max_by_key(|pair| unrounded(*pair, now, protocol));
             self.pair = highest.map_or(self.pair, |(height, echo)| Pair::Measured(height, echo));
         }
     }
@@ -151,9 +151,18 @@ impl HeightBound {
 
 /// The upper bound that a pair gives at `now`, if no time has gone uncounted.
 fn run_on((height, echo): (Height, Echo), now: &BlockInfo, protocol: &Protocol) -> Height {
-    let elapsed = u128::from(now.stamp.since(echo.stamp).0) * (1_000 + DRIFT_PER_MILLE);
-    let raises = elapsed.div_ceil(u128::from(protocol.pace.0) * 1_000);
+    let raises = peers_time(echo, now).div_ceil(u128::from(protocol.pace.0) * 1_000);
     height.plus(HEIGHTS_AHEAD).plus(raises.try_into().unwrap_or(u64::MAX))
+}
+
+/// Orders pairs by their bounds at every later time too, which whole heights would not.
+fn unrounded((height, echo): (Height, Echo), now: &BlockInfo, protocol: &Protocol) -> u128 {
+    u128::from(height.0) * u128::from(protocol.pace.0) * 1_000 + peers_time(echo, now)
+}
+
+/// The most that the peer's clock can have run since `echo`, in nanoseconds.
+fn peers_time(echo: Echo, now: &BlockInfo) -> u128 {
+    u128::from(now.stamp.since(echo.stamp).0) * (1_000 + DRIFT_PER_MILLE)
 }
 
 /// Only within one term do stamps follow a single steady clock, so only there is an age exact.

@@ -163,6 +163,23 @@ fn wall_clocks_give_only_an_estimate_of_an_outage_and_for_half_a_window_of_runni
 }
 
 #[test]
+fn a_late_echo_that_ends_a_doubt_never_lowers_the_bound_even_by_rounding() {
+    let (mut venue, mut home) = pair();
+    round_trip(&mut venue, &mut home);
+    resume(&mut venue, Span::millis(30), Downtime::Estimated);
+    venue.relay_to(&mut home);
+    home.say(VENUE, notes(0..1));
+    resume(&mut venue, Span::millis(30), Downtime::Measured);
+    let mut without_echo = venue.clone();
+    home.relay_to(&mut venue);
+    assert!(!is_past_every_expiry(bound(&venue)) && !bound(&venue).fresh);
+    for _ in 0..20 {
+        let estimate = idle(&mut without_echo, Span::millis(10)).upper.map(Height::estimate);
+        assert_eq!(idle(&mut venue, Span::millis(10)).upper, estimate);
+    }
+}
+
+#[test]
 fn an_upgrade_takes_the_wall_clocks_at_their_word_unless_they_went_back() {
     for (downtime, is_distrusted) in [(Downtime::Estimated, false), (Downtime::Unknown, true)] {
         let (mut venue, mut home) = pair();
