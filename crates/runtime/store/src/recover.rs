@@ -119,8 +119,10 @@ impl Found {
             Some(_) if !self.replay.holds_witnessed => Condition::InDoubt(Doubt::OldDisk),
             Some(testimony) => Condition::Sound { floor: testimony.floor },
         };
-        let (torn_write, was_idle) = (self.replay.ends_in_torn_write(), self.replay.ends_at_start);
-        Recovery { condition, damage, torn_write, was_idle }
+        // A start's first write names the snapshot that it found, so another shows later work.
+        let snapshot = self.snapshot.as_ref().map(|snapshot| snapshot.header.last);
+        let was_idle = self.replay.ends_at_start && self.replay.state.snapshot == snapshot;
+        Recovery { condition, damage, torn_write: self.replay.ends_in_torn_write(), was_idle }
     }
 
     fn damage(&self) -> Option<String> {

@@ -65,7 +65,30 @@ async fn a_log_shows_whether_its_last_start_wrote_anything() {
     assert!(!seems_proved(&[3]).await && !seems_proved(&[3, 0, 1]).await);
 }
 
-/// A known issue: what is left is the same as a backup that was taken before the idle start.
+#[tokio::test(start_paused = true)]
+async fn a_later_snapshot_shows_that_a_backup_has_lost_all_since_an_idle_start() {
+    let machine = used_machine().await;
+    open(&machine).await.0.close().await.unwrap();
+    let is_log = |path: &PathBuf| path.to_string_lossy().contains("log-");
+    let log_then = machine.disk_image().into_iter().filter(|(path, _)| is_log(path));
+
+    let (store, _) = open(&machine).await;
+    append_each(&store, entries(1, 18..22)).await;
+    save_snapshot(&store, id(1, 19), b"later").await.unwrap();
+    store.close().await.unwrap();
+    open(&machine).await.0.close().await.unwrap();
+    let whole = machine.disk_image();
+    let rest = whole.clone().into_iter().filter(|(path, _)| !is_log(path));
+
+    for (backup, is_whole) in [(whole, true), (rest.chain(log_then).collect(), false)] {
+        let elsewhere = crate::rig::machine(2);
+        elsewhere.restore_disk(&backup);
+        let (_, recovery) = open(&elsewhere).await;
+        assert_eq!((recovery.damage, recovery.was_idle), (None, is_whole));
+    }
+}
+
+/// A known issue: with no later snapshot, what is left is the same as a backup from before the idle start.
 #[tokio::test]
 #[should_panic(expected = "the loss does not show")]
 async fn a_backup_that_has_lost_all_since_an_idle_start_does_not_seem_whole() {
