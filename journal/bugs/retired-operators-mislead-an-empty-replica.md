@@ -15,4 +15,10 @@ from whom the replacement follows. So one true replica is enough.
 
 **What failed on the way.** Comparing the peers' lists of replacements was dropped on paper, since the liar can answer for the seats that it has made up.
 
+Requiring answers from two replicas in the file was built and run. It ends this bug, and breaks the promise that an empty replica rejoins by itself:
+`an_empty_replica_that_knows_one_signer_rejoins_though_no_linked_ledger_answers` fails. The replica hears the same in both tests, so no rule passes both. That wait needs only
+ordinary faults, while this bug needs a replica that lies, which the [guarantees](../../docs/guarantees.md#what-everything-assumes) rule out, and three stolen keys. So the change was not kept.
+
+A linked ledger cannot decide it either. It does not know this ledger's operators, and having no notice of a replacement does not show that there was none.
+
 **Test.** `one_true_replica_keeps_retired_operators_from_misleading_an_empty_one`, in the replica crate. `retired_operators_mislead_no_empty_replica_that_reaches_only_a_liar` is expected to fail.

@@ -20,7 +20,7 @@ use crate::node::Node;
 use crate::raft::{Ballot, Raft, Types};
 use crate::reports::PeerState;
 use crate::skip::has_skipped;
-use crate::watchdog::Health;
+use crate::watchdog::{Health, ask_all};
 use crate::{Member, Note, Position, Seat, election, folder, leader, reads, shortcut, transfer};
 use crate::{lineage, rejoin};
 
@@ -120,6 +120,10 @@ impl Service {
                 self.node.peers.tell(caller.seat, Traffic::Control, Request::Echo);
                 Some(Response::Health(Health::read(&self.node, &self.store)))
             }
+            (Request::Reach, Some(_)) => {
+                let answers = ask_all(&self.node, self.node.peers.seats()).await;
+                Some(Response::Reach(answers.len() as u8))
+            }
             (Request::Probe(bytes), _) => Some(Response::Piece(bytes)),
             (Request::Note(_) | Request::Cut { .. } | Request::Pulse { .. }, _)
             | (Request::Hello(_) | Request::Echo | Request::Health, _)
@@ -142,7 +146,8 @@ impl Service {
                     .flatten()
             }
             (Request::Floor, Some(raft)) => {
-                timeout(rejoin::PATIENCE, self.commit_floor(raft, caller)).await.ok().flatten()
+                let patience = rejoin::PATIENCE + self.node.detector.sync_time.allowance();
+                timeout(patience, self.commit_floor(raft, caller)).await.ok().flatten()
             }
             (Request::ReadIndex, Some(raft)) => reads::confirm(raft).await.map(Response::ReadIndex),
         };

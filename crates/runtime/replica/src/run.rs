@@ -138,7 +138,6 @@ async fn start<R: Rules>(
         metrics,
     });
 
-    show_vitals(&node, backlog, callers.clone());
     tasks.spawn(node.anchor.keep(node.protocol()));
     tasks.spawn(rechecks.clone().keep());
     let reads = serve::start_reads(&node, reader.clone(), to_feeds.clone(), tasks);
@@ -153,6 +152,7 @@ async fn start<R: Rules>(
         notices: Default::default(),
         node: node.clone(),
     };
+    show_vitals(&services, backlog);
     tasks.spawn_on(serve::listen(clients, Arc::new(services)), &serving);
     tasks.spawn_on(serve::run_feeds(node.clone(), reads, archive.clone(), for_feeds), &serving);
     tasks.spawn(routes.deliver(node.clone(), notes));
@@ -167,15 +167,14 @@ async fn start<R: Rules>(
     Ok((node, archive))
 }
 
-/// Shows replication's watchdog how execution goes, and who is calling.
-fn show_vitals(
-    node: &Node,
-    backlog: impl Fn() -> u8 + Send + Sync + 'static,
-    callers: Arc<Callers>,
-) {
+/// Shows replication's watchdog how execution and signing go, and who is calling.
+fn show_vitals(services: &Services, backlog: impl Fn() -> u8 + Send + Sync + 'static) {
+    let (node, callers, finals) =
+        (&services.node, services.callers.clone(), services.finals.clone());
     let (head, clock) = (node.head.clone(), node.host.clock.clone());
     node.consensus.watch_over(Duration::from_micros(node.protocol().pace.0), move || Vitals {
         executed: head.borrow().as_ref().map_or(0, |head| head.position.index),
+        certified: sign::certified_block(&finals),
         backlog_percent: backlog(),
         has_commands: callers.commands.is_recent(clock.boot_micros()),
         has_relay_calls: callers.relays.is_recent(clock.boot_micros()),

@@ -120,6 +120,8 @@ pub(crate) enum Request {
     Probe(Bytes),
     /// For a [`Response::Checksum`] of the entries that end here.
     Checksum(Position),
+    /// For a [`Response::Reach`], once the receiver has called its own peers.
+    Reach,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -148,6 +150,8 @@ pub(crate) enum Response {
     Piece(Bytes),
     Health(Health),
     Checksum(u32),
+    /// How many of its peers answered.
+    Reach(u8),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -21,6 +21,8 @@ use crate::{Position, Seat, folder};
 pub struct Vitals {
     /// The index of the last entry that has been executed.
     pub executed: u64,
+    /// The last block for which it has a certificate on every link.
+    pub certified: u64,
     /// How much of the room for committed blocks is taken. At 100, execution waits.
     pub backlog_percent: u8,
     /// Whether a command has arrived within the last second. Only a leader can take one.
@@ -76,6 +78,18 @@ pub(crate) async fn ask_all(node: &Node, seats: impl Iterator<Item = Seat>) -> V
         let call = node.peers.call(seat, Traffic::Control, Request::Health);
         match timeout(node.config.tuning.silence, call).await {
             Ok(Ok(Response::Health(health))) => Some((seat, health)),
+            _ => None,
+        }
+    });
+    join_all(asked).await.into_iter().flatten().collect()
+}
+
+/// Those of `answered` that reach more peers than that themselves.
+pub(super) async fn better_placed(node: &Node, answered: &[(Seat, Health)]) -> Vec<Seat> {
+    let asked = answered.iter().map(|&(seat, _)| async move {
+        let call = node.peers.call(seat, Traffic::Control, Request::Reach);
+        match timeout(2 * node.config.tuning.silence, call).await {
+            Ok(Ok(Response::Reach(peers))) if usize::from(peers) > answered.len() => Some(seat),
             _ => None,
         }
     });

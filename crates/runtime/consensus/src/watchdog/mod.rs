@@ -114,9 +114,12 @@ async fn watch(
         let now = Own::read(node, term, probes);
         let seeks_clients = began.elapsed() >= MISSED_TERM_MIN
             && (number % MISSED_ONE_IN == 0 || streaks.iter().any(|it| it.0 == Symptom::Missed));
-        let mut round = Round { before, now: now.clone(), followers: vec![], seeks_clients };
+        let mut round = Round { before, now: now.clone(), seeks_clients, ..Round::default() };
         if round.is_suspect() {
             round.followers = ask_all(node, node.peers.seats()).await;
+        }
+        if round.may_be_cut_off() {
+            round.better_placed = health::better_placed(node, &round.followers).await;
         }
         let extend = |symptom| match streaks.iter().find(|it| it.0 == symptom) {
             Some(&(_, since, rounds)) => (symptom, since, rounds + 1),
@@ -144,7 +147,7 @@ fn patience(node: &Node, symptom: Symptom, factor: u32) -> Duration {
         Symptom::Undelivered => usual.max(node.detector.first_answer_time()) * factor,
         // Either may wait for a connection to be dialled afresh, and a floor for a few syncs too.
         Symptom::NoFloor | Symptom::Narrow => (usual + node.detector.first_answer_time()) * factor,
-        Symptom::NoBlocks => usual + node.signs.pace().unwrap_or_default(),
+        Symptom::NoBlocks | Symptom::CutOff => usual + node.signs.pace().unwrap_or_default(),
         Symptom::Missed => usual.max(MISSED_PATIENCE),
         _ => usual,
     }

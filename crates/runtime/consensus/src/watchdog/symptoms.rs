@@ -26,11 +26,24 @@ pub(super) enum Symptom {
     NoFloor,
     #[error("it loses large packets")]
     Narrow,
+    #[error("it certifies nothing, and a follower reaches more replicas")]
+    CutOff,
 }
 
-const SYMPTOMS: [Symptom; 9] = {
+const SYMPTOMS: [Symptom; 10] = {
     use Symptom::*;
-    [Undelivered, Unexecuted, Clogged, NoBlocks, Unheard, Unreached, Missed, NoFloor, Narrow]
+    [
+        Undelivered,
+        Unexecuted,
+        Clogged,
+        NoBlocks,
+        Unheard,
+        Unreached,
+        Missed,
+        NoFloor,
+        Narrow,
+        CutOff,
+    ]
 };
 
 /// What a leader sees of itself at one moment.
@@ -54,10 +67,13 @@ impl Own {
 }
 
 /// Two successive readings, and the answers that followed the second.
+#[derive(Default)]
 pub(super) struct Round {
     pub before: Own,
     pub now: Own,
     pub followers: Vec<(Seat, Health)>,
+    /// Those of them that reach more replicas than the leader, if it [may be cut off](Self::may_be_cut_off).
+    pub better_placed: Vec<Seat>,
     /// Whether this round looks for clients that miss the leader, of which it sees no sign itself.
     pub seeks_clients: bool,
 }
@@ -66,6 +82,11 @@ impl Round {
     /// Whether there is any reason to ask the followers.
     pub fn is_suspect(&self) -> bool {
         SYMPTOMS.into_iter().any(|symptom| self.stands_still(symptom))
+    }
+
+    /// Whether it may lack a disk or a link key that it cannot reach.
+    pub fn may_be_cut_off(&self) -> bool {
+        self.stands_still(Symptom::CutOff) && self.followers.len() < SEATS - 1
     }
 
     pub fn symptoms(&self) -> impl Iterator<Item = Symptom> {
@@ -80,6 +101,10 @@ impl Round {
             Symptom::Missed => {
                 able.min_by_key(|(seat, it)| (it.sits_out, *seat < self.now.seat, *seat))
             }
+            // Each successor reaches more than the last, so this ends. One that is appending may have a hung disk.
+            Symptom::CutOff => able
+                .filter(|(seat, _)| self.better_placed.contains(seat))
+                .max_by_key(|(seat, it)| (!it.is_appending, !it.sits_out, it.last, *seat)),
             _ => able.max_by_key(|(seat, it)| (!it.sits_out, it.last, *seat)),
         };
         chosen.map(|(seat, _)| *seat)
@@ -113,6 +138,8 @@ impl Round {
             Symptom::Narrow => {
                 self.now.unanswered_probes.iter().filter(|it| **it).count() >= MAJORITY
             }
+            Symptom::CutOff => (self.before.vitals.zip(self.now.vitals))
+                .is_some_and(|(before, now)| now.certified == before.certified),
         }
     }
 
@@ -135,6 +162,7 @@ impl Round {
                 let is_out = |seat: Seat| self.now.unanswered_probes[usize::from(seat)];
                 self.followers().filter(|(seat, _)| is_out(*seat)).count() >= MAJORITY
             }
+            Symptom::CutOff => !self.better_placed.is_empty(),
             _ => self.followers().any(|(_, it)| self.does_better(it, symptom)),
         }
     }
@@ -161,7 +189,10 @@ impl Round {
         };
         theirs.executed >= self.before.progress.committed_index
             && match symptom {
-                Symptom::Unexecuted | Symptom::Clogged => theirs.executed > own.executed,
+                // Until the term's first entry commits, a follower may just know of more commits.
+                Symptom::Unexecuted | Symptom::Clogged => {
+                    follower.applied_term == self.now.term && theirs.executed > own.executed
+                }
                 Symptom::Unreached => {
                     !follower.sits_out
                         && (theirs.has_relay_calls || (theirs.has_commands && !own.has_commands))

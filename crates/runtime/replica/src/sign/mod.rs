@@ -14,8 +14,8 @@ use tokio::task::JoinSet;
 use wire::ReplicaId;
 
 use comparison::{Comparison, Verdict};
-pub use notary::Finals;
 use notary::Notary;
+pub use notary::{Finals, certified_block};
 
 use crate::execute::Executed;
 use crate::fingerprint::Fingerprint;

@@ -38,6 +38,14 @@ impl Final {
 /// By destination. It grows when the venue adds a ledger.
 pub type Finals = Arc<Mutex<BTreeMap<LedgerId, watch::Receiver<Option<Arc<Final>>>>>>;
 
+/// The last block that every link has a certificate of, or of a later one.
+pub fn certified_block(finals: &Finals) -> u64 {
+    let block = |newest: &watch::Receiver<Option<Arc<Final>>>| {
+        newest.borrow().as_ref().map_or(0, |it| it.certificate.checkpoint.block)
+    };
+    finals.lock().values().map(block).min().unwrap_or(0)
+}
+
 pub struct Notary {
     node: Arc<Node>,
     keys: Keys,

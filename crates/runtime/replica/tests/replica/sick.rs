@@ -11,7 +11,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::JoinSet;
 use tokio::time::{Duration, Instant, timeout};
 use wire::stream::Request;
-use wire::{KEYS, Operation, ReplicaId};
+use wire::{KEYS, Operation, ReplicaId, Role};
 
 use crate::group::Group;
 use crate::held::Held;
@@ -218,6 +218,93 @@ async fn a_leader_keeps_its_place_while_syncs_take_five_seconds_on_one_disk_or_o
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_winner_whose_first_entry_waits_for_slow_disks_is_not_deposed_for_its_execution() {
+    let (group, logs) = ledger_holding("log").await;
+    let (before, ranks) = (terms(&group).await[0], group.ranks().await);
+    let [leader, winner, second, third, informed] = ranks;
+    let sync_slowly = async |times| {
+        for _ in 0..times {
+            logs.iter().for_each(Held::step);
+            pass(1_000).await;
+        }
+    };
+    sync_slowly(5).await;
+    // The winner gets more blocks than its voters, and does not hear that they have committed.
+    cut_off(&group, leader, &[second, third]);
+    cut_off(&group, informed, &[winner, second, third]);
+    sync_slowly(1).await;
+    group.world.cut(&group.seats[leader].machine, &group.seats[winner].machine);
+    sync_slowly(1).await;
+    group.isolate(leader);
+    let executed = async |seat| group.status(seat).await.unwrap().executed.number;
+    assert!(executed(winner).await < executed(informed).await);
+    while terms(&group).await[second] == before {
+        sync_slowly(1).await;
+    }
+    for (from, to) in [(winner, informed), (informed, winner)] {
+        group.world.mend(&group.seats[from].machine, &group.seats[to].machine);
+    }
+    sync_slowly(20).await;
+    let status = group.status(winner).await.unwrap();
+    assert_eq!((status.role, status.term), (Role::Leader, before + 1));
+}
+
+fn cut_off(group: &Group, seat: usize, from: &[usize]) {
+    for other in from {
+        group.world.cut(&group.seats[seat].machine, &group.seats[*other].machine);
+        group.world.cut(&group.seats[*other].machine, &group.seats[seat].machine);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_is_cut_off_from_disks_that_it_needs_is_replaced() {
+    // By rank: those that it cannot reach, and those whose disks hang.
+    let cases: [(&[usize], &[usize]); 4] =
+        [(&[1, 2], &[0]), (&[1, 2], &[3]), (&[1, 2], &[4]), (&[1], &[0, 2])];
+    for (unreached, hung) in cases {
+        let (group, logs) = ledger_holding("log").await;
+        let ranks = group.ranks().await;
+        (0..KEYS).filter(|it| !hung.contains(it)).for_each(|rank| logs[ranks[rank]].release());
+        cut_off(&group, ranks[0], &Vec::from_iter(unreached.iter().map(|rank| ranks[*rank])));
+        pass(5_000).await;
+        assert_served(group.client.execute(&alice(), add(alice().public(), 1))).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_is_cut_off_from_link_keys_that_it_needs_is_replaced() {
+    let mut group = Group::home().await;
+    let [leader, first, second, keyless, _] = group.ranks().await;
+    let before = terms(&group).await;
+    cut_off(&group, leader, &[first, second]);
+    pass(20_000).await;
+    assert_eq!(terms(&group).await, before, "it needs neither yet");
+
+    group.world.heal();
+    group.seats[keyless].kill();
+    group.seats[keyless].ring.0.lock().unwrap().clear();
+    group.seats[keyless].start();
+    group.serving(keyless).await;
+    cut_off(&group, leader, &[first, second]);
+    pass(5_000).await;
+    let successor = group.leader().await;
+    let certified = group.metric(successor, "certificates_total").await;
+    pass(20_000).await;
+    assert!(group.metric(successor, "certificates_total").await > certified, "nothing is final");
+    assert_eq!(terms(&group).await[successor], before[leader] + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_keeps_its_place_if_nobody_reaches_the_replicas_that_it_needs() {
+    let (group, logs) = ledger_holding("log").await;
+    let (before, [leader, first, second, _, last]) = (terms(&group).await, group.ranks().await);
+    [leader, last].iter().for_each(|&seat| logs[seat].release());
+    [first, second].iter().for_each(|&seat| group.isolate(seat));
+    pass(30_000).await;
+    assert_eq!((group.leader().await, terms(&group).await), (leader, before));
+}
+
+#[tokio::test(start_paused = true)]
 async fn calls_at_a_follower_depose_no_leader_that_has_callers_or_is_merely_idle() {
     let group = Group::home().await;
     let (before, follower) = (terms(&group).await, group.connect(group.ranks().await[1]).await);
@@ -261,6 +348,27 @@ async fn a_leader_whose_disk_hangs_makes_way_when_a_follower_must_rejoin() {
     group.seats[rebooted].power_off();
     group.seats[rebooted].start();
     assert_rejoins(&group, rebooted).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_rejoins_through_three_peers_whose_syncs_take_over_two_seconds() {
+    let (mut group, logs) = ledger_holding("log").await;
+    let (before, [leader, dead, rebooted, a, b]) = (terms(&group).await, group.ranks().await);
+    let mut disks = JoinSet::new();
+    disks.spawn(async move {
+        // In turn, so that no entry reaches all three within two seconds.
+        for seat in [leader, a, b].into_iter().cycle() {
+            pass(1_100).await;
+            logs[seat].step();
+        }
+    });
+    group.seats[dead].kill();
+    group.seats[rebooted].power_off();
+    pass(6_000).await;
+    group.seats[rebooted].start();
+    pass(30_000).await;
+    let status = group.status(rebooted).await.unwrap();
+    assert_eq!((status.role, status.term), (Role::Follower, before[leader]));
 }
 
 /// A network on which no new connection reaches this address.
