@@ -2,6 +2,7 @@
 
 mod abuse;
 mod amendments;
+mod borne_losses;
 mod caps;
 mod crashes;
 mod debts;
