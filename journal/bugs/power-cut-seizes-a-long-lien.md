@@ -15,4 +15,5 @@ expire. Claims in doubt were seized as if they could not wait, and liens that ma
 
 **Test.** `a_power_cut_brings_no_last_seizure_from_a_lien_with_days_left`, `a_power_cut_has_no_long_lien_seized_at_a_price_in_doubt`,
 `after_a_power_cut_a_lien_that_may_have_expired_still_pays_last`.
-Simulator seeds 37874, 37954 and 37980 seized from an account that owed nothing at 42cbeda7, which lacked this fix, and pass with it. They were not traced further.
+Simulator seeds 37874, 37954, 37980, 38066 and 38097 seized from an account that owed nothing at 42cbeda7, which lacked this fix. Each was a last seizure under such a
+bound, and all five pass there with only this change to the venue.

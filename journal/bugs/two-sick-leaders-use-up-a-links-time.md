@@ -22,8 +22,10 @@ A ledger that keeps changing leaders can hold up a book for 34 s, and then for a
 
 **What failed on the way.** Giving time back for every new term, with no reserve, was dropped on paper: one ledger could then block every market.
 
-**Limit.** Two sick leaders of one collateral ledger with no round trip between them look like a dead link, and are treated as one after 4 s.
+**Still open.** Two sick leaders of one collateral ledger, with no round trip between them, are treated as a dead link after 4 s. The venue's blocks are the same in both cases,
+so no rule can tell them apart. Any longer time falls to one more sick leader, and with no limit one order on a dead link would block its market for good.
 
 **Test.** `two_sick_leaders_in_quick_succession_cost_no_maker_its_orders`, `the_links_that_a_sick_leader_of_the_venue_cut_off_are_awaited_by_the_next`,
 `an_election_at_the_venue_takes_no_time_from_a_ledger_that_is_replacing_a_sick_leader`. For the opposite error: `elections_cannot_keep_a_dead_link_awaited`,
 `a_ledger_that_keeps_changing_leaders_holds_up_a_book_for_a_sixth_of_the_time_at_most`, `a_link_that_was_long_dark_is_not_awaited_after_an_election`.
+`a_collateral_ledgers_two_sick_leaders_in_a_row_cost_no_maker_its_orders` is expected to fail.

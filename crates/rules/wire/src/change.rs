@@ -98,6 +98,8 @@ changes! {
     StopsRememberDips,
     /// A block's assured makers are limited, and an account that must wait is not queued again.
     BoundedWork,
+    /// An order that meets a void one takes those behind it out of the book too.
+    VoidRuns,
     /// Restaging an account reads its claims in spans of expiries, and is charged for those.
     RestagingBySpans,
 

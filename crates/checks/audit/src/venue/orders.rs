@@ -151,13 +151,20 @@ impl Orders {
         id < self.untold.below
     }
 
-    /// The first order in the queue that is not `passed_over`'s, if it is known to be ahead of a
-    /// resting `order`.
-    pub fn ahead_of(&self, order: &Open, passed_over: Option<Key>) -> Option<OrderId> {
-        let counts = |id| passed_over.is_none_or(|owner| self.open[id].account != owner);
-        let mut queue = self.queue(order.market, order.side)?.iter();
-        let ((price, turn), (first, id)) = (order.place()?, queue.find(|(_, id)| counts(*id))?);
-        (first.0 < price || first.1 < turn && turn > self.untimed).then_some(*id)
+    /// The first order in the queue that is neither void nor `passed_over`'s, if it is known to be
+    /// ahead of a resting `order`. The void ones before it have left the book, and leave the queue.
+    pub fn ahead_of(&mut self, order: &Open, passed_over: Option<Key>) -> Option<OrderId> {
+        let (price, turn) = order.place()?;
+        let queue = &mut self.queues.get_mut(order.market.index())?[order.side as usize];
+        let mut void = vec![];
+        let first = queue.iter().map(|(place, id)| (*place, *id)).find(|(place, id)| {
+            let it = marked(&self.voided, self.open[id]);
+            void.extend(it.void.then_some(*place));
+            !it.void && Some(it.account) != passed_over
+        });
+        void.iter().for_each(|place| _ = queue.remove(place));
+        let (first, id) = first?;
+        (first.0 < price || first.1 < turn && turn > self.untimed).then_some(id)
     }
 
     pub fn best_price(&self, market: MarketId, side: Side) -> Option<Price> {

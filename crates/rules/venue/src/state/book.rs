@@ -114,6 +114,14 @@ impl Book {
         })
     }
 
+    /// Takes orders out of their level, without removing them. The level must keep at least one.
+    pub fn set_aside(&mut self, orders: &mut Orders, slots: &[Slot], side: Side, price: Price) {
+        let size: Size = slots.iter().map(|slot| orders[*slot].terms.size).sum();
+        self.resize(side, price, -size, |ends| {
+            slots.iter().for_each(|slot| orders.set_aside(ends, *slot));
+        });
+    }
+
     fn resize(
         &mut self,
         side: Side,

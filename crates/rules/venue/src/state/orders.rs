@@ -284,6 +284,16 @@ impl Orders {
         }
     }
 
+    /// Takes an order off its level's list, and marks it as its own neighbour there.
+    pub fn set_aside(&mut self, ends: &mut Chain, slot: Slot) {
+        self.unlink(List::Level, ends, slot);
+        self[slot].neighbours[List::Level as usize] = Chain { first: Some(slot), last: None };
+    }
+
+    pub fn is_set_aside(&self, slot: Slot) -> bool {
+        self[slot].neighbours[List::Level as usize].first == Some(slot)
+    }
+
     pub fn after(&self, list: List, slot: Slot) -> Option<Slot> {
         self[slot].neighbours[list as usize].last
     }

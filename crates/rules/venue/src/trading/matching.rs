@@ -150,6 +150,7 @@ impl Venue {
         change: OrderChange,
     ) -> Result<(), Refusal> {
         self.require_not_spared(slot, change)?;
+        self.set_aside_void_after(slot);
         self.cancel_order(context, slot, change);
         Ok(())
     }

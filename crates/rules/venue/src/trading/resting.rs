@@ -56,7 +56,7 @@ impl Venue {
         let account = &mut self.accounts[order.account];
         let mut quote = account.quote(market);
         let is_open = quote.why_void(order.arrival).is_none();
-        if let Some(price) = order.resting_price() {
+        if let Some(price) = order.resting_price().filter(|_| !self.orders.is_set_aside(slot)) {
             let total = self.listings[market].book.shrink(&mut self.orders, slot, price, by);
             context.emit(Event::Level { market, side, price, size: total });
             if is_open && !reduce_only {

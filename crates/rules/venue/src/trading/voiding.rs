@@ -2,17 +2,22 @@
 //!
 //! They are voided at once. A void order cannot fill, reserves no margin, holds no client id and does
 //! not count as open. It only waits to be removed, and accounts take turns at that.
+//!
+//! Removing an order takes far longer than taking it out of its level. So an incoming order does only
+//! that to most of the void ones in its way.
 
 use ledger::Context;
-use wire::{Event, MarketId, OrderChange, OrderRef};
+use wire::{Change, Event, MarketId, OrderChange, OrderRef};
 
 use crate::Venue;
 use crate::budget::Budget;
 use crate::state::account::AccountId;
-use crate::state::orders::Slot;
+use crate::state::orders::{List, Slot};
 
 /// How many orders an account has removed in one turn. Its pages are warm after the first.
 const REMOVALS_PER_TURN: u32 = 16;
+/// How many void orders leave the book with each maker that an incoming order removes.
+const SET_ASIDE_MAX: usize = 127;
 
 impl Venue {
     /// Voids an account's orders in one market or in all, and returns how many were open. It removes
@@ -89,6 +94,25 @@ impl Venue {
                 return false;
             }
             self.cancel_order(context, slot, change);
+        }
+    }
+
+    /// Takes the void orders that follow the resting one in `slot` out of its level. The caller must then
+    /// remove that one, which announces the level's size.
+    pub(super) fn set_aside_void_after(&mut self, slot: Slot) {
+        let is_voided = |slot: &Slot| {
+            let order = &self.orders[*slot];
+            self.accounts[order.account].quote(order.terms.market).why_void(order.arrival).is_some()
+        };
+        let after = |slot: &Slot| self.orders.after(List::Level, *slot);
+        let run =
+            std::iter::successors(after(&slot), after).take(SET_ASIDE_MAX).take_while(is_voided);
+        let (run, order) = (Vec::from_iter(run), self.orders[slot]);
+        if let Some(price) = order.resting_price().filter(|_| !run.is_empty())
+            && self.version.has(Change::VoidRuns)
+        {
+            let book = &mut self.listings[order.terms.market].book;
+            book.set_aside(&mut self.orders, &run, order.terms.side, price);
         }
     }
 

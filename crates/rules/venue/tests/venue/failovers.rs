@@ -159,6 +159,17 @@ fn two_sick_leaders_in_quick_succession_cost_no_maker_its_orders() {
     }
 }
 
+/// A known issue: with no round trip between the two, the venue sees only a dead link.
+#[test]
+#[should_panic = "the maker lost its orders"]
+fn a_collateral_ledgers_two_sick_leaders_in_a_row_cost_no_maker_its_orders() {
+    let mut desk = long_over_a_book();
+    desk.mark("96");
+    desk.set_link(FERRO, false);
+    desk.wait(Span::seconds(3 + 5));
+    assert!(keeps_its_orders(&desk), "the maker lost its orders");
+}
+
 #[test]
 fn the_links_that_a_sick_leader_of_the_venue_cut_off_are_awaited_by_the_next() {
     let mut desk = long_over_a_book();

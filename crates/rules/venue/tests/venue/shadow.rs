@@ -208,20 +208,32 @@ impl Shadow {
     }
 
     fn check_book(&self, desk: &Desk, market: MarketId) {
-        let mut summed = BTreeMap::new();
-        let orders = self.accounts.values().flat_map(|it| it.orders.values());
-        for order in orders.filter(|it| it.market == market && it.trigger.is_none()) {
-            let (OrderKind::Limit { price } | OrderKind::PostOnly { price }) = order.kind else {
-                panic!()
-            };
-            *summed.entry((market, order.side, price)).or_default() += order.size;
+        // A void order may leave its level before it is removed.
+        let (mut open, mut all) = (BTreeMap::<_, Size>::new(), BTreeMap::<_, Size>::new());
+        for account in self.accounts.values() {
+            let resting = |(_, it): &(_, &NewOrder)| it.market == market && it.trigger.is_none();
+            for (id, order) in account.orders.iter().filter(resting) {
+                let (OrderKind::Limit { price } | OrderKind::PostOnly { price }) = order.kind
+                else {
+                    panic!()
+                };
+                let level = (market, order.side, price);
+                *all.entry(level).or_default() += order.size;
+                *open.entry(level).or_default() +=
+                    if account.void.contains(id) { Size::ZERO } else { order.size };
+            }
         }
         let book = desk.book(market);
         let sides = [(Side::Buy, &book.bids), (Side::Sell, &book.asks)].into_iter();
         let viewed = sides
             .flat_map(|(side, all)| all.iter().map(move |it| ((market, side, it.price), it.size)));
-        assert_eq!(BTreeMap::from_iter(viewed), summed);
-        assert!(self.levels.iter().filter(|(key, _)| key.0 == market).eq(&summed));
+        let viewed = BTreeMap::from_iter(viewed);
+        assert!(viewed.keys().all(|level| all.contains_key(level)));
+        for (level, most) in &all {
+            let shown = viewed.get(level).copied().unwrap_or_default();
+            assert!((open[level]..=*most).contains(&shown), "{level:?} shows {shown}");
+        }
+        assert!(self.levels.iter().filter(|(key, _)| key.0 == market).eq(&viewed));
         assert!(
             book.bids.first().zip(book.asks.first()).is_none_or(|(bid, ask)| bid.price < ask.price)
         );

@@ -1,5 +1,6 @@
 //! No trader can make a block long, and work that goes on across blocks keeps its meaning.
 
+use ledger::Rules;
 use wire::Side::{Buy, Sell};
 use wire::*;
 
@@ -44,8 +45,8 @@ fn cancel_all_takes_effect_at_once_and_removes_only_so_many_orders_a_block() {
     assert_eq!((desk.account('A').orders, desk.margin('A').free), (vec![], n("9800")));
 
     desk.place('B', limit(Sell, "1", "102")).unwrap();
-    assert_eq!(desk.place('C', market_order(Buy, "1")), Err(Refusal::MarketBusy));
     desk.place('C', market_order(Buy, "1")).unwrap();
+    assert_eq!(desk.work.matching, 15);
     assert_eq!((desk.position('A'), desk.position('B')), (n("0"), n("-1")));
 }
 
@@ -228,17 +229,56 @@ fn restaging_an_account_with_many_unconfirmed_seizures_takes_few_steps_too() {
     assert!(desk.work.background <= 2, "adding them up one by one takes 100 steps");
 }
 
-/// A known issue: void orders stay in their levels until each has been removed.
-#[test]
-#[should_panic = "the taker was shut out"]
-fn void_orders_do_not_keep_a_taker_from_the_makers_behind_them() {
+/// Each of `owners` has offered so many hundred at 100 and cancelled them. `B` offers one at 101.
+fn behind_void_orders(owners: &[char], hundreds: u128) -> Desk {
     let mut desk = traders();
     desk.shadow = None;
-    desk.lock('C', USD, "1000000");
-    place_hundreds(&mut desk, 'C', 50, limit(Sell, "1", "100"));
+    for owner in owners {
+        desk.lock(*owner, USD, "1000000");
+        place_hundreds(&mut desk, *owner, hundreds, limit(Sell, "1", "100"));
+    }
     desk.place('B', limit(Sell, "1", "101")).unwrap();
-    desk.run('C', trade([CANCEL_ALL])).unwrap();
+    desk.block_after(PACE, owners.iter().map(|it| (key(*it), trade([CANCEL_ALL]))).collect());
+    desk
+}
+
+#[test]
+fn void_orders_do_not_keep_a_taker_from_the_makers_behind_them() {
+    let mut desk = behind_void_orders(&['C'], 1_000);
+    let post_only = NewOrder::new(BTC, Buy, n("1"), OrderKind::PostOnly { price: n("100") });
+    let mut quoting = desk.clone();
+    quoting.place('A', post_only).unwrap();
+    assert_eq!(quoting.book(BTC).asks, [Level { price: n("101"), size: n("1") }]);
     assert_eq!(code(desk.place('A', market_order(Buy, "1"))), "ok", "the taker was shut out");
+}
+
+/// A known issue: an order takes only so many void ones out of the book.
+#[test]
+#[should_panic = "the taker was shut out"]
+fn no_number_of_void_orders_keeps_a_taker_from_the_makers_behind_them() {
+    let mut desk = behind_void_orders(&['C', 'D'], 700);
+    assert_eq!(code(desk.place('A', market_order(Buy, "1"))), "ok", "the taker was shut out");
+}
+
+#[test]
+fn void_orders_that_have_left_the_book_are_still_removed_and_disturb_no_open_one() {
+    let mut desk = traders();
+    desk.allowance = 1;
+    for _ in 0..2 {
+        desk.run('A', trade([Instruction::Place { order: limit(Sell, "1", "100") }; 100])).unwrap();
+        desk.place('B', limit(Sell, "2", "100")).unwrap();
+    }
+    desk.run('A', trade([CANCEL_ALL])).unwrap();
+    desk.place('C', market_order(Buy, "3")).unwrap();
+    assert_eq!((desk.position('A'), desk.position('B')), (n("0"), n("-3")));
+    desk.venue = reload(&desk.venue);
+    desk.place('A', limit(Sell, "5", "100")).unwrap();
+    let asks = [Level { price: n("100"), size: n("6") }];
+    assert_eq!((desk.book(BTC).asks, desk.venue.has_work()), (asks.to_vec(), true));
+    desk.finish_work();
+    assert_eq!((desk.book(BTC).asks, desk.risk().open_orders), (asks.to_vec(), 2));
+    desk.place('C', market_order(Buy, "2")).unwrap();
+    assert_eq!((desk.position('A'), desk.position('B')), (n("-1"), n("-4")));
 }
 
 #[test]
