@@ -12,15 +12,16 @@
 - A link that outlasted its wait after an election at the venue lost all 4 s, though its own ledger might be replacing a sick leader.
 
 **Fix.** A link gets its time back at once if it returns after an interruption of the venue, or under a new term of its own ledger. A link that has been dark for under
-4 s is awaited after an interruption, once. Time for which it is awaited does not count toward the 4 s.
+4 s is awaited for 2 s after an interruption, once, and its 4 s start again. Time for which it is awaited does not count toward the 4 s.
 
-No credit depends on any of this. The waits hold up closes, and each is bounded until the link is fresh again: the two that are new last at most a tenth of a seizure window
+No credit depends on any of this. The waits hold up closes, and each is bounded until the link is fresh again: those that are new last at most a tenth of a seizure window
 each. A collateral ledger could name a new term every few seconds, so what its terms give back comes from a reserve of 30 s, which refills at a tenth of the rate.
 
-**Cost.** If a link dies as the venue changes leader, its makers hold up a book for 4 s longer. If it died just before, all liquidations and stops wait for up to 8 s.
+**Cost.** If a link dies as the venue changes leader, its makers hold up a book for 4 s longer. If it died just before, all liquidations and stops wait for 2 s too.
 A ledger that keeps changing leaders can hold up a book for 34 s, and then for a sixth of the time.
 
 **What failed on the way.** Giving time back for every new term, with no reserve, was dropped on paper: one ledger could then block every market.
+The wait for a link that was dark already was at first [too long](late-wait-ignores-the-lag.md).
 
 **Still open.** Two sick leaders of one collateral ledger, with no round trip between them, are treated as a dead link after 4 s. The venue's blocks are the same in both cases,
 so no rule can tell them apart. Any longer time falls to one more sick leader, and with no limit one order on a dead link would block its market for good.

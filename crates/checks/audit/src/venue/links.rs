@@ -88,13 +88,13 @@ impl Venue {
                 let is_late =
                     is_interrupted && *dark_for <= brief && !it.found_dark.contains(&ledger);
                 if is_late && upper.is_some() && record.block.version >= Version::V3 {
-                    it.awaited.insert(ledger, Span(wait.0.min(full_wait)));
+                    it.awaited.insert(ledger, wait.min(stale_after));
                     it.is_disturbed = true;
-                }
-                if knows_waits {
+                    *dark_for = Span(0);
+                } else if knows_waits {
                     dark_for.0 += used;
-                    it.found_dark.extend(is_interrupted.then_some(ledger));
                 }
+                it.found_dark.extend((is_interrupted && knows_waits).then_some(ledger));
             }
             if is_interrupted && record.block.version >= Version::V3 && fresh {
                 it.awaited.insert(ledger, Span(full_wait));

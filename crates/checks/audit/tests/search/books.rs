@@ -78,7 +78,7 @@ impl Books {
             let whole = longest.0 + (3 * lag.min(longest.0)).min(tenth);
             let left = match before.awaited.get(&link.peer) {
                 _ if is_interrupted && fresh => whole,
-                None if is_interrupted && awaitable > 0 => whole.min(tenth),
+                None if is_interrupted && awaitable > 0 => longest.0.min(tenth),
                 left => left.map_or(0, |left| left.0.saturating_sub(used)),
             };
             let awaitable = match before.is_down(link.peer) {

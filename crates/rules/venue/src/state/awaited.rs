@@ -55,7 +55,7 @@ impl Awaited {
         let left = match context.interrupted {
             _ if was_held && !context.held && !peer.bound.is_retired() => stale_after.0,
             true if was_fresh => stale_after.0 + way_back.0,
-            _ if is_late => limits.extra.0.min(stale_after.0 + way_back.0),
+            _ if is_late => stale_after.min(limits.extra).0,
             // Renewing this would let a dead link make the wait endless.
             true => allowed.saturating_sub(elapsed.0.min(stale_after.0 / 4)),
             false => allowed.saturating_sub(elapsed.0),

@@ -38,14 +38,18 @@ impl Staleness {
     }
 
     /// Begins a block after one in which the link was dark, and returns whether a wait for it starts.
-    /// The venue's last leader may have been what cut it off. That excuses it only once, or elections
-    /// could keep a dead link awaited.
+    /// The venue's last leader may have been what cut it off, so its time begins again too. That excuses
+    /// it only once, or elections could keep a dead link awaited.
     pub fn starts_late_wait(&mut self, interrupted: bool, elapsed: Span) -> bool {
         let left = std::mem::take(&mut self.awaitable_for);
         if !interrupted {
             self.awaitable_for = Span(left.0.saturating_sub(elapsed.0));
         }
-        interrupted && left > Span(0)
+        let starts = interrupted && left > Span(0);
+        if starts {
+            self.used = Span(0);
+        }
+        starts
     }
 
     /// Follows the link into a block that comes `elapsed` after the last.

@@ -81,8 +81,7 @@ fn an_order_stops_at_an_awaited_maker_and_cancels_it_only_once_its_link_is_dark(
         assert_eq!(code(desk.place('A', order)), "link_stale");
     }
     assert_eq!(desk.account('M').orders.len(), 20);
-    desk.wait(Span::millis(1_600));
-    desk.wait(Span::millis(3_800));
+    (0..55).for_each(|_| desk.tick());
     assert_eq!(code(desk.place('A', market_order(Sell, "1"))), "link_stale");
     assert_eq!(code(desk.place('A', market_order(Sell, "1"))), "no_liquidity");
     assert_eq!(desk.account('M').orders.len(), 0);
@@ -97,8 +96,8 @@ fn a_link_whose_relays_are_far_is_awaited_for_longer() {
     desk.tick();
     fail_over(&mut desk, PACE);
     desk.set_link(USD, true);
-    desk.wait(Span::millis(4_300));
-    desk.wait(Span::millis(3_800));
+    // That is awaited for 4.4 s, and then it has the 4 s of any stale link.
+    (0..81).for_each(|_| desk.tick());
     assert_eq!(code(desk.place('A', market_order(Sell, "1"))), "link_stale");
     assert_eq!(desk.account('M').orders.len(), 20);
     assert_eq!(code(desk.place('A', market_order(Sell, "1"))), "no_liquidity");
@@ -177,11 +176,30 @@ fn the_links_that_a_sick_leader_of_the_venue_cut_off_are_awaited_by_the_next() {
     desk.wait(Span::seconds(3));
     desk.marks[0] = n("92");
     fail_over(&mut desk, Span::seconds(1));
-    desk.wait(Span::seconds(5));
+    // The next leader is sick too.
+    (0..50).for_each(|_| desk.tick());
+    fail_over(&mut desk, PACE);
     assert_eq!((desk.position('A'), desk.account('M').orders.len()), (n("1000"), 20));
     hear_echoes(&mut desk);
     desk.finish_work();
     assert_eq!(['A', 'B', 'M'].map(|name| desk.position(name)), ["0", "-1000", "1000"].map(n));
+}
+
+#[test]
+fn a_link_that_died_just_before_an_election_holds_up_others_stops_for_2_s() {
+    let mut desk = long_over_a_book();
+    desk.place('B', limit(Buy, "100", "96")).unwrap();
+    let trigger = Some(Trigger::Stop { mark: n("96.5") });
+    desk.place('A', NewOrder { trigger, ..market_order(Sell, "100") }).unwrap();
+    desk.set_link(FERRO, false);
+    desk.wait(Span::seconds(3));
+    desk.marks[0] = n("96");
+    fail_over(&mut desk, PACE);
+    desk.fresh = vec![true, true, false, true];
+    (0..19).for_each(|_| desk.tick());
+    assert_eq!(desk.position('A'), n("1000"));
+    desk.tick();
+    assert_eq!(desk.position('A'), n("900"));
 }
 
 #[test]
@@ -276,8 +294,8 @@ fn an_amendment_that_meets_a_spared_maker_is_refused_and_leaves_its_order() {
 fn elections_cannot_keep_a_dead_link_awaited() {
     let mut desk = long_over_a_book();
     desk.marks[0] = n("92");
-    // Four use up its wait. The link then gets one more of 8 s, and the 4 s of any stale link.
-    (0..23).for_each(|_| fail_over(&mut desk, Span::seconds(1)));
+    // Four use up its wait. The link then gets one more, and the 4 s of any stale link.
+    (0..12).for_each(|_| fail_over(&mut desk, Span::seconds(1)));
     assert_eq!(desk.position('A'), n("1000"));
     fail_over(&mut desk, Span::seconds(1));
     assert_eq!(desk.position('A'), n("0"));
