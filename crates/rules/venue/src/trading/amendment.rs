@@ -112,7 +112,7 @@ impl Venue {
             && wanted > Size::ZERO
         {
             match self.offer(taker, wanted, slot, price) {
-                Ok(Offer { deal, only_reduces }) => {
+                Ok(Offer { deal, .. }) => {
                     if let Err(refusal) =
                         self.without_reserve(old, |venue| venue.check_taker(&deal))
                     {
@@ -121,13 +121,10 @@ impl Venue {
                         }
                         self.require_not_spared(old, change_for(&refusal))?;
                     }
-                    if seen > 0 && only_reduces && !self.orders[slot].terms.reduce_only {
-                        // An earlier fill may use up the position that lets this one through.
-                        self.require_not_spared(slot, OrderChange::LinkStale)?;
-                    }
                     // An owner's first fill may leave it no position or margin for the others.
-                    if owners.insert(deal.maker.id) {
-                        wanted -= deal.size;
+                    match owners.insert(deal.maker.id) {
+                        true => wanted -= deal.size,
+                        false => self.require_not_spared(slot, OrderChange::LinkStale)?,
                     }
                 }
                 Err(change) => self.require_not_spared(slot, change)?,

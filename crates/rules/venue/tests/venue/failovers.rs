@@ -542,3 +542,19 @@ fn an_amendment_counts_on_no_position_twice_to_keep_it_from_a_spared_maker() {
     assert_eq!(code(desk.instruct('A', crate::orders::amend(order, "2", "91.9"))), "link_stale");
     assert_eq!(desk.account('A').orders, before);
 }
+
+#[test]
+fn an_amendment_is_refused_if_its_first_fill_would_leave_a_makers_next_order_spared() {
+    let mut desk = long_over_a_book();
+    desk.mark("96");
+    desk.lock('C', FERRO, "1000");
+    desk.cross('B', 'C', "1");
+    for reduce_only in [true, false] {
+        desk.place('C', NewOrder { reduce_only, ..limit(Buy, "1", "95") }).unwrap();
+    }
+    let (order, ..) = desk.place('A', limit(Sell, "2", "99")).unwrap();
+    let before = desk.account('A').orders;
+    desk.set_link(FERRO, false);
+    assert_eq!(code(desk.instruct('A', crate::orders::amend(order, "2", "95"))), "link_stale");
+    assert_eq!(desk.account('A').orders, before);
+}
