@@ -9,7 +9,7 @@ use consensus::{Cut, CutSlot, Cuts, Packer, Position};
 use host::{Host, Worker};
 use ledger::{CUTS_KEPT, Cutting, Ledger, Recorder, Rules};
 use tokio::sync::{Notify, Semaphore};
-use wire::{Span, Stamp};
+use wire::{Message, Payload, Span, Stamp};
 
 use super::History;
 use crate::fingerprint::{Fingerprint, Sink, Subject, starts_period};
@@ -21,8 +21,8 @@ const EFFORT_DIVISOR: u64 = 16;
 /// Or after this many bytes of blocks, since only a cut lets the log be purged, and a long command
 /// may take no effort.
 const BYTES_MAX: usize = 16 << 20;
-/// A period with more proven messages than this was draining a backlog. A cut would take processors from
-/// the rest of it, for which new proofs wait, so it is put off for up to this long.
+/// A period with more [`ordinary_messages`] than this was draining a backlog. A cut would take processors
+/// from the rest of it, for which new proofs wait, so it is put off for up to this long.
 const DRAIN_MESSAGES_MIN: usize = 20_000;
 const PUT_OFF_MAX: Span = Span::seconds(3);
 /// How many turns of copying may wait for the recorder. More would only fill memory.
@@ -50,13 +50,22 @@ fn is_due(before: u64, after: u64) -> bool {
     interval == 1 || before / interval != after / interval
 }
 
+/// Counts all but seizures and their results. A crash brings those as fast as a backlog would, for as
+/// long as it lasts, and cuts that were put off all that time would leave a restart too much to execute.
+pub fn ordinary_messages<'a>(proven: impl Iterator<Item = &'a Payload>) -> usize {
+    let is_of_seizure = |it: &Payload| {
+        matches!(it.message(), Ok(Message::Seize { .. } | Message::SeizureResult { .. }))
+    };
+    proven.filter(|it| !is_of_seizure(it)).count()
+}
+
 #[derive(Default)]
 struct Schedule {
     /// The ledger's effort when this period began, or the first of those that put a cut off.
     effort: u64,
     /// Of the blocks since a cut was last due. A snapshot is such a cut, so every replica counts alike.
     bytes: usize,
-    /// The proven messages in this period's blocks.
+    /// The [`ordinary_messages`] in this period's blocks.
     messages: usize,
     /// How long the next cut has been put off.
     put_off: Span,
@@ -114,7 +123,7 @@ impl Cutter {
         self.schedule.bytes = BYTES_MAX;
     }
 
-    /// Begins a cut if `ledger`'s last block is due for it. That had `bytes` and proven `messages`,
+    /// Begins a cut if `ledger`'s last block is due for it. That had `bytes` and ordinary `messages`,
     /// and followed one stamped `previous`.
     pub fn after_block<R: Rules>(
         &mut self,
@@ -197,4 +206,22 @@ fn a_drain_puts_cuts_off_for_three_seconds_at_most() {
     assert_eq!(cuts(Span::seconds(1), 3..5), [1, 2, 5, 6, 7, 8, 9]);
     assert_eq!(cuts(Span::seconds(1), 1..10), [4, 8]);
     assert_eq!(cuts(Span::seconds(4), 1..10), [1, 2, 3, 4, 5, 6, 7, 8, 9]);
+}
+
+#[test]
+fn the_seizures_of_a_crash_put_no_cut_off() {
+    use wire::{Amount, LedgerId, LienId, SeizureId};
+
+    let cuts = |message: Message| {
+        let (mut schedule, payload) = (Schedule::starting_at(1 << 23), Payload::of(&message));
+        Vec::from_iter((1..=4).filter(|number| {
+            schedule.messages += ordinary_messages(std::iter::repeat_n(&payload, 60_000));
+            schedule.begin_period(Span::seconds(1), (1 << 23) + number * EFFORT_MAX)
+        }))
+    };
+    let (seizure, amount) = (SeizureId(1), Amount(1));
+    let lien = LienId { ledger: LedgerId(1), serial: 1 };
+    assert_eq!(cuts(Message::Seize { seizure, lien, amount }), [1, 2, 3, 4]);
+    assert_eq!(cuts(Message::SeizureResult { seizure, executed: true }), [1, 2, 3, 4]);
+    assert_eq!(cuts(Message::Drop { lien, amount }), [4]);
 }

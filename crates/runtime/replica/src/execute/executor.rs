@@ -12,7 +12,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit};
 use wire::{Deployment, Event, Key, LedgerId, Operation, Query, View};
 
 use super::agreement::require_agreement;
-use super::cuts::Cutter;
+use super::cuts::{Cutter, ordinary_messages};
 use super::exports::Exports;
 use super::{Executed, Head, Outputs, Progress};
 use crate::Config;
@@ -125,7 +125,8 @@ impl<R: Rules> Executor<R> {
             metrics.takings.count(&executed.effects.events, state.ledger.last().stamp, now);
         }
         self.exports.after_block(previous, &mut state.ledger);
-        let messages = block.proofs.iter().map(|it| it.proof().run.messages.len()).sum();
+        let messages =
+            ordinary_messages(block.proofs.iter().flat_map(|it| &it.proof().run.messages));
         let last = (position, executed.bytes.len(), messages);
         self.cutter.after_block(previous, last, &mut state.ledger);
         self.copy_rows(executed.took / COPYING_SHARE);
