@@ -101,3 +101,12 @@ fn a_flood_from_many_addresses_leaves_room_for_a_relay() {
     let _flood = Vec::from_iter((0..128).map(|host| places.take(&format!("192.0.2.{host}:1"))));
     assert!(places.take("198.51.100.1:1").is_some(), "the relay was shut out");
 }
+
+/// The same bug.
+#[test]
+#[should_panic(expected = "the relay was shut out")]
+fn a_flood_from_its_own_address_leaves_room_for_a_relay() {
+    let places = Places::new(128);
+    let _flood = Vec::from_iter((1..=128).map(|port| places.take(&format!("192.0.2.1:{port}"))));
+    assert!(places.take("192.0.2.1:1000").is_some(), "the relay was shut out");
+}

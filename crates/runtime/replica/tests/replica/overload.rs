@@ -15,7 +15,7 @@ use wire::stream::{Call, Consistency, FeedPosition, Request, Response};
 use wire::*;
 
 use crate::commands::Raw;
-use crate::group::{Group, next};
+use crate::group::{Group, Seat, next};
 use crate::notebook::add;
 use crate::{VENUE, alice, pass};
 
@@ -198,4 +198,46 @@ async fn a_busy_leader_waits_for_followers_that_execute_more_slowly() {
     for call in calls {
         assert!(block_of(&call.await.unwrap()).is_some());
     }
+}
+
+/// An open bug: `journal/bugs/a-full-machine-sheds-orders-in-a-crash.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the signatures of a crash take")]
+async fn the_signatures_of_a_crash_fit_the_cores_that_one_slow_machine_has_for_them() {
+    // As measured in `cascade`, with the whole deployment and its load on 32 slow threads.
+    let (orders_per_second, seconds_per_check, cores_free) = (80_000.0, 21e-6, 7.4);
+    let (venue, orders) = (Group::start(&World::new(4), VENUE, Options::default()).await, 100);
+    for _ in 0..orders {
+        venue.run(&alice(), add(alice().public(), 1)).await;
+    }
+    pass(500).await;
+    let mut checks_per_order = 1.0;
+    for follower in &venue.ranks().await[1..] {
+        checks_per_order +=
+            venue.metric(*follower, "signature_rechecks_total").await / orders as f64;
+    }
+    let cores = orders_per_second * checks_per_order * seconds_per_check;
+    assert!(cores <= cores_free, "the signatures of a crash take {cores:.1} cores");
+}
+
+/// An open bug: `journal/bugs/a-restart-in-a-crash-can-take-over-three-seconds.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the outage lasted")]
+async fn a_venue_that_is_killed_for_a_second_in_a_crash_answers_within_three() {
+    // No cut of these orders reaches the disk before the kill.
+    let options = Options { snapshot_period: Span::hours(1), ..Options::default() };
+    let mut venue = Group::start(&World::new(4), VENUE, options).await;
+    for _ in 0..100 {
+        venue.run(&alice(), add(alice().public(), 1)).await;
+    }
+    let killed = Instant::now();
+    venue.seats.iter_mut().for_each(Seat::kill);
+    pass(1_000).await;
+    for seat in &mut venue.seats {
+        // In that drill's worst runs, loading and executing again take over 2 s on a slow host.
+        seat.machine.set_step_time(Duration::from_millis(21));
+        seat.start();
+    }
+    venue.run(&alice(), add(alice().public(), 1)).await;
+    assert!(killed.elapsed() < Duration::from_secs(3), "the outage lasted {:?}", killed.elapsed());
 }
