@@ -2,7 +2,7 @@
 
 **Found by** the drill `lagging-relays`, and the independent review of known limits (W1).
 
-**How it shows.** At full size on a slow host, `proof_p99` was 3.47 s at `708256d`. It is now 2.01 to 2.88 s, in four runs. `short-stall` and `ten-minute-stall` pass.
+**How it shows.** At full size on a slow host, `proof_p99` was 3.47 s at `708256d`. It is now 2.5 to 3.2 s in three runs, and was 2.0 to 2.9 s in four on other machines, before [seizures ceased to put cuts off](a-crash-put-every-cut-off.md). `short-stall` and `ten-minute-stall` pass.
 
 **Cause.** A link's messages are applied in order, and the drain is about 3 s of the venue's one thread. Half a million seizures reach the collateral ledgers at once. Their results are new proofs,
 and wait behind a minute of locks and releases, and behind each other.

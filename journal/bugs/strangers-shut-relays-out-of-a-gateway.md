@@ -22,4 +22,17 @@ behind a proxy with it. It also kept a relay from catching up, with a thousand f
 
 **Still open:** A flood from the relay's own address, as behind a proxy, or from many addresses, can still take every place before a relay connects. It cannot
 be told from honest clients, since relays have no identity, by design.
-`a_flood_from_many_addresses_leaves_room_for_a_relay` is expected to fail.
+
+**A further attempt, not kept.** A full gateway gave newcomers 128 spare places, and ended the oldest of those for each further one. It ran as a real process with 512 places, against `relay --once`,
+which had 7 s. Each cell counts the runs in which the relay finished, three under a flood from its own address and three under one from 800 addresses.
+
+| The flood | As it is | With spare places |
+| --- | --- | --- |
+| None | 3 of 3 | 3 of 3 |
+| Holds its connections | 0 of 6 | 6 of 6 |
+| Connects again when closed, about 3,000 times a second | 0 of 6 | 6 of 6, but took two to four times as long |
+| The same, about 9,000 times a second | Not run | 1 of 6 |
+
+So a flood only has to connect faster, and three small processes were enough. Honest newcomers to a full gateway would also be cut off in mid-call, where they are now turned away at once and try another.
+
+**Tests, expected to fail:** `a_flood_from_many_addresses_leaves_room_for_a_relay` and `a_flood_from_its_own_address_leaves_room_for_a_relay`.
