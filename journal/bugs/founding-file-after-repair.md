@@ -20,3 +20,4 @@ was accepted, and its operators could not reach the other ledger from the foundi
 
 **Test.** `a_client_with_the_founding_file_finds_a_ledger_that_has_moved_since_a_repair` in the replica crate.
 Also `it_does_so_even_if_all_five_have_moved` and `a_linked_ledger_that_makes_up_a_repair_leads_no_client_astray`.
+`it_does_so_even_between_the_repairs_halves` is expected to fail.

@@ -122,7 +122,11 @@ def test_ccxt_trades_and_reports_a_symbol_by_its_present_id(gateway, settings):
     assert ordered(gateway) == [3]
 
 
-@pytest.mark.xfail(strict=True, reason="a new client cannot know what a bare number once meant")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a new client cannot know what a bare number once meant",
+)
 def test_a_number_that_was_kept_between_runs_is_not_signed_for_another(gateway, settings):
     for name in ("DOGE", "PEPE"):
         list_later(gateway, name)

@@ -108,7 +108,7 @@ async fn a_client_whose_file_lists_only_replaced_replicas_asks_a_linked_ledger()
 
 /// A known issue: a liar with retired keys could give the same answers as those two.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the ledger was not found")]
+#[should_panic(expected = "the ledger was not found: Unreachable")]
 async fn a_client_finds_a_ledger_through_one_listed_replica_of_it_and_one_of_a_linked_ledger() {
     let mut home = Group::home().await;
     let mut venue = Group::start(&home.world, VENUE, Options::default()).await;
@@ -268,18 +268,26 @@ async fn wipe_a_founder_after_three_replacements(file: Deployment) -> Group {
 
 #[tokio::test(start_paused = true)]
 async fn a_client_with_the_founding_file_finds_a_ledger_that_has_moved_since_a_repair() {
-    find_after_a_repair_and_replacements(KEYS - 1).await;
+    find_after_a_repair_and_replacements(KEYS - 1, &[HOME, VENUE]).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn it_does_so_even_if_all_five_have_moved() {
-    find_after_a_repair_and_replacements(KEYS).await;
+    find_after_a_repair_and_replacements(KEYS, &[HOME, VENUE]).await;
 }
 
-async fn find_after_a_repair_and_replacements(replaced: usize) {
+/// An open bug: `journal/bugs/founding-file-after-repair.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the ledger was not found: Unreachable")]
+async fn it_does_so_even_between_the_repairs_halves() {
+    find_after_a_repair_and_replacements(KEYS, &[VENUE]).await;
+}
+
+async fn find_after_a_repair_and_replacements(replaced: usize, halves: &[LedgerId]) {
     let (mut home, me) = (Group::home().await, alice().public());
     let venue = Group::start(&home.world, VENUE, Options::default()).await;
-    for (group, own, peer) in [(&home, HOME, VENUE), (&venue, VENUE, HOME)] {
+    let ends = [(&home, HOME, VENUE), (&venue, VENUE, HOME)];
+    for (group, own, peer) in ends.into_iter().filter(|(_, own, _)| halves.contains(own)) {
         (0..KEYS)
             .for_each(|seat| group.seats[seat].ring.0.lock().unwrap().push(key("new", own, seat)));
         let (own_keys, peer_keys) = (key_set("new", own), key_set("new", peer));
@@ -289,6 +297,9 @@ async fn find_after_a_repair_and_replacements(replaced: usize) {
     home.run(&alice(), add(me, 3)).await;
     for seat in 0..replaced {
         replace(&mut home, seat).await;
+        if !halves.contains(&HOME) {
+            refresh_file(&mut home);
+        }
     }
     let latecomer = Client::new(home.world.machine("latecomer").start(), deployment(1));
     let query = Query::Holdings { owner: me };

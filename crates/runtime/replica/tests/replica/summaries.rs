@@ -77,6 +77,18 @@ async fn summaries_keep_to_their_own_bound_and_say_where_they_start() {
     assert!(group.metric(0, "summary_bytes").await < 20_000.0);
 }
 
+/// An open bug: `journal/bugs/j30-history-away-too-long.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the history has a gap: Refused(RecordsGone")]
+async fn a_history_catches_up_however_long_it_was_away() {
+    let (group, mut blocks) = (cramped(Some(16 << 10)).await, vec![]);
+    for _ in 0..600 {
+        blocks.push(group.run(&alice(), breach()).await.block);
+    }
+    pass(50).await;
+    assert_eq!(breaches(&group, 0).await.expect("the history has a gap"), blocks);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_restart_from_a_snapshot_that_is_older_than_every_record_leaves_no_gap() {
     let options = Options {

@@ -379,3 +379,26 @@ async fn a_client_with_no_way_to_the_replicas_never_revokes_past_a_retired_ledge
     let complaint = async || shell.fails(&revoke, 1, "unreachable").await;
     becomes(true, async || complaint().await.contains("any keeper there stays approved")).await;
 }
+
+/// An open bug: `journal/bugs/w20-reads-are-not-signed.md`.
+#[tokio::test]
+#[should_panic(expected = "the false balance was believed")]
+async fn a_false_read_is_not_believed() {
+    let rig = Rig::start().await;
+    rig.funded("alice", 7).await;
+    let liar = Liar::start(&rig, |response| {
+        if let Response::View { view: View::Holdings(holdings), .. } = response {
+            holdings.balances.clear();
+        }
+    })
+    .await;
+    let alice = liar.lone_trader(&rig);
+    // On a busy machine a read may fail for another reason.
+    let (mut free, give_up) = (None, tokio::time::Instant::now() + PATIENCE);
+    while free.is_none() && tokio::time::Instant::now() < give_up {
+        free = alice.free(SALT).await.ok();
+    }
+    // A failed test keeps its cluster's folder.
+    drop(rig);
+    assert_ne!(free, Some(Amount::ZERO), "the false balance was believed");
+}
