@@ -6,10 +6,12 @@
 
 **Cause:** The command looked for a leader only at the addresses in the file.
 
-**Fix:** It then reads a linked ledger's notices, and looks at those addresses too.
+**Fix:** It then reads the notices at every linked ledger, and looks at those addresses too.
 
 **Cost:** A few seconds more if a linked ledger's machines are silent.
 
-**What failed on the way:** Nothing.
+**What failed on the way:** The first fix asked one linked ledger, chosen at random, which might be off. The independent attempt to break it found that, with script
+`restore-of-the-venue-asks-one-random-ledger`.
 
-**Test:** `the_leader_is_replaced_by_a_machine_with_a_new_address_and_keys`.
+**Test:** `the_leader_is_replaced_by_a_machine_with_a_new_address_and_keys` in `tidewater`, and
+`one_search_finds_a_venue_that_has_moved_although_most_linked_ledgers_are_off` in `replica`.

@@ -77,6 +77,21 @@ impl Directory {
         self.holders(ledger)
     }
 
+    /// The same with every linked ledger, for a caller that will not try again.
+    pub async fn consult_all(&self, dialer: &Dialer) {
+        let ask_peers = |ledger| {
+            let known = KnownKeys::founding(&self.deployment, ledger);
+            join_all(
+                self.deployment
+                    .peers_of(ledger)
+                    .map(move |at| self.read_notices(dialer, known, at)),
+            )
+        };
+        // Their replicas may have moved too.
+        join_all(self.deployment.peers_of(dialer.ledger).map(ask_peers)).await;
+        ask_peers(dialer.ledger).await;
+    }
+
     /// Reads what the ledger of the `known` keys has left with the ledger `at`. Retired keys can sign
     /// anything, and only three replicas of that ledger can say that they are not retired.
     async fn read_notices(&self, dialer: &Dialer, known: KnownKeys, at: LedgerId) {

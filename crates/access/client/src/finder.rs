@@ -109,6 +109,10 @@ impl Finder {
         self.known.directory.consult(&self.known.dialer, known).await
     }
 
+    pub async fn consult_all(&self) {
+        self.known.directory.consult_all(&self.known.dialer).await
+    }
+
     pub fn host(&self) -> &Host {
         &self.known.dialer.host
     }

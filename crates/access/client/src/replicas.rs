@@ -99,6 +99,13 @@ impl Ledger {
         }
     }
 
+    /// Brings its [endpoints](Self::endpoints) up to date from the notices at every linked ledger that answers.
+    pub async fn search_everywhere(&self) {
+        if let Access::Replicas(finder, _) = self.redialer().access() {
+            finder.consult_all().await;
+        }
+    }
+
     /// For a replica of a linked ledger: leaves `notice` with each of this one's that answers.
     pub fn announce(&self, notice: Notice) -> impl Future<Output = ()> + use<> {
         let (ledger, request) = (self.clone(), Request::Announce(Box::new(notice)));

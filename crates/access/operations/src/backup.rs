@@ -115,7 +115,7 @@ pub async fn restore<R: Rules>(
         require_stopped(ledger).await?;
         require_same_history(ledger, (copy.state.last(), copy.state.restores()), backup).await?;
         // The file may list none of the replicas that run now. Notices may be out of date too, so both count.
-        ledger.announced_replicas(client::KnownKeys::founding(deployment, ledger.id())).await;
+        ledger.search_everywhere().await;
         require_stopped(ledger).await?;
         let skipped = consensus::skip_terms(&host, staged).await;
         drop(host.disk.remove_witness_folder(staged));

@@ -335,6 +335,21 @@ async fn a_ledger_whose_replicas_have_all_moved_gives_its_state_at_the_first_try
     assert!(!latecomer.ledger(HOME).unwrap().state().await.unwrap().is_empty());
 }
 
+#[tokio::test(start_paused = true)]
+async fn one_search_finds_a_venue_that_has_moved_although_most_linked_ledgers_are_off() {
+    let home = Group::home().await;
+    let mut venue = Group::start(&home.world, VENUE, Options::default()).await;
+    for seat in 0..KEYS {
+        replace(&mut venue, seat).await;
+    }
+    pass(5_000).await;
+    for machine in ["first", "second", "third"] {
+        let client = Client::new(home.world.machine(machine).start(), deployment(8));
+        client.venue().search_everywhere().await;
+        assert!(client.venue().endpoints().iter().all(|it| it.address.starts_with("new")));
+    }
+}
+
 /// Has the set of `keys` for `HOME` tell the `venue` that a stranger holds the seat `place`.
 async fn announce_a_stranger(venue: &Group, place: usize, keys: &str) {
     let deployment = deployment(1);
