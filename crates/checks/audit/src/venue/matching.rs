@@ -235,8 +235,9 @@ impl Venue {
     }
 
     /// An order that comes to rest must have met all that it could.
-    pub(super) fn check_uncrossed(&self, market: MarketId, out: &mut Findings) {
-        let [bid, ask] = [Side::Buy, Side::Sell].map(|side| self.orders.best_price(market, side));
+    pub(super) fn check_uncrossed(&mut self, market: MarketId, out: &mut Findings) {
+        let [bid, ask] =
+            [Side::Buy, Side::Sell].map(|side| self.orders.best_open_price(market, side));
         if let Some((bid, ask)) = bid.zip(ask).filter(|(bid, ask)| bid >= ask) {
             out.violate(
                 Check::WrongMatch,

@@ -152,10 +152,26 @@ impl Orders {
     }
 
     /// The first order in the queue that is neither void nor `passed_over`'s, if it is known to be
-    /// ahead of a resting `order`. The void ones before it have left the book, and leave the queue.
+    /// ahead of a resting `order`.
     pub fn ahead_of(&mut self, order: &Open, passed_over: Option<Key>) -> Option<OrderId> {
         let (price, turn) = order.place()?;
-        let queue = &mut self.queues.get_mut(order.market.index())?[order.side as usize];
+        let (first, id) = self.first_open(order.market, order.side, passed_over)?;
+        (first.0 < price || first.1 < turn && turn > self.untimed).then_some(id)
+    }
+
+    pub fn best_open_price(&mut self, market: MarketId, side: Side) -> Option<Price> {
+        let ((best, _), _) = self.first_open(market, side, None)?;
+        Some(Price(rank(side, best)))
+    }
+
+    /// The void orders before it may have left the book unannounced, and leave the queue.
+    fn first_open(
+        &mut self,
+        market: MarketId,
+        side: Side,
+        passed_over: Option<Key>,
+    ) -> Option<(Place, OrderId)> {
+        let queue = &mut self.queues.get_mut(market.index())?[side as usize];
         let mut void = vec![];
         let first = queue.iter().map(|(place, id)| (*place, *id)).find(|(place, id)| {
             let it = marked(&self.voided, self.open[id]);
@@ -163,8 +179,7 @@ impl Orders {
             !it.void && Some(it.account) != passed_over
         });
         void.iter().for_each(|place| _ = queue.remove(place));
-        let (first, id) = first?;
-        (first.0 < price || first.1 < turn && turn > self.untimed).then_some(id)
+        first
     }
 
     pub fn best_price(&self, market: MarketId, side: Side) -> Option<Price> {

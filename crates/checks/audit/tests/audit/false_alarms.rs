@@ -256,3 +256,27 @@ fn an_export_while_the_hours_outflow_is_used_up_leaves_the_bucket_its_tokens() {
     draw(&mut world, 180_000);
     assert_eq!(world.tape.audit_from(&states).violations, []);
 }
+
+#[test]
+fn void_orders_that_have_left_the_book_neither_cross_it_nor_come_first() {
+    let order = |side, price| {
+        NewOrder::new(MARKET, side, Size::whole(1), OrderKind::Limit { price: Price::whole(price) })
+    };
+    for has_bid_behind in [false, true] {
+        let mut world = long_and_short(World::found(Span::hours(1)));
+        let (short, long) = (trader("short"), trader("long"));
+        (0..40).for_each(|_| _ = world.place(&short, order(Side::Buy, 99)).unwrap());
+        world.allowance = 1;
+        let instructions = vec![Instruction::CancelAll { market: None }];
+        world.run(VENUE, &short, Action::Trade { account: None, instructions }).unwrap();
+        if has_bid_behind {
+            world.place(&short, order(Side::Buy, 99)).unwrap();
+        }
+        world.place(&long, order(Side::Sell, 99)).unwrap();
+        world.allowance = Block::ALLOWANCE_USUAL;
+        world.pass(2);
+        let is_sale = |it: &&mut Event| matches!(it, Event::Trade { side: Side::Sell, .. });
+        assert_eq!(world.tape.events(VENUE).filter(is_sale).count(), usize::from(has_bid_behind));
+        assert_eq!(world.tape.audit().violations, []);
+    }
+}
