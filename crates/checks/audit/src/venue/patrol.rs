@@ -82,8 +82,8 @@ impl Venue {
             if changed && !matches!(it.duty, Duty::Close) || !self.is_due(it.account, it.duty) {
                 return false;
             }
-            let waits = matches!(it.duty, Duty::Close | Duty::Back) && self.may_await_a_price()
-                || matches!(it.duty, Duty::Close) && self.may_be_briefly_stale();
+            let waits = matches!(it.duty, Duty::Close | Duty::Back)
+                && (self.may_await_a_price() || self.may_be_briefly_stale());
             if idle && !waits {
                 it.blocks += 1;
                 it.time.0 += passed.min(self.world.protocol.pace).0;

@@ -280,3 +280,30 @@ fn void_orders_that_have_left_the_book_neither_cross_it_nor_come_first() {
         assert_eq!(world.tape.audit().violations, []);
     }
 }
+
+#[test]
+fn a_lapse_may_wait_for_a_maker_whose_link_has_just_gone_stale() {
+    let mut world =
+        World::found_with(Version::CURRENT, |it| it.protocol.seizure_window = Span::seconds(40));
+    let [short, long, maker] = ["short", "long", "maker"].map(trader);
+    world.lock(&long, DOLLARS, 1_100, Span::seconds(65));
+    for owner in [&short, &maker] {
+        world.lock(owner, COINS, 5_000, Span::hours(1));
+    }
+    world.pass(2);
+    world.trade(&long, &short, 100);
+    let bid = OrderKind::Limit { price: Price::whole(100) };
+    world.place(&maker, NewOrder::new(MARKET, Side::Buy, Size::whole(100), bid)).unwrap();
+    world.pass(220);
+    world.relayed[1] = (false, false);
+    let is_closed = |world: &mut World| {
+        let is_forced =
+            |it: &mut Event| matches!(it, Event::Fill { fill, .. } if fill.kind != FillKind::Order);
+        world.tape.events(VENUE).any(is_forced)
+    };
+    world.pass(50);
+    assert!(!is_closed(&mut world));
+    world.pass(20);
+    assert!(is_closed(&mut world));
+    assert_eq!(world.tape.audit().violations, []);
+}
