@@ -11,6 +11,7 @@
 **Cost.** A file that lists no running replica of the ledger needs three of a linked one, or else refreshing. One that lists a running replica needs two of a linked one, where one was enough.
 Simulator seed 37016 at 089a17da hung for that reason: it replaced all five of the venue's founders, and four of every other ledger's.
 All twenty replicas were sound and committing. The trader's file listed none of the venue's and one of each linked ledger's, where it needs three.
+The same run passes if the trader and the relays are started with a refreshed file once the faults have healed.
 
 **What failed on the way.** Requiring three would strand every client once both ledgers had moved three seats. Taking the operators' signatures from the one replica that answers would find the ledger, and was dropped on paper:
 one liar with three retired operators' keys gives the same answers, which is this bug again.

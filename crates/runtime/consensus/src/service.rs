@@ -122,7 +122,7 @@ impl Service {
             }
             (Request::Reach, Some(_)) => {
                 let answers = ask_all(&self.node, self.node.peers.seats()).await;
-                Some(Response::Reach(answers.len() as u8))
+                Some(Response::Reach(answers.into_iter().map(|(seat, _)| seat).collect()))
             }
             (Request::Probe(bytes), _) => Some(Response::Piece(bytes)),
             (Request::Note(_) | Request::Cut { .. } | Request::Pulse { .. }, _)

@@ -150,8 +150,8 @@ pub(crate) enum Response {
     Piece(Bytes),
     Health(Health),
     Checksum(u32),
-    /// How many of its peers answered.
-    Reach(u8),
+    /// The peers that answered.
+    Reach(Vec<Seat>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -21,7 +21,8 @@ use crate::{Position, Seat, folder};
 pub struct Vitals {
     /// The index of the last entry that has been executed.
     pub executed: u64,
-    /// The last block for which it has a certificate on every link.
+    /// The last block for which it has a certificate on every link. Only a leader's own is read.
+    #[borsh(skip)]
     pub certified: u64,
     /// How much of the room for committed blocks is taken. At 100, execution waits.
     pub backlog_percent: u8,
@@ -84,12 +85,14 @@ pub(crate) async fn ask_all(node: &Node, seats: impl Iterator<Item = Seat>) -> V
     join_all(asked).await.into_iter().flatten().collect()
 }
 
-/// Those of `answered` that reach more peers than that themselves.
+/// Those of `answered` that reach a peer which has not.
 pub(super) async fn better_placed(node: &Node, answered: &[(Seat, Health)]) -> Vec<Seat> {
+    let is_missing =
+        |seat: &Seat| *seat != node.config.seat && answered.iter().all(|(it, _)| it != seat);
     let asked = answered.iter().map(|&(seat, _)| async move {
         let call = node.peers.call(seat, Traffic::Control, Request::Reach);
         match timeout(2 * node.config.tuning.silence, call).await {
-            Ok(Ok(Response::Reach(peers))) if usize::from(peers) > answered.len() => Some(seat),
+            Ok(Ok(Response::Reach(peers))) if peers.iter().any(is_missing) => Some(seat),
             _ => None,
         }
     });
@@ -160,4 +163,13 @@ impl Drop for Counted<'_> {
     fn drop(&mut self) {
         self.0.fetch_sub(1, Relaxed);
     }
+}
+
+/// Builds of one version must read each other's answers.
+#[test]
+fn health_keeps_its_encoding() {
+    let vitals = Vitals { executed: 7, certified: 6, backlog_percent: 5, ..Vitals::default() };
+    let bytes = crate::raft::encode(&Health { term: 9, vitals: Some(vitals), ..Health::default() });
+    let expected = [&9u64.to_le_bytes()[..], &[0; 14], &[1], &7u64.to_le_bytes(), &[5, 0, 0]];
+    assert_eq!(bytes, expected.concat());
 }

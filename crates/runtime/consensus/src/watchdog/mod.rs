@@ -141,13 +141,15 @@ async fn watch(
 
 fn patience(node: &Node, symptom: Symptom, factor: u32) -> Duration {
     let usual = PATIENCE + 2 * node.config.tuning.silence;
+    let pace = node.signs.pace().unwrap_or_default();
     match symptom {
         // A large block on a slow link looks like one that is lost, and must get through in the end.
         Symptom::Undelivered if node.role.status().leading.is_some() => usual * factor,
         Symptom::Undelivered => usual.max(node.detector.first_answer_time()) * factor,
         // Either may wait for a connection to be dialled afresh, and a floor for a few syncs too.
         Symptom::NoFloor | Symptom::Narrow => (usual + node.detector.first_answer_time()) * factor,
-        Symptom::NoBlocks | Symptom::CutOff => usual + node.signs.pace().unwrap_or_default(),
+        Symptom::NoBlocks => usual + pace,
+        Symptom::CutOff => usual + pace + node.detector.sync_time.allowance(),
         Symptom::Missed => usual.max(MISSED_PATIENCE),
         _ => usual,
     }

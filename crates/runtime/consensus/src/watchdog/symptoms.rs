@@ -26,7 +26,7 @@ pub(super) enum Symptom {
     NoFloor,
     #[error("it loses large packets")]
     Narrow,
-    #[error("it certifies nothing, and a follower reaches more replicas")]
+    #[error("it certifies nothing, and a follower reaches a replica that it cannot")]
     CutOff,
 }
 
@@ -72,7 +72,7 @@ pub(super) struct Round {
     pub before: Own,
     pub now: Own,
     pub followers: Vec<(Seat, Health)>,
-    /// Those of them that reach more replicas than the leader, if it [may be cut off](Self::may_be_cut_off).
+    /// Those of them that reach a replica which the leader cannot, if it [may be cut off](Self::may_be_cut_off).
     pub better_placed: Vec<Seat>,
     /// Whether this round looks for clients that miss the leader, of which it sees no sign itself.
     pub seeks_clients: bool,
@@ -96,15 +96,15 @@ impl Round {
     /// A follower that is fit and could do better, and as a rule the one with the longest log.
     pub fn successor(&self, symptom: Symptom) -> Option<Seat> {
         let able = self.followers().filter(|(_, it)| it.is_fit() && self.does_better(it, symptom));
+        // One that is appending may share a hang with the leader, or have a hung disk of its own.
+        let able = able.filter(|(seat, it)| {
+            symptom != Symptom::CutOff || (self.better_placed.contains(seat) && !it.is_appending)
+        });
         let chosen = match symptom {
             // Nobody sits out for this, so the seats take turns until one is missed by no client.
             Symptom::Missed => {
                 able.min_by_key(|(seat, it)| (it.sits_out, *seat < self.now.seat, *seat))
             }
-            // Each successor reaches more than the last, so this ends. One that is appending may have a hung disk.
-            Symptom::CutOff => able
-                .filter(|(seat, _)| self.better_placed.contains(seat))
-                .max_by_key(|(seat, it)| (!it.is_appending, !it.sits_out, it.last, *seat)),
             _ => able.max_by_key(|(seat, it)| (!it.sits_out, it.last, *seat)),
         };
         chosen.map(|(seat, _)| *seat)
@@ -193,6 +193,8 @@ impl Round {
                 Symptom::Unexecuted | Symptom::Clogged => {
                     follower.applied_term == self.now.term && theirs.executed > own.executed
                 }
+                // A winner can cut none until its vote is synced and its first entry has committed.
+                Symptom::NoBlocks => follower.applied_term == self.now.term,
                 Symptom::Unreached => {
                     !follower.sits_out
                         && (theirs.has_relay_calls || (theirs.has_commands && !own.has_commands))

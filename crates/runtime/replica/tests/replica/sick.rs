@@ -249,6 +249,38 @@ async fn a_winner_whose_first_entry_waits_for_slow_disks_is_not_deposed_for_its_
     assert_eq!((status.role, status.term), (Role::Leader, before + 1));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_winner_whose_vote_waits_for_a_slow_disk_is_not_deposed_for_cutting_no_blocks() {
+    let (mut group, logs) = ledger_holding("log").await;
+    logs.iter().for_each(Held::release);
+    let [leader, mut followers @ ..] = group.ranks().await;
+    followers.sort();
+    // The last seat is the successor, and nobody else can win.
+    let [first, second, third, winner] = followers;
+    cut_off(&group, first, &[second, third]);
+    cut_off(&group, second, &[third]);
+    let executed = group.status(winner).await.unwrap().executed;
+    until("a block", async || group.status(winner).await.filter(|it| it.executed != executed))
+        .await;
+    pass(20).await;
+    group.seats[leader].running.take().unwrap().1.send(()).unwrap();
+    let own = Some(ReplicaId(winner as u8));
+    logs[winner].hold();
+    let term = loop {
+        pass(3_000).await;
+        logs[winner].step();
+        pass(20).await;
+        if let Some(won) = group.status(winner).await.filter(|it| it.leader == own) {
+            break won.term;
+        }
+    };
+    pass(3_000).await;
+    logs[winner].release();
+    pass(1_000).await;
+    let status = group.status(winner).await.unwrap();
+    assert_eq!((status.role, status.term), (Role::Leader, term));
+}
+
 fn cut_off(group: &Group, seat: usize, from: &[usize]) {
     for other in from {
         group.world.cut(&group.seats[seat].machine, &group.seats[*other].machine);
@@ -269,6 +301,42 @@ async fn a_leader_that_is_cut_off_from_disks_that_it_needs_is_replaced() {
         pass(5_000).await;
         assert_served(group.client.execute(&alice(), add(alice().public(), 1))).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_is_cut_off_is_replaced_even_if_no_follower_reaches_more_replicas() {
+    let (group, logs) = ledger_holding("log").await;
+    let [leader, hung, unreached, a, b] = group.ranks().await;
+    [unreached, a, b].iter().for_each(|&seat| logs[seat].release());
+    cut_off(&group, leader, &[unreached]);
+    cut_off(&group, hung, &[unreached, a, b]);
+    pass(5_000).await;
+    assert_served(group.client.execute(&alice(), add(alice().public(), 1))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_is_cut_off_from_replicas_that_it_does_not_need_waits_for_slow_disks() {
+    let (group, logs) = ledger_holding("log").await;
+    let (before, [leader, unreached, ..]) = (terms(&group).await, group.ranks().await);
+    for sync in 0..12 {
+        if sync == 2 {
+            cut_off(&group, leader, &[unreached]);
+        }
+        pass(4_000).await;
+        logs.iter().for_each(Held::step);
+    }
+    assert_eq!(terms(&group).await, before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_is_cut_off_from_one_follower_waits_out_a_hang_that_all_five_share() {
+    let (group, logs) = ledger_holding("log").await;
+    let (before, [leader, unreached, ..]) = (terms(&group).await, group.ranks().await);
+    cut_off(&group, leader, &[unreached]);
+    pass(20_000).await;
+    logs.iter().for_each(Held::release);
+    pass(2_000).await;
+    assert_eq!(terms(&group).await, before);
 }
 
 #[tokio::test(start_paused = true)]
