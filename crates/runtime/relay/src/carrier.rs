@@ -194,7 +194,9 @@ impl Carrier {
                 () = to.closed() => return Setback::Moved,
                 () = sleep_until(waiting_since + self.answer_time), if !in_flight.is_empty() => {
                     self.answer_time = ANSWER_TIME_MAX.min(2 * self.answer_time);
-                    self.note_stall(known);
+                    if window.awaits_proof() {
+                        self.note_stall(known);
+                    }
                     to.close();
                     return Setback::Moved;
                 }

@@ -36,6 +36,11 @@ impl Window {
         self.calls.len() > CALLS_ASSURED
     }
 
+    /// Whether the oldest unanswered call is a delivery, and not a question, which weighs nothing.
+    pub fn awaits_proof(&self) -> bool {
+        self.calls.front().is_some_and(|weight| *weight > 0)
+    }
+
     pub fn sent(&mut self, weight: usize) {
         self.calls.push_back(weight);
         self.weight += weight;
@@ -51,6 +56,15 @@ impl Window {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_unanswered_question_is_no_stalled_delivery() {
+        let mut window = Window::default();
+        [0, 7].into_iter().for_each(|weight| window.sent(weight));
+        assert!(!window.awaits_proof());
+        window.answered();
+        assert!(window.awaits_proof());
+    }
 
     /// How many calls each round trip takes, when all are answered at its end.
     async fn rounds(weight: usize, trips_ms: &[u64]) -> Vec<usize> {
