@@ -1,4 +1,4 @@
-# Leads, and changes that nobody has checked
+# Leads, and checks that are loose
 
 A lead is a suspicion from reading, or from one run. It is not yet a [bug](bugs). The README lists the bugs that are known to be open.
 
@@ -6,15 +6,19 @@ A lead is a suspicion from reading, or from one run. It is not yet a [bug](bugs)
 
 Money:
 
-- Held reports that come into their deadlines' range one by one may pass as a steady stream.
-- Accounts that a grace excuses count toward the crowd of 1,000, so a mild breach elsewhere may skip its wait for the book.
-- An order that was signed during an outage that no clock measured can run late by real time, though not by the ledger's clock.
-- An amendment that reduces can lose its rest if its own side fails at a later fill.
 - In `long-sleep` the books stay thin after the wake-up.
+- A sweep asks each holder only once, so one may keep some cents of gain while another pays.
+- If every link has been dark for nearly a whole grace, a new outage's wait for top-ups ends with that grace.
+- On an overloaded machine, a record of requests across distant leaders had a home release end as `release_expired`, which nobody traced.
 
 Replicas:
 
-- `restart-in-crash` missed `outage_max` and `served_min` in its one run at full size. The cost of checking every signature is the likely cause, and was not traced.
+- After a restart in a crash, the leader's first commit can wait about 0.8 s, probably for the cuts that five replicas write to one disk.
+- `lagging-relays` may be slower since seizures ceased to put cuts off: 2.5 to 3.2 s against 2.0 to 2.9, on different machines.
+- One of 136 random topologies committed blocks and made no certificate. It did not repeat.
+- Clocks that were behind, and are set right while the venue is stopped, may put its clock ahead for good.
+- Looking up a key on a hung disk blocks the signer. Proofs that are admitted before a term's first block has run skip the wait for an echo.
+- A gateway whose own path to a leader loses large packets does not ask for another leader.
 - On a starved machine, `slide`'s `order_p99` rose from 130 to 235 ms with the last changes. Closing the leader's window sooner may be why.
 - After a power cut at full size, every claim gets two events within a second or so. That has not been measured.
 - A busy leader whose answers about its status take over 0.5 s may hand over every 35 s. A wrong MTU on all five rotates leaders, ever more rarely.
@@ -23,24 +27,19 @@ Replicas:
 
 Clients and tools:
 
-- A hung last gateway takes a whole attempt in Python. Strangers can take a gateway's 64 readers of records, and perhaps its ports.
-- With six elections in 5 s, a gateway's quiet feed once ended with an error.
+- Strangers can take a gateway's 64 readers of records, and perhaps its ports.
+- `keeper run` may wait out its patience on a ledger that dies between its read and its top-up, and so delay the others.
+- `operator refresh` says that a file is up to date although a retired ledger did not answer. `operator restore` may take a ledger that is in an election for stopped.
+- During an outage of the venue, queued what-ifs wait up to 40 s, and most get `overloaded` where `unavailable` would be truer.
 - An oracle's source that holds a line for over 2 s after the oracle's pause still looks new, since lines carry no time.
-- A peer that runs an old plan's half just after the venue has submitted another link's may be frozen for stolen keys. Only the command line checks the epoch.
-- Once a retired ledger is off, each collateral statement waits 3 s and warns falsely.
-- A collateral statement from a history of `ebb9798` had `not_recorded` lines that nobody followed up.
+- Two parties who submit halves of different links' repairs in the same instant, one from a plan made under version 2, may freeze a link. Only the command line checks the epoch.
 - `drill = true` in a real deployment's file is believed if a replica also has `--drill`. The fingerprint shows the edit.
 
 ## Checks that are looser than the rule
 
 - The checker's `seized_only_what_is_owed` allows margin in any grace.
 - The audit only bounds a restored ledger's top-ups, and waits up to 8 s when it cannot tell whether a link is awaited. From an export, it misses one overdraft of the outflow limit.
+- The audit cannot be sure that a link which was dark before an election is awaited, so it allows either.
 - No planted fault has failed the tests of P5 in simulated time. `persist` and a drill's loading count no retries.
 - Drills trust their gateways, so they never check a refusal's signature.
 - No corpus case shows two branches of `ProposalsExpireOnChange`, which write only what version 2 never stores. `version_2_notes_no_changes_that_a_restart_before_the_upgrade_would_lose` covers them.
-
-## Changes that no independent check has tried to break
-
-- Money: top-ups after a reported fall, the wait of a deep liquidation, fee tiers, reserves under a supply cap, funding samples, and the excuse after repeated reboots.
-- Replicas: a paused process that is no longer taken for a slow disk, locks that wait for an echo behind a backlog, and wall clocks that are behind.
-- Tools: retired ledgers that count as switched off, a history's gap after a late return to a restore, `relay --once`, the oracle's pause, and `plan-repair`'s used keys.
