@@ -40,7 +40,7 @@ async function venue() {
     "Accounts": count(risk.accounts),
     "Positions": count(risk.positions),
     "Open orders": count(risk.open_orders),
-    "In breach now": badUnlessZero(risk.in_breach, count),
+    "Awaiting liquidation": badUnlessZero(risk.in_breach, count),
     "Breaches": count(risk.breaches),
     "Seizures": count(risk.seizures),
     "Late seizures": badUnlessZero(risk.late_seizures, count),

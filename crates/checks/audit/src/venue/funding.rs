@@ -164,7 +164,7 @@ impl Venue {
             accrual.sampled.0 += passed.0 * u64::from(self.block.has_room);
             require!(
                 out,
-                !overdue || waits || self.block.settles,
+                !overdue || waits || self.block.settles || self.block.paying.contains(&market),
                 WrongFunding,
                 "market {market} has paid nothing for {}",
                 accrual.open

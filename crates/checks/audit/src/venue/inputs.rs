@@ -30,6 +30,11 @@ impl Venue {
         self.take_version(&block.record.block);
         self.pass_time(passed, out);
         self.block.unaccrued = Some(passed);
+        let paying = block.record.effects.events.iter().filter_map(|event| match event {
+            Event::Funding { market, .. } => Some(*market),
+            _ => None,
+        });
+        self.block.paying = paying.collect();
         self.reports.start_block(stamp);
         self.orders.start_block();
         self.takeovers.start_block(stamp, self.world.terms.settlement_interval);

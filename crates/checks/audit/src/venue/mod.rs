@@ -167,6 +167,8 @@ struct Open {
     maker: Option<(OrderId, Wide)>,
     /// Whether the block began a settlement.
     settles: bool,
+    /// The markets that pay funding in it. One that missed a settlement does once its price is back.
+    paying: Vec<MarketId>,
     follows_outage: bool,
     /// The time since the last block, until it has been added to the markets' funding.
     unaccrued: Option<Span>,

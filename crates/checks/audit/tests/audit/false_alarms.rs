@@ -307,3 +307,23 @@ fn a_lapse_may_wait_for_a_maker_whose_link_has_just_gone_stale() {
     assert!(is_closed(&mut world));
     assert_eq!(world.tape.audit().violations, []);
 }
+
+#[test]
+fn a_market_that_misses_a_settlement_pays_for_a_longer_interval_when_its_price_is_back() {
+    // One of these puts its time just short of what the new interval allows.
+    for paces in 30..40 {
+        let mut world = World::found(Span::hours(1));
+        world.pass(paces);
+        let set = |status| Operation::SetMarketStatus { market: MARKET, status };
+        world.operate(VENUE, set(MarketStatus::Halted)).unwrap();
+        let terms = world.tape.deployment.venue.clone();
+        let terms = VenueTerms { settlement_interval: Span::seconds(1), ..terms };
+        world.operate(VENUE, Operation::SetTerms { terms }).unwrap();
+        world.pass(2);
+        world.operate(VENUE, set(MarketStatus::Open)).unwrap();
+        world.pass(2);
+        let is_paid = |it: &mut Event| matches!(it, Event::Funding { market: MARKET, .. });
+        assert!(world.tape.events(VENUE).any(is_paid));
+        assert_eq!(world.tape.audit().violations, []);
+    }
+}
