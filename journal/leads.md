@@ -23,7 +23,8 @@ Replicas:
 - After a power cut at full size, every claim gets two events within a second or so. That has not been measured.
 - A busy leader whose answers about its status take over 0.5 s may hand over every 35 s. A wrong MTU on all five rotates leaders, ever more rarely.
 - A relay that starts a round trip of 300 ms from a ledger needs up to 2.6 s for its first proofs. A blocked client port on the venue's leader holds some past 2 s too.
-- Once, on an overloaded machine, the venue was not healthy 60 s after all five restarted. 79 later restarts took at most 2.1 s.
+- Once, on an overloaded machine, the venue was not healthy 60 s after all five restarted. Slow disks can explain it: in simulation, syncs of up to 2.5 s took 17 to 97 s.
+- With syncs of 3 s, a handover's election often takes several rounds. If only one replica reaches a majority, each pre-vote that it grants puts its own turn off.
 
 Clients and tools:
 
