@@ -25,7 +25,12 @@ const CAUGHT_BY: [(&str, Check); 7] = [
 
 #[tokio::test]
 async fn the_audit_finds_the_planted_bug_and_nothing_without_one() {
-    let mut rig = Rig::with(|plan| plan.protocol.seizure_window = Span::seconds(5)).await;
+    // A payout needs a fresh link, so the link must outlast its relay by all the steps before that.
+    let mut rig = Rig::steady(|plan| {
+        plan.protocol.stale_after = Span::seconds(8);
+        plan.protocol.seizure_window = Span::seconds(8);
+    })
+    .await;
     crash_while_the_relay_is_down(&rig).await;
     lose_a_block_that_only_the_leader_had(&rig).await;
 
@@ -55,7 +60,7 @@ async fn crash_while_the_relay_is_down(rig: &Rig) {
     let (winner, lien) = rig.margined("winner", 5_000).await;
     let idler = rig.funded("idler", 500).await;
     trade(&loser, &winner, limit(Side::Buy, 100, 100)).await;
-    idler.lock(SALT, Amount::whole(500), Span::seconds(9)).await.unwrap();
+    idler.lock(SALT, Amount::whole(500), Span::seconds(18)).await.unwrap();
     let credited_or_expired = async || claimed(&idler).await + free(&idler).await > Amount::ZERO;
     becomes(true, credited_or_expired).await;
 
