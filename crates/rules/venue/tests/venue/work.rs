@@ -257,7 +257,13 @@ fn void_orders_do_not_keep_a_taker_from_the_makers_behind_them() {
 #[should_panic = "the taker was shut out"]
 fn no_number_of_void_orders_keeps_a_taker_from_the_makers_behind_them() {
     let mut desk = behind_void_orders(&['C', 'D'], 700);
-    assert_eq!(code(desk.place('A', market_order(Buy, "1"))), "ok", "the taker was shut out");
+    let first = code(desk.place('A', market_order(Buy, "1")));
+    if first != "ok" {
+        assert_eq!((first, desk.work.matching), ("market_busy", 1_000));
+        desk.place('A', market_order(Buy, "1")).unwrap();
+    }
+    assert_eq!(['B', 'C', 'D'].map(|name| desk.position(name)), ["-1", "0", "0"].map(n));
+    assert_eq!(first, "ok", "the taker was shut out");
 }
 
 #[test]
