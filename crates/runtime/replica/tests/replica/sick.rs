@@ -362,6 +362,55 @@ async fn a_leader_that_is_cut_off_from_link_keys_that_it_needs_is_replaced() {
     assert_eq!(terms(&group).await[successor], before[leader] + 1);
 }
 
+/// A known issue: the successor must have no append waiting, and a busy follower always has one.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it kept its place")]
+async fn a_leader_that_is_cut_off_from_link_keys_makes_way_for_a_busy_follower() {
+    let mut group = Group::home().await;
+    let [leader, first, second, keyless, busy] = group.ranks().await;
+    group.seats[keyless].kill();
+    group.seats[keyless].ring.0.lock().unwrap().clear();
+    group.seats[keyless].start();
+    group.serving(keyless).await;
+    let delay = Duration::from_millis(150)..Duration::from_millis(151);
+    [keyless, busy].iter().for_each(|&it| group.seats[it].machine.set_job_delay(delay.clone()));
+    pass(2_000).await;
+    cut_off(&group, leader, &[first, second]);
+    pass(15_000).await;
+    assert_ne!(group.leader().await, leader, "it kept its place");
+}
+
+/// A known issue: a link that is silent by design counts as one that waits for signatures.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the leadership goes round")]
+async fn a_restored_ledger_keeps_its_leader_through_partial_cuts() {
+    let mut group = Group::home().await;
+    group.seats.iter_mut().for_each(crate::group::Seat::power_off);
+    for seat in &mut group.seats {
+        seat.start_restored().await;
+    }
+    let before = group.serving(0).await.term;
+    cut_off(&group, 0, &[1, 4]);
+    cut_off(&group, 2, &[3]);
+    pass(60_000).await;
+    assert!(terms(&group).await.into_iter().max() <= Some(before + 1), "the leadership goes round");
+}
+
+/// A known issue: the time for which all five hung counts against the leader.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it lost its place")]
+async fn a_leader_that_is_cut_off_from_one_follower_outlasts_a_shared_hang_that_ends_unevenly() {
+    let (group, logs) = ledger_holding("log").await;
+    let (before, [leader, unreached, a, b, _]) = (terms(&group).await, group.ranks().await);
+    cut_off(&group, leader, &[unreached]);
+    pass(20_000).await;
+    [unreached, a, b].iter().for_each(|&seat| logs[seat].release());
+    pass(1_500).await;
+    logs.iter().for_each(Held::release);
+    pass(2_000).await;
+    assert_eq!(terms(&group).await, before, "it lost its place");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_leader_keeps_its_place_if_nobody_reaches_the_replicas_that_it_needs() {
     let (group, logs) = ledger_holding("log").await;

@@ -1,0 +1,11 @@
+# A leader that lacks signers keeps its place while its followers are busy (open)
+
+**Found by** an independent check of [a fix](one-cut-path-deposes-a-leader-on-slow-disks.md).
+
+**How it showed.** A leader was cut off from two followers, and a third had no link key. With syncs of 50 ms and 200 commands a second, nothing was certified for the 46 s of the run. Before that fix the leader handed over in 4.6 s.
+
+**Cause.** That fix requires a successor with no append waiting for its disk, and a busy follower always has one. So [the first bug](leader-without-three-signers.md) is back under load.
+
+**Fix.** None was tried, since it was found too late. A follower that has synced more since the last round should count as idle. Until then `hand-over` moves the leadership, since blocks still commit.
+
+**Test.** `a_leader_that_is_cut_off_from_link_keys_makes_way_for_a_busy_follower`, in the replica crate, is expected to fail.
