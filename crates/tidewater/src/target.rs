@@ -11,7 +11,7 @@ use wire::{Deployment, LedgerId, Span};
 use crate::failure::{DEPLOYMENT, Failure, Outcome};
 
 /// A person is waiting, so commands give up sooner than the library does.
-const DEADLINE: Span = Span::seconds(10);
+pub const DEADLINE: Span = Span::seconds(10);
 const PATIENCE: Duration = Duration::from_secs(12);
 
 #[derive(clap::Args)]

@@ -131,8 +131,7 @@ impl Release {
             return preview(&trader, action, output).await;
         }
         if self.at_home {
-            let slow = trader.client().deployment().protocol.span_of(ARRIVAL_HEIGHTS_MIN);
-            let within = within.or((slow > client::Options::default().deadline).then_some(slow));
+            let within = within.or(time_to_arrive(&trader.client().deployment().protocol));
             trader.release_at_home(lien, amount, seize_max, within).await?;
             let text = match find(&trader, lien).await {
                 (true, _) => "Asked. `tidewater collateral` shows what comes back.".to_owned(),
@@ -214,4 +213,21 @@ async fn report(
     let data =
         json!({ "lien": lien, "claim": claim, "returned": returned, "remaining": remaining });
     output.show(&data, format!("Lien {id} holds {remaining} {asset}. {credit}."))
+}
+
+/// How long a home release may take, where the command's deadline would be too short.
+fn time_to_arrive(protocol: &wire::Protocol) -> Option<Span> {
+    Some(protocol.span_of(ARRIVAL_HEIGHTS_MIN)).filter(|it| *it > crate::target::DEADLINE)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_home_release_gets_ten_paces_once_those_outlast_its_deadline() {
+        let at = |pace| time_to_arrive(&wire::Protocol { pace, ..Default::default() });
+        assert_eq!(at(Span::seconds(1)), None);
+        assert_eq!(at(Span::seconds(2)), Some(Span::seconds(20)));
+    }
 }
