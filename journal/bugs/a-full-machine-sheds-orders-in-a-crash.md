@@ -3,7 +3,7 @@
 **Found by** the drills `cascade` and `restart-in-crash`, J13 in the list of known faults.
 
 **How it shows.** All 20 replicas, the relays and the load share 32 slow threads. At 80,000 orders a second, twice the usual rate, the venue answers about 70,000 and refuses the rest as `overloaded`.
-`cascade` then misses its `served_min` of 99% in most runs, and `restart-in-crash` serves 92 to 94% against 95%. `708256d` meets both. Nothing is lost, and proofs stay within their 2 s.
+`cascade` then serves 92 to 95% against its `served_min` of 99%, and `restart-in-crash` 92 to 94% against 95%. `708256d` meets both on a quiet host. Nothing is lost, and proofs stay within their 2 s.
 [Performance](../../docs/performance.md#the-headline) has the figures.
 
 **Cause.** [Every replica now checks every signature](macs-split-the-followers.md), and the machine has no cores to spare for that. These are means of 12 s at the peak, in three runs of each build, taken alternately.
