@@ -42,7 +42,7 @@ A name in brackets is a file in [bugs](bugs), which names the test.
 | W31, J25 | Work escapes a block's bound | Fixed | (restaging-escapes-a-blocks-bound) |
 | W31, J11 | A price's search starves liquidation | Not there | 3,000 breaches among 40,000 accounts took under 0.2 s. The rule is unchanged, and a venue that cuts only heights was not tried |
 | W32 | An upgrade strands three replicas | Fixed | (upgrade-strands-a-majority) |
-| W33, J47 | The long runs of seeds are of version 1 | **Not settled** | No run of that length is recorded since. The checker still has no model of the later rules |
+| W33, J47 | The long runs of seeds are of version 1 | Fixed in part | [Seeds](../docs/simulator.md) have run on version 3. The checker still has no model of the later rules |
 | W34 | Memory climbs in a soak | **Not settled** | It [levelled off](memory.md#a-staircase) at a quarter of full size. Two [hours at a fiftieth](memory.md#two-small-soaks) do not settle it |
 | W35 | An old report counts as new | Known issue | Fixed, but for reports that are all held up for the same time. Refusing all long deadlines broke working reporters (old-report-counts-as-new, held-up-report-counts-as-new) |
 | W36 | A lien ends one `pace` early | Granted | A lien has an expiry height, and no promised time |

@@ -13,3 +13,5 @@
 **What failed on the way:** Nothing.
 
 **Test:** A case in deploy/alerts.test.yml.
+
+The script draws 35% of the fund at once, which the outflow limit now refuses. A copy that draws 24.9% passes, and fails on `708256d`.

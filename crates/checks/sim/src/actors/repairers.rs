@@ -68,7 +68,8 @@ async fn plan(user: &User, home: LedgerId, attempt: usize) -> Option<Vec<(Ledger
         links.extend(view.links.into_iter().filter(|link| link.peer == peer));
     }
     for freeze in links.iter().flat_map(|link| &link.frozen) {
-        if matches!(freeze.cause, FreezeCause::Contradiction | FreezeCause::PastLimit) {
+        // A statement that differs in an asset with no price is refused, and the audit checks that verdict.
+        if freeze.cause == FreezeCause::Contradiction {
             user.stage.logbook.fail(format_args!("the link with ledger{home} froze: {freeze:?}"));
         }
     }
