@@ -17,6 +17,7 @@
 The run of 3.2 s then answered almost nothing for two seconds more. The drill still misses [its share of orders served](a-full-machine-sheds-orders-in-a-crash.md), and at times [its limit on the outage](a-restart-in-a-crash-can-take-over-three-seconds.md).
 
 **Cost.** In a crash, cuts take each of the venue's replicas 0.20 cores, as at `708256d`, where they took 0.14. Each proven message is decoded once more.
+On a full machine that probably costs `cascade` a few percent of its orders. Run alternately, it served 91.5, 98.0 and 96.8% without the fix, and 94.7, 91.5 and 76.0% with it, the last on a busy host. None of the six passed.
 `lagging-relays` had a `proof_p99` of 2.7, 3.2 and 2.5 s, against 2.0 to 2.9 s before, on other machines. Its runs differ by too much to tell whether that is a loss.
 
 **Test.** `the_seizures_of_a_crash_put_no_cut_off`, in the replica crate.
