@@ -9,7 +9,7 @@
 **Fix.** At the source, a stream of proofs that falls silent twice in a row moves to a follower for 30 s. At the destination, only the leader can take a proof.
 So after three waits in a row in which nobody moved the lane, the relay logs a warning and calls the followers, as it does for a leader that it cannot reach. The watchdog then moves the leadership.
 
-**Cost.** The link is stale for about 13 s, or until the leader's term is 35 s old. If the only relay loses large packets to every replica, the leadership moves once in 35 s.
+**Cost.** At the destination the link is stale until the leadership moves, which took 28 to 40 s on real processes. If the only relay loses large packets to every replica, the leadership moves once in 35 s.
 
 **What failed on the way.** Sending the proof itself to the followers would have shown that their paths are sound. It was dropped on paper, since the copies would crowd out the delivery on a thin path.
 

@@ -49,3 +49,11 @@ fn a_ledger_is_added_and_retired_amid_faults() {
     assert_eq!(summary.failures.first_key_value(), None);
     assert_eq!(summary.counts["operation RetireLedger"], 5);
 }
+
+/// A known issue. A change to the simulator's timing may call for another seed.
+#[test]
+#[cfg_attr(not(tokio_unstable), ignore = "needs `--cfg tokio_unstable`")]
+#[should_panic(expected = "still awaiting every replica of ledger2 to be sound")]
+fn an_empty_replica_with_an_old_file_gets_past_three_replaced_ones_that_still_run() {
+    assert_eq!(run(56325).failure, None);
+}
