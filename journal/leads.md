@@ -24,6 +24,7 @@ Replicas:
 - After a power cut at full size, every claim gets two events within a second or so. That has not been measured.
 - A busy leader whose answers about its status take over 0.5 s may hand over every 35 s. A wrong MTU on all five rotates leaders, ever more rarely.
 - A relay that starts a round trip of 300 ms from a ledger needs up to 2.6 s for its first proofs. A blocked client port on the venue's leader holds some past 2 s too.
+- With a fault at some leader every few seconds, on an overloaded machine, 1.2 to 2.6% of proofs took over 2 s.
 - With a wrong MTU, a real relay's stalls come about 12 s apart, so the leader moves after 28 to 40 s where the simulated test takes under 15.
 - Once, on an overloaded machine, the venue was not healthy 60 s after all five restarted. Slow disks can explain it: in simulation, syncs of up to 2.5 s took 17 to 97 s.
 - With syncs of 3 s, a handover's election often takes several rounds. If only one replica reaches a majority, each pre-vote that it grants puts its own turn off.

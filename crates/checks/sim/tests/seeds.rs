@@ -57,3 +57,19 @@ fn a_ledger_is_added_and_retired_amid_faults() {
 fn an_empty_replica_with_an_old_file_gets_past_three_replaced_ones_that_still_run() {
     assert_eq!(run(56325).failure, None);
 }
+
+/// A known issue too.
+#[test]
+#[cfg_attr(not(tokio_unstable), ignore = "needs `--cfg tokio_unstable`")]
+#[should_panic(expected = "still awaiting a new trader")]
+fn a_copied_folder_and_two_damaged_disks_do_not_stop_a_ledger() {
+    assert_eq!(run(59151).failure, None);
+}
+
+/// A known issue too.
+#[test]
+#[cfg_attr(not(tokio_unstable), ignore = "needs `--cfg tokio_unstable`")]
+#[should_panic(expected = "statement was ignored")]
+fn the_audit_is_clean_when_both_ends_of_a_link_are_restored_amid_repairs() {
+    assert_eq!(run(51508).failure, None);
+}
