@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import random
+import time
 from collections.abc import Coroutine
 
 import aiohttp
@@ -89,6 +90,15 @@ class Client:
     async def submit(self, key: Key, ledger: int, action: Json, life_s: float = 50) -> Json:
         """Sends a command until its answer is final. Returns `done`, or None if it was refused."""
         return await self._until_final(*await self._sign(key, ledger, action, life_s))
+
+    async def report(self, key: Key, prices: Json) -> None:
+        """Sends prices in the form that the venue's version of the rules takes."""
+        read = (await self.get(f"/v1/ledgers/{VENUE}/versions")).body
+        action = {"type": "report"} | prices
+        if read["value"]["active"] >= 4:
+            echo = {field: read["at"][field] for field in ("term", "stamp")}
+            action |= {"type": "timed_report", "echo": echo, "clock": time.time_ns() // 1000}
+        await self.submit(key, VENUE, action, life_s=2)
 
     async def submit_roughly(self, key: Key, ledger: int, action: Json) -> Json:
         """As `submit`, with the habits of a nervous client on a bad network."""

@@ -81,6 +81,10 @@ _UPKEEP = {
     "top_up": _fields(lien=_lien, amount=_AMOUNT, life=_optional(_span)),
     "extend": _fields(lien=_lien, life=_span),
 }
+_PRICES = {
+    "markets": _list(_fields(market=_U16, price=_AMOUNT)),
+    "assets": _list(_fields(asset=_U16, price=_AMOUNT)),
+}
 _KEEPER_TERMS = _fields(key=_HEX, life=_span, lien_life_max=_span, budget=_AMOUNT)
 _ACTION = _choice(
     mint=_fields(asset=_U16, grants=_list(_fields(to=_HEX, amount=_AMOUNT))),
@@ -92,10 +96,7 @@ _ACTION = _choice(
     payout=_fields(asset=_U16, value=_USD, cut_max=_SIZE),
     dead_mans_switch=_fields(account=_optional(_HEX), after=_optional(_span)),
     approve_agent=_fields(agent=_HEX, life=_optional(_span)),
-    report=_fields(
-        markets=_list(_fields(market=_U16, price=_AMOUNT)),
-        assets=_list(_fields(asset=_U16, price=_AMOUNT)),
-    ),
+    report=_fields(**_PRICES),
     operate=_for_operators,
     propose=_for_operators,
     release_with_limits=_fields(
@@ -104,6 +105,7 @@ _ACTION = _choice(
     pay_debt=_fields(lien=_lien, value=_optional(_USD)),
     approve_keeper=_fields(asset=_U16, terms=_optional(_KEEPER_TERMS)),
     keep=_fields(owner=_HEX, upkeep=_choice(**_UPKEEP)),
+    timed_report=_fields(**_PRICES, echo=_fields(term=_U64, stamp=_U64), clock=_U64),
 )
 _COMMAND = _fields(
     deployment=_HEX, ledger=_U16, signer=_HEX, request=_HEX, deadline=_U64, action=_ACTION

@@ -70,7 +70,7 @@ class Traders:
             while True:
                 mine = [{"market": self._record.market, "price": str(self._mark)}]
                 prices = self.other_prices | {"markets": self.other_prices["markets"] + mine}
-                await self._client.submit(key, VENUE, {"type": "report"} | prices, life_s=2)
+                await self._client.report(key, prices)
                 await asyncio.sleep(0.4)
 
         async def swing() -> None:

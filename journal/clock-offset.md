@@ -19,8 +19,8 @@ Within a term, nothing changes unless three clocks agree. The median of those th
 step the ledger whenever two other replicas were down. A reading that took over a second is dropped, or a pause of the
 whole ledger would look like clocks that are behind.
 
-## What is left
+## Later
 
-Clocks that go back while the whole ledger is down still hide that much of the outage. Clocks that were behind, and are
-set right while it is down, put it ahead by as much. Nothing on those machines can tell either from the truth, and the
-second error is the safe one.
+Clocks that were behind, and were set right while the ledger was down, put it ahead by as much. That was thought safe, and
+[closed solvent traders](bugs/clocks-set-right-put-the-ledger-ahead.md). The offset is now added only after a reboot, and at the venue
+not even then, since [its reporters time outages](timed-reports.md).

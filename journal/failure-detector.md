@@ -14,7 +14,7 @@ the same lease would have an idle leader refuse writes. That is from the source,
 
 ## What was chosen
 
-openraft's timers are set to four times the silence. `election.rs` decides when a leader
+openraft's timers are set to four times the silence. `leadership` decides when a leader
 has failed, and releases openraft's lease with a handover to nobody. Reads use no lease, so nothing
 depends on it for safety.
 

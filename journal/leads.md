@@ -9,7 +9,6 @@ Money:
 - In `long-sleep` the books stay thin after the wake-up.
 - In one run of `cascade`, 473 of 20,000 accounts that the drill meant to breach did not. The audit was clean.
 - A sweep asks each holder only once, so one may keep some cents of gain while another pays.
-- If every link has been dark for nearly a whole grace, a new outage's wait for top-ups ends with that grace.
 - On an overloaded machine, a record of requests across distant leaders had a home release end as `release_expired`, which nobody traced.
 
 Replicas:
@@ -17,7 +16,6 @@ Replicas:
 - After a restart in a crash, the leader's first commit can wait about 0.8 s, probably for the cuts that five replicas write to one disk.
 - `lagging-relays` may be slower since seizures ceased to put cuts off: 2.5 to 3.2 s against 2.0 to 2.9, on different machines.
 - One of 136 random topologies committed blocks and made no certificate. It did not repeat.
-- Clocks that were behind, and are set right while the venue is stopped, may put its clock ahead for good.
 - Looking up a key on a hung disk blocks the signer. Proofs that are admitted before a term's first block has run skip the wait for an echo.
 - A gateway whose own path to a leader loses large packets does not ask for another leader.
 - On a starved machine, `slide`'s `order_p99` rose from 130 to 235 ms with the last changes. Closing the leader's window sooner may be why.
@@ -27,15 +25,13 @@ Replicas:
 - With a fault at some leader every few seconds, on an overloaded machine, 1.2 to 2.6% of proofs took over 2 s.
 - With a wrong MTU, a real relay's stalls come about 12 s apart, so the leader moves after 28 to 40 s where the simulated test takes under 15.
 - Once, on an overloaded machine, the venue was not healthy 60 s after all five restarted. Slow disks can explain it: in simulation, syncs of up to 2.5 s took 17 to 97 s.
-- With syncs of 3 s, a handover's election often takes several rounds. If only one replica reaches a majority, each pre-vote that it grants puts its own turn off.
+- With syncs of 3 s, a handover's election often takes several rounds.
 
 Clients and tools:
 
 - Strangers can take a gateway's 64 readers of records, and perhaps its ports.
 - `keeper run` may wait out its patience on a ledger that dies between its read and its top-up, and so delay the others.
-- `operator refresh` says that a file is up to date although a retired ledger did not answer. `operator restore` may take a ledger that is in an election for stopped.
 - During an outage of the venue, queued what-ifs wait up to 40 s, and most get `overloaded` where `unavailable` would be truer.
-- An oracle's source that holds a line for over 2 s after the oracle's pause still looks new, since lines carry no time.
 - Two parties who submit halves of different links' repairs in the same instant, one from a plan made under version 2, may freeze a link. Only the command line checks the epoch.
 - `drill = true` in a real deployment's file is believed if a replica also has `--drill`. The fingerprint shows the edit.
 

@@ -47,3 +47,28 @@ accounts hold what has jumped. Up to 65,536 are searched at once.
 The index was in micro-dollars for one lot, so a lot worth less than eight cents paid nothing at the usual rate. Twelve more decimals
 for a lot would have converted old states exactly, but overflows at the largest lot and price, so the index is for one contract. A payment
 covers at most 8 hours, because a larger negative one could take an anchor below zero.
+
+## Sweeps in a deep crash
+
+A seizure turns collateral into as much cash as it counted for in solvency. So it changes neither whom a sweep closes nor where, and from version 4 it need not wait.
+A bankrupt account pays all that it has, which is what it owes once it is closed. Three cases needed care, and each has a test:
+
+| Case | What would go wrong | Rule |
+| --- | --- | --- |
+| Units locked during a doubt | They fetch more than they count for, and would pay a debt that the sweep is about to cut | The account waits |
+| A lock during the pause, of an asset that has fallen since | It would pay at a price that everyone knows is out of date | The account waits |
+| A short that hedges its own collateral | Once that is seized, the short looks unhedged and is deleveraged first | The move's loss on the seized units is remembered |
+
+Two more changes shorten the pause. Ranking sixteen holders for each position was about half of a sweep's profile, so its first round now ranks each sixteen once.
+A paused block also kept a share for liquidations that could not run, so a sweep used only 52% of the allowance.
+
+In these drills 100,000 traders hold 15 positions each, and all markets fall 32% in 4 s. Each is one run on a heavily loaded host, and the second is of the test profile.
+
+| | Slowest seizure | Orders served in 30 s |
+| --- | --- | --- |
+| Seizures go on | 4.3 s | 85% |
+| And both changes | 3.9 s | 92% |
+
+**What binds.** About 40,000 accounts go bankrupt, which takes 800,000 trades on one thread. The prices held during one sweep still land as one jump and begin a second,
+so a breach that they cause is found only when the first ends. The drill times it from the last report, and leaves that wait out.
+Letting marks move during a sweep was not built: each move would repeat the search and every seizure, and lengthen the pause.

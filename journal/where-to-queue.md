@@ -1,6 +1,7 @@
 # Where an overloaded venue keeps its queue
 
 The [governor](../docs/limits.md#the-governor) has since replaced these rules, and snapshots are [no longer put off](incremental-snapshots.md).
+Orders are now [shed by their wait](shedding-orders.md).
 
 ## The problem
 

@@ -33,18 +33,20 @@ async def main(gateway: str, issuer_file: str) -> None:
     key = SecretKey.generate()
     async with AsyncClient(gateway, SecretKey.read(issuer_file)) as issuer:
         salt = await issuer.asset("SALT")
-        grants = [{"to": key.public, "amount": "100000000"}]
+        grants = [{"to": key.public, "amount": "1000000"}]
         await issuer.execute(salt.ledger, {"type": "mint", "asset": salt.id, "grants": grants})
 
     async with AsyncClient(gateway, key) as client:
-        await client.wait_for_credit(await client.lock("SALT", 90_000_000, "24h"))
+        await client.wait_for_credit(await client.lock("SALT", 900_000, "24h"))
         listed = (await client.listings()).markets[0]
         assert listed.mark is not None
         market = listed.market
-        bid = orders.place(market, "buy", 1, listed.mark * 97 / 100 // market.tick * market.tick)
+        price = listed.mark * 97 / 100 // market.tick * market.tick
+        size = (100 / price // market.lot + 1) * market.lot
+        bid = orders.place(market, "buy", size, price)
 
         async def place(count: int) -> None:
-            assert [it.open for it in await client.trade(*[bid] * count)] == [1] * count
+            assert [it.open for it in await client.trade(*[bid] * count)] == [size] * count
 
         async def read_account(open_orders: int) -> None:
             assert len((await client.account()).orders) == open_orders
@@ -61,9 +63,16 @@ async def main(gateway: str, issuer_file: str) -> None:
         async with aclosing(client.feed("account")) as feed:
             await anext(feed)
 
+            async def see_opened() -> None:
+                """Passes over the events of the orders that were cancelled before."""
+                async for item in feed:
+                    if isinstance(item, Update) and any(
+                        it.get("change") == "opened" for it in item.events
+                    ):
+                        return
+
             async def place_until_fed() -> None:
-                _, update = await asyncio.gather(place(1), anext(feed))
-                assert isinstance(update, Update) and update.events[0]["change"] == "opened"
+                await asyncio.gather(place(1), see_opened())
 
             await measure("one order, until its feed update", 500, 1, place_until_fed)
         await client.trade(orders.cancel_all())

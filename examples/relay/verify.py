@@ -136,6 +136,9 @@ MESSAGES = {
     "count_seizures": record(),
     "count_payouts": record(),
     "lower_minimum": record(asset=u16, amount=amount),
+    "runs": record(version=u16),
+    "stated_top_ups": record(lien=lien, added=amount, epoch=u32),
+    "seizures_executed": record(seizures=listed(u64)),
 }
 
 CHECKPOINT = record(

@@ -7,11 +7,11 @@
 **Cause.** Units [locked after a fall](lock-after-a-fall-counts-at-old-price.md) were seized at the reported price, however far off.
 
 **Fix.** Every seizure is at the last accepted price again. The fund is safe because [those units carry only
-what they could pay at the reported price](wrong-report-bankrupts-a-top-up.md), unless operators leave it unconfirmed.
+what they could pay at the reported price](wrong-report-bankrupts-a-top-up.md), and a last seizure [holds what that price would need](unconfirmed-fall-is-bought-at-the-old-price.md).
 
 **Cost.** As for that bug.
 
 **What failed on the way.** Repaying the difference once the doubt ends was dropped on paper. It needs a new kind of cash event and a round
 of accounts, and the units would still be gone.
 
-**Test.** `it_is_never_seized_at_the_reported_price`, `it_backs_no_new_risk_and_no_release_until_the_doubt_ends`.
+**Test.** `it_is_never_bought_at_a_wrong_report`, `it_backs_no_new_risk_and_no_release_until_the_doubt_ends`.

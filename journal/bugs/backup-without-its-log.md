@@ -25,6 +25,6 @@ and 5 of 60 whole backups by 708256d lacked it on a busy machine, as did 1 of 60
 **Test.** `only_a_sound_backup_of_a_stopped_ledger_is_restored_and_only_into_an_empty_folder` and
 `a_backup_of_version_2_that_has_lost_its_newest_log_files_is_refused` in crates/tidewater, and `a_later_snapshot_shows_that_a_backup_has_lost_all_since_an_idle_start` in the store crate.
 
-**Still open.** An old backup can lose exactly the log files after an idle start, with no snapshot taken since. A busy ledger takes one every second, and an idle one every few minutes.
-What is left is then what a whole backup from before that start would hold, since those releases wrote nothing else that follows the log. Any rule that refuses the one refuses the other. `a_backup_that_has_lost_all_since_an_idle_start_does_not_seem_whole` in the
-store crate is expected to fail.
+**A known limit.** An old backup can lose exactly the log files after an idle start, with no snapshot taken since. A busy ledger takes one every second, and an idle one every few minutes.
+What is left is then what a whole backup from before that start would hold, since those releases wrote nothing else that follows the log. Any rule that refuses the one refuses the other. So `restore` warns of every backup
+without `last-block.json`. `a_cut_backup_seems_whole_only_if_it_was_cut_right_after_an_idle_start` in the store crate tests the bound.

@@ -19,11 +19,9 @@ checks then had a trader with $97,980 of equity closed as bankrupt, because the 
 (scripts `outage-top-up-does-not-stop-a-bankruptcy` and `top-up-in-doubt-is-bankrupt`). The fourth left them out after a reported fall, which
 [bankrupted a solvent trader](wrong-report-bankrupts-a-top-up.md) too.
 
-**Still open.** If an asset collapses while nobody reports it, a lock in it still holds a position open, and the fund bears the debt beyond
-the other collateral. No rule can prevent that and also keep the promise that old prices close nobody whom they could save. The blocks of
-`an_asset_that_collapsed_…` and of an honest top-up are the same until the next report, and the jump comes before it. Closing at that report would mean taking
-back the winners' gains, which is what a write-down does. Until then they cannot be paid out in full, since the worst deficit counts those units at zero.
+**With a dead feed.** Version 3 still gave such units their last price while nobody reported one. With default settings, $5,000 of a collapsed asset
+held a losing position open, and cost the fund $175,435. In version 4 [they give no solvency without a current report](../stale-collateral-prices.md).
+That can close an honest trader whose top-up has no price.
 
-**Test.** `a_jump_closes_its_account_where_its_reported_value_runs_out`,
-`it_pays_no_debt_that_other_collateral_could_pay_once_there_are_prices` and the others in crates/rules/venue/tests/venue/falls.rs.
-`an_asset_that_collapsed_while_nobody_reported_it_leaves_the_fund_no_debt` is expected to fail.
+**Test.** `a_jump_closes_its_account_where_its_reported_value_runs_out`, `an_asset_that_collapsed_while_nobody_reported_it_leaves_the_fund_no_debt`,
+and the others in crates/rules/venue/tests/venue/falls.rs.

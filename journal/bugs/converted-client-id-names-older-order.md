@@ -10,4 +10,4 @@ order, as `filled`.
 **Fix:** None is possible. The file is the same as if the id had never been reused, and summaries have no unfilled orders either. Refusing the client ids of all
 earlier orders would deny orders that filled. So an order from before the conversion is marked `partial` when it is asked for by client id, as one from before a gap is.
 
-**Test:** `a_client_id_whose_newer_order_format_2_had_forgotten_does_not_go_back` in `history` checks the mark, and is then expected to fail.
+**Test:** `a_client_id_whose_newer_order_format_2_had_forgotten_names_the_older_as_partial` in `history` tests the bound of this known limit.

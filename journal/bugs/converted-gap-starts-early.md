@@ -9,4 +9,4 @@
 **Fix:** None is possible. Blocks with no entry left nothing in the file, so two histories whose gaps began at different times can have the same file. The
 replicas have dropped those blocks, which are older than the gap's. Any later guess would state a range in which something may have moved, and a refusal is safe.
 
-**Test:** `a_converted_history_states_a_range_that_ended_before_its_gap` in `history`, which is expected to fail.
+**Test:** `a_converted_history_counts_a_gap_from_the_last_entry_before_it` in `history` tests the bound of this known limit.

@@ -1,4 +1,4 @@
-# A survivor that is cut off serves blocks that a restore gave up (open)
+# A survivor that is cut off serves blocks that a restore gave up (a known limit)
 
 **Found by** reading.
 
@@ -15,4 +15,4 @@ It stops once it hears the new leader. The client library prefers any follower t
 `a_leader_without_a_majority_acknowledges_nothing_and_a_resend_runs_once` fails. `operator restore` needs such a read too, to refuse a backup that would overwrite the survivors, so that change could lose data.
 Any time limit would do the same in a longer outage. A mark adds nothing: the answer names a block that did commit, with its term and stamp, and the ledger's overview lists what each restore kept.
 
-**Test.** `a_survivor_that_is_cut_off_serves_nothing_that_a_restore_gave_up`, in the replica crate, is expected to fail.
+**Test.** `a_survivor_serves_lost_blocks_only_to_committed_reads_and_only_while_it_is_cut_off`, in the replica crate.

@@ -15,5 +15,5 @@ says how far each reaches. This is format 3.
 
 **What failed on the way:** Counting rows at the start finds neither a flipped key nor damage that comes later.
 
-**Test:** `no_flipped_bit_and_no_lost_row_hides_a_receipt_an_order_a_candle_or_a_fee` and
+**Test:** `no_flipped_bit_and_no_lost_row_hides_a_receipt_an_order_a_candle_a_mark_or_a_fee` and
 `a_history_of_format_2_keeps_its_orders_candles_and_receipts_and_gains_the_funds_fees` in `history`.

@@ -18,6 +18,10 @@ operators in its file, as they already could with three retired link keys.
 Once the simulator replaced any seat, seed 257 hung with three founders gone. A trace at 63d188c4 shows why: only the venue's half of a repair had run, so no notice
 was accepted, and its operators could not reach the other ledger from the founding file. Given a current file, they finished the repair within a second. They now keep their file up to date, as the runbook says.
 
+Seed 51924 at 8ab3d3f is the same limit. Seven replicas of one ledger were replaced in five seconds, and a repair began meanwhile, with a file that was soon out of date.
+The venue's half ran at 9.9 s, and the other half's call waited out the client's 30 s. With a current file the next attempt ended at 41.5 s, just as the run did.
+When that call was given up after 5 s, as an experiment, the seed passed. So the seed shows no other bug.
+
 **Test.** `a_client_with_the_founding_file_finds_a_ledger_that_has_moved_since_a_repair` in the replica crate.
 Also `it_does_so_even_if_all_five_have_moved` and `a_linked_ledger_that_makes_up_a_repair_leads_no_client_astray`.
 `it_does_so_even_between_the_repairs_halves` is expected to fail.

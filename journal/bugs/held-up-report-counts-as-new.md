@@ -7,15 +7,11 @@
 **Cause.** A report carries no time of signing, so its age counts from its block. [The earlier fix](old-report-counts-as-new.md) acted only after
 an outage, and only on reports with more than 5 s left. The project's own clients give reports 2 s, and were not affected.
 
-**Fix.** At any time, a report is refused if it has less time left than its reporter's last, by over `price_age_max`.
+**Fix.** In version 4 a report's age counts from [a block that it echoes](../timed-reports.md), and a report without one is refused.
 
-**Cost.** A reporter that shortens its deadline by that much is refused for a second.
+**Cost.** Every reporter must upgrade before the activation.
 
-**What failed on the way.** Refusing every long deadline broke working reporters.
+**What failed on the way.** Refusing every long deadline broke working reporters. Version 3 guessed a report's age from the time left to its deadline,
+and so took reports that were all held up for the same time.
 
-**Still open.** Reports that are all held up for the same time are taken after a second. They are the same commands, at the same times, as those of a
-reporter that starts again with a shorter deadline, so no rule can refuse only the first. A new command with a signed time would protect only reporters
-that change to it, and those can already change to a deadline of 2 s.
-
-**Test.** `a_report_that_was_held_up_while_the_venue_ran_sets_no_mark`, `a_report_that_waited_out_an_outage_until_its_last_seconds_sets_no_mark`.
-`reports_that_are_all_held_up_for_the_same_time_set_no_mark` is expected to fail.
+**Test.** `reports_that_are_held_up_set_no_mark_however_steadily_they_come`, `a_report_from_before_a_power_cut_gives_neither_a_price_nor_a_time`.

@@ -18,6 +18,7 @@ whole histories an endless gap after an upgrade or a restart, and passed one tha
 **Test:** `a_history_has_a_gap_at_a_retired_ledgers_end_only_if_the_venue_has_proof_of_more` and
 `test_a_history_that_lacks_a_gone_ledgers_end_is_the_last_resort`.
 
-**Still open:** With no relay on its link, a retired ledger proves nothing more. A history that is away or cut off from then on sees the same as one whose ledger was
+**What it cannot know:** With no relay on its link, a retired ledger proves nothing more. A history that is away or cut off from then on sees the same as one whose ledger was
 switched off at that moment, so it must name a gap for both or for neither. The first fix did so for both, and was worse. The runbook keeps a relay running.
-`a_history_that_missed_what_a_retired_ledger_never_proved_names_a_gap` is expected to fail.
+So neither is called `current`: the state is `ended`, with the time up to which it is complete, and a statement past that time says so.
+`a_history_that_missed_what_a_retired_ledger_never_proved_says_how_far_it_is_complete` tests that.

@@ -24,4 +24,7 @@ refusal is true. So such a refusal is now an unknown outcome, whose message asks
 no file its refusals, until it has one of them. A gateway at `http://` is still believed: that is allowed only on the client's own machine, beside its key, and the
 released tutorial needs it. The test is `test_a_lone_gateways_false_refusal_is_not_believed`.
 
-**Still open:** That gateway at `http://`, if it is a tunnel to someone else's. `test_a_lone_local_gateways_false_refusal_is_not_believed` is expected to fail.
+**Last:** That gateway at `http://` could be a tunnel to someone else's, so it is no longer believed. Deleting the exception alone would have made every
+refusal an unknown outcome for programs that use their own gateway with no file. So a gateway now leaves a link to its deployment file in its user's
+state folder, and such a client checks replicas' signatures with the file of the deployment that it signed for. A tunnel leaves no link. The tests are
+`test_a_lone_local_gateways_false_refusal_is_not_believed`, and test_outcomes.py with no `deployment`.

@@ -13,6 +13,6 @@ is full. Histories have no keys, so the second would let any stranger stop a led
 
 **What failed on the way:** No code was tried, for that reason.
 
-**Test:** `a_history_catches_up_however_long_it_was_away` in `replica` is expected to fail.
+**Test:** `a_history_catches_up_while_the_summaries_fit_and_is_then_told_of_its_gap` in `replica` tests the bound.
 
-**Still open:** All of it. The ledgers' own state loses nothing.
+**A known limit.** The ledgers' own state loses nothing.

@@ -18,6 +18,6 @@ leads to the keys of a repaired link.
 **Test:** `test_a_clock_that_a_checkpoint_proves_is_believed_across_a_change_of_keys`, `test_a_forged_or_old_checkpoint_proves_no_clock` and
 `test_a_true_lead_is_believed_once_every_link_has_been_repaired`.
 
-**Still open:** A client with only the deployment's id still refuses, and no fix exists. The id is random, so it vouches for no key, and a
-true lead looks just like a false one. Signing for both would give up the check that this setting promises.
-`test_a_true_lead_is_believed_with_only_the_deployments_id` is expected to fail.
+**Later:** The deployment's id is random and vouches for no key, so a client with only that could not check a lead. It now takes the file's fingerprint
+in its place, fetches the file from any gateway, and computes the fingerprint of that copy. A hash of the file's text would have been simpler, but it changes
+with layout, and the parties already compare this fingerprint. The tests are in python/tests/test_fingerprint.py.

@@ -17,5 +17,5 @@ grows by about a kilobyte with each repair.
 **Test:** `a_receipt_from_after_a_repair_is_checked_with_the_deployment_file_alone` and `so_is_one_from_a_history_that_has_the_repair_in_a_gap` in `tidewater`,
 `a_summary_keeps_the_commands_that_operators_ran_and_no_others` in `replica`, and the published vectors, in both verifiers.
 
-**Still open:** Version 2 kept a repair's signatures only in whole records, and neither in its state, its summaries nor its history. Once those records have gone
-nothing has them, so such a receipt needs `--epoch` and `--link-keys`. `a_receipt_verifies_although_nothing_has_kept_its_repair` in `history` is expected to fail.
+**A known limit:** Version 2 kept a repair's signatures only in whole records, and neither in its state, its summaries nor its history. Once those records have gone
+nothing has them, so such a receipt needs `--epoch` and `--link-keys`. `a_receipt_whose_repair_nothing_has_kept_verifies_only_with_the_published_keys` in `history` tests that.

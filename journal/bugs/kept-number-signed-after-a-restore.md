@@ -22,7 +22,7 @@ numbers in its own positions. Revocations are now not checked, and Python has `a
 `a_running_client_does_not_find_an_asset_by_a_number_that_has_gone_to_another` and
 `test_a_number_that_a_program_has_kept_is_not_signed_for_another`.
 
-**Still open:** A new process that is given a bare number, with no file or one that was refreshed since, cannot know what it once meant: the
+**A known limit:** A new process that is given a bare number, with no file or one that was refreshed since, cannot know what it once meant: the
 same call is right for a program that means the new market. Nor can the ledger avoid the number, since its restored state is the same
 whatever it has forgotten.
-`test_a_number_that_was_kept_between_runs_is_not_signed_for_another` is expected to fail.
+`test_a_number_kept_between_runs_changes_meaning_only_with_the_file` shows the bound.

@@ -14,5 +14,6 @@ under 30 s old, and nobody sits out for it. A replica that sits out only because
 
 **What failed on the way.** Nothing.
 
-**Test.** `a_leader_that_one_relay_reaches_makes_way_for_clients_that_cannot`, `a_stranger_ends_no_term_of_a_leader_that_relays_reach_within_half_a_minute` and
-`a_stranger_that_makes_four_replicas_sit_out_keeps_no_sick_leader_in_place`, in the replica crate. `a_stranger_cannot_move_the_leadership` shows the cost, and is expected to fail.
+**Since then.** Followers [pass such clients on](../leadership.md), which removes that cost.
+
+**Test.** `a_leader_that_one_relay_reaches_serves_clients_that_cannot` and `a_stranger_cannot_move_the_leadership`, in the replica crate.

@@ -12,4 +12,6 @@
 
 **What failed on the way.** Nothing.
 
-**Test.** `two_broken_routes_leave_the_leadership_with_a_replica_that_both_clients_reach` in the replica crate.
+**Since then.** Followers [pass such clients on](../leadership.md), and no leader steps down for them.
+
+**Test.** `clients_that_each_miss_another_replica_are_all_served_by_one_leader` in the replica crate.

@@ -12,4 +12,4 @@
 
 **What failed on the way:** Nothing.
 
-**Test:** `test_a_gateway_that_knows_no_marks_renews_the_patience`.
+**Later:** The fix and its test were deleted, since gateways have known marks since 0.2.0.

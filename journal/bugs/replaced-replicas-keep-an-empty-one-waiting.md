@@ -1,4 +1,4 @@
-# Three replaced replicas keep an empty one waiting (open)
+# Three replaced replicas keep an empty one waiting
 
 **Found by** the simulator, seed 56325 at `4d219888`. It has not been shown on real processes.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Three replaced replicas still ran, in doubt and unaware that they had been replaced. They answered the empty one, which takes three peers' word before a linked ledger's notices, and so never asked for those.
 
-**Fix.** None was tried, since it was found too late. Peers that are themselves in doubt should probably not count. Meanwhile, stop the replaced replicas or give the empty one the current file.
+**Fix.** A replica with no state asks for notices after 2 s without a leader, however many peers answer it. One that has a state still prefers three peers' word, since its snapshot may name only retired keys.
 
-**Test.** `an_empty_replica_with_an_old_file_gets_past_three_replaced_ones_that_still_run`, in the simulator's crate, is expected to fail.
+**Test.** `an_empty_founder_gets_past_three_replaced_replicas_that_still_run`, in the replica crate. The seed passed with this change alone.

@@ -10,7 +10,7 @@ The bound was then low by the time that went uncounted.
 **Fix.** A restore is [an outage that nothing measured](clocks-back-credit-outlives-lien.md), like a power cut. That holds even if boot-time clocks ran through it, since the lost blocks may have followed
 an outage that they did not. Nothing is closed or dropped during the hold, which uses up none of the half window, and the echo that comes with a repair's statement ends the doubt.
 
-**Still open,** as for a power cut, if the clocks go back by too little to show. `it_also_holds_if_they_go_back_too_little_for_that_to_show` in the ledger crate is expected to fail.
+Clocks that go back by too little to show are caught in version 4, [by the reporters' clocks](../timed-reports.md): see `the_estimate_is_true_after_a_restore_from_an_old_backup`.
 
 **Cost.** A restored venue shows every claim as `expiring` at best until its link is repaired. If a link is suspended instead, it must be repaired within half a window of the end of the hold, or its positions are closed.
 

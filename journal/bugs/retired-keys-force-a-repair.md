@@ -1,4 +1,4 @@
-# Three retired link keys can force one repair (open)
+# Three retired link keys can force one repair (a known limit)
 
 **Found by** an independent reading of the docs.
 
@@ -14,4 +14,4 @@ A freeze moves no money, so that side was kept. Retired keys prove no message, a
 
 **What failed on the way.** With retired keys ignored, `keys_that_a_forged_handover_retired_can_still_freeze_the_link` fails, and the false credit stays. A time limit on retired keys only moves the choice: a thief who also holds up the relays for that long would keep the link.
 
-**Test.** `keys_that_a_true_handover_retired_cannot_freeze_the_link`, in the venue crate, is expected to fail.
+**Test.** `retired_keys_force_one_repair_that_moves_no_money_and_no_second`, in the venue crate.

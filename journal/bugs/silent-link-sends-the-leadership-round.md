@@ -1,4 +1,4 @@
-# With a silent link, partial cuts send the leadership round (open)
+# With a silent link, partial cuts send the leadership round
 
 **Found by** an independent check of [a fix](partly-cut-off-leader-keeps-its-place.md), as `venue-with-a-silent-link-goes-round`.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Such a link gets no certificates by design, and a retired ledger's stays so for good. The watchdog takes that for missing signers, and every leader has a follower that reaches a replica which it cannot.
 
-**Fix.** None was tried, since it was found too late. Links that make no checkpoints should not count. The fix that caused this is kept, since the bug that it ended stopped a ledger.
+**Fix.** Silent links are left out when the leader checks whether it still certifies blocks.
 
-**Test.** `a_restored_ledger_keeps_its_leader_through_partial_cuts`, in the replica crate, is expected to fail.
+**Test.** `a_restored_ledger_keeps_its_leader_through_partial_cuts`, in the replica crate.

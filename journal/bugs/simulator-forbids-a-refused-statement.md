@@ -10,6 +10,6 @@
 
 **Cost.** None. The product was right.
 
-**What failed on the way.** Nothing.
+**What failed on the way.** Repairing again is not enough, as the seed showed once the traffic changed: a restored venue takes no price until each link is repaired or suspended. The operators now suspend the link first, as `plan-repair` tells them to.
 
 **Test.** The seed is in `the_first_seeds_and_every_seed_that_ever_failed_pass`.

@@ -1,4 +1,4 @@
-# A shared hang that ends unevenly deposes a leader with one cut path (open)
+# A shared hang that ends unevenly deposes a leader with one cut path
 
 **Found by** an independent check of [a fix](one-cut-path-deposes-a-leader-on-slow-disks.md), as `shared-hang-ends-unevenly`.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The whole hang counts toward the leader's time without a certificate, so it hands over as soon as one follower is idle.
 
-**Fix.** None was tried, since it was found too late. Only rounds that have a successor should count.
+**Fix.** Time without a certificate counts only while some follower could take over.
 
-**Test.** `a_leader_that_is_cut_off_from_one_follower_outlasts_a_shared_hang_that_ends_unevenly`, in the replica crate, is expected to fail.
+**Test.** `a_leader_that_is_cut_off_from_one_follower_outlasts_a_shared_hang_that_ends_unevenly`, in the replica crate.

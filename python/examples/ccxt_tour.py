@@ -39,6 +39,6 @@ def tour(exchange: Any, symbol: str) -> None:
 
 if __name__ == "__main__":
     url, key_file, *rest = sys.argv[1:]
-    tidewater = Tidewater({"urls": {"api": url}, "privateKey": Path(key_file).read_text()})
+    tidewater = Tidewater({"urls": {"api": url}, "privateKey": Path(key_file).read_text("utf-8")})
     tour(tidewater, rest[0] if rest else "BTC/USD:USD")
     tidewater.close()

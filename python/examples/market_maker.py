@@ -2,12 +2,15 @@
 
     python market_maker.py http://127.0.0.1:8080 maker.key BTC --dollars 1000
 
-The key needs margin first. If this program dies, the dead-man's switch pulls its quotes.
+The key needs margin first. If this program dies, the dead-man's switch cancels the account's orders
+in every market, so give it an account of its own. When it stops, it pulls its quotes and disarms
+the switch.
 """
 
 import argparse
 import asyncio
-from contextlib import aclosing
+import signal
+from contextlib import aclosing, suppress
 from decimal import Decimal
 
 from tidewater import AsyncClient, SecretKey, orders
@@ -50,6 +53,8 @@ async def requote(client: AsyncClient, market: Market, options: argparse.Namespa
 
 async def main(options: argparse.Namespace) -> None:
     key = SecretKey.read(options.key)
+    if task := asyncio.current_task():  # A service manager's stop is as clean as Ctrl-C.
+        signal.signal(signal.SIGTERM, lambda *_: task.get_loop().call_soon_threadsafe(task.cancel))
     async with AsyncClient(options.gateway, key, deployment=options.deployment) as client:
         market, rounds = await client.market(options.market), 0
         try:
@@ -59,7 +64,9 @@ async def main(options: argparse.Namespace) -> None:
                     if (rounds := rounds + 1) == options.rounds:
                         return
         finally:
-            await client.trade(orders.cancel_all(market))
+            # If the cancel fails, the switch stays armed, and pulls the quotes.
+            await client.order(orders.cancel_all(market))
+            await client.dead_mans_switch(None)
 
 
 if __name__ == "__main__":
@@ -71,4 +78,5 @@ if __name__ == "__main__":
     parser.add_argument("--dollars", type=Decimal, default="1000", help="the size of each quote")
     parser.add_argument("--spread", type=Decimal, default="0.002", help="as a fraction of the mark")
     parser.add_argument("--rounds", type=int, help="stop after this many price updates")
-    asyncio.run(main(parser.parse_args()))
+    with suppress(KeyboardInterrupt, asyncio.CancelledError):
+        asyncio.run(main(parser.parse_args()))

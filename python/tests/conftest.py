@@ -97,6 +97,11 @@ class Cluster:
     def key(self, name):
         return SecretKey.read(self.folder / "keys" / f"{name}.key")
 
+    def fingerprint(self, file=None):
+        file = file or self.folder / "deployment.toml"
+        command = [PROGRAM, "init", "fingerprint", "--json", "--deployment", file]
+        return json.loads(subprocess.check_output(command))["fingerprint"]
+
     def propose(self, *change):
         """Has three of the venue's operators make a change."""
         file = self.folder / "change.json"
@@ -183,6 +188,12 @@ def running_cluster(tmp_path_factory):
         cluster.up.communicate()
         if cluster.added:
             cluster.added.communicate()
+
+
+@pytest.fixture(scope="session", autouse=True)
+def state_folder(tmp_path_factory):
+    """Keeps gateways' links to their deployment files out of the home folder."""
+    os.environ["XDG_STATE_HOME"] = str(tmp_path_factory.mktemp("state"))
 
 
 @pytest.fixture(scope="session")

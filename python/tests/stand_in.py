@@ -7,7 +7,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from tidewater import SecretKey
 
-KEY, BOB, ID = SecretKey(bytes(32)), "b0" * 32, "07" * 16
+KEY, BOB, ID = SecretKey(bytes(32)), SecretKey(b"\xb0" * 32).public, "07" * 16
 ACCOUNT = f"/v1/accounts/{KEY.public}"
 FILE = f"""
 id = "{ID}"
@@ -79,7 +79,9 @@ def start(tls=None):
         "/v1/listings": {"value": {"markets": [], "assets": listed}},
         "/v1/ledgers/0/clock": clock(0),
         "/v1/ledgers/1/clock": clock(0),
+        "/v1/ledgers/0/versions": {"at": {"term": 1, "stamp": 10**15}, "value": {"active": 4}},
         "/v1/commands": {"done": {"type": "accepted"}},
+        "/v1/feeds": (404, {}, b""),
     }
     server.socket.listen(256)
     threading.Thread(target=server.serve_forever, args=[0.01]).start()

@@ -7,6 +7,7 @@ import pytest
 
 from stand_in import ACCOUNT, BOB, KEY, after, collateral, lien, with_a_market
 from tidewater import Client, OutcomeUnknown, Refused, Unreachable, orders, treasury
+from tidewater.keys import public_key
 
 OWNERS_CALLS = {
     "transfer": ("SALT", BOB, 7),
@@ -64,7 +65,7 @@ def test_commands_for_many_liens_do_not_wait_out_an_outage(gateway):
 
     passed = {"error": {"code": "deadline_passed"}, "retry": "sign_again"}
     gateway.answers["/v1/commands"] = 409, {}, json.dumps(passed).encode()
-    with Client(gateway.url, KEY, deadline="60s") as client:
+    with Client(gateway.url, KEY, deadline="60s", trusts_gateway=True) as client:
         failed = client.release_all().failed
     assert [type(it) for it in failed.values()] == [Refused] + [Unreachable] * 69
     assert len(gateway.commands) == 1
@@ -91,3 +92,22 @@ def test_an_error_crosses_a_process_pool_whole():
     for error in (refused, OutcomeUnknown({"command": {"request": "07"}}, refused)):
         copy = pickle.loads(pickle.dumps(error))
         assert (type(copy), str(copy), vars(copy)) == (type(error), str(error), vars(error))
+
+
+def test_an_address_stands_for_its_key_and_a_mistyped_one_gets_nothing_signed(gateway):
+    assert public_key(f"tw{0:064}66687aad") == "0" * 64
+    with Client(gateway.url, KEY, account=KEY.address) as client:
+        calls = [
+            lambda name: client.transfer("SALT", name, 7),
+            lambda name: client.approve_agent(name, "1h"),
+            lambda name: client.approve_keeper(name, "SALT", 7),
+        ]
+        for call in calls:
+            for place in range(2, len(KEY.address)):
+                wrong = f"{int(KEY.address[place], 16) ^ 1:x}"
+                with pytest.raises(ValueError, match="checksum"):
+                    call(KEY.address[:place] + wrong + KEY.address[place + 1 :])
+            with pytest.raises(Refused, match="not a usable key"):
+                call("4" + KEY.public[1:])
+            call(KEY.address)
+    assert [KEY.public in json.dumps(it["action"]) for it in gateway.commands] == [True] * 3

@@ -100,7 +100,8 @@ def test_an_order_that_cannot_be_placed_as_asked_is_refused(make, gateway):
 
 
 def test_a_reduce_only_order_is_reported_as_the_venue_cut_it(make):
-    order = make()[1]("create_order", BTC, "limit", "sell", 5, 101, {"reduceOnly": True})
+    _, call = make(options={"client": {"trusts_gateway": True}})
+    order = call("create_order", BTC, "limit", "sell", 5, 101, {"reduceOnly": True})
     assert (order["amount"], order["remaining"]) == (1, 1)
 
 
@@ -192,3 +193,35 @@ def test_a_timeout_is_not_raised_while_the_order_can_still_run(make, gateway):
     with pytest.raises(ccxt.RequestTimeout):
         call("create_order", BTC, "limit", "buy", 1, 99)
     assert time.monotonic() - began >= 2
+
+
+def test_a_limit_is_never_rounded_past_itself_nor_to_a_waived_tick(make, gateway):
+    for mark, prices in [("100", (99.75, 100.25)), ("0.104", (0.103, 0.1 + 0.004))]:
+        _, call = make(mark)
+        for side, price in zip(("buy", "sell"), prices, strict=True):
+            call("create_order", BTC, "limit", side, 1, price, {"stopLossPrice": price})
+    orders = [it["order"] for it in sent(gateway)]
+    assert [it["kind"]["price"] for it in orders] == ["99", "101", "0.103", "0.104"]
+    assert [it["trigger"]["mark"] for it in orders] == ["99.75", "100.25", "0.103", "0.104"]
+
+
+def test_a_key_is_read_as_an_editor_saves_it(make, gateway):
+    make(privateKey="\N{BYTE ORDER MARK}" + "01" * 32 + "\r\n")[1]("cancel_all_orders")
+    assert [it["signer"] for it in gateway.commands] == [SecretKey(b"\1" * 32).public]
+    with pytest.raises(ccxt.BadRequest, match="the text of a key file"):
+        make(privateKey="trader.key")[1]("cancel_all_orders")
+
+
+def test_a_bot_learns_how_much_leverage_it_may_use(make, gateway):
+    exchange, call = make()
+    terms = gateway.answers["/v1/listings"]["value"]["markets"][0]["market"]
+    terms |= {"initial_margin": "0.05", "maintenance_margin": "0.025"}
+    assert exchange.has["fetchLeverageTiers"]
+    [tier] = call("fetch_leverage_tiers")[BTC]
+    assert (tier["maxLeverage"], tier["maintenanceMarginRate"]) == (20, 0.025)
+    assert call("fetch_market_leverage_tiers", BTC) == [tier]
+    assert call("fetch_leverage", BTC)["longLeverage"] == 20
+    with pytest.raises(ccxt.NotSupported):
+        call("set_leverage", 3, BTC)
+    with pytest.raises(ccxt.NotSupported, match="leverage"):
+        call("create_order", BTC, "limit", "buy", 1, 99, {"leverage": 3})

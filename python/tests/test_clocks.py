@@ -62,11 +62,6 @@ def test_a_forged_or_old_checkpoint_proves_no_clock(gateway, transfer):
     assert gateway.commands == []
 
 
-@pytest.mark.xfail(strict=True, raises=FalseAnswer, reason="only the file has keys to check with")
-def test_a_true_lead_is_believed_with_only_the_deployments_id(gateway, transfer):
-    transfer(TRUE[0], deployment=ID)
-
-
 def test_a_true_lead_is_believed_once_every_link_has_been_repaired(gateway, transfer, file):
     """No handover leads to a repair's keys, so it takes a replica's own signature."""
     replica, stranger = SigningKey(bytes([1] * 32)), SigningKey(bytes([2] * 32))

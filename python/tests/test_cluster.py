@@ -228,7 +228,7 @@ def test_the_market_maker_quotes_both_sides_and_cleans_up(cluster, tmp_path):
         ("buy", "10", "99.9"),
         ("sell", "10", "100.11"),
     ]
-    assert client.account().orders == []
+    assert (client.account().orders, client.account().cancel_at) == ([], None)
 
 
 def test_an_order_that_meets_a_stale_link_is_retryable(cluster):

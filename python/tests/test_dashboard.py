@@ -212,6 +212,16 @@ def test_liens_and_history_show_while_the_venue_is_down(cluster, page):
         expect(panel(page, "Liens")).to_contain_text("tidewater did not answer")
         expect(panel(page, "Free funds")).to_contain_text("SALT7")
         expect(panel(page, "History")).to_contain_text("120 SALT")
+
+        def get(path):
+            return page.request.get(f"{cluster.url}/v1/{path}").json()
+
+        eventually(lambda: get("status")["history"][0]["state"] == "stuck")
+        # The first answer may be a kept one, from before the history counted as stuck.
+        for _ in range(2):
+            codes = {it["code"] for it in get("findings")["findings"]}
+            assert "no_leader" in codes
+            assert "history_stuck" not in codes
     cluster.wait_until_healthy()
 
 
@@ -229,6 +239,7 @@ def test_long_lists_can_be_read_to_their_end(cluster, page):
         newest = history.locator("tbody tr").first.get_attribute("data-key")
         history.get_by_role("button", name="Older").click()
         expect(history.locator(f"tr[data-key='{newest}']")).to_have_count(0)
+        expect(history.locator(":focus")).to_have_text(re.compile("Older|Newer"))
     expect(history).to_contain_text("10,000 SALT")
     expect(history.get_by_role("button", name="Older")).to_have_count(0)
     client.order(orders.cancel_all())
@@ -239,7 +250,7 @@ def test_a_breach_a_small_price_and_a_gap_are_shown(cluster, page):
     key, _ = cluster.trader(locked=100)
 
     def breach(answer):
-        sums = {"unrealised": "0", "funding": "0", "liquidation_price": None}
+        sums = {"unrealised": "4.99", "funding": "0", "liquidation_price": None}
         answer["value"]["positions"] = [{"market": 0, "size": "5000", "cost": "20.01", **sums}]
         answer["value"]["margin"]["maintenance"] = "98.000001"
 
@@ -250,7 +261,7 @@ def test_a_breach_a_small_price_and_a_gap_are_shown(cluster, page):
     page.route("**/history?*", alter(gap))
     show_account(cluster, page, key)
     expect(panel(page, "Margin")).to_contain_text("This account is in breach")
-    expect(panel(page, "Positions")).to_contain_text("BTC5,000$0.004002$100.00")
+    expect(panel(page, "Positions")).to_contain_text("BTC5,000$0.004002$0.005$4.99")
     expect(panel(page, "Positions")).to_contain_text("not by this mark alone")
     expect(panel(page, "History")).to_contain_text("Blocks 11 to 2,000 of tidewater were not")
     page.unroute_all(behavior="ignoreErrors")
@@ -284,13 +295,18 @@ def test_a_redraw_keeps_the_focus_and_the_selection(cluster, page):
     assert page.evaluate("getSelection().toString()").startswith(selected.partition(" (")[0])
 
 
-@pytest.mark.parametrize("typed", ["<b>bold", "ab" * 31 + "c", "ab" * 32])
+@pytest.mark.parametrize("typed", ["<b>bold", "a b+&=é%", "ab" * 31 + "c", "ab" * 32])
 def test_a_wrong_key_is_called_that_and_stays_text(page, typed):
     page.get_by_role("textbox", name="Account").fill(typed)
     page.get_by_role("button", name="Show", exact=True).click()
     expect(panel(page, "Account")).to_contain_text("No account has this key")
     expect(page.get_by_role("region")).to_have_count(1)
     expect(page.locator("main b")).to_have_count(0)
+    box = page.get_by_role("textbox", name="Account")
+    expect(box).to_have_value(typed)
+    box.click()
+    page.keyboard.type("new")
+    expect(box).to_have_value("new")
 
 
 def test_the_risk_page_charts_the_last_hour_and_lists_who_is_near_a_breach(cluster, page):
@@ -475,6 +491,89 @@ def test_a_seizures_arithmetic_opens_in_view_and_a_reversal_is_seen_across_pages
     expect(panel(page, "Seizures")).to_contain_text("reversed")
     expect(panel(page, "Seizures")).to_contain_text("$0.00 of debt was paid on this page")
     page.unroute_all(behavior="ignoreErrors")
+
+
+def show_ranking(page, ratios):
+    """Accounts are numbered. The ranking follows later changes to `ratios`."""
+
+    def rank(answer):
+        answer["accounts"] = [
+            {"account": f"{n:064}", "margin_ratio": ratio, "equity": "1", "maintenance": "1"}
+            for n, ratio in sorted(ratios.items(), key=lambda it: it[1], reverse=True)
+        ]
+
+    page.route("**/risk/accounts", alter(rank))
+    page.get_by_role("link", name="Risk", exact=True).click()
+    return panel(page, "Nearest to a breach")
+
+
+def test_the_focus_stays_with_an_account_whose_rank_changes(page):
+    ratios = {1: "0.3", 2: "0.2", 3: "0.1"}
+    links = show_ranking(page, ratios).get_by_role("link")
+    links.nth(2).focus()
+    for ratio, place in [("0.4", 0), ("0.25", 1)]:
+        ratios[3] = ratio
+        expect(links.nth(place)).to_have_attribute("title", f"{3:064}")
+        expect(links.nth(place)).to_be_focused()
+        expect(links).to_have_count(3)
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def test_a_ratio_near_a_breach_has_another_colour(page):
+    meters = show_ranking(page, {1: "0.98", 2: "0.6", 3: "0.3", 4: "0.2"}).locator("meter")
+    expect(meters).to_have_count(4)
+    pixel = {"width": 1, "height": 1}
+    clips = [
+        {"x": int(box["x"]) + 10, "y": int(box["y"] + box["height"] / 2), **pixel}
+        for box in (it.bounding_box() for it in meters.all())
+    ]
+    red, amber, green, also_green = (page.screenshot(clip=it) for it in clips)
+    assert green == also_green
+    assert len({red, amber, green}) == 3
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def test_an_account_that_is_opened_from_a_list_starts_at_its_top(page):
+    page.set_viewport_size({"width": 390, "height": 400})
+    ranking = show_ranking(page, dict.fromkeys(range(1, 21), "0.5"))
+    page.route("**/v1/accounts/**", lambda _: None)
+    ranking.get_by_role("link").nth(19).click()
+    expect(panel(page, "Account")).to_be_in_viewport()
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def test_a_debt_says_when_it_is_seized(cluster, page):
+    (key, debtor), (_, other) = cluster.trader(locked=200), cluster.trader(locked=1_000)
+    for buyer, seller in [(debtor, other), (other, debtor)]:
+        patiently(seller.order, orders.place(0, "sell", 10, 100))
+        patiently(buyer.order, orders.place(0, "buy", 10, 100))
+    show_account(cluster, page, key)
+    said = r"It owes \$0\.60, which settlement seizes from [\d :-]+ UTC on"
+    expect(panel(page, "Margin")).to_contain_text(re.compile(said))
+
+
+def test_a_finding_has_its_commands_as_code_and_its_sums_in_cents(page):
+    finding = {"severity": "error", "problem": "<b>it is $-1234.567891.", "fix": "run `a <b>`"}
+    page.route("**/v1/findings", lambda route: route.fulfill(json={"findings": [finding]}))
+    expect(page.locator("#findings")).to_have_text("<b>it is -$1,234.57.. Fix: run a <b>")
+    expect(page.locator("#findings code")).to_have_text("a <b>")
+
+
+def test_the_insurance_fund_is_named_when_it_takes_a_position_over(tmp_path_factory, page):
+    with running_cluster(tmp_path_factory) as cluster:
+        (_, loser), (_, winner) = cluster.trader(locked=120), cluster.trader(50_000, 1_000)
+        salt = winner.asset("SALT")
+        winner.execute(salt.ledger, {"type": "fund_pool", "asset": salt.id, "amount": "50000"})
+        patiently(winner.order, orders.place(0, "sell", 10, 100))
+        patiently(loser.order, orders.place(0, "buy", 10))
+        tab = page.context.new_page()
+        tab.goto(cluster.url)
+        expect(panel(tab, "Venue")).to_contain_text("Insurance fund$50,0")
+        cluster.marks["BTC"] = "90"
+        row = panel(tab, "Liquidations").get_by_role("row").filter(has_text="took over")
+        expect(row.first).to_be_visible()
+        row.get_by_role("link", name="Insurance fund").first.click()
+        expect(panel(tab, "Account")).to_contain_text("The insurance fund")
 
 
 def test_a_payout_with_a_cut_shows_as_in_the_statement(tmp_path_factory, page):

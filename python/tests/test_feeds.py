@@ -10,8 +10,8 @@ from aiohttp.test_utils import TestServer
 from tidewater import AsyncClient, Refused, Unreachable, feeds
 
 AT = {"number": 5, "term": 1, "stamp": 50, "height": 1}
-SNAPSHOT = {"type": "snapshot", "id": 1, "sequence": 0, "at": AT, "view": {}}
-SILENT = {"type": "error", "id": 1, "error": {"code": "unavailable", "message": "it is silent"}}
+SNAPSHOT = {"type": "snapshot", "sequence": 0, "at": AT, "view": {}}
+SILENT = {"type": "error", "error": {"code": "unavailable", "message": "it is silent"}}
 
 
 @asynccontextmanager
@@ -21,8 +21,10 @@ async def feed_from(answer, gateways=1, **options):
     async def serve(request):
         await (socket := web.WebSocketResponse()).prepare(request)
         async for frame in socket:
-            for message in answer(frame.json()):
-                await socket.send_json(message)
+            if (asked := frame.json())["type"] == "subscribe":
+                id = asked["id"]
+            for message in [] if asked["type"] == "unsubscribe" else answer(asked):
+                await socket.send_json({"id": id, **message})
         return socket
 
     (application := web.Application()).router.add_get("/{gateway}/v1/feeds", serve)
@@ -43,7 +45,7 @@ def test_a_quiet_feed_resumes_from_its_last_mark(monkeypatch):
 
     def answer(request):
         if request["type"] == "mark":
-            return [{"type": "mark", "block": 90, "stamp": 900}, SILENT]
+            return [{"type": "mark", "ledger": 0, "block": 90, "stamp": 900}, SILENT]
         resumes.append(request["resume"])
         return [SNAPSHOT]
 
@@ -64,20 +66,8 @@ def test_a_socket_that_opens_and_hears_nothing_uses_up_the_patience():
     asyncio.run(story())
 
 
-def test_a_gateway_that_knows_no_marks_renews_the_patience(monkeypatch):
-    monkeypatch.setattr(feeds, "MARK_SECONDS", 0.05)
-    unknown = {"type": "error", "id": None, "error": {"code": "malformed", "message": "mark"}}
-    script = iter([[SNAPSHOT, SILENT], [], *[[unknown]] * 10, [SILENT], [SNAPSHOT]])
-
-    async def story():
-        async with feed_from(lambda _: next(script), patience=0.2) as feed, asyncio.timeout(60):
-            await anext(feed), await anext(feed)
-
-    asyncio.run(story())
-
-
 def test_a_feed_leaves_a_gateway_whose_file_lacks_its_ledger():
-    lacks = {"type": "error", "id": 1, "error": {"code": "unknown_ledger", "message": "none"}}
+    lacks = {"type": "error", "error": {"code": "unknown_ledger", "message": "none"}}
     script = iter([lacks, SNAPSHOT, lacks, lacks])
 
     def answer(request):

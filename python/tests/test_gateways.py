@@ -319,9 +319,6 @@ def test_an_answer_that_does_not_fit_its_command_settles_nothing(gateway, done):
                 call()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=Refused, reason="with no file, a lone gateway on this machine is believed"
-)
 def test_a_lone_local_gateways_false_refusal_is_not_believed(gateway):
     gateway.answers["/v1/commands"] = refused("funds_short", block=7)
     with Client(gateway.url, KEY) as client, pytest.raises(OutcomeUnknown):

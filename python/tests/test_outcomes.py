@@ -1,4 +1,4 @@
-"""With the deployment file, a gateway cannot get a payment or an order signed twice."""
+"""A gateway cannot get a payment or an order signed twice."""
 
 import json
 import threading
@@ -40,15 +40,17 @@ class Liar(BaseHTTPRequestHandler):
         pass
 
 
-@pytest.fixture
-def behind_liar(cluster):
+@pytest.fixture(params=["file", "fingerprint", "neither"])
+def behind_liar(request, cluster):
+    """With neither, the client finds the file that this user's gateway was started with."""
+    given = {"file": cluster.folder / "deployment.toml", "fingerprint": cluster.fingerprint()}
     server = ThreadingHTTPServer(("127.0.0.1", 0), Liar)
     server.gateway = cluster.url
     threading.Thread(target=server.serve_forever, args=[0.01]).start()
 
     def client(key, *others, **lies):
         server.lies, urls = lies, [f"http://127.0.0.1:{server.server_port}", *others]
-        return Client(urls, key, deployment=cluster.folder / "deployment.toml", deadline="60s")
+        return Client(urls, key, deployment=given.get(request.param), deadline="60s")
 
     yield client
     server.shutdown()

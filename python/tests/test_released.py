@@ -1,6 +1,6 @@
-"""The released Python client against today's program.
+"""The Python client of 0.2.0 against today's program.
 
-The fixture was made by `git archive --format=zip -9 708256d:python/src`.
+The fixture was made by `git archive --format=zip -9 8ab3d3f:python/src`.
 """
 
 import os
@@ -13,14 +13,14 @@ import pytest
 from conftest import patiently, running_cluster
 from tidewater import orders
 
-RELEASED = Path(__file__).parent / "fixtures/client-708256d.zip"
+RELEASED = Path(__file__).parent / "fixtures/client-0.2.0.zip"
 STORY = """
 import sys, tidewater
 from conftest import eventually, patiently
-from tidewater import Client, SecretKey, Snapshot, orders
+from tidewater import Client, Refused, SecretKey, Snapshot, orders
 
 url, key, deployment = sys.argv[1:]
-assert "708256d.zip" in tidewater.__file__
+assert "0.2.0.zip" in tidewater.__file__
 with Client(url, SecretKey.read(key), deployment=deployment, patience=120) as client:
     account, home = client.feed("account"), client.feed("account", ledger=1)
     assert all(isinstance(next(it), Snapshot) for it in (account, home))
@@ -35,6 +35,10 @@ with Client(url, SecretKey.read(key), deployment=deployment, patience=120) as cl
     for side in ("buy", "sell"):
         done = patiently(client.order, orders.place(market, side, 2))
         print(done.filled, until(account, "fill").fill.size, client.order_status(done.order).status)
+    try:
+        client.lock("SALT", 1, "24h")
+    except Refused as refusal:  # It believes this only under a replica's signature.
+        print(refusal.code)
     released = patiently(client.release, lien.id)
     eventually(lambda: [it.free for it in client.collateral().free] == [released])
     print(released, len(list(client.fills())), client.statement().splitlines()[-1].split(",")[2])
@@ -60,5 +64,6 @@ def test_the_released_client_locks_trades_releases_and_follows_feeds(cluster, tm
         "980 1000",
         "2 2 filled",
         "2 -2 filled",
+        "funds_short",
         "997.82 2 balance",
     ]

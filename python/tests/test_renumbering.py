@@ -1,7 +1,6 @@
 """A restore gives out again the ids of what was listed after its backup."""
 
 import copy
-from contextlib import suppress
 
 import ccxt
 import pytest
@@ -122,14 +121,23 @@ def test_ccxt_trades_and_reports_a_symbol_by_its_present_id(gateway, settings):
     assert ordered(gateway) == [3]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a new client cannot know what a bare number once meant",
-)
-def test_a_number_that_was_kept_between_runs_is_not_signed_for_another(gateway, settings):
-    for name in ("DOGE", "PEPE"):
-        list_later(gateway, name)
-        with Client(gateway.url, KEY) as client, suppress(Refused):
-            client.order(orders.place(1, "buy", 1, 1))
+def test_a_number_kept_between_runs_changes_meaning_only_with_the_file(gateway, settings, file):
+    """A known limit: once the file is refreshed, nothing says what the number once meant."""
+
+    def run(choose):
+        with Client(gateway.url, KEY, deployment=file) as client:
+            client.order(orders.place(choose(client), "buy", 1, 1))
+
+    gateway.answers["/v1/listings"]["value"]["assets"] = []
+    list_later(gateway, "DOGE")
+    file.write_text(FILE + LATER.format("DOGE"))
+    run(lambda _: 1)
+    list_later(gateway, "PEPE")
+    with pytest.raises((FalseAnswer, Refused), match="PEPE"):
+        run(lambda _: 1)
+    file.write_text(FILE + LATER.format("PEPE"))
+    with pytest.raises(Refused, match="has no market 'DOGE'"):
+        run(lambda client: client.market("DOGE"))
     assert ordered(gateway) == [1]
+    run(lambda _: 1)
+    assert ordered(gateway) == [1, 1]

@@ -10,8 +10,7 @@ from tidewater import SecretKey, orders
 from tidewater.encoding import signing_bytes
 from tidewater.values import decimal_text, microseconds
 
-PUBLISHED = json.loads((ROOT / "docs/signing-vectors.json").read_text())
-IDENTITIES, VECTORS = PUBLISHED["identities"], PUBLISHED["vectors"]
+VECTORS = json.loads((ROOT / "docs/signing-vectors.json").read_text())["vectors"]
 
 
 @pytest.mark.parametrize("vector", VECTORS, ids=lambda it: it["name"])
@@ -19,15 +18,6 @@ def test_the_published_vectors(vector):
     key = SecretKey(bytes.fromhex(vector["seed"]))
     assert signing_bytes(vector["command"]).hex() == vector["bytes"]
     assert key.sign(vector["command"])["signature"] == vector["signature"]
-    body = key.sign(vector["command"], IDENTITIES)
-    assert body.get("authenticator") == vector.get("authenticator")
-
-
-@pytest.mark.parametrize("last", [[], ["00" * 32], ["02" + "00" * 31], ["zz"], [7], [[]]])
-def test_a_gateways_unusable_identities_only_leave_the_authenticator_out(last):
-    key, command = SecretKey(bytes.fromhex(VECTORS[0]["seed"])), VECTORS[0]["command"]
-    body = key.sign(command, IDENTITIES[:4] + last)
-    assert body == {"command": command, "signature": VECTORS[0]["signature"]}
 
 
 def test_numbers_are_exact_or_refused():

@@ -38,29 +38,39 @@ impl ApiAddress {
         Ok(url.map(|url| Remote::new(&url, self.api_ca.as_deref())).transpose()?)
     }
 
-    /// What is wrong with the gateway's history. With no gateway named or local, nothing is.
-    pub async fn check_history(
+    /// With no gateway named or local, there are none.
+    pub async fn histories(
         &self,
         deployment: &DeploymentFile,
         wait: Duration,
-    ) -> Outcome<Vec<Finding>> {
-        let Some(remote) = self.find(deployment)? else { return Ok(vec![]) };
+    ) -> Outcome<Histories> {
+        let Some(remote) = self.find(deployment)? else { return Ok(Histories(Ok(vec![]))) };
         // A task that blocks would keep the process from ending while the gateway is silent.
         let (sender, answer) = oneshot::channel();
         std::thread::spawn(move || sender.send(remote.history()));
         // The gateway may itself wait for a silent ledger before it answers.
         let cause = match tokio::time::timeout(wait + SURVEY_TIME, answer).await {
-            Ok(Ok(Ok(all))) => {
-                return Ok(all.iter().flatten().flat_map(HistoryStatus::findings).collect());
-            }
+            Ok(Ok(Ok(all))) => return Ok(Histories(Ok(all.unwrap_or_default()))),
             Ok(Ok(Err(error))) => error.to_string(),
             _ => "it is silent".to_owned(),
         };
-        Ok(vec![Finding::warning(
+        Ok(Histories(Err(Finding::warning(
             "gateway_down",
             format!("the gateway cannot be read ({cause})"),
             "if it is down, start it before the replicas discard blocks that its history lacks. If \
              it runs, give --api the name on its certificate, and --api-ca a self-signed one",
-        )])
+        ))))
+    }
+}
+
+/// A gateway's histories, or why they cannot be read.
+pub struct Histories(Result<Vec<HistoryStatus>, Finding>);
+
+impl Histories {
+    pub fn findings(self, is_stopped: impl Fn(wire::LedgerId) -> bool) -> Vec<Finding> {
+        match self.0 {
+            Ok(all) => all.iter().flat_map(|it| it.findings(&is_stopped)).collect(),
+            Err(finding) => vec![finding],
+        }
     }
 }

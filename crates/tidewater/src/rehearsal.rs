@@ -28,6 +28,9 @@ pub struct Rehearsal {
     /// Found the cluster in this new folder, and keep it [default: a temporary one]
     #[arg(long, value_name = "DIR", conflicts_with = "cluster")]
     data: Option<PathBuf>,
+    /// Run the replicas and relays from this `tidewater` program, such as another release [default: this one]
+    #[arg(long, value_name = "FILE", conflicts_with = "cluster")]
+    program: Option<PathBuf>,
     /// Use the running cluster whose deployment.toml and keys/ are in this folder
     #[arg(long, value_name = "DIR")]
     cluster: Option<PathBuf>,
@@ -76,7 +79,7 @@ impl Rehearsal {
             Some(folder) => Ground::Running(Site::open(folder).map_err(bad_call)?),
             None => Ground::Found {
                 folder: self.data.clone().unwrap_or_else(|| scratch.path().into()),
-                program: std::env::current_exe()?,
+                program: self.program.clone().map_or_else(std::env::current_exe, Ok)?,
             },
         };
         let senders = match self.machines.zip(self.listen.clone()) {

@@ -7,11 +7,14 @@ import asyncio
 import functools
 import os
 import weakref
-from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Sequence
+from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Iterator, Sequence
+from contextlib import contextmanager
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
+from .calls import VENUE, Call
 from .client import AsyncClient
 from .errors import Closed
+from .feeds import Snapshot, Update
 from .keys import SecretKey
 from .worker import Worker
 
@@ -113,6 +116,32 @@ class Client:
     sign = _call(AsyncClient.sign)
     resend = _call(AsyncClient.resend)
     execute = _call(AsyncClient.execute)
+
+    async def async_feed(
+        self, *args: Any, **kwargs: Any
+    ) -> AsyncGenerator[Snapshot | Update, None]:
+        """`feed`, for an event loop that must not block. It raises `Closed` in place of ending."""
+        source = self._client.feed(*args, **kwargs)
+
+        async def advance() -> Snapshot | Update | None:
+            return await anext(source, None)
+
+        while item := await self._worker().run_async(advance()):
+            yield item
+        raise Closed
+
+    @contextmanager
+    def place_in_order(self) -> Iterator[Call]:
+        """Keeps a place for a command to the venue that another thread will send as its `call`.
+
+        It never blocks.
+        """
+        call, worker = Call(), self._worker()
+        worker.soon(lambda: self._client._commands.order.join(call, VENUE))
+        try:
+            yield call
+        finally:
+            worker.soon(call.leave)
 
     def __enter__(self) -> Self:
         return self

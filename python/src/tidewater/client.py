@@ -14,6 +14,7 @@ from urllib.parse import quote, urlencode
 import aiohttp
 
 from . import feeds, models, risk, treasury
+from .calls import VENUE, Call
 from .clocks import Clocks
 from .commands import Commands
 from .directory import Directory
@@ -21,9 +22,10 @@ from .encoding import lien_parts
 from .errors import LockReturned, Refused, Unreachable
 from .files import whole_file
 from .history import OnGap, Pages, past_fill, period_query, refuse_gap, write_statement
-from .keys import SecretKey
+from .keys import SecretKey, public_key, usable_key
 from .orders import reference
 from .outcomes import Outcomes
+from .sockets import Sockets
 from .transport import Incomplete, Transport, pauses, read_json
 from .values import (
     ClientId,
@@ -36,8 +38,6 @@ from .values import (
     microseconds,
     named_id,
 )
-
-VENUE = 0
 
 Value = TypeVar("Value")
 
@@ -55,16 +55,17 @@ class AsyncClient:
     """One trader's connection to Tidewater, through the first of `gateways` that answers.
 
     `key` signs commands. An agent or a keeper passes its own key and the `account` that it acts
-    for, and a reader needs no key. A command must run within `deadline`, and a call keeps trying
-    for `patience` seconds.
+    for, and a reader needs no key. A command must run within `deadline`, and an order that may add
+    to a position within `order_deadline` too. A call keeps trying for `patience` seconds. Commands
+    for one ledger run in the order that their calls began.
 
-    With the path of the `deployment` file, no id that is signed comes from a gateway, and a payment
-    or an order counts as refused only if a replica signs that. With the file or only the
-    deployment's id, a gateway's clock may be at most `clock_skew_max` ahead of this one, or of a
-    time that the file's keys have signed.
+    With the path of the `deployment` file, or its fingerprint, no id that is signed comes from a
+    gateway, and a payment or an order counts as refused only if a replica signs that. With either,
+    or only the deployment's id, a gateway's clock may be at most `clock_skew_max` ahead of this
+    one, or of a time that the file's keys have signed.
 
-    Without the file, such a refusal needs a second gateway's word, unless the only gateway is on
-    this machine. With `trusts_gateway` it needs nothing, which suits a gateway that you run.
+    Without the file, such a refusal needs a second gateway's word, or a signature under the keys of
+    a file that this user's own gateway serves. With `trusts_gateway` it needs nothing.
     """
 
     def __init__(
@@ -75,6 +76,7 @@ class AsyncClient:
         account: str | None = None,
         deployment: str | os.PathLike[str] | None = None,
         deadline: Duration = "10s",
+        order_deadline: Duration = "3s",
         clock_skew_max: Duration = "5s",
         patience: float = 30.0,
         tls: SSLContext | None = None,
@@ -82,6 +84,8 @@ class AsyncClient:
     ) -> None:
         urls = [gateways] if isinstance(gateways, str) else gateways
         self._transport = Transport(urls, patience, tls)
+        self._sockets = Sockets(self._transport)
+        account = account and public_key(account)
         self._key, self._acts_for = key, account
         self._directory = Directory(self._transport, deployment)
         skew_max = None if deployment is None else microseconds(clock_skew_max)
@@ -89,12 +93,14 @@ class AsyncClient:
         clocks = Clocks(self._transport, self._directory, outcomes, skew_max)
         self._commands = Commands(
             self._transport,
+            self._sockets,
             self._directory,
             clocks,
             outcomes,
             key,
             account,
             microseconds(deadline),
+            microseconds(order_deadline),
             trusts_gateway,
         )
 
@@ -105,6 +111,8 @@ class AsyncClient:
         await self.close()
 
     async def close(self) -> None:
+        self._transport.is_closed = True
+        await self._sockets.close()
         await self._transport.close()
 
     # Collateral
@@ -198,21 +206,21 @@ class AsyncClient:
     ) -> None:
         """For `life`, lets a key renew this asset's liens and lock `budget` more of it in all."""
         lives = {"life": duration_text(life), "lien_life_max": duration_text(lien_life_max)}
-        await self._set_keeper(asset, {"key": keeper, "budget": decimal_text(budget), **lives})
+        key = usable_key(keeper, "keeper")
+        await self._set_keeper(asset, {"key": key, "budget": decimal_text(budget), **lives})
 
     async def revoke_keeper(self, asset: str | int) -> None:
         await self._set_keeper(asset, None)
 
     async def transfer(self, asset: str | int, to: str, amount: Number) -> None:
-        await self._move(asset, "transfer", amount, to=to)
+        await self._move(asset, "transfer", amount, to=usable_key(to, "recipient"))
 
     async def payout(self, asset: str | int, dollars: Number, cut_max: Number = 0) -> models.Payout:
         """Takes cash out as `asset`, accepting a cut of at most the fraction `cut_max`."""
-        called = time.monotonic()
         terms = {"value": decimal_text(dollars), "cut_max": decimal_text(cut_max)}
-        found = await self.asset(asset)
-        action = {"type": "payout", "asset": found.id, **terms}
-        done = await self.execute(VENUE, action, called=called)
+        with self._commands.order.place(VENUE) as call:
+            action = {"type": "payout", "asset": (await self.asset(asset)).id, **terms}
+            done = await self.execute(VENUE, action, call=call)
         return models.Payout.model_validate(done["payout"])
 
     async def wait_for_credit(self, lien: models.Lien) -> models.Claim:
@@ -239,27 +247,31 @@ class AsyncClient:
 
     # Trading
 
-    async def trade(self, *instructions: Json, called: float | None = None) -> list[models.Result]:
+    async def trade(self, *instructions: Json, call: Call | None = None) -> list[models.Result]:
         """Runs instructions from `orders`, and returns a result for each, refused or not."""
         action = {"type": "trade", "account": self._acts_for, "instructions": instructions}
-        done = await self.execute(VENUE, action, called=called)
+        done = await self.execute(VENUE, action, call=call)
         return [models.Result.model_validate(result) for result in done["results"]]
 
-    async def order(self, instruction: Json, *, called: float | None = None) -> models.Result:
+    async def order(self, instruction: Json, *, call: Call | None = None) -> models.Result:
         """Runs one instruction, and raises `Refused` if it is."""
-        [result] = await self.trade(instruction, called=called)
+        [result] = await self.trade(instruction, call=call)
         if result.refusal:
             raise Refused(result.refusal.model_dump(), result.refusal.retryable)
         return result
 
-    async def dead_mans_switch(self, after: Duration | None) -> None:
-        """Cancels every order unless this is called again within `after`. `None` disarms it."""
+    async def dead_mans_switch(self, after: Duration | None, *, call: Call | None = None) -> None:
+        """Cancels every order unless this is called again within `after`. `None` disarms it.
+
+        From version 4 of the rules, reduce-only stops and take-profits stay open.
+        """
         fields = {"account": self._acts_for, "after": _optional(duration_text, after)}
-        await self.execute(VENUE, {"type": "dead_mans_switch", **fields})
+        await self.execute(VENUE, {"type": "dead_mans_switch", **fields}, call=call)
 
     async def approve_agent(self, agent: str, life: Duration | None) -> None:
         """Lets another key trade, but not move collateral, for `life`. `None` stops it."""
-        fields = {"agent": agent, "life": _optional(duration_text, life)}
+        key = public_key(agent) if life is None else usable_key(agent, "agent")
+        fields = {"agent": key, "life": _optional(duration_text, life)}
         await self.execute(VENUE, {"type": "approve_agent", **fields})
 
     async def preview(self, *instructions: Json) -> models.Preview:
@@ -428,13 +440,15 @@ class AsyncClient:
         market: str | int,
         interval: Duration = "1m",
         *,
+        mark: bool = False,
         since: Time | None = None,
         until: Time | None = None,
         on_gap: OnGap = refuse_gap,
     ) -> AsyncGenerator[models.Candle, None]:
-        """Newest first. An interval with no trade has none."""
+        """Of trades, or of the `mark`, newest first. An interval with none has no candle."""
         path = f"/v1/markets/{quote(str(market), safe='')}/candles"
         query = {"interval": duration_text(interval), **period_query(since, until)}
+        query["mark"] = "true" if mark else None
         pages = Pages(self._transport, path, query, models.Candle.model_validate)
         async for item in pages.items(on_gap):
             yield item
@@ -469,12 +483,12 @@ class AsyncClient:
             subject = {"market": (await self.market(market)).id}
         elif topic not in ("prices", "links"):
             subject = {"account": self._account()}
-        feed = feeds.Feed(self._transport, ledger, {"type": topic, **subject})
+        feed = feeds.Feed(self._transport, self._sockets, ledger, {"type": topic, **subject})
         try:
             while item := await feed.next():
                 yield item
         finally:
-            await feed.close()
+            feed.close()
 
     # Risk and prices
 
@@ -506,13 +520,12 @@ class AsyncClient:
         return [risk.Cap.model_validate(it) for it in await self._read("/v1/risk/caps")]
 
     async def report(self, prices: Mapping[str, Number]) -> None:
-        """Reports prices by the name of their market or asset. The key must be a reporter's."""
-        called = time.monotonic()
-        action: Json = {"type": "report", "markets": [], "assets": []}
-        for name, price in prices.items():
-            for kind, id in await self._directory.priced(name):
-                action[f"{kind}s"].append({kind: id, "price": decimal_text(price)})
-        await self.execute(VENUE, action, called=called)
+        """Reports prices by the name of their market or asset. The key must be a reporter's.
+
+        A bad name or price is left out with a `PriceSkipped` warning, unless all are bad.
+        """
+        with self._commands.order.place(VENUE) as call:
+            await self.execute(VENUE, await self._commands.reports.of_names(prices), call=call)
 
     async def _ask_of_copy(self, route: str, body: Json | None = None) -> Json:
         return await self._transport.call(
@@ -530,30 +543,30 @@ class AsyncClient:
 
     async def resend(self, signed: Json) -> Json:
         """Sends a signed command until it has a result. However often, it runs at most once."""
-        return await self._commands.settle(signed, is_only_copy=False)
+        return await self._commands.resend(signed)
 
-    async def execute(self, ledger: int, action: Json, *, called: float | None = None) -> Json:
+    async def execute(self, ledger: int, action: Json, *, call: Call | None = None) -> Json:
         """Signs and sends any action in its JSON form, and returns what was done.
 
-        Its deadline counts from now, or from an earlier `time.monotonic()` in `called`.
+        Its deadline and its place in the order count from now, or from a `call` that began earlier.
         """
-        since = time.monotonic() if called is None else called
-        return await self._commands.execute(ledger, action, since)
+        return await self._commands.execute(ledger, action, call)
 
     async def _move(self, asset: str | int, kind: str, amount: Number, **fields: str) -> Json:
-        called, found = time.monotonic(), await self._directory.held_asset(asset)
-        action = {
-            "type": kind,
-            "asset": named_id(found.id, found.name),
-            "amount": decimal_text(amount),
-            **fields,
-        }
-        action = self._kept(action) if kind == "lock" else action
-        return await self.execute(found.ledger, action, called=called)
+        with self._commands.order.place(None) as call:
+            found = await self._directory.held_asset(asset)
+            action = {
+                "type": kind,
+                "asset": named_id(found.id, found.name),
+                "amount": decimal_text(amount),
+                **fields,
+            }
+            action = self._kept(action) if kind == "lock" else action
+            return await self.execute(found.ledger, action, call=call)
 
     async def _change(self, lien: str, upkeep: Json, called: float) -> models.Lien:
         action = self._kept({**upkeep, "lien": lien})
-        done = await self.execute(lien_parts(lien)[0], action, called=called)
+        done = await self.execute(lien_parts(lien)[0], action, call=Call(called))
         return models.Lien.model_validate(done["lien"])
 
     async def _extend(self, life: Duration, lien: str, called: float) -> models.Lien:
@@ -562,7 +575,7 @@ class AsyncClient:
     async def _release(
         self, lien: str, seize_max: Number | None, called: float, amount: Number | None = None
     ) -> models.Released:
-        done = await self.execute(VENUE, _release(lien, amount, seize_max), called=called)
+        done = await self.execute(VENUE, _release(lien, amount, seize_max), call=Call(called))
         released = models.Released(done["amount"])
         released.seizures = models.seizures_in(done)
         return released
@@ -595,9 +608,11 @@ class AsyncClient:
         return upkeep if owner is None else {"type": "keep", "owner": owner, "upkeep": upkeep}
 
     async def _set_keeper(self, asset: str | int, terms: Json | None) -> None:
-        called, found = time.monotonic(), await self._directory.held_asset(asset)
-        action = {"type": "approve_keeper", "asset": named_id(found.id, found.name), "terms": terms}
-        await self.execute(found.ledger, action, called=called)
+        with self._commands.order.place(None) as call:
+            found = await self._directory.held_asset(asset)
+            id = named_id(found.id, found.name)
+            action = {"type": "approve_keeper", "asset": id, "terms": terms}
+            await self.execute(found.ledger, action, call=call)
 
     async def _preview(self, action: Json) -> models.Preview:
         return models.Preview.model_validate(await self._read(self._path() + "/preview", action))
@@ -611,7 +626,7 @@ class AsyncClient:
         raise ValueError("give the client a key, or name an account")
 
     def _path(self, account: str | None = None) -> str:
-        return f"/v1/accounts/{quote(account or self._account(), safe='')}"
+        return f"/v1/accounts/{quote(public_key(account or self._account()), safe='')}"
 
 
 def _release(

@@ -11,6 +11,7 @@ from nacl.exceptions import CryptoError
 from . import checkpoints
 from .directory import ANSWER_SECONDS, Directory
 from .errors import FalseAnswer, TidewaterError
+from .loops import SharedReads
 from .outcomes import Outcomes
 from .transport import Transport
 
@@ -36,18 +37,24 @@ class Clocks:
         self._transport, self._directory, self._skew_max = transport, directory, skew_max
         self._proven: dict[int, Reading] = {}
         self._readings: dict[int, Reading] = {}
+        self._shared = SharedReads()
 
     async def of(self, ledger: int) -> Reading:
-        reading = self._readings.get(ledger)
-        if reading is None or time.monotonic() - reading.taken > KEPT_SECONDS:
-            answer = await self._transport.json(f"/v1/ledgers/{ledger}/clock", "now")
-            reading = Reading(answer["now"], time.monotonic())
-            await self._check(ledger, reading)
-            self._readings[ledger] = reading
-        return reading
+        def is_stale() -> bool:
+            reading = self._readings.get(ledger)
+            return reading is None or time.monotonic() - reading.taken > KEPT_SECONDS
+
+        await self._shared.refresh(ledger, is_stale, partial(self._read, ledger))
+        return self._readings[ledger]
 
     def forget(self) -> None:
         self._readings.clear()
+
+    async def _read(self, ledger: int) -> None:
+        answer = await self._transport.json(f"/v1/ledgers/{ledger}/clock", "now")
+        reading = Reading(answer["now"], time.monotonic())
+        await self._check(ledger, reading)
+        self._readings[ledger] = reading
 
     async def _check(self, ledger: int, reading: Reading) -> None:
         """With a late deadline, a gateway could hold a command until a time that suits it.

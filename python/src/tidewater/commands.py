@@ -1,48 +1,60 @@
-"""Signs commands, and sends each until it has a result.
+"""Signs commands, has them sent in the order of their calls, and checks what comes back.
 
-A command's deadline counts from `called`, the `time.monotonic()` of the user's call, so whatever
-that call had to read first cannot make the command run late.
+A command's deadline counts from the start of the user's call, so whatever that call had to read
+first cannot make the command run late.
 """
 
 import secrets
 import time
+from collections import defaultdict
+from contextlib import suppress
 from functools import partial
 
 import aiohttp
 
+from .calls import Call, CallOrder
 from .clocks import Clocks
 from .directory import Directory
 from .errors import OutcomeUnknown, Refused, Unreachable
 from .keys import SecretKey
-from .outcomes import Outcomes, agree, is_harmful_twice, is_inadmissible, leaves_undone
+from .loops import PerLoop
+from .outbox import Answer, NotResent, Outbox
+from .outcomes import Outcomes, agree, is_harmful_twice, is_inadmissible, leaves_undone, opens_risk
+from .reports import REPORT_TYPES, Reports, warn_of_skipped
 from .results import require_readable
-from .transport import NO_ANSWER, Transport, Unsettled, read_json
+from .sockets import Sockets
+from .transport import ATTEMPT_SECONDS, NO_ANSWER, Transport, Unsettled, read_json
 from .values import Json, microseconds
 
 REPORT_LIFE_MAX = microseconds("2s")
-"""The venue ages a price from the block that it lands in, so a report must not outwait a stall."""
-FOR_NO_ACCOUNT = ("mint", "report")
+"""A report that has waited longer would replace a newer one, and version 3 would call it new."""
+FOR_NO_ACCOUNT = ("mint", *REPORT_TYPES)
 ROUTE = "/v1/commands"
-
-Answer = Json | Refused
-"""What a gateway says was done, or its refusal."""
 
 
 class Commands:
     def __init__(
         self,
         transport: Transport,
+        sockets: Sockets,
         directory: Directory,
         clocks: Clocks,
         outcomes: Outcomes,
         key: SecretKey | None,
         account: str | None,
         deadline: int,
+        order_deadline: int,
         trusts_gateway: bool,
     ) -> None:
         self._trusts_gateway = trusts_gateway
+        self.reports = Reports(transport, directory)
+        self.order = CallOrder()
+        self._outboxes = PerLoop(
+            lambda: defaultdict[int, Outbox](partial(Outbox, transport, sockets))
+        )
         self._transport, self._directory, self._clocks = transport, directory, clocks
         self._outcomes, self._key, self._deadline = outcomes, key, deadline
+        self._order_deadline = order_deadline
         is_own = account is None or (key is not None and account.lower() == key.public)
         self.principal = None if is_own else account
         """The account that the key acts for, unless that is its own."""
@@ -51,6 +63,8 @@ class Commands:
         if self._key is None:
             raise ValueError("this client has no key, so it can only read")
         self._check_account(action)
+        if is_plain_report := action.get("type") == "report":
+            action = await self.reports.checked(ledger, action)
         await self._directory.check_action(ledger, action)
         deployment, clock = await self._directory.deployment_id(), await self._clocks.of(ledger)
         command = {
@@ -61,27 +75,42 @@ class Commands:
             "deadline": clock.stamp_at(called) + self._life_of(action),
             "action": action,
         }
+        if is_plain_report:
+            command = await self.reports.timed(command, called)
         return self._key.sign(command)
 
-    async def execute(self, ledger: int, action: Json, called: float) -> Json:
-        signed = await self.sign(ledger, action, called)
-        # The ledger could no longer say whether a command that is this late had run.
-        if (waited := time.monotonic() - called) * 1e6 > self._life_of(action):
-            message = f"it was not sent, since the call had already waited {waited:.1f} s"
-            raise Refused({"code": "deadline_passed", "message": message}, retryable=True)
+    async def execute(self, ledger: int, action: Json, call: Call | None) -> Json:
+        with self.order.place(ledger, call) as call:
+            expires = call.began + self._life_of(action) / 1e6
+            await self.order.route(call, ledger, expires)
+            signed = await self.sign(ledger, action, call.began)
+            await call.turn(expires)
+        # Nothing is awaited from here until the command is in the outbox, which keeps its place.
         try:
-            return await self.settle(signed, is_only_copy=True)
+            return await self._settle(signed, expires)
         except OutcomeUnknown as unknown:
-            unknown.runs_until = called + self._life_of(action) / 1e6
+            unknown.runs_until = expires
             raise
 
-    async def settle(self, signed: Json, is_only_copy: bool) -> Json:
+    async def resend(self, signed: Json) -> Json:
+        with self.order.place(ledger := signed["command"]["ledger"]) as call:
+            waits_until = call.began + self._deadline / 1e6
+            await self.order.route(call, ledger, waits_until)
+            await self._directory.file()
+            await call.turn(waits_until)
+        return await self._settle(signed, None)
+
+    async def _settle(self, signed: Json, expires: float | None) -> Json:
+        """`expires` is the `time.monotonic()` of a new command's deadline. A resend has none."""
+        is_only_copy = expires is not None
         try:
-            url, answer = await self._send(signed, is_only_copy)
+            url, answer, was_shed = await self._send(signed, expires)
             if not self._trusts_gateway and _invites_repeat(signed["command"]["action"], answer):
                 answer = await self._confirm(signed, url, answer, is_only_copy)
             if isinstance(answer, Refused):
-                raise answer
+                raise _shed() if was_shed and answer.code == "deadline_passed" else answer
+            if signed["command"]["action"]["type"] == "timed_report":
+                warn_of_skipped(answer)
             return answer
         except Unreachable as error:
             raise OutcomeUnknown(signed, error) from error
@@ -92,28 +121,33 @@ class Commands:
                 raise OutcomeUnknown(signed, refusal) from refusal
             raise
 
-    async def _send(self, signed: Json, is_first: bool) -> tuple[str, Answer]:
+    async def _send(self, signed: Json, expires: float | None) -> tuple[str, Answer, bool]:
+        """A gateway's address, its answer, and whether every copy was shed."""
+        command = signed["command"]
+        gives_up = time.monotonic() + self._transport.patience + ATTEMPT_SECONDS
         try:
-            read = partial(_read_done, signed)
-            return await self._transport.call(ROUTE, read, signed, is_first=is_first)
-        except Refused as refusal:
-            return refusal.gateway, refusal
+            return *await self._outboxes.get()[command["ledger"]].send(signed, expires), False
+        except NotResent as dropped:
+            is_believed = self._trusts_gateway or not is_harmful_twice(command["action"])
+            if (was_shed := dropped.was_shed) and is_believed:
+                raise _shed() from None
+        # A gateway still has the bytes, so only the ledger can say that they will never run.
+        url, receipt = await self._outcomes.watch(command, expires or 0.0, gives_up)
+        if not isinstance(answer := _answer_in(receipt), Refused):
+            require_readable(command, answer)
+        return url, answer, was_shed
 
     async def _confirm(self, signed: Json, url: str, said: Answer, is_first: bool) -> Answer:
         """The answer in place of what `url` has `said`. Raises `Unreachable` if there is none.
 
-        With the deployment file that takes a replica's signature. Without it nothing can be
-        verified, so a second gateway must agree. A lone one is believed only if it runs here.
+        With a deployment file that takes a replica's signature. Without one nothing can be
+        verified, so a second gateway must agree.
         """
+        await self._directory.deployment_id()
         command, others = signed["command"], self._transport.others(url)
-        can_check, cause = (
-            self._outcomes.can_check(command["ledger"]),
-            "no other gateway confirms it",
-        )
+        can_check = self._outcomes.can_check(command["ledger"])
+        cause = "no other gateway confirms it"
         if not can_check and not others:
-            # Plain HTTP is allowed only on loopback.
-            if url.startswith("http://"):
-                return said
             cause = (
                 "nothing can confirm it. Give the client the `deployment` file, or"
                 " `trusts_gateway=True` if you run that gateway"
@@ -147,8 +181,13 @@ class Commands:
             return refusal
 
     def _life_of(self, action: Json) -> int:
-        is_report = action.get("type") == "report"
-        return min(self._deadline, REPORT_LIFE_MAX) if is_report else self._deadline
+        if action.get("type") in REPORT_TYPES:
+            return min(self._deadline, REPORT_LIFE_MAX)
+        # Signing says what is wrong with an action that is malformed.
+        with suppress(AttributeError, LookupError, TypeError):
+            if opens_risk(action):
+                return min(self._deadline, self._order_deadline)
+        return self._deadline
 
     def _check_account(self, action: Json) -> None:
         """An action that names no account acts on its signer's, which is not the one meant."""
@@ -165,6 +204,11 @@ async def _read_done(signed: Json, url: str, response: aiohttp.ClientResponse) -
     done = (await read_json(response, "done"))["done"]
     require_readable(signed["command"], done)
     return url, done
+
+
+def _shed() -> Refused:
+    error = {"code": "overloaded", "message": "it was shed, and was not sent again"}
+    return Refused(error, retryable=True)
 
 
 def _may_run(refusal: Refused) -> bool:
@@ -184,10 +228,16 @@ def _gist(answer: Answer) -> Json | str:
     return answer.code if isinstance(answer, Refused) else answer
 
 
+def _answer_in(receipt: Json) -> Answer:
+    if "done" in receipt:
+        done: Json = receipt["done"]
+        return done
+    return Refused(receipt["error"], receipt["error"].get("retryable", False))
+
+
 def _in_place_of(said: Answer, receipt: Json) -> Answer:
     """The receipt's outcome, in the gateway's words if those are true."""
-    error = receipt.get("error")
-    true: Answer = Refused(error, error.get("retryable", False)) if error else receipt["done"]
+    true = _answer_in(receipt)
     if isinstance(said, Refused) and isinstance(true, Refused):
         if agree(said.details, true.details):
             return Refused(said.details, true.retryable)

@@ -1,14 +1,17 @@
 """The deployment file, which says what a name means whatever a gateway says."""
 
+import hashlib
 import os
 import tomllib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, Literal, Self
 
 from pydantic import ValidationError
 
+from .encoding import deployment_bytes
 from .errors import FalseAnswer, Refused
 from .models import Listings, Model
 from .values import Json
@@ -67,10 +70,38 @@ def is_called(id: int, name: str, wanted: str | int) -> bool:
 
 
 class DeploymentFile:
-    def __init__(self, path: str | os.PathLike[str]) -> None:
-        self._path = Path(path).absolute()
-        self.deployment = self._read()
+    def __init__(self, name: str, read: Callable[[], Deployment]) -> None:
+        self._name, self._read = name, read
+        self.deployment = read()
         self.id = self.deployment.id
+
+    @classmethod
+    def at(cls, path: str | os.PathLike[str]) -> Self:
+        path = Path(path).absolute()
+        return cls(str(path), partial(_read, path))
+
+    @classmethod
+    def with_fingerprint(cls, fingerprint: str, copy: Json) -> Self | None:
+        """A gateway's `copy` of the file, if it has that fingerprint."""
+        with suppress(AttributeError, TypeError, ValueError):
+            if hashlib.sha256(deployment_bytes(copy)).hexdigest() == fingerprint.lower():
+                deployment = Deployment.model_validate(copy)
+                return cls(f"the file with the fingerprint {fingerprint}", lambda: deployment)
+        return None
+
+    @classmethod
+    def served_here(cls, id: str) -> Self | None:
+        """The newest file of that deployment that this user has started a gateway with.
+
+        `tidewater gateway` leaves a link to its file in a folder that only its user can write.
+        """
+        state = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
+        found: list[tuple[float, Self]] = []
+        for link in Path(state, "tidewater/deployments").glob(f"{bytes.fromhex(id).hex()}-*.toml"):
+            with suppress(OSError, ValueError):
+                if (file := cls.at(link.readlink())).id.lower() == id.lower():
+                    found.append((link.stat().st_mtime, file))
+        return max(found, key=lambda it: it[0])[1] if found else None
 
     def require(self, kind: Kind, name: str | int) -> Name:
         """Reads the file again before it gives up, in case it has been refreshed."""
@@ -80,7 +111,7 @@ class DeploymentFile:
             return found
         known = ", ".join(it.name for it in newer.names(kind))
         advice = "If it was listed later, add it with `tidewater operator refresh`"
-        message = f"{self._path} has no {kind} {name!r}; it has {known}. {advice}"
+        message = f"{self._name} has no {kind} {name!r}; it has {known}. {advice}"
         raise Refused({"code": f"unknown_{kind}", "message": message})
 
     def links_from(self, source: int) -> dict[int, list[str]]:
@@ -105,7 +136,7 @@ class DeploymentFile:
             self._read_again()
         if claim := self._conflict_with(listings):
             advice = "After a restore, run `tidewater operator refresh`"
-            raise FalseAnswer(f"the gateway lists {claim}, and {self._path} does not. {advice}")
+            raise FalseAnswer(f"the gateway lists {claim}, and {self._name} does not. {advice}")
 
     def _conflict_with(self, listings: Listings) -> str | None:
         listed: dict[Kind, list[tuple[int, str, int]]] = {
@@ -125,22 +156,23 @@ class DeploymentFile:
         """Refuses an id that the file lacks, since only a gateway can have supplied it."""
         if self.lacks(ledger):
             advice = "If it was added later, run `tidewater operator refresh`"
-            message = f"{self._path} has no ledger {ledger}. {advice}"
+            message = f"{self._name} has no ledger {ledger}. {advice}"
             raise Refused({"code": "unknown_ledger", "message": message})
         for kind, id in listed_ids(action):
             self.require(kind, id)
 
     def _read_again(self) -> Deployment:
         if (newer := self._read()).id != self.id:
-            raise ValueError(f"{self._path} now describes another deployment")
+            raise ValueError(f"{self._name} now describes another deployment")
         self.deployment = newer
         return newer
 
-    def _read(self) -> Deployment:
-        try:
-            return Deployment.model_validate(tomllib.loads(self._path.read_text("utf-8-sig")))
-        except (tomllib.TOMLDecodeError, UnicodeDecodeError, ValidationError) as error:
-            raise ValueError(f"{self._path} is not a deployment file: {error}") from None
+
+def _read(path: Path) -> Deployment:
+    try:
+        return Deployment.model_validate(tomllib.loads(path.read_text("utf-8-sig")))
+    except (tomllib.TOMLDecodeError, UnicodeDecodeError, ValidationError) as error:
+        raise ValueError(f"{path} is not a deployment file: {error}") from None
 
 
 def listed_ids(value: Any) -> Iterator[tuple[Kind, int]]:

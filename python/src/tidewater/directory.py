@@ -8,10 +8,13 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import TypeVar
 
+import aiohttp
+
 from .deployment import Deployment, DeploymentFile, Kind, Name, is_called, listed_ids
-from .errors import Refused, Unreachable
+from .errors import FalseAnswer, Refused, Unreachable
+from .loops import SharedReads
 from .models import Asset, Listings, Market
-from .transport import Transport
+from .transport import Incomplete, Transport, read_json
 from .values import Json, NamedId
 
 ANSWER_SECONDS = 3.0
@@ -24,15 +27,13 @@ Listed = TypeVar("Listed", Market, Asset)
 
 class Directory:
     def __init__(self, transport: Transport, deployment: str | os.PathLike[str] | None) -> None:
-        """`deployment` is the path of the file, or only the deployment's id."""
+        """`deployment` is the path of the file, its fingerprint, or only the deployment's id."""
         self._transport = transport
+        self._shared = SharedReads()
         self._id: str | None = None
+        self._fingerprint: str | None = None
         self._file: DeploymentFile | None = None
-        if isinstance(deployment, str) and re.fullmatch("[0-9a-fA-F]{32}", deployment):
-            self._id = deployment
-        elif deployment is not None:
-            self._file = DeploymentFile(deployment)
-            self._id = self._file.id
+        self._served_file: DeploymentFile | None = None
         self._gateways_copy: Deployment | None = None
         self._listings = Listings(markets=[], assets=[])
         self._listed_at = 0.0
@@ -40,27 +41,45 @@ class Directory:
         """When each ledger was last asked what its ids are called, and what it said."""
         self._first_names: dict[tuple[Kind, int], str] = {}
         """What each id was called when this client first met it, and so what a bare id means."""
-        if self._file:
-            names = self._file.deployment.names
-            self._first_names = _by_id(names("market"), names("asset"))
+        if isinstance(deployment, str) and re.fullmatch("[0-9a-fA-F]{32}", deployment):
+            self._id = deployment
+        elif isinstance(deployment, str) and re.fullmatch("[0-9a-fA-F]{64}", deployment.strip()):
+            self._fingerprint = deployment.strip()
+        elif deployment is not None:
+            self._trust(DeploymentFile.at(deployment))
+
+    async def file(self) -> DeploymentFile | None:
+        """The file that the client was given. One that a fingerprint names is fetched first."""
+        if self._fingerprint and not self._file:
+            await self._shared.refresh("file", lambda: not self._file, self._fetch_file)
+        return self._file
 
     async def deployment_id(self) -> str:
-        return self._id or (await self._deployment()).id
+        await self.file()
+        if self._id is None:
+            self._id = (await self._deployment()).id
+        return self._id
 
     def links_from(self, source: int) -> dict[int, list[str]]:
         """Keys are believed only from the file."""
         return self._file.links_from(source) if self._file else {}
 
     def identities(self, ledger: int, read_again: bool = False) -> list[str]:
-        return self._file.identities(ledger, read_again) if self._file else []
+        """With no file and no second gateway to ask, they come from this user's own gateway."""
+        file = self._file
+        if file is None and self._id and not self._transport.others(self._transport.url):
+            if read_again or self._served_file is None or self._served_file.lacks(ledger):
+                self._served_file = DeploymentFile.served_here(self._id)
+            file = self._served_file
+        return file.identities(ledger, read_again) if file else []
 
     def file_lacks(self, ledger: int) -> bool:
         return self._file is not None and self._file.lacks(ledger)
 
     async def check_action(self, ledger: int, action: Json) -> None:
         """Refuses an id that the file lacks, or that `ledger` has given to another name."""
-        if self._file:
-            self._file.check_action(ledger, action)
+        if file := await self.file():
+            file.check_action(ledger, action)
         for kind, id in listed_ids(action):
             if await self._is_founding(kind, id):
                 continue
@@ -76,8 +95,8 @@ class Directory:
         asked = time.monotonic()
         answer = await self._transport.json("/v1/listings", "value")
         listings = Listings.model_validate(answer["value"])
-        if self._file:
-            self._file.check_listings(listings)
+        if file := await self.file():
+            file.check_listings(listings)
         self._listings, self._listed_at = listings, asked
         markets, assets = (
             [it.market for it in listings.markets],
@@ -119,9 +138,27 @@ class Directory:
         self._require_unchanged("asset", name, found)
         return found
 
+    def _trust(self, file: DeploymentFile) -> None:
+        self._file, self._id = file, file.id
+        self._first_names = _by_id(file.deployment.names("market"), file.deployment.names("asset"))
+
+    async def _fetch_file(self) -> None:
+        async def read(_: str, response: aiohttp.ClientResponse) -> DeploymentFile | None:
+            copy = await read_json(response, "ledger")
+            if file := DeploymentFile.with_fingerprint(self._fingerprint or "", copy):
+                return file
+            raise Incomplete(None, extent=0)
+
+        if (file := await self._transport.call("/v1/deployment", read)) is None:
+            raise FalseAnswer(
+                f"no gateway has a deployment file with the fingerprint {self._fingerprint};"
+                " if the file has been refreshed, ask its operators for the new one"
+            )
+        self._trust(file)
+
     async def _held_asset(self, name: str | int) -> Name | Asset:
-        if self._file:
-            return self._file.require("asset", name)
+        if file := await self.file():
+            return file.require("asset", name)
         deployment = await self._deployment()
         if found := deployment.find("asset", name):
             return found
@@ -165,8 +202,11 @@ class Directory:
             raise Refused({"code": f"unknown_{kind}", "message": message})
 
     async def _names_at(self, ledger: int) -> dict[tuple[Kind, int], str]:
-        if ledger not in self._names or _is_old(self._names[ledger][0]):
-            await (self._supplied(ledger) if ledger else self.listings())
+        await self._shared.refresh(
+            ledger,
+            lambda: ledger not in self._names or _is_old(self._names[ledger][0]),
+            lambda: self._supplied(ledger) if ledger else self.listings(),
+        )
         return self._names[ledger][1]
 
     async def _is_founding(self, kind: Kind, id: int) -> bool:
@@ -184,17 +224,22 @@ class Directory:
                 self._listed_at = time.monotonic()
 
     async def _deployment(self) -> Deployment:
-        if self._gateways_copy is None:
+        async def read() -> None:
             answer = await self._transport.json("/v1/deployment", "ledger")
             self._gateways_copy = Deployment.model_validate(answer)
+
+        await self._shared.refresh("deployment", lambda: self._gateways_copy is None, read)
+        assert self._gateways_copy is not None
         return self._gateways_copy
 
     async def _find(
         self, kind: Kind, name: str | int, among: Callable[[Listings], list[Listed]]
     ) -> Listed:
+        file = await self.file()
+
         def search(listings: Listings) -> Listed | None:
             # The id comes from the file, and only the terms from the gateway.
-            wanted = self._file.require(kind, name).id if self._file else name
+            wanted = file.require(kind, name).id if file else name
             return next((it for it in among(listings) if is_called(it.id, it.name, wanted)), None)
 
         if found := search(self._listings):

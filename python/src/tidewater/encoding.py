@@ -1,4 +1,4 @@
-"""The bytes that a command, checkpoint or outcome is signed as, computed from its JSON form."""
+"""The bytes that are signed or hashed, computed from their JSON form."""
 
 from collections.abc import Callable
 from typing import Any
@@ -112,6 +112,12 @@ _upkeep = {
     "top_up": _record(lien=_lien, amount=_amount, life=_optional(_span)),
     "extend": _record(lien=_lien, life=_span),
 }
+PRICE_ITEMS = {
+    "market": _record(market=_u16, price=_price),
+    "asset": _record(asset=_u16, price=_price),
+}
+_prices = {f"{kind}s": _list(item) for kind, item in PRICE_ITEMS.items()}
+_echo = _record(term=_u64, stamp=_u64)
 _action = _choice(
     mint=_record(asset=_u16, grants=_list(_record(to=_key, amount=_amount))),
     transfer=_record(asset=_u16, to=_key, amount=_amount),
@@ -122,10 +128,7 @@ _action = _choice(
     payout=_record(asset=_u16, value=_usd, cut_max=_rate),
     dead_mans_switch=_record(account=_optional(_key), after=_optional(_span)),
     approve_agent=_record(agent=_key, life=_optional(_span)),
-    report=_record(
-        markets=_list(_record(market=_u16, price=_price)),
-        assets=_list(_record(asset=_u16, price=_price)),
-    ),
+    report=_record(**_prices),
     operate=_operators_only,
     propose=_operators_only,
     release_with_limits=_record(
@@ -137,6 +140,7 @@ _action = _choice(
         terms=_optional(_record(key=_key, life=_span, lien_life_max=_span, budget=_amount)),
     ),
     keep=_record(owner=_key, upkeep=_choice(**_upkeep)),
+    timed_report=_record(**_prices, echo=_echo, clock=_u64),
 )
 _command = _record(
     deployment=_id, ledger=_u16, signer=_key, request=_id, deadline=_u64, action=_action
@@ -153,7 +157,7 @@ _checkpoint = _record(
     stamp=_u64,
     lanes=_heads,
     cursors=_heads,
-    echo=_optional(_record(term=_u64, stamp=_u64)),
+    echo=_optional(_echo),
 )
 _since_version_2 = _record(lane_epoch=_integer(4), frozen=_integer(1, bool))
 
@@ -175,3 +179,63 @@ _command_id = _record(signer=_key, request=_id, deadline=_u64, digest=_hex(32))
 def outcome_bytes(deployment: str, ledger: int, command: Json, stamp: int, receipt: str) -> bytes:
     subject, text = _id(deployment) + _u16(ledger) + _command_id(command), receipt.encode()
     return b"tidewater/outcome/1\0" + subject + _u64(stamp) + _integer(4)(len(text)) + text
+
+
+def _text(text: str) -> bytes:
+    return _integer(4)(len(raw := text.encode())) + raw
+
+
+def _key_set(keys: list[str]) -> bytes:
+    if len(keys) != 5:
+        raise ValueError(f"{keys!r} is not five keys")
+    return b"".join(map(_key, keys))
+
+
+_replica = _record(
+    identity=_key, peer_address=_text, client_address=_text, metrics_address=_text, generation=_u64
+)
+_market = _record(
+    id=_u16,
+    name=_text,
+    tick=_price,
+    lot=_size,
+    initial_margin=_rate,
+    maintenance_margin=_rate,
+    open_interest_cap=_size,
+    band=_rate,
+    taker_fee=_rate,
+    maker_fee=_rate,
+)
+_founding = _record(
+    id=_id,
+    drill=_integer(1, bool),
+    protocol=_record(pace=_span, stale_after=_span, seizure_window=_span, backlog_max=_u64),
+    venue=_record(
+        reporters=_list(_key),
+        price_age_max=_span,
+        settlement_interval=_span,
+        order_value_min=_usd,
+        withdrawal_margin=_rate,
+        liquidation_fee=_rate,
+        fund_risk_cap=_rate,
+    ),
+    ledger=_list(
+        _record(name=_text, operators=_key_set, link_keys=_key_set, replica=_list(_replica))
+    ),
+    asset=_list(
+        _record(id=_u16, name=_text, ledger=_u16, issuer=_key, haircut=_rate, conversion_fee=_rate)
+    ),
+    market=_list(_market),
+)
+_later = {
+    "market": _record(id=_u16, name=_text),
+    "asset": _record(id=_u16, name=_text, ledger=_u16),
+}
+
+
+def deployment_bytes(deployment: Json) -> bytes:
+    """What a deployment file's fingerprint is the SHA-256 of."""
+    added, later = deployment.get("added_links", []), deployment.get("later", {})
+    names = (_text(kind) + _later[kind](it) for kind in _later for it in later.get(kind, []))
+    parts = [b"tidewater/deployment/1\0", _founding(deployment), *map(_key_set, added), *names]
+    return b"".join(parts)

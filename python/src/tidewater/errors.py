@@ -28,6 +28,11 @@ class Refused(TidewaterError):
         super().__init__(f"{self.code}: {error.get('message', '')}")
 
 
+def unsent(code: str, reason: str) -> Refused:
+    """The refusal of a command that never left this process."""
+    return Refused({"code": code, "message": f"it was not sent, since {reason}"}, retryable=True)
+
+
 class Unreachable(TidewaterError):
     """No gateway gave an answer in time."""
 
@@ -63,3 +68,7 @@ class OutcomeUnknown(TidewaterError):
     def __init__(self, signed: Json, cause: TidewaterError) -> None:
         self.signed = signed
         super().__init__(f"request {signed['command']['request']} may or may not have run: {cause}")
+
+
+class PriceSkipped(UserWarning):
+    """One price in a report was left out, and the others were sent."""

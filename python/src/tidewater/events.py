@@ -133,6 +133,15 @@ class SeizureSettled(AccountEvent):
     executed: bool
 
 
+class HeldSettled(AccountEvent):
+    """The price of a held seizure's units is known. A `Payout` follows for any returned."""
+
+    seizure: int
+    asset: int
+    kept: Decimal
+    returned: Decimal
+
+
 class Payout(AccountEvent):
     payout: models.Payout
 

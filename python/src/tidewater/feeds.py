@@ -2,22 +2,28 @@
 
 import asyncio
 import time
+from collections import deque
+from contextlib import suppress
 from enum import Enum, auto
 from typing import Any
 
-import aiohttp
 from pydantic import TypeAdapter
 
 from . import events as typed
 from . import models
 from .errors import Refused, Unreachable
 from .models import BlockInfo, Model
-from .transport import ATTEMPT_SECONDS, OF_ONE_GATEWAY, Transport, parse_object, pauses
+from .sockets import Late, Socket, Sockets
+from .transport import OF_ONE_GATEWAY, Transport, pauses
 from .values import Json
 
 PASSING_TROUBLE = ("unavailable", "overloaded", "not_leader")
 MARK_SECONDS = 1.0
 """After this long without an item, a feed asks how far it has come, so as to resume from there."""
+LATE_AGAIN_SECONDS = 60.0
+"""A feed fails if one gateway runs late twice within this time, since no other has done better."""
+UNREAD_BYTES_MAX = 4 << 20
+"""With this much unread, a feed unsubscribes, and resumes once its reader has caught up."""
 
 View = (
     models.Account
@@ -76,22 +82,74 @@ class Progress(Enum):
     NONE = auto()
 
 
+class _Subscription:
+    """The messages of one topic on a shared socket, until its feed reads them."""
+
+    def __init__(self, socket: Socket, request: Json) -> None:
+        self._socket = socket
+        self._unread: deque[tuple[Json, int]] = deque()
+        self._unread_bytes = 0
+        self._changed = asyncio.Event()
+        self._loss: Unreachable | None = None
+        self._has_overflowed = False
+        self._id = socket.subscribe(request, self)
+
+    @property
+    def is_used_up(self) -> bool:
+        return self._has_overflowed and not self._unread
+
+    def hear(self, message: Json, size: int) -> None:
+        if self._unread_bytes >= UNREAD_BYTES_MAX:
+            self._has_overflowed = True
+            self.close()
+            return
+        if self._unread and self._unread[-1][0].get("type") == message.get("type") == "mark":
+            self._unread.pop()
+        self._unread.append((message, size))
+        self._unread_bytes += size
+        self._changed.set()
+
+    def lose(self, cause: Unreachable) -> None:
+        self._loss = cause
+        self._changed.set()
+
+    def close(self) -> None:
+        self._socket.forget(self._id)
+
+    async def next(self) -> Json | None:
+        """The next message, or `None` after a while without one."""
+        if not self._unread and not self._loss:
+            self._changed.clear()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(MARK_SECONDS):
+                    await self._changed.wait()
+        if self._unread:
+            message, size = self._unread.popleft()
+            self._unread_bytes -= size
+            return message
+        if self._loss:
+            raise self._loss
+        self._socket.ask_for_marks(MARK_SECONDS / 2)
+        return None
+
+
 class Feed:
     """One topic. It is no generator, because nested ones cannot all be closed when a loop ends."""
 
-    def __init__(self, transport: Transport, ledger: int, topic: Json) -> None:
-        self._transport = transport
-        self._subscribe = {"type": "subscribe", "id": 1, "ledger": ledger, "topic": topic}
-        self._socket: aiohttp.ClientWebSocketResponse | None = None
+    def __init__(self, transport: Transport, sockets: Sockets, ledger: int, topic: Json) -> None:
+        self._transport, self._sockets = transport, sockets
+        self._request = {"ledger": ledger, "topic": topic}
+        self._subscription: _Subscription | None = None
         self._url = transport.url
         self._resume: Json | None = None
+        self._late_at: dict[str, float] = {}
 
     async def next(self) -> Snapshot | Update | None:
         """The next item, or `None` once the client is closed."""
         give_up, waits, lacking = None, pauses(), set[str]()
         while not self._transport.is_closed:
             try:
-                item = await self._receive(self._socket or await self._open())
+                item = await self._receive()
                 if item is Progress.MOVED:
                     give_up, waits = None, pauses()
                 if isinstance(item, Progress):
@@ -104,41 +162,32 @@ class Feed:
                 is_last = lacking.issuperset(self._transport.others(self._url))
                 if refusal.code not in OF_ONE_GATEWAY or is_last:
                     raise
-            except (aiohttp.ClientError, ConnectionError, TimeoutError, Unreachable) as error:
+            except Late as error:
+                last, self._late_at[self._url] = self._late_at.get(self._url), time.monotonic()
+                if last is not None and time.monotonic() - last < LATE_AGAIN_SECONDS:
+                    raise Unreachable(f"{self._url}: {error}") from error
+            except Unreachable as error:
                 give_up = give_up or time.monotonic() + self._transport.patience
                 if time.monotonic() >= give_up and not self._transport.is_closed:
                     raise Unreachable(f"{self._url}: {error}") from error
-            await self.close()
+            self.close()
             # Calls stay where they are, since this gateway may lack only this feed's ledger.
             self._url = self._transport.after(self._url)
             await asyncio.sleep(next(waits))
         return None
 
-    async def close(self) -> None:
-        socket, self._socket = self._socket, None
-        if socket is not None:
-            await socket.close()
+    def close(self) -> None:
+        if self._subscription:
+            self._subscription.close()
+        self._subscription = None
 
-    async def _open(self) -> aiohttp.ClientWebSocketResponse:
-        self._socket = await self._transport.session.ws_connect(
-            self._url + "/v1/feeds", heartbeat=ATTEMPT_SECONDS, max_msg_size=0
-        )
-        await self._socket.send_json({**self._subscribe, "resume": self._resume})
-        return self._socket
-
-    async def _receive(
-        self, socket: aiohttp.ClientWebSocketResponse
-    ) -> Snapshot | Update | Progress:
+    async def _receive(self) -> Snapshot | Update | Progress:
         """Raises `Unreachable` if the subscription must be made again."""
-        try:
-            frame = await socket.receive(MARK_SECONDS)
-        except TimeoutError:
-            await socket.send_json({"type": "mark"})
-            return Progress.NONE
-        if frame.type is not aiohttp.WSMsgType.TEXT:
-            raise Unreachable("the socket has closed")
+        if self._subscription is None or self._subscription.is_used_up:
+            socket = await self._sockets.for_feeds(self._url)
+            self._subscription = _Subscription(socket, {**self._request, "resume": self._resume})
         last = self._resume
-        match message := parse_object(frame.data):
+        match message := await self._subscription.next():
             case {"type": "snapshot"}:
                 return Snapshot.model_validate(message)
             case {"type": "update", "sequence": number} if last and number == last["sequence"] + 1:
@@ -146,10 +195,8 @@ class Feed:
             case {"type": "mark", "block": block, "stamp": stamp} if last and block > last["block"]:
                 last |= {"block": block, "stamp": stamp}
                 return Progress.MOVED
-            case {"type": "mark"}:
+            case {"type": "mark"} | None:
                 return Progress.NONE
-            case {"type": "error", "id": None} if last:  # An older gateway, which has no marks.
-                return Progress.MOVED
             case {"error": {"code": code} as error} if code not in PASSING_TROUBLE:
                 raise Refused(error)
             case {"error": {"message": cause}}:

@@ -24,6 +24,7 @@ STATEMENT_SILENCE_SECONDS = 40.0
 GAPS_HEADER = "tidewater-history-gaps"
 STORED_ONLY_HEADER = "tidewater-history-only"
 RETIRED_HEADER = "tidewater-history-retired"
+COMPLETE_UNTIL_HEADER = "tidewater-history-complete-until"
 END_MARK_HEADER, END_MARK = "tidewater-end-mark", b"#end\n"
 """A proxy may end a statement that broke off as if it were whole, so the gateway marks its end."""
 
@@ -132,9 +133,10 @@ def _lacks_end(coverage: Json) -> bool:
 def _shortfall(statement: aiohttp.ClientResponse) -> str | None:
     """What a statement may lack, in words."""
     if names := statement.headers.get(RETIRED_HEADER):
+        time = statement.headers.get(COMPLETE_UNTIL_HEADER)
+        extent = f"are complete only up to {time}" if time else "end at the last block stored"
         return (
-            f"the statement is current but for {names} (retired and silent), "
-            "whose lines end at the last block stored"
+            f"the statement is current but for {names} (retired and silent), whose lines {extent}"
         )
     if statement.headers.get(STORED_ONLY_HEADER) == "true":
         return "no gateway hears the ledger, so the statement ends at the last block stored"

@@ -1,25 +1,18 @@
-"""Secret keys, in the same files that the `tidewater` command uses."""
+"""Keys, in the same files and with the same addresses that the `tidewater` command uses."""
 
+import hashlib
 import os
 import re
-from collections.abc import Sequence
-from contextlib import suppress
 from pathlib import Path
 from typing import Self
 
-from nacl.exceptions import CryptoError
+from nacl.bindings import crypto_core_ed25519_is_valid_point
 from nacl.signing import SigningKey
 
-from .authenticator import authenticator, mac_key
 from .encoding import signing_bytes
+from .errors import Refused
 from .files import whole_file
 from .values import Json
-
-REPLICAS = 5
-ALWAYS_CHECKED = ("mint", "report")
-"""Every replica checks the signatures of these actions, so they need no authenticator."""
-MAC_KEYS_MAX = 1024
-"""More than a deployment has replicas."""
 
 
 class SecretKey:
@@ -28,7 +21,8 @@ class SecretKey:
     def __init__(self, seed: bytes) -> None:
         self._key = SigningKey(seed)
         self.public: str = bytes(self._key.verify_key).hex()
-        self._mac_keys: dict[str, bytes] = {}
+        self.address = _address_of(self.public)
+        """The same name with a checksum, for people to pass on."""
 
     @classmethod
     def generate(cls) -> Self:
@@ -52,27 +46,34 @@ class SecretKey:
         with whole_file(path, mode=0o600, replace=False) as file:
             file.write(f"{bytes(self._key).hex()}\n".encode())
 
-    def sign(self, command: Json, identities: Sequence[str] = ()) -> Json:
-        """The body of `POST /v1/commands`.
-
-        With the `identities` of the ledger's replicas it has an authenticator too.
-        """
-        signed_bytes = signing_bytes(command)
-        signature = self._key.sign(signed_bytes).signature
-        body = {"command": command, "signature": signature.hex()}
-        if len(identities) == REPLICAS and command["action"]["type"] not in ALWAYS_CHECKED:
-            # A gateway may list anything, and the signature is enough by itself.
-            with suppress(CryptoError, TypeError, ValueError):
-                keys = [self._mac_key(identity) for identity in identities]
-                body["authenticator"] = authenticator(keys, signed_bytes, signature).hex()
-        return body
-
-    def _mac_key(self, identity: str) -> bytes:
-        if identity not in self._mac_keys:
-            if len(self._mac_keys) >= MAC_KEYS_MAX:
-                self._mac_keys.clear()
-            self._mac_keys[identity] = mac_key(self._key, identity)
-        return self._mac_keys[identity]
+    def sign(self, command: Json) -> Json:
+        """The body of `POST /v1/commands`."""
+        signature = self._key.sign(signing_bytes(command)).signature
+        return {"command": command, "signature": signature.hex()}
 
     def __repr__(self) -> str:
         return f"<the secret key of {self.public}>"
+
+
+def public_key(name: str) -> str:
+    """The key that an address names. Anything else is taken to be a key already."""
+    if not (address := name.strip().lower()).startswith("tw"):
+        return name
+    if not re.fullmatch("tw[0-9a-f]{72}", address) or _address_of(address[2:66]) != address:
+        raise ValueError(f"the address {name!r} has a wrong checksum; check it for typos")
+    return address[2:66]
+
+
+def usable_key(name: str, role: str) -> str:
+    """Refuses a key that no secret has, as is so for 15 of 16 mistyped ones."""
+    key = public_key(name)
+    if not re.fullmatch("[0-9a-fA-F]{64}", key):
+        raise ValueError(f"{name!r} is not an address, and is not 64 hex digits")
+    if not crypto_core_ed25519_is_valid_point(bytes.fromhex(key)):
+        message = f"the {role} is not a usable key; check it for typos"
+        raise Refused({"code": "invalid", "message": message})
+    return key
+
+
+def _address_of(key: str) -> str:
+    return f"tw{key}{hashlib.sha256(bytes.fromhex(key)).hexdigest()[:8]}"

@@ -306,6 +306,11 @@ class Volume(Model):
     last_period: Decimal = Decimal(0)
 
 
+class HeldUnits(Model):
+    asset: int
+    amount: Decimal
+
+
 class Account(Model):
     margin: Margin
     positions: list[Position]
@@ -318,6 +323,8 @@ class Account(Model):
     fee_tier: FeeTier | None = None
     written_down: Decimal = Decimal(0)
     """What write-downs have taken from it, and the insurance fund has not yet repaid."""
+    held: list[HeldUnits] = []
+    """What was seized during a reported fall, and comes back unless that fall is confirmed."""
 
 
 class Refusal(Model):

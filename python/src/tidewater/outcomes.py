@@ -4,22 +4,25 @@ A gateway that passed a command on and called it refused would have its client s
 both would run. So such an answer counts only once a replica has signed it.
 """
 
+import asyncio
 import hashlib
 import json
+import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
+import aiohttp
 from nacl.exceptions import CryptoError
 from nacl.signing import VerifyKey
 
 from .directory import Directory
 from .encoding import outcome_bytes, signing_bytes
 from .errors import Refused, Unreachable
-from .transport import NO_ANSWER, Transport, read_json
+from .transport import NO_ANSWER, Transport, parse_object, pauses, read_json
 from .values import Json, millionths
 
-HARMLESS_TWICE = ("report", "extend", "dead_mans_switch", "approve_agent")
+HARMLESS_TWICE = ("report", "timed_report", "extend", "dead_mans_switch", "approve_agent")
 LENGTHS_MAX = {"instructions": 100, "grants": 1_000}
 _NO_COMMAND = {"signer": "0" * 64, "request": "0" * 32, "deadline": 0, "digest": "0" * 64}
 
@@ -29,6 +32,15 @@ def is_harmful_twice(action: Json) -> bool:
     if action["type"] == "trade":
         return any(it["type"] == "place" for it in action["instructions"])
     return action.get("upkeep", action)["type"] not in HARMLESS_TWICE
+
+
+def opens_risk(action: Json) -> bool:
+    """Whether it places or changes an order that may add to a position."""
+    return action.get("type") == "trade" and any(
+        it["type"] in ("amend", "modify")
+        or (it["type"] == "place" and not it["order"].get("reduce_only"))
+        for it in action["instructions"]
+    )
 
 
 def is_inadmissible(action: Json) -> bool:
@@ -81,9 +93,30 @@ class Outcomes:
         return bool(self._directory.identities(ledger)) or self._directory.file_lacks(ledger)
 
     async def receipt(self, url: str, command: Json) -> Json | None:
-        digest = hashlib.sha256(signing_bytes(command)).hexdigest()
-        id = {name: command[name] for name in ("signer", "request", "deadline")}
-        return (await self._ask(url, command["ledger"], {**id, "digest": digest})).receipt
+        return (await self._ask(url, command["ledger"], _id_of(command))).receipt
+
+    async def watch(self, command: Json, expires: float, gives_up: float) -> tuple[str, Json]:
+        """A gateway's address and its unchecked word of a receipt, without sending the command.
+
+        One that has not run has a receipt only once it `expires`.
+        """
+        ledger, waits = command["ledger"], pauses()
+        body = {"command": _id_of(command), "replicas": self._directory.identities(ledger)}
+
+        async def read(url: str, response: aiohttp.ClientResponse) -> tuple[str, Json]:
+            return url, parse_object(str((await read_json(response, "receipt"))["receipt"]))
+
+        while True:
+            try:
+                url, receipt = await self._transport.call(_route(ledger), read, body)
+            except Refused as refusal:
+                raise Unreachable(f"its outcome could not be read: {refusal}") from refusal
+            match receipt:
+                case {"done": _} | {"error": {"code": str()}}:
+                    return url, receipt
+            if max(expires, time.monotonic()) > gives_up:
+                raise Unreachable("it was not sent again, and it may still run")
+            await asyncio.sleep(max(expires - time.monotonic(), 0) + next(waits))
 
     async def stamp(self, ledger: int) -> int:
         return (await self._ask(self._transport.url, ledger, _NO_COMMAND)).stamp
@@ -97,7 +130,7 @@ class Outcomes:
         try:
             answer = await self._transport.once(
                 url,
-                f"/v1/ledgers/{ledger}/outcome",
+                _route(ledger),
                 lambda _, response: read_json(response, "signature"),
                 {"command": id, "replicas": known},
             )
@@ -106,6 +139,15 @@ class Outcomes:
         if answer.get("replica") not in known:
             known = self._directory.identities(ledger, read_again=True)
         return _verified(answer, deployment, ledger, id, known)
+
+
+def _route(ledger: int) -> str:
+    return f"/v1/ledgers/{ledger}/outcome"
+
+
+def _id_of(command: Json) -> Json:
+    digest = hashlib.sha256(signing_bytes(command)).hexdigest()
+    return {name: command[name] for name in ("signer", "request", "deadline")} | {"digest": digest}
 
 
 def _verified(

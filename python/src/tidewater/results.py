@@ -7,6 +7,7 @@ from decimal import Decimal
 
 from .errors import Unreachable
 from .models import Lien, Payout, Result, seizures_in
+from .reports import skipped_in
 from .treasury import DebtPaid
 from .values import Json, millionths
 
@@ -28,6 +29,8 @@ def _read(command: Json, done: Json) -> None:
                 _read_result(result)
         case "lock" | "top_up" | "extend":
             Lien.model_validate(done["lien"])
+        case "timed_report":
+            skipped_in(done)
         case "payout":
             Payout.model_validate(done["payout"])
         case "pay_debt":

@@ -15,6 +15,7 @@ from urllib.parse import urlsplit
 import aiohttp
 
 from .errors import Closed, Refused, Unreachable
+from .loops import PerLoop
 from .values import Json
 
 ATTEMPT_SECONDS = 5.0
@@ -23,6 +24,7 @@ ATTEMPT_SECONDS_MIN = 1.0
 """A short patience is shared among the gateways, down to this."""
 PROBE_SECONDS = 1.0
 """How often a gateway is asked whether it is alive, while it works on a slow answer."""
+TOO_MANY_REQUESTS = 429
 TOO_EARLY = 425
 OF_ONE_GATEWAY = ("history_off", "risk_off", "history_damaged", "unknown_ledger")
 """Refusals that say only how one gateway was started, or what is wrong with its own files."""
@@ -55,6 +57,10 @@ class Unsettled(Refused):
     """An answer about one copy of a request, when an earlier copy went unanswered."""
 
 
+class Shed(Unreachable):
+    """An overloaded server turned one copy of a request away."""
+
+
 class Incomplete(Unreachable):
     """An answer that lacks what a silent ledger knows. Another gateway may have a whole one."""
 
@@ -76,8 +82,7 @@ class Transport:
             raise ValueError(f"off loopback a gateway needs https://: {exposed!r}")
         self._urls = list(dict.fromkeys(url.rstrip("/") for url in urls))
         self._tls = tls
-        self._sessions: dict[asyncio.AbstractEventLoop, aiohttp.ClientSession] = {}
-        """A forked child has a loop of its own, and must leave its parent's connections alone."""
+        self._sessions = PerLoop(self._new_session)
         self.patience = patience
         self.is_closed = False
 
@@ -90,16 +95,22 @@ class Transport:
     def session(self) -> aiohttp.ClientSession:
         if self.is_closed:
             raise Closed
-        if (loop := asyncio.get_running_loop()) not in self._sessions:
-            # `ws_connect` has no option to stop redirects, so a trace hook stops them.
-            hooks = aiohttp.TraceConfig()
-            hooks.on_request_redirect.append(_refuse_redirect)
-            self._sessions[loop] = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(ssl=self._tls or True, limit=0),
-                timeout=_silence_of(ATTEMPT_SECONDS),
-                trace_configs=[hooks],
-            )
-        return self._sessions[loop]
+        return self._sessions.get()
+
+    def _new_session(self) -> aiohttp.ClientSession:
+        # `ws_connect` has no option to stop redirects, so a trace hook stops them.
+        hooks = aiohttp.TraceConfig()
+        hooks.on_request_redirect.append(_refuse_redirect)
+        return aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=self._tls or True, limit=0),
+            timeout=_silence_of(ATTEMPT_SECONDS),
+            trace_configs=[hooks],
+        )
+
+    def share_of_patience(self) -> float:
+        """How long one gateway may stay silent while others have yet to be tried."""
+        share = max(self.patience / len(self._urls), ATTEMPT_SECONDS_MIN)
+        return min(share, ATTEMPT_SECONDS) if self.patience else ATTEMPT_SECONDS
 
     def leave(self, url: str) -> None:
         """Moves to the next gateway, unless another call has already left `url`."""
@@ -114,7 +125,7 @@ class Transport:
 
     async def close(self) -> None:
         self.is_closed = True
-        if session := self._sessions.get(asyncio.get_running_loop()):
+        if session := self._sessions.if_made():
             await session.close()
 
     async def json(self, path: str, field: str, body: Json | None = None) -> Json:
@@ -141,13 +152,12 @@ class Transport:
         give_up, waits, url = time.monotonic() + self.patience, pauses(), gateway or self.url
         offering = {gateway} if gateway else set(self._urls)
         untried, incomplete = set(offering), list[Incomplete]()
-        share = min(max(self.patience / len(offering), ATTEMPT_SECONDS_MIN), ATTEMPT_SECONDS)
         cut_short = set[str]()
         while True:
             attempt = _Attempt(self.session, path, body, headers, read, silence)
             untried.discard(url)
             cut_short.discard(url)
-            wait = share if untried and self.patience else ATTEMPT_SECONDS
+            wait = self.share_of_patience() if untried else ATTEMPT_SECONDS
             try:
                 value = await attempt.at(url, wait, is_first)
             except Refused as refusal:
@@ -183,11 +193,17 @@ class Transport:
             await asyncio.sleep(next(waits))
 
     async def once(
-        self, url: str, path: str, read: Reader[Value], body: Json, is_first: bool = True
+        self,
+        url: str,
+        path: str,
+        read: Reader[Value],
+        body: Json,
+        is_first: bool = True,
+        seconds: float = ATTEMPT_SECONDS,
     ) -> Value:
         """One attempt at one gateway. It may raise anything in `NO_ANSWER`."""
         attempt = _Attempt(self.session, path, body, None, read, None)
-        return await attempt.at(url, ATTEMPT_SECONDS, is_first)
+        return await attempt.at(url, seconds, is_first)
 
 
 @dataclass
@@ -220,7 +236,7 @@ class _Attempt(Generic[Value]):
         async with request as self.response:
             if self.response.status == 200:
                 return await self.read(url, self.response)
-            _raise_problem(self.response.status, await self.response.read(), is_first)
+            raise_problem(self.response.status, await self.response.read(), is_first)
 
     async def _watch(self, url: str, wait: float, limit: asyncio.Timeout) -> None:
         """Ends the attempt once its answer stands still and the gateway answers nothing else."""
@@ -257,7 +273,7 @@ def parse_object(content: bytes | str) -> Json:
     return parsed if isinstance(parsed, dict) else {}
 
 
-def _raise_problem(status: int, content: bytes, is_first: bool) -> NoReturn:
+def raise_problem(status: int, content: bytes, is_first: bool) -> NoReturn:
     """Anything but the API's own refusal, such as a proxy's error page, settles nothing."""
     match answer := parse_object(content):
         case {"error": {"code": str()} as error, "retry": retry} if (
@@ -269,7 +285,8 @@ def _raise_problem(status: int, content: bytes, is_first: bool) -> NoReturn:
 
 
 def _foreign(status: int, content: bytes) -> Unreachable:
-    return Unreachable(f"HTTP {status}: {content[:200].decode(errors='replace')!r}")
+    kind = Shed if status == TOO_MANY_REQUESTS else Unreachable
+    return kind(f"HTTP {status}: {content[:200].decode(errors='replace')!r}")
 
 
 def _silence_of(seconds: float, to_connect: float | None = None) -> aiohttp.ClientTimeout:

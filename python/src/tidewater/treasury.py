@@ -126,7 +126,7 @@ async def release_each(
     release: Callable[[str, Decimal | None, float], Awaitable[Released]],
     called: float,
 ) -> Outcomes[Released]:
-    """One at a time, since requests that are sent together reach the venue in any order."""
+    """One at a time, since what each seizes comes off the next one's `seize_max`."""
     outcomes, left = Outcomes[Released](), seize_max
 
     async def send(lien: str, since: float) -> Released:

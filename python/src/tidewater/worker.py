@@ -44,7 +44,7 @@ class Worker:
             started[0].add_done_callback(finished.put)
 
         try:
-            self._soon(start)
+            self.soon(start)
             while not (self._is_gone() and finished.empty()):
                 with suppress(Empty):
                     task = finished.get(timeout=CHECK_SECONDS)
@@ -53,9 +53,26 @@ class Worker:
                 work.close()
                 raise Closed
         except BaseException:
-            self._soon(lambda: started and started[0].cancel())  # So Ctrl-C stops the retries too.
+            self.soon(lambda: started and started[0].cancel())  # So Ctrl-C stops the retries too.
             raise
         return task.result()
+
+    async def run_async(self, work: Coroutine[Any, Any, Value]) -> Value:
+        """`run`, for a caller on another event loop."""
+        if self._is_gone():
+            work.close()
+            raise Closed
+        result = asyncio.wrap_future(asyncio.run_coroutine_threadsafe(work, self._loop))
+        try:
+            while True:
+                was_gone = self._is_gone()
+                await asyncio.wait([result], timeout=CHECK_SECONDS)
+                if result.done():
+                    return result.result()
+                if was_gone:
+                    raise Closed
+        finally:
+            result.cancel()
 
     def stop(self, last: Callable[[], Coroutine[Any, Any, None]]) -> None:
         """Runs `last`, lets every other call finish, and ends the thread."""
@@ -72,7 +89,7 @@ class Worker:
                 self._ending = self._loop.create_task(wind_down())
                 self._ending.add_done_callback(lambda _: self._loop.stop())
 
-        self._soon(start)
+        self.soon(start)
 
     def join(self) -> None:
         while not self._is_gone() and threading.current_thread() is not self._thread:
@@ -82,7 +99,8 @@ class Worker:
         self._loop.run_forever()
         self._loop.close()
 
-    def _soon(self, callback: Callable[[], object]) -> None:
+    def soon(self, callback: Callable[[], object]) -> None:
+        """Has the loop run `callback`, after all that this thread has given it before."""
         if not self._is_gone():
             with suppress(RuntimeError):  # The loop has just closed.
                 self._loop.call_soon_threadsafe(callback)

@@ -9,7 +9,7 @@ use axum::http::HeaderValue;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, IntoResponseParts, Response, ResponseParts};
 use gateway::limits::PATIENCE;
-use gateway::{Gateway, HistoryState};
+use gateway::{Gateway, HistoryState, HistoryStatus};
 use history::History;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
@@ -122,9 +122,11 @@ impl IntoResponseParts for Reach {
 
 /// Marks the answers of routes that wait for no ledger.
 pub async fn mark_reach(State(gateway): State<Gateway>, request: Request, next: Next) -> Response {
+    // Nothing more can be had of a ledger that has ended. Each page's coverage says how far it goes.
+    let has_all =
+        |it: &HistoryStatus| matches!(it.state, HistoryState::Current | HistoryState::Ended);
     let is_current = gateway.hears_all().await
-        && (gateway.history_status())
-            .is_some_and(|ledgers| ledgers.iter().all(|it| it.state == HistoryState::Current))
+        && (gateway.history_status()).is_some_and(|ledgers| ledgers.iter().all(has_all))
         && !gateway.may_lack_a_ledger().await;
     let reach = if is_current { Reach::Current } else { Reach::StoredOnly };
     (reach, next.run(request).await).into_response()

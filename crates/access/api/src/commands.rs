@@ -1,7 +1,6 @@
 //! Signed commands, and what a client needs to know before it signs one.
 
 use axum::extract::State;
-use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
@@ -12,6 +11,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use wire::*;
 
+use crate::command_result::{Accepted, CommandResult};
 use crate::extract::Body;
 use crate::ledger_path::LedgerPath;
 use crate::problem::{Answer, Problem};
@@ -25,19 +25,9 @@ pub fn routes() -> OpenApiRouter<Gateway> {
         .routes(routes!(signing_bytes))
 }
 
-/// A command that ran, and the committed block that it ran in.
-#[derive(Serialize, ToSchema)]
-struct Accepted {
-    block: u64,
-    stamp: Stamp,
-    done: Done,
-}
-
 #[derive(Serialize, ToSchema)]
 struct Clock {
     now: Stamp,
-    /// The identities of its five replicas.
-    identities: Vec<Key>,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -65,7 +55,7 @@ async fn deployment(State(gateway): State<Gateway>) -> Json<Deployment> {
 async fn clock(State(gateway): State<Gateway>, LedgerPath(ledger): LedgerPath) -> Answer<Clock> {
     let upstream = gateway.upstream(ledger)?;
     upstream.require_heard()?;
-    Ok(Json(Clock { now: upstream.now().await?, identities: upstream.identities().to_vec() }))
+    Ok(Json(Clock { now: upstream.now().await? }))
 }
 
 /// Run a signed command
@@ -90,14 +80,10 @@ async fn submit(
         permit.charge_for(refusal);
         permit.throttle.restored().await;
     }
-    let Receipt { block, stamp, outcome } =
-        upstream.submit(verified?, bytes, &upstream.quota()).await?;
-    let (status, body) = match outcome.map_err(|refusal| Problem::decided(refusal, block, stamp)) {
-        Ok(done) => (StatusCode::OK, serde_json::to_string(&Accepted { block, stamp, done })),
-        Err(problem) => (problem.status(), serde_json::to_string(&problem)),
-    };
-    let body = gateway.deployment().name_links(body.expect("a receipt is plain data"));
-    Ok((status, [(CONTENT_TYPE, "application/json")], body))
+    let result = CommandResult::of(upstream.submit(verified?, bytes, &upstream.quota()).await);
+    let body = serde_json::to_string(&result).expect("a receipt is plain data");
+    let body = gateway.deployment().name_links(body);
+    Ok((result.status(), [(CONTENT_TYPE, "application/json")], body))
 }
 
 /// What became of a command, signed by a replica
@@ -109,7 +95,8 @@ async fn outcome(
     LedgerPath(ledger): LedgerPath,
     Body(OutcomeWanted { command, replicas }, _): Body<OutcomeWanted>,
 ) -> Answer<SignedOutcome> {
-    Ok(Json(gateway.upstream(ledger)?.clone().signed_outcome(command, replicas).await?))
+    let upstream = gateway.upstream(ledger)?.clone();
+    Ok(Json(upstream.signed_outcome(command, replicas, stream::Dialect::Current).await?))
 }
 
 /// The bytes to sign for a command

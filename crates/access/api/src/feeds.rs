@@ -1,31 +1,37 @@
-//! Feeds over a WebSocket. A socket is written to only as fast as it reads.
+//! The WebSocket for feeds and commands. A socket is written to only as fast as it reads.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::{Request, State};
+use axum::http::HeaderValue;
+use axum::http::header::SEC_WEBSOCKET_PROTOCOL;
 use axum::response::Response as HttpResponse;
 use futures::{FutureExt, SinkExt, StreamExt};
 use gateway::limits::{IDLE_TIME_MAX, JUNK_COST, SUBSCRIPTION_COST};
-use gateway::{Gateway, Permit, Step, Subscriptions};
+use gateway::{CommandAnswer, Gateway, Permit, Step, Subscriptions};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, interval_at};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use wire::stream::{FeedMark, Response, Resume};
-use wire::{BlockInfo, Event, Key, LedgerId, MarketId, Refusal, Stamp, Topic, View};
+use wire::{BlockInfo, Event, Key, LedgerId, MarketId, Refusal, Signed, Stamp, Topic, View};
 
+use crate::command_result::CommandResult;
 use crate::json::parse;
 use crate::problem::{Problem, malformed};
+use crate::socket_commands::SocketCommands;
 use crate::websocket::{self, Error, Message, WebSocket};
 
 const PING_EVERY: Duration = Duration::from_secs(20);
-/// How many messages that are ready together leave before the socket is read again.
+/// How many messages that are ready together are read, or written, before the other direction's turn.
 const BURST_MAX: usize = 256;
+/// A client that offers this subprotocol learns from the handshake whether the socket takes commands.
+const PROTOCOL: &str = "tidewater.commands";
 
-/// What a client sends. It chooses each subscription's `id`.
+/// What a client sends. It chooses the `id` of each subscription and of each command.
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
 pub enum FeedRequest {
@@ -42,6 +48,12 @@ pub enum FeedRequest {
     },
     /// Asks how far this socket's feeds have come, on each of their ledgers.
     Mark {},
+    /// Runs a command. One signer's commands for one ledger run in the order sent on this socket.
+    Command {
+        id: u64,
+        /// The body of `POST /v1/commands`.
+        signed: Box<Signed>,
+    },
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -78,6 +90,12 @@ pub enum FeedMessage {
         block: u64,
         stamp: Stamp,
     },
+    /// The answer to a command: the status and the body that `POST /v1/commands` would give.
+    Result {
+        id: u64,
+        status: u16,
+        body: CommandResult,
+    },
 }
 
 type Numbered = (u64, Arc<Step>);
@@ -93,7 +111,7 @@ pub fn routes() -> OpenApiRouter<Gateway> {
     OpenApiRouter::new().routes(routes!(feeds))
 }
 
-/// Open a WebSocket for feeds
+/// Open a WebSocket for feeds and commands
 ///
 /// Send `FeedRequest`s and receive `FeedMessage`s, as JSON text.
 #[utoipa::path(get, path = "/v1/feeds", responses((status = SWITCHING_PROTOCOLS, description = "The socket is open")))]
@@ -102,7 +120,13 @@ async fn feeds(
     Extension(permit): Extension<Permit>,
     request: Request,
 ) -> Result<HttpResponse, Problem> {
-    let (response, opening) = websocket::accept(request)?;
+    let offers = request.headers().get_all(SEC_WEBSOCKET_PROTOCOL).iter();
+    let mut offers = offers.flat_map(|it| it.to_str().unwrap_or_default().split(','));
+    let is_offered = offers.any(|it| it.trim() == PROTOCOL);
+    let (mut response, opening) = websocket::accept(request)?;
+    if is_offered {
+        response.headers_mut().insert(SEC_WEBSOCKET_PROTOCOL, HeaderValue::from_static(PROTOCOL));
+    }
     tokio::spawn(permit.clone().serve(async move {
         let Ok(socket) = opening.await else { return };
         let subscriptions = Subscriptions::default();
@@ -118,20 +142,38 @@ impl Socket {
     async fn run(&mut self) -> Result<(), Error> {
         let mut heard = Instant::now();
         let mut pings = interval_at(heard + PING_EVERY, PING_EVERY);
+        let mut commands = SocketCommands::default();
         loop {
             tokio::select! {
-                message = async { self.permit.throttle.restored().await; self.socket.next().await } => {
-                    let Some(message) = message else { return Ok(()) };
+                message = async {
+                    self.permit.throttle.restored().await;
+                    self.socket.next().await
+                }, if commands.has_room() => {
+                    let Some(first) = message else { return Ok(()) };
                     heard = Instant::now();
-                    self.receive(message).await?;
+                    self.receive_ready(first, &mut commands).await?;
                 }
-                Some(first) = self.subscriptions.next() => self.publish_ready(first).await?,
-                _ = pings.tick() => match heard.elapsed() < IDLE_TIME_MAX {
-                    true => self.socket.send(Message::Ping(Default::default())).await?,
-                    false => return self.socket.close(None).await,
-                },
+                answers = commands.next() => commands.during(self.answer(answers)).await?,
+                Some(first) = self.subscriptions.next() => {
+                    commands.during(self.publish_ready(first)).await?;
+                }
+                _ = pings.tick() => {
+                    if heard.elapsed() >= IDLE_TIME_MAX {
+                        return commands.during(self.socket.close(None)).await;
+                    }
+                    commands.during(self.socket.send(Message::Ping(Default::default()))).await?;
+                }
             }
         }
+    }
+
+    async fn answer(&mut self, answers: Vec<CommandAnswer>) -> Result<(), Error> {
+        for (id, answer) in answers {
+            let body = CommandResult::of(answer.inspect_err(|it| self.permit.charge_for(it)));
+            let text = json(&FeedMessage::Result { id, status: body.status().as_u16(), body });
+            self.socket.feed(Message::text(self.gateway.deployment().name_links(text))).await?;
+        }
+        self.socket.flush().await
     }
 
     /// Gathers the steps that are ready into few writes.
@@ -164,29 +206,63 @@ impl Socket {
         }
     }
 
-    async fn receive(&mut self, message: Result<Message, Error>) -> Result<(), Error> {
-        self.permit.throttle.charge(SUBSCRIPTION_COST);
-        let request = match message {
-            Ok(Message::Text(text)) => parse(text.as_bytes()),
-            Ok(Message::Binary(_)) => Err(malformed("send JSON as text messages")),
-            Ok(_) => return Ok(()),
+    /// Takes all that has arrived, as far as the limits allow, so that signatures are checked together.
+    async fn receive_ready(
+        &mut self,
+        first: Result<Message, Error>,
+        commands: &mut SocketCommands,
+    ) -> Result<(), Error> {
+        self.receive(first, commands).await?;
+        for _ in 1..BURST_MAX {
+            if !commands.has_room() || self.permit.throttle.is_spent() {
+                break;
+            }
+            let Some(Some(next)) = self.socket.next().now_or_never() else { break };
+            self.receive(next, commands).await?;
+        }
+        Ok(())
+    }
+
+    async fn receive(
+        &mut self,
+        message: Result<Message, Error>,
+        commands: &mut SocketCommands,
+    ) -> Result<(), Error> {
+        let (request, text) = match &message {
+            Ok(Message::Text(text)) => (parse(text.as_bytes()).map(Some), text.as_str()),
+            Ok(Message::Binary(_)) => (Err(malformed("send JSON as text messages")), ""),
+            Ok(_) => (Ok(None), ""),
             Err(broken) => {
-                self.socket.send(error(None, malformed(&broken))).await?;
-                return websocket::close_for(&mut self.socket, &broken).await.and(Err(broken));
+                commands.during(self.socket.send(error(None, malformed(broken)))).await?;
+                commands.during(websocket::close_for(&mut self.socket, broken)).await?;
+                return message.map(drop);
             }
         };
-        let (id, done) = match request {
-            Ok(FeedRequest::Subscribe { id, ledger, topic, resume }) => {
-                (Some(id), self.subscribe(id, ledger, topic, resume))
+        // Commands are limited by how many are unanswered, as on the binary stream.
+        if !matches!(request, Ok(Some(FeedRequest::Command { .. }))) {
+            self.permit.throttle.charge(SUBSCRIPTION_COST);
+        }
+        match request {
+            Ok(None) => {}
+            Ok(Some(FeedRequest::Command { id, signed })) => {
+                commands.add(&self.gateway, id, text.len(), *signed);
             }
-            Ok(FeedRequest::Unsubscribe { id }) => {
-                self.subscriptions.remove(id);
-                return Ok(());
+            Ok(Some(FeedRequest::Subscribe { id, ledger, topic, resume })) => {
+                if let Err(refusal) = self.subscribe(id, ledger, topic, resume) {
+                    commands.during(self.refuse(Some(id), refusal)).await?;
+                }
             }
-            Ok(FeedRequest::Mark {}) => return self.send_marks().await,
-            Err(refusal) => (None, Err(refusal)),
-        };
-        let Err(refusal) = done else { return Ok(()) };
+            Ok(Some(FeedRequest::Unsubscribe { id })) => self.subscriptions.remove(id),
+            Ok(Some(FeedRequest::Mark {})) => commands.during(self.send_marks()).await?,
+            Err(refusal) => match command_id_in(text) {
+                Some(id) => commands.during(self.answer(vec![(id, Err(refusal))])).await?,
+                None => commands.during(self.refuse(None, refusal)).await?,
+            },
+        }
+        Ok(())
+    }
+
+    async fn refuse(&mut self, id: Option<u64>, refusal: Refusal) -> Result<(), Error> {
         self.gateway.metrics().junk.inc();
         self.permit.throttle.charge_junk(JUNK_COST);
         self.socket.send(error(id, refusal)).await
@@ -227,6 +303,12 @@ impl Socket {
         };
         self.subscriptions.add_feed(id, upstream.subscribe(topic, resume)?, |numbered| numbered)
     }
+}
+
+/// The id of a command whose other fields cannot be read, so that its sender still gets an answer.
+fn command_id_in(text: &str) -> Option<u64> {
+    let message: serde_json::Value = serde_json::from_str(text).ok()?;
+    message["id"].as_u64().filter(|_| message["type"] == "command")
 }
 
 fn render(step: Response) -> String {

@@ -6,11 +6,15 @@ use std::sync::Arc;
 
 use axum::body::{Body, Bytes, HttpBody, to_bytes};
 use axum::extract::{MatchedPath, Query, Request, State};
-use axum::http::header::{CACHE_CONTROL, CONTENT_LENGTH, HOST, ORIGIN};
+use axum::http::header::{
+    ACCESS_CONTROL_ALLOW_HEADERS, ACCESS_CONTROL_ALLOW_METHODS, ACCESS_CONTROL_ALLOW_ORIGIN,
+    ACCESS_CONTROL_EXPOSE_HEADERS, ACCESS_CONTROL_MAX_AGE, ACCESS_CONTROL_REQUEST_METHOD,
+    CACHE_CONTROL, CONTENT_LENGTH, HOST, ORIGIN, VARY,
+};
 use axum::http::uri::{Authority, Uri};
-use axum::http::{HeaderMap, HeaderValue};
+use axum::http::{HeaderMap, HeaderValue, Method, StatusCode};
 use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use gateway::Permit;
 use gateway::limits::UNSENT_BYTES_PAUSE;
 use serde_json::Value;
@@ -93,8 +97,9 @@ impl Sites {
     }
 }
 
-/// Keeps other sites' pages from reading a gateway that only their visitor can reach.
-pub async fn refuse_other_sites(
+/// Keeps other sites' pages from reading a gateway that only their visitor can reach, and tells
+/// browsers, by CORS, that an allowed site's pages may.
+pub async fn admit_sites(
     State(sites): State<Arc<Sites>>,
     request: Request,
     next: Next,
@@ -102,7 +107,29 @@ pub async fn refuse_other_sites(
     if !sites.admits(request.headers()) {
         return Err(Fault::OtherSite.into());
     }
-    Ok(next.run(request).await)
+    let origin = request.headers().get(ORIGIN).cloned();
+    let is_preflight = request.method() == Method::OPTIONS
+        && request.headers().contains_key(ACCESS_CONTROL_REQUEST_METHOD);
+    let mut response = if is_preflight { preflight() } else { next.run(request).await };
+    let headers = response.headers_mut();
+    headers.append(VARY, HeaderValue::from_name(ORIGIN));
+    if let Some(origin) = origin {
+        headers.insert(ACCESS_CONTROL_ALLOW_ORIGIN, origin);
+        // A page must see the headers that say that a history's answer is incomplete.
+        headers.insert(ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("*"));
+    }
+    Ok(response)
+}
+
+/// A browser keeps this answer for two hours, which is the most that Chromium allows. That is safe,
+/// since every request is still checked.
+fn preflight() -> Response {
+    let allowed = [
+        (ACCESS_CONTROL_ALLOW_METHODS, "GET, POST"),
+        (ACCESS_CONTROL_ALLOW_HEADERS, "*"),
+        (ACCESS_CONTROL_MAX_AGE, "7200"),
+    ];
+    (StatusCode::NO_CONTENT, allowed).into_response()
 }
 
 /// Left to itself, a cache on the way may serve an old balance or clock as a new one.

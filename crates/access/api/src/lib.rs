@@ -5,6 +5,7 @@
 //! made from the same declarations that route requests, so no route can be missing from it.
 
 mod archive;
+mod command_result;
 mod commands;
 mod explanation;
 mod extract;
@@ -27,6 +28,7 @@ mod relaying;
 mod remote;
 mod risk_desk;
 mod server;
+mod socket_commands;
 mod statement;
 mod websocket;
 
@@ -80,6 +82,6 @@ pub fn router(gateway: Gateway, history: Option<History>, risk: RiskDesk, sites:
         .merge(dashboard::router())
         .fallback(async || Problem::from(Fault::NoSuchRoute))
         .method_not_allowed_fallback(async || Problem::from(Fault::WrongMethod))
-        .layer(from_fn_with_state(Arc::new(sites), guards::refuse_other_sites))
+        .layer(from_fn_with_state(Arc::new(sites), guards::admit_sites))
         .layer(map_response(guards::forbid_caching))
 }

@@ -128,8 +128,7 @@ async fn repaired_by_ledger(archive: &Archive, file: &ProofFile) -> Option<Proof
     if lane_epoch == 0 || verifies(file) {
         return None;
     }
-    // A ledger of version 2 closes the connection that asks this.
-    let ledger = archive.gateway.followers().ledger(source).ok()?.separate();
+    let ledger = archive.gateway.followers().ledger(source).ok()?;
     let operated = timeout(VENUE_WAIT, ledger.mandates()).await.ok()?.ok()?.value;
     Some(file.clone().with_repair(operated)).filter(verifies)
 }

@@ -38,6 +38,7 @@ pub fn routes() -> OpenApiRouter<Gateway> {
         .routes(routes!(collateral))
         .routes(routes!(risk))
         .routes(routes!(ledger))
+        .routes(routes!(versions))
         .routes(routes!(holdings))
         .routes(routes!(supply))
         .routes(routes!(minimum_balance))
@@ -211,6 +212,14 @@ async fn risk(reader: Reader) -> Rendered {
     responses((status = OK, body = Read<LedgerView>)))]
 async fn ledger(reader: Reader, LedgerPath(ledger): LedgerPath) -> Rendered {
     reader.ask(ledger, Query::Ledger).await
+}
+
+/// The version of the rules that a ledger runs
+#[utoipa::path(get, path = "/v1/ledgers/{ledger}/versions",
+    params(("ledger" = String, Path, description = "Its id or its name"), Freshness),
+    responses((status = OK, body = Read<Versions>)))]
+async fn versions(reader: Reader, LedgerPath(ledger): LedgerPath) -> Rendered {
+    reader.ask(ledger, Query::Versions).await
 }
 
 /// An owner's balances and live liens on a collateral ledger

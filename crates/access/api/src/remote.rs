@@ -14,9 +14,11 @@ use serde::de::DeserializeOwned;
 use ureq::http::Response;
 use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 use ureq::{Agent, Body};
+use wire::Stamp;
 
 use crate::statement::{
-    END_MARK, END_MARK_HEADER, GAPS_HEADER, HISTORY_ONLY_HEADER, RETIRED_HEADER,
+    COMPLETE_UNTIL_HEADER, END_MARK, END_MARK_HEADER, GAPS_HEADER, HISTORY_ONLY_HEADER,
+    RETIRED_HEADER,
 };
 
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(5);
@@ -50,6 +52,8 @@ pub struct RemoteStatement {
     pub history_only: bool,
     /// The names of the silent ledgers, if all are retired and it lacks no other.
     pub retired: Option<String>,
+    /// The time up to which their lines are complete, if the statement goes past it.
+    pub complete_until: Option<Stamp>,
 }
 
 /// Reads a body up to its [`END_MARK`], and fails if it ends in anything else.
@@ -142,13 +146,20 @@ impl Remote {
         let gaps = header(GAPS_HEADER).and_then(|gaps| gaps.parse().ok());
         let gaps = gaps.ok_or_else(|| self.unreachable("its answer is not a statement"))?;
         let retired = header(RETIRED_HEADER).map(str::to_owned);
+        let complete_until = header(COMPLETE_UNTIL_HEADER).and_then(|time| time.parse().ok());
         let (is_marked, body) =
             (header(END_MARK_HEADER).is_some(), response.into_body().into_reader());
         let csv: Box<dyn Read> = match is_marked {
             true => Box::new(Marked { body, held: VecDeque::new() }),
             false => Box::new(body),
         };
-        Ok(RemoteStatement { csv, gaps, history_only: self.was_stored_only(), retired })
+        Ok(RemoteStatement {
+            csv,
+            gaps,
+            history_only: self.was_stored_only(),
+            retired,
+            complete_until,
+        })
     }
 
     fn get(&self, route: &str) -> Result<Response<Body>, RemoteError> {

@@ -12,7 +12,7 @@ use axum::extract::{FromRequestParts, State};
 use axum::http::Version;
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::request::Parts;
-use axum::response::{IntoResponse, Response};
+use axum::response::{AppendHeaders, IntoResponse, Response};
 use client::At;
 use futures::future::{join_all, try_join};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -34,6 +34,8 @@ pub const GAPS_HEADER: &str = "tidewater-history-gaps";
 pub const HISTORY_ONLY_HEADER: &str = "tidewater-history-only";
 /// The names of the silent ledgers, if all are retired and the statement lacks no other.
 pub const RETIRED_HEADER: &str = "tidewater-history-retired";
+/// With it: the time up to which those ledgers' lines are complete, if the statement goes past that.
+pub const COMPLETE_UNTIL_HEADER: &str = "tidewater-history-complete-until";
 /// In a request, it asks for [`END_MARK`] after the last line. In the answer, it promises that.
 pub const END_MARK_HEADER: &str = "tidewater-end-mark";
 pub const END_MARK: &[u8] = b"#end\n";
@@ -100,6 +102,7 @@ async fn statement(
         ("tidewater-history-gaps" = u32, description = "Runs of blocks not stored"),
         ("tidewater-history-only" = bool, description = "A ledger was silent, so its part ends at the last block stored, or is not in the gateway's deployment file"),
         ("tidewater-history-retired" = String, description = "The silent ledgers, if all are retired and every other ledger's part is current"),
+        ("tidewater-history-complete-until" = String, description = "The time up to which those ledgers' lines are complete, if the statement goes past it"),
     )), (status = UNPROCESSABLE_ENTITY, body = Problem, description = "It would end within a gap")))]
 async fn collateral_statement(
     State(archive): State<Archive>,
@@ -114,25 +117,35 @@ async fn collateral_statement(
     let ends = closings.iter().map(|it| it.as_ref().map(|(at, _)| *at));
     let ends = Vec::from_iter(homes.into_iter().zip(ends));
     let headers = headers(&archive, period, &ends, may_lack_a_ledger).await?;
-    let retired = if may_lack_a_ledger { None } else { retired_header(&archive, &ends).await };
+    let retired =
+        if may_lack_a_ledger { None } else { retired_headers(&archive, period, &ends).await };
     let statement =
         archive.read(move |it| it.collateral_statement(owner, period, closings)).await?;
     Ok((headers, retired, body(archive, statement, ending).await?))
 }
 
-/// Names the ledgers that did not answer, if there are any and the venue has retired them all.
-async fn retired_header(
+/// Names the ledgers that did not answer, if there are any and the venue has retired them all, and
+/// says how far they are known.
+async fn retired_headers(
     archive: &Archive,
+    period: Period,
     ends: &[(LedgerId, Option<BlockInfo>)],
-) -> Option<[(&'static str, String); 1]> {
-    let (gateway, mut names) = (&archive.gateway, vec![]);
+) -> Option<AppendHeaders<Vec<(&'static str, String)>>> {
+    let (gateway, history) = (&archive.gateway, archive.history().ok()?);
+    let (mut names, mut stamps) = (vec![], vec![]);
     for &(home, _) in ends.iter().filter(|(_, end)| end.is_none()) {
         if !gateway.has_retired(home).await {
             return None;
         }
         names.push(gateway.deployment().ledgers[home.index()].name.as_str());
+        stamps.push(history.coverage(home).stamp);
     }
-    (!names.is_empty()).then(|| [(RETIRED_HEADER, names.join(", "))])
+    let complete_until = stamps.into_iter().min()?;
+    let mut headers = vec![(RETIRED_HEADER, names.join(", "))];
+    if !period.has_ended_by(complete_until) {
+        headers.push((COMPLETE_UNTIL_HEADER, complete_until.to_string()));
+    }
+    Some(AppendHeaders(headers))
 }
 
 /// Waits until the history has the block at which each ledger answered, and returns the headers.

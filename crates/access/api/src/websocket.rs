@@ -4,6 +4,7 @@ use axum::body::{Body, Bytes};
 use axum::extract::Request;
 use axum::response::Response;
 use futures::SinkExt;
+use gateway::limits::UNSENT_BYTES_PAUSE;
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use tokio_tungstenite::WebSocketStream;
@@ -15,9 +16,11 @@ pub use tokio_tungstenite::tungstenite::{Error, Message};
 
 use crate::problem::Problem;
 
-/// The largest message that a client may send, and the buffer that each socket reads into.
-const MESSAGE_BYTES_MAX: usize = 4_096;
-const READ_BYTES: usize = 512;
+/// The largest message that a client may send. It holds a trade of 100 instructions, and needs no room
+/// under the bound on large requests that are still arriving.
+const MESSAGE_BYTES_MAX: usize = UNSENT_BYTES_PAUSE;
+/// The most that one read takes, and the buffer that every idle socket keeps. One order fits.
+const READ_BYTES: usize = 1_024;
 /// How much gathers for one write. A longer message leaves in fragments of this size.
 const WRITE_BYTES: usize = 16 << 10;
 

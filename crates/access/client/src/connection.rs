@@ -15,7 +15,9 @@ use host::frame::{self, FrameReader, FrameWriter};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 use tokio_util::sync::DropGuard;
-use wire::stream::{self, ANSWER_BYTES_MAX, Answer, CALL_BYTES_MAX, Call, Request, Response};
+use wire::stream::{
+    self, ANSWER_BYTES_MAX, Answer, CALL_BYTES_MAX, Call, Dialect, Request, Response,
+};
 use wire::{DeploymentId, Key, LedgerId, Refusal, ReplicaInfo, Stamp, decode, encode};
 
 use crate::driver::{Activity, Delivery, Driver, Mark, OWN_CALL, Outgoing, Shared, Subscriber};
@@ -34,6 +36,32 @@ const DIAL_GAP: Duration = Duration::from_millis(400);
 pub struct Endpoint {
     pub address: String,
     pub identity: Option<Key>,
+}
+
+impl Endpoint {
+    /// Connects, and checks the server's identity unless it is on loopback.
+    pub async fn dial(&self, host: &Host) -> io::Result<host::Stream> {
+        let Endpoint { address, identity } = self;
+        let pinned = match stream::is_loopback(address) {
+            true => None,
+            false => {
+                Some(identity.ok_or_else(|| self.failed(&"off loopback, its identity is needed"))?)
+            }
+        };
+        let mut socket = connect(host, address).await?;
+        if let Some(identity) = pinned {
+            socket = host
+                .tls
+                .connect(socket, None, identity.0)
+                .await
+                .map_err(|why| self.failed(&why))?;
+        }
+        Ok(socket)
+    }
+
+    fn failed(&self, why: &dyn std::fmt::Display) -> io::Error {
+        io::Error::other(format!("{}: {why}", self.address))
+    }
 }
 
 impl From<&ReplicaInfo> for Endpoint {
@@ -101,9 +129,28 @@ impl Connection {
         deployment: DeploymentId,
         ledger: LedgerId,
     ) -> io::Result<Self> {
-        let hello = Request::Hello { version: stream::VERSION, deployment, ledger };
+        Self::open_through(host, endpoint, None, deployment, ledger).await
+    }
+
+    /// Like [`open`](Self::open), but has that server pass the connection on to this `leader`, if any.
+    pub(crate) async fn open_through(
+        host: &Host,
+        endpoint: &Endpoint,
+        leader: Option<Key>,
+        deployment: DeploymentId,
+        ledger: LedgerId,
+    ) -> io::Result<Self> {
+        let hello = |it: Dialect| Request::Hello { version: it.version(), deployment, ledger };
+        let greeting = async {
+            let mut greeted = greet(host, endpoint, leader, hello(Dialect::Current)).await?;
+            // A server of 0.2.0 refuses that version, and hangs up.
+            if let Err(Refusal::Invalid { .. }) = greeted {
+                greeted = greet(host, endpoint, leader, hello(Dialect::V2)).await?;
+            }
+            greeted.map_err(|why| io::Error::other(format!("{}: {why}", endpoint.address)))
+        };
         let began = tokio::time::Instant::now();
-        let greeted = timeout(OPENING_MAX, greet(host, endpoint, hello)).await;
+        let greeted = timeout(OPENING_MAX, greeting).await;
         let (reader, writer, welcomed_at) = greeted.map_err(|_| {
             io::Error::new(io::ErrorKind::TimedOut, format!("{} is silent", endpoint.address))
         })??;
@@ -185,6 +232,11 @@ impl Connection {
         *self.0.shared.activity.lock()
     }
 
+    /// Whether all that has arrived has been read. If not, a delay may be this process's own.
+    pub(crate) fn is_drained(&self) -> bool {
+        self.0.shared.is_drained.load(Ordering::Relaxed)
+    }
+
     fn new_id(&self) -> u64 {
         self.0.next_id.fetch_add(1, Ordering::AcqRel)
     }
@@ -246,6 +298,7 @@ impl Subscription {
     /// Sends another request. With several, only [`Overflow::Wait`] keeps them all going.
     pub(crate) fn add(&mut self, tag: u64, request: &Request) {
         self.marked_from = u64::MAX;
+        self.read_through.cover(request);
         let Some(responses) = self.sender.upgrade() else { return };
         let (id, is_feed) = (
             self.connection.new_id(),
@@ -273,11 +326,6 @@ impl Drop for Subscription {
     }
 }
 
-/// How a server of version 1 refuses a greeting in any other.
-const ONLY_VERSION_1: &str = "this server speaks version 1 of the stream";
-/// How the error of a connection to such a server ends.
-pub const NOT_UPGRADED: &str = "it still runs version 1, and must be upgraded";
-
 /// Dials again beside any attempt that hangs. TCP's own tries soon come seconds apart, which would
 /// keep a client waiting after a cut in the network has healed.
 async fn connect(host: &Host, address: &str) -> io::Result<host::Stream> {
@@ -293,27 +341,20 @@ async fn connect(host: &Host, address: &str) -> io::Result<host::Stream> {
 async fn greet(
     host: &Host,
     endpoint: &Endpoint,
+    leader: Option<Key>,
     hello: Request,
-) -> io::Result<(FrameReader, FrameWriter, Stamp)> {
-    let Endpoint { address, identity } = endpoint;
-    let failed = |why: &dyn std::fmt::Display| io::Error::other(format!("{address}: {why}"));
-    let pinned = match stream::is_loopback(address) {
-        true => None,
-        false => Some(identity.ok_or_else(|| failed(&"off loopback, its identity is needed"))?),
-    };
-    let mut socket = connect(host, address).await?;
-    if let Some(identity) = pinned {
-        socket = host.tls.connect(socket, None, identity.0).await.map_err(|why| failed(&why))?;
-    }
+) -> io::Result<Result<(FrameReader, FrameWriter, Stamp), Refusal>> {
+    let failed = |why: &dyn std::fmt::Display| endpoint.failed(why);
+    let socket = endpoint.dial(host).await?;
     let (mut reader, mut writer) = frame::split(socket, ANSWER_BYTES_MAX);
+    if let Some(leader) = leader {
+        writer.queue(&encode(&Call { id: OWN_CALL, request: Request::Forward { leader } }));
+    }
     writer.send(&encode(&Call { id: OWN_CALL, request: hello })).await?;
     let answer = reader.next().await.map_err(|why| failed(&why))?;
     match answer.map(|frame| decode::<Answer>(&frame).map(|answer| answer.response)) {
-        Some(Ok(Response::Welcome { now, .. })) => Ok((reader, writer, now)),
-        Some(Ok(Response::Refused(Refusal::Invalid { cause }))) if cause == ONLY_VERSION_1 => {
-            Err(failed(&NOT_UPGRADED))
-        }
-        Some(Ok(Response::Refused(refusal))) => Err(failed(&refusal)),
+        Some(Ok(Response::Welcome { now, .. })) => Ok(Ok((reader, writer, now))),
+        Some(Ok(Response::Refused(refusal))) => Ok(Err(refusal)),
         _ => Err(failed(&"it did not greet as a Tidewater server does")),
     }
 }

@@ -32,8 +32,9 @@ pub struct KnownKeys {
 }
 
 impl KnownKeys {
+    /// The founding link keys, with the latest operators that `deployment` knows.
     pub fn founding(deployment: &Deployment, ledger: LedgerId) -> Self {
-        let operators = deployment.ledgers[ledger.index()].operators;
+        let operators = deployment.latest_operators(ledger);
         Self { signers: Signers::founding(deployment, ledger), operators }
     }
 }

@@ -1,17 +1,21 @@
 //! The task behind a connection: it gathers calls into
 //! few writes, hands each answer to whoever waits for it, and notices a silent server.
 
+use std::future::poll_fn;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use host::frame::{FrameReader, FrameWriter};
 use parking_lot::Mutex;
+use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::unconstrained;
-use tokio::time::{Instant, sleep_until};
+use tokio::task::coop::{has_budget_remaining, unconstrained};
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 use wire::stream::{Answer, FeedMark, Request, Response};
 use wire::{Stamp, decode, encode};
@@ -22,6 +26,8 @@ use crate::{Map, Overflow};
 const PING_AFTER: Duration = Duration::from_secs(3);
 /// One that stays silent for this many such periods is given up.
 const SILENT_PERIODS_MAX: u32 = 3;
+/// A client that has sent nothing for this many periods pings, or the server would take it for gone.
+const IDLE_PERIODS_MAX: u32 = 5;
 /// Calls stay in their queue while this much waits for the socket.
 const UNSENT_BYTES_MAX: usize = 256 << 10;
 /// The id of the greeting and of pings, whose answers nobody waits for.
@@ -31,6 +37,8 @@ pub(crate) const OWN_CALL: u64 = 0;
 pub(crate) struct Shared {
     pub closed: CancellationToken,
     pub activity: Mutex<Activity>,
+    /// Whether the driver has read all that has arrived.
+    pub is_drained: AtomicBool,
 }
 
 /// What a connection is waiting for, and whether any of it is arriving.
@@ -43,6 +51,8 @@ pub(crate) struct Activity {
     /// How many of the subscriptions are feeds.
     pub feeds: usize,
     pub mark: Mark,
+    /// The latest stamp in any mark, view, snapshot or update so far.
+    pub newest: Stamp,
     /// Whether a ping has had no answer yet.
     pub is_pinged: bool,
 }
@@ -55,6 +65,15 @@ pub(crate) struct Mark {
     pub sent_through: u64,
     /// The stamp that goes with it, which tells that block from one that a restore has undone.
     pub newest: Stamp,
+}
+
+impl Mark {
+    /// Goes back as far as it must to hold for a feed that is only now asked for.
+    pub fn cover(&mut self, request: &Request) {
+        if let Request::Resume { from, .. } = request {
+            self.sent_through = self.sent_through.min(from.block);
+        }
+    }
 }
 
 pub(crate) enum Outgoing {
@@ -92,6 +111,9 @@ pub(crate) struct Driver {
     progress: u64,
     feeds: usize,
     mark: Mark,
+    newest: Stamp,
+    /// Periods since the last call.
+    idle_periods: u32,
     /// When an unanswered probe runs out, and how much of a frame had arrived before it.
     probe: Option<(Instant, usize)>,
 }
@@ -114,6 +136,8 @@ impl Driver {
             progress,
             feeds,
             mark,
+            newest: Stamp(0),
+            idle_periods: 0,
             probe: None,
         };
         tokio::spawn(driver.run());
@@ -142,7 +166,7 @@ impl Driver {
             tokio::select! {
                 flushed = self.writer.flush(), if unflushed => unflushed = flushed.map(|()| false)?,
                 Some(first) = self.queue.recv(), if has_room => self.send_ready(first),
-                frame = self.reader.next() => {
+                frame = next_frame(&mut self.reader, &self.shared.is_drained) => {
                     self.receive_ready(frame?.ok_or(io::ErrorKind::UnexpectedEof)?).await?;
                     (silent_periods, self.probe) = (0, None);
                 }
@@ -150,10 +174,11 @@ impl Driver {
                     self.end_probe().await?;
                 }
                 _ = periods.tick() => {
+                    self.idle_periods += 1;
                     match silent_periods {
-                        0 => {}
+                        0 if self.idle_periods < IDLE_PERIODS_MAX => {}
                         SILENT_PERIODS_MAX => return Err(io::ErrorKind::TimedOut.into()),
-                        _ => self.write(OWN_CALL, &encode(&Request::Status)),
+                        _ => self.ping(),
                     }
                     silent_periods += 1;
                 }
@@ -164,6 +189,7 @@ impl Driver {
                 progress: self.progress,
                 feeds: self.feeds,
                 mark: self.mark,
+                newest: self.newest,
                 is_pinged: silent_periods > 1,
             };
         }
@@ -205,7 +231,7 @@ impl Driver {
             Outgoing::Unsubscribe(id) => self.unsubscribe(id),
             Outgoing::Mark(id) => self.write(id, &encode(&Request::Mark)),
             Outgoing::Probe(within) => {
-                self.write(OWN_CALL, &encode(&Request::Status));
+                self.ping();
                 self.probe.get_or_insert((Instant::now() + within, self.reader.buffered_bytes()));
             }
         }
@@ -218,8 +244,13 @@ impl Driver {
         }
     }
 
+    fn ping(&mut self) {
+        self.write(OWN_CALL, &encode(&Request::Status));
+    }
+
     /// Queues a call, whose encoding is its id's followed by its request's.
     fn write(&mut self, id: u64, request: &[u8]) {
+        self.idle_periods = 0;
         self.writer.queue_with(|frame| {
             frame.extend_from_slice(&id.to_le_bytes());
             frame.extend_from_slice(request);
@@ -234,8 +265,15 @@ impl Driver {
                 response,
                 Response::Refused(_) | Response::Status(_) | Response::Mark(_)
             ));
-            if let Response::Mark(FeedMark { sent_through, newest, .. }) = response {
-                self.mark = Mark { call: id, sent_through, newest };
+            match response {
+                Response::Mark(FeedMark { sent_through, newest, .. }) => {
+                    self.mark = Mark { call: id, sent_through, newest };
+                    self.newest = self.newest.max(newest);
+                }
+                Response::View { at, .. }
+                | Response::Snapshot { at, .. }
+                | Response::Update { at, .. } => self.newest = self.newest.max(at.stamp),
+                _ => {}
             }
             match self.calls.remove(&id) {
                 Some(answer) => drop(answer.send(response)),
@@ -251,13 +289,41 @@ impl Driver {
             return;
         };
         let delivery = Delivery { mark: self.mark, response: Some((*tag, Box::new(response))) };
-        let taken = match overflow {
-            Overflow::End => responses.try_send(delivery).is_ok(),
-            // Tokio would end the turn after 128, which on a busy thread is fewer than arrive.
-            Overflow::Wait => unconstrained(responses.send(delivery)).await.is_ok(),
+        // With `send`, Tokio would end the turn after 128, which on a busy thread is fewer than arrive.
+        let taken = match (responses.try_send(delivery), overflow) {
+            (Err(TrySendError::Full(delivery)), Overflow::Wait) => {
+                self.wait_for_reader(responses.clone(), delivery).await
+            }
+            (sent, _) => sent.is_ok(),
         };
         if !taken {
             self.unsubscribe(id);
         }
     }
+
+    /// Keeps the connection alive until a full queue has room. Returns whether it took `delivery`.
+    async fn wait_for_reader(&mut self, queue: mpsc::Sender<Delivery>, delivery: Delivery) -> bool {
+        loop {
+            let room = unconstrained(queue.reserve());
+            if let Ok(room) = timeout(PING_AFTER * IDLE_PERIODS_MAX, room).await {
+                return room.map(|it| it.send(delivery)).is_ok();
+            }
+            self.ping();
+            _ = self.writer.flush().now_or_never();
+        }
+    }
+}
+
+/// Reads a frame, and notes meanwhile whether it is the network that the reader waits for.
+async fn next_frame(
+    reader: &mut FrameReader,
+    is_drained: &AtomicBool,
+) -> io::Result<Option<Bytes>> {
+    let mut next = pin!(reader.next());
+    poll_fn(|context| {
+        let frame = next.as_mut().poll(context);
+        is_drained.store(frame.is_pending() && has_budget_remaining(), Relaxed);
+        frame
+    })
+    .await
 }

@@ -4,8 +4,12 @@
 //! later term. Slowness alone starts a survey of the others, which costs a few bytes, and never a
 //! resend. So a dead leader is left as soon as it has a successor, and a slow one is not flooded.
 //!
+//! A leader that cannot be reached directly is reached through one of its followers.
+//!
 //! No replica is taken for the leader or a follower until three confirm that it holds its seat.
 
+use std::io;
+use std::pin::pin;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
@@ -33,6 +37,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(1);
 const STATUS_TIME_SPARE: Duration = Duration::from_secs(1);
 /// A leader that has left a survey unanswered for this long may be out of reach.
 const UNANSWERED_MAX: Duration = Duration::from_millis(500);
+/// A connection through a follower takes six round trips to open.
+const DETOUR_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// A replica that said it leads.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,7 +56,7 @@ pub(crate) struct Dialer {
 }
 
 impl Dialer {
-    pub async fn open(&self, endpoint: &Endpoint) -> std::io::Result<Connection> {
+    pub async fn open(&self, endpoint: &Endpoint) -> io::Result<Connection> {
         Connection::open(&self.host, endpoint, self.deployment, self.ledger).await
     }
 }
@@ -97,6 +103,11 @@ impl Finder {
 
     pub fn leader(&self) -> watch::Receiver<Option<Leader>> {
         self.known.leader.subscribe()
+    }
+
+    /// Connects to a replica, through a follower if it leads and is out of reach.
+    pub async fn open(&self, replica: &Endpoint) -> io::Result<Connection> {
+        self.known.open(replica).await
     }
 
     /// Whether the holder of `seat` is the leader, as far as is known.
@@ -156,7 +167,7 @@ impl Finder {
         self.known.leader.send_if_modified(|known| known.take_if(|it| it == leader).is_some());
     }
 
-    /// Has the followers told, for a `time`, that the present leader is missed.
+    /// Avoids the direct route to the present leader, for a `time`.
     pub fn miss_leader(&self, time: Duration) {
         let term = self.known.leader.borrow().as_ref().map(|it| it.term);
         *self.known.blocked.lock() = term.map(|term| (term, Instant::now() + time));
@@ -233,7 +244,7 @@ impl Known {
             self.unanswered.lock()[seat].get_or_insert_with(Instant::now);
             if connection.as_ref().is_none_or(Connection::is_closed) {
                 let began = Instant::now();
-                let opened = self.dialer.open(at).await;
+                let opened = self.open(at).await;
                 status_time_max = STATUS_TIME_SPARE + 2 * began.elapsed();
                 self.troubles.lock()[seat] = opened.as_ref().err().map(ToString::to_string);
                 connection = opened.ok();
@@ -273,7 +284,7 @@ impl Known {
         self.statuses.lock()[*seat] = Some(status.clone());
         self.unanswered.lock()[*seat] = None;
         if self.misses_leader_of(&status) {
-            // Only a leader can answer this. Followers that keep turning it away have theirs replaced.
+            // Only a leader can answer this, so the follower checks that its leader can be reached.
             drop(connection.call(&Request::Cursor { source: LedgerId::VENUE, lane: 0 }));
         }
         let mut roster = self.roster().subscribe();
@@ -290,9 +301,60 @@ impl Known {
     fn misses_leader_of(&self, follower: &ReplicaStatus) -> bool {
         let since = follower.leader.and_then(|it| *self.unanswered.lock().get(it.index())?);
         let is_silent = since.is_some_and(|it| it.elapsed() >= UNANSWERED_MAX);
-        let is_blocked = (*self.blocked.lock())
-            .is_some_and(|(term, until)| term == follower.term && Instant::now() < until);
-        self.leader.receiver_count() > 0 && (is_silent || is_blocked)
+        self.leader.receiver_count() > 0 && (is_silent || self.is_blocked(follower.term))
+    }
+
+    fn is_blocked(&self, term: u64) -> bool {
+        self.blocked.lock().is_some_and(|(of, until)| of == term && Instant::now() < until)
+    }
+
+    /// Starts on the second route once the first has had its time, and takes whichever opens first.
+    async fn open(&self, replica: &Endpoint) -> io::Result<Connection> {
+        let is_blocked = |it: &Leader| it.endpoint == *replica && self.is_blocked(it.term);
+        if self.leader.borrow().as_ref().is_some_and(is_blocked)
+            && let Some(connection) = self.open_through_follower(replica).await
+        {
+            return Ok(connection);
+        }
+        let (mut direct, mut wait) = (pin!(self.dialer.open(replica)), UNANSWERED_MAX);
+        loop {
+            let detour = async {
+                sleep(wait).await;
+                self.open_through_follower(replica).await
+            };
+            tokio::select! {
+                biased;
+                opened = &mut direct => return match opened {
+                    Err(error) => self.open_through_follower(replica).await.ok_or(error),
+                    opened => opened,
+                },
+                opened = detour => match opened {
+                    Some(connection) => return Ok(connection),
+                    None => wait *= 2,
+                },
+            }
+        }
+    }
+
+    async fn open_through_follower(&self, leader: &Endpoint) -> Option<Connection> {
+        let (statuses, Dialer { host, deployment, ledger }) =
+            (self.statuses.lock().clone(), &self.dialer);
+        let follower = {
+            let roster = self.roster().borrow();
+            let wanted = roster.holders.iter().position(|it| Endpoint::from(it) == *leader)?;
+            let follows = |it: &ReplicaStatus| {
+                it.role == Role::Follower && it.leader.is_some_and(|it| it.index() == wanted)
+            };
+            let is_able = |seat: &usize| {
+                roster.is_confirmed(*seat) && statuses[*seat].as_ref().is_some_and(follows)
+            };
+            let seats =
+                Some(Vec::from_iter((0..KEYS).filter(is_able))).filter(|it| !it.is_empty())?;
+            Endpoint::from(&roster.holders[*host.random.pick(&seats)])
+        };
+        let opening =
+            Connection::open_through(host, &follower, leader.identity, *deployment, *ledger);
+        timeout(DETOUR_TIME_MAX, opening).await.ok()?.ok()
     }
 
     fn believe(&self, endpoint: &Endpoint, status: &ReplicaStatus) {

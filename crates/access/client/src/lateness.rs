@@ -3,15 +3,21 @@
 //! Feeds on a follower that lags are never silent, so only a comparison shows it. Each follower is
 //! asked for its mark. The time from that mark's stamp to its arrival is what a feed there would
 //! take, plus an offset between two clocks that is the same for all. The leader is never asked.
+//!
+//! Those marks travel on idle connections, so they miss a backlog, such as a slow uplink causes. The
+//! connection in use is therefore asked too. If its answer is overdue, it is as late as the newest
+//! block that it has delivered.
 
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep, timeout_at};
+use host::Random;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use wire::stream::{FeedMark, Request, Response};
 use wire::{KEYS, Role, Span};
 
+use crate::Connection;
 use crate::driver::Activity;
 use crate::finder::Finder;
 
@@ -29,6 +35,18 @@ const PATIENCE: i128 = 4;
 /// How long the follower in use has to answer.
 const ANSWER_TIME_MAX: Duration = Duration::from_millis(100);
 
+/// A new connection's backlog may be only its snapshots or its replay, and is ignored for this long.
+const GRACE_MIN: Duration = Duration::from_secs(2);
+/// It doubles up to this each time that no follower has done better, as when the client's own link is slow.
+const GRACE_MAX: Duration = Duration::from_secs(32);
+
+/// A replica whose newest block is this much older than another's is not keeping up.
+pub(crate) const LAG_MAX: Span = Span::millis(250);
+/// Leaving one that is too far behind for a replay costs a snapshot for each feed, so each feed
+/// allows it this much more, up to a limit.
+const LAG_PER_FEED: Span = Span(100);
+const LAG_WITH_FEEDS_MAX: Span = Span::seconds(2);
+
 const MARK_GAP_MIN: Duration = Duration::from_millis(50);
 const MARK_GAP_MAX: Duration = Duration::from_secs(1);
 /// Between those bounds, each feed pays for one mark in this time.
@@ -37,6 +55,41 @@ const MARK_GAP_PER_FEED: Duration = Duration::from_secs(20);
 /// How often a connection asks for marks, so that their cost follows feeds and not connections.
 pub(crate) fn mark_gap(feeds: usize) -> Duration {
     MARK_GAP_PER_FEED.div_f64(feeds.max(1) as f64).clamp(MARK_GAP_MIN, MARK_GAP_MAX)
+}
+
+/// The lag at which these many feeds leave a follower, even if they then need snapshots.
+pub(crate) fn lag_max(feeds: usize) -> Span {
+    Span(LAG_MAX.0 + LAG_PER_FEED.0 * feeds as u64).min(LAG_WITH_FEEDS_MAX)
+}
+
+/// What a connection remembers of the moves that it has just made, one after another.
+#[derive(Clone, Copy)]
+pub(crate) struct Moves {
+    /// How long it may have a backlog at its new follower before that counts.
+    grace: Duration,
+    /// The followers that it has left, which are chosen last.
+    left: [bool; KEYS],
+}
+
+impl Moves {
+    pub const NONE: Self = Self { grace: GRACE_MIN, left: [false; KEYS] };
+
+    /// Leaves `seat` after a `stay`, for one of the `earlier` followers.
+    fn choose(
+        self,
+        seat: usize,
+        stay: Duration,
+        earlier: &[usize],
+        random: &Random,
+    ) -> (usize, Self) {
+        let Self { grace, mut left } = if stay < 2 * self.grace { self } else { Self::NONE };
+        left[seat] = true;
+        // At random, so that those who leave together do not all arrive together.
+        match &Vec::from_iter(earlier.iter().copied().filter(|it| !left[*it]))[..] {
+            [] => (*random.pick(earlier), Self { grace: GRACE_MAX.min(2 * grace), ..Self::NONE }),
+            untried => (*random.pick(untried), Self { grace, left }),
+        }
+    }
 }
 
 /// What a connection stands to lose by moving.
@@ -48,16 +101,19 @@ pub(crate) struct MoveCost {
     pause: i128,
     /// The block that a rival must be able to replay feeds from.
     resume_from: u64,
+    lag_max: Span,
 }
 
 impl MoveCost {
-    /// A replica has to search a file for a new reader's place, and needs nothing in memory.
-    pub const RECORDS: Self =
-        Self { gap: Duration::from_millis(500), pause: 100_000, resume_from: u64::MAX };
-
-    pub fn of_feeds(Activity { feeds, mark, .. }: Activity) -> Option<Self> {
-        let pause = MOVE_TIME_MAX.min(MOVE_TIME_PER_FEED * feeds as i128);
-        (feeds > 0).then(|| Self { gap: mark_gap(feeds), pause, resume_from: mark.sent_through })
+    /// A connection that is not in use has no reason to move.
+    fn of(Activity { feeds, mark, subscriptions, calls, .. }: Activity) -> Option<Self> {
+        let (gap, pause, resume_from) = match feeds {
+            0 if subscriptions + calls == 0 => return None,
+            // Records, proofs and queries need nothing in memory, and at worst the search of a file.
+            0 => (Duration::from_millis(500), 100_000, u64::MAX),
+            _ => (mark_gap(feeds), MOVE_TIME_PER_FEED * feeds as i128, mark.sent_through),
+        };
+        Some(Self { gap, pause: pause.min(MOVE_TIME_MAX), resume_from, lag_max: lag_max(feeds) })
     }
 }
 
@@ -98,14 +154,16 @@ impl Lead {
     }
 }
 
-/// Waits for a follower that is steadily earlier than `seat`, and that can take over
-/// without a snapshot.
+/// Waits for a follower that is steadily earlier than the connection `in_use` to `seat`, and that is
+/// worth moving to. Gives its seat, and the moves with this one.
 pub(crate) async fn earlier_follower(
     finder: &Finder,
-    seat: usize,
-    move_cost: impl Fn() -> Option<MoveCost>,
-) -> usize {
+    (seat, moves): (usize, Moves),
+    in_use: impl Fn() -> Option<Connection>,
+) -> (usize, Moves) {
     let (mut leads, mut last_own) = ([Lead::default(); KEYS], None);
+    let move_cost = || MoveCost::of(in_use()?.activity());
+    let arrived = Instant::now();
     loop {
         let is_behind = leads.iter().any(|lead| lead.comparisons > 0);
         let began = Instant::now();
@@ -115,26 +173,32 @@ pub(crate) async fn earlier_follower(
             leads = Default::default();
             continue;
         };
-        let sightings = sight(finder, seat).await;
+        let settled = in_use().filter(|_| arrived.elapsed() >= moves.grace);
+        let (sightings, backlog) =
+            tokio::join!(sight(finder, seat), async { sight_backlog(finder, &settled?).await });
         // A follower that does not answer has got no further.
-        last_own = sightings[seat]
+        last_own = (backlog.or(sightings[seat]))
             .or(last_own.map(|it| Sighting { heard_at: finder.host().clock.boot_micros(), ..it }));
         let time = if is_behind { began.elapsed() } else { COMPARISON_GAP };
         for (lead, rival) in leads.iter_mut().zip(sightings) {
             let gain = last_own.zip(rival).map(|(own, rival)| own.lateness() - rival.lateness());
             *lead = lead.extended(gain, time);
         }
-        let can_replay = |rival: Sighting| rival.mark.replayable_after <= move_cost.resume_from;
+        leads[seat] = Lead::default();
+        let may_take_over = |rival: Sighting| {
+            let lag = backlog.map_or(0, |own| own.lateness() - rival.lateness());
+            rival.mark.replayable_after <= move_cost.resume_from || lag > move_cost.lag_max.0.into()
+        };
         let earlier: Vec<_> = (0..KEYS)
             .filter(|rival| {
-                leads[*rival].pays_for(move_cost) && sightings[*rival].is_some_and(can_replay)
+                leads[*rival].pays_for(move_cost) && sightings[*rival].is_some_and(may_take_over)
             })
             .collect();
         if !earlier.is_empty() {
-            // At random, so that those who leave together do not all arrive together.
-            let rival = *finder.host().random.pick(&earlier);
-            tracing::debug!(from = seat, to = rival, "moving to an earlier follower");
-            return rival;
+            let (to, moves) =
+                moves.choose(seat, arrived.elapsed(), &earlier, &finder.host().random);
+            tracing::debug!(from = seat, to, "moving to an earlier follower");
+            return (to, moves);
         }
         // If none can replay that far, a survey shows whether snapshots would be worth their cost.
         if leads.iter().any(|lead| lead.pays_for(move_cost) && lead.comparisons % COMPARISONS == 0)
@@ -142,6 +206,16 @@ pub(crate) async fn earlier_follower(
             finder.survey();
         }
     }
+}
+
+/// How far `connection` has got, if a mark is overdue on it and the delay is not this process's own.
+async fn sight_backlog(finder: &Finder, connection: &Connection) -> Option<Sighting> {
+    let is_overdue = timeout(ANSWER_TIME_MAX, connection.call(&Request::Mark)).await.is_err();
+    let newest = connection.activity().newest.max(connection.welcomed_at());
+    (is_overdue && connection.is_drained()).then(|| Sighting {
+        heard_at: finder.host().clock.boot_micros(),
+        mark: FeedMark { newest, sent_through: 0, replayable_after: 0 },
+    })
 }
 
 /// Asks every follower at once. Those that answer long after `seat` are left out.
@@ -179,7 +253,7 @@ mod tests {
         let mut lead = Lead::default();
         (1..=1_000).map(|round| COMPARISON_GAP.as_millis() * round).find(|_| {
             lead = lead.extended(Some(1_000 * gain_ms), COMPARISON_GAP);
-            lead.pays_for(MoveCost::of_feeds(Activity { feeds, ..Activity::default() }).unwrap())
+            lead.pays_for(MoveCost::of(Activity { feeds, ..Activity::default() }).unwrap())
         })
     }
 

@@ -48,6 +48,7 @@ mod survey;
 mod totals;
 mod trader;
 mod unsent;
+mod versions;
 mod whereabouts;
 
 use std::sync::Arc;
@@ -59,7 +60,7 @@ use wire::{Deployment, Key, LedgerId, Refusal, SecretKey, Span};
 
 pub use account::{AccountChange, AccountFollower};
 pub use backoff::Backoff;
-pub use connection::{Connection, Endpoint, NOT_UPGRADED, Overflow, Subscription};
+pub use connection::{Connection, Endpoint, Overflow, Subscription};
 pub use directory::KnownKeys;
 pub use error::{Error, Result};
 pub use export::Export;
@@ -76,6 +77,7 @@ pub use survey::{
 };
 pub use totals::AssetTotals;
 pub use trader::{Placed, Released, Trader};
+pub use versions::VersionSurvey;
 pub use whereabouts::{
     InFlight, LienWhereabouts, PayoutInFlight, Whereabouts, whereabouts, whereabouts_on,
 };
@@ -95,14 +97,17 @@ pub struct Options {
     pub trusts_gateway: bool,
     /// How far ahead of the ledger's clock a command's deadline is set. A price report gets less.
     pub deadline: Span,
+    /// The same, if it is less, for a command that [opens risk](wire::Action::opens_risk). The default
+    /// outlasts an election, and keeps an order from running in a market that has long since moved.
+    pub order_deadline: Span,
     /// Through a gateway: how far ahead of this machine's clock a ledger's may be said to be. Past
     /// that nothing is signed unless three replicas confirm it, since a gateway could hold the command
     /// until a time that suits it.
     pub clock_skew_max: Span,
     /// How long one call keeps trying. Beyond `deadline`, a resend learns whether the command ran.
     pub patience: Duration,
-    /// Whether to back off and resend when a ledger sheds load, or to return that refusal. An order
-    /// is never resent behind a cancel that its signer has submitted since.
+    /// Whether to back off and resend when a ledger sheds load, or to return that refusal. A shed
+    /// command that opens risk is never resent, nor is one that its signer's cancel has overtaken.
     pub resend_when_overloaded: bool,
 }
 
@@ -112,6 +117,7 @@ impl Default for Options {
             gateway: None,
             trusts_gateway: false,
             deadline: Span::seconds(20),
+            order_deadline: Span::seconds(3),
             clock_skew_max: Span::seconds(5),
             patience: Duration::from_secs(30),
             resend_when_overloaded: true,

@@ -105,7 +105,7 @@ fn for_each_number(action: &Action, mut visit: impl FnMut(Number)) {
                 }
             }
         }
-        Action::Report { markets, assets } => {
+        Action::Report { markets, assets } | Action::TimedReport { markets, assets, .. } => {
             markets.iter().for_each(|it| visit(Number::Market(it.market)));
             assets.iter().for_each(|it| visit(Number::Asset(it.asset)));
         }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use wire::stream::Response;
-use wire::{Command, Key};
+use wire::{Action, Command, Instruction, Key};
 
 use crate::Connection;
 
@@ -55,12 +55,19 @@ pub(crate) struct Place<'a> {
     is_cancel: bool,
 }
 
+/// Whether it reduces risk and places no order, so that it may run late.
+fn is_cancel(action: &Action) -> bool {
+    let places = |it: &Instruction| matches!(it, Instruction::Place { .. });
+    action.reduces_risk()
+        && !matches!(action, Action::Trade { instructions, .. } if instructions.iter().any(places))
+}
+
 impl Outbox {
     /// Queues `request`, which submits `command`.
     pub fn join(&self, command: &Command, request: Bytes) -> Place<'_> {
         let queue = &mut *self.0.lock();
         queue.last_number += 1;
-        let (number, is_cancel) = (queue.last_number, command.action.reduces_risk());
+        let (number, is_cancel) = (queue.last_number, is_cancel(&command.action));
         queue.commands.insert(number, Queued { request, answer: None, copies: 0, is_shed: false });
         let signer = queue.signers.entry(command.signer).or_default();
         (signer.queued, signer.last_command) = (signer.queued + 1, number);
@@ -114,6 +121,11 @@ impl Place<'_> {
         (own.copies, own.is_shed) = (own.copies - 1, true);
     }
 
+    /// The ledger says that no copy has run, or can.
+    pub fn none_ran(&self) {
+        self.outbox.0.lock().queued(self).copies = 0;
+    }
+
     pub fn may_have_run(&self) -> bool {
         self.outbox.0.lock().queued(self).copies > 0
     }
@@ -123,7 +135,7 @@ impl Place<'_> {
         self.outbox.0.lock().signers[&self.signer].last_command > self.number
     }
 
-    /// Whether it adds risk, and its signer has since submitted a command that reduces it.
+    /// Whether it is no cancel, and its signer has since submitted one.
     pub fn is_followed_by_cancel(&self) -> bool {
         !self.is_cancel && self.outbox.0.lock().signers[&self.signer].last_cancel > self.number
     }

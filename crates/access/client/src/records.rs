@@ -14,9 +14,9 @@ use wire::stream::{Request, Response};
 use wire::{Event, KEYS, Record, Refusal, ReplicaStatus, Restore, Stamp, decode};
 
 use crate::backoff::Backoff;
-use crate::lateness::{MoveCost, earlier_follower};
+use crate::lateness::{Moves, earlier_follower};
 use crate::redial::Access;
-use crate::{Error, Ledger, Overflow, Result, Subscription};
+use crate::{Connection, Error, Ledger, Overflow, Result, Subscription};
 
 /// A leader cuts a block every `pace`, so a replica this quiet is behind, paused or cut off.
 const QUIET_MIN: Duration = Duration::from_millis(500);
@@ -35,7 +35,8 @@ pub struct Records {
     /// What that subscription has sent so far of a large record.
     parts: Vec<u8>,
     /// Ends with the seat of a follower that is ahead of the one being read.
-    rival: Option<AbortOnDropHandle<usize>>,
+    rival: Option<AbortOnDropHandle<(usize, Moves)>>,
+    moves: Moves,
     /// Counts the replicas tried; the one being read is this, modulo their number.
     turn: usize,
     /// Replicas tried since the last record.
@@ -114,6 +115,7 @@ impl Ledger {
             subscription,
             parts: vec![],
             rival: None,
+            moves: Moves::NONE,
             turn,
             fruitless,
             is_last_resort,
@@ -142,15 +144,17 @@ impl Records {
 
     async fn step(&mut self) -> Result<Summary> {
         loop {
-            if let Some(Ok(seat)) = self
+            if let Some(Ok(earlier)) = self
                 .rival
                 .take_if(|it| it.is_finished() && self.parts.is_empty())
                 .and_then(|it| it.now_or_never())
             {
-                (self.subscription, self.turn) = (None, seat);
+                self.hang_up();
+                (self.turn, self.moves) = earlier;
             }
             if !self.is_last_resort && self.is_at_leader() {
-                (self.subscription, self.turn) = (None, self.turn + 1);
+                self.hang_up();
+                self.turn += 1;
             }
             let rounds = self.fruitless / KEYS as u32;
             let quiet = QUIET_MIN.saturating_mul(1 << rounds.min(8)).min(QUIET_MAX);
@@ -168,8 +172,7 @@ impl Records {
                 Some(Response::Restores(restores)) => return Ok(Summary::Restored(restores)),
                 Some(Response::Record(last)) => {
                     let bytes = self.joined(last);
-                    let record: Record =
-                        decode(&bytes).map_err(|_| Error::Protocol { expected: "a record" })?;
+                    let record: Record = decode(&bytes)?;
                     let has_restore = |it: &Event| matches!(it, Event::Restored { .. });
                     let is_kept = record.effects.previous == self.after
                         && record.effects.events.iter().any(has_restore);
@@ -193,6 +196,11 @@ impl Records {
                     Some(record.effects.previous).filter(|previous| *previous > self.after)
                 }
                 Some(Response::Refused(Refusal::RecordsGone { oldest })) => Some(oldest),
+                // No other replica would answer differently, as when this program must be upgraded.
+                Some(Response::Refused(refusal @ Refusal::Invalid { .. })) => {
+                    self.hang_up();
+                    return Err(refusal.into());
+                }
                 _ => None,
             };
             self.tried.insert(self.seat(), oldest);
@@ -215,7 +223,7 @@ impl Records {
     }
 
     fn undone(&mut self) -> Error {
-        self.subscription = None;
+        self.hang_up();
         let (name, block) = (self.ledger.name(), self.after);
         Refusal::invalid(format_args!(
             "{name} has been restored from a backup, which undid block {block}; read again from the \
@@ -236,9 +244,9 @@ impl Records {
     async fn read(&mut self) -> Option<Response> {
         if self.subscription.is_none() {
             self.parts = vec![];
-            self.rival = self.watch_for_rival();
             let endpoint = &self.ledger.credible_endpoint(self.seat()).await;
             let connection = self.ledger.redialer().dialer().open(endpoint).await.ok()?;
+            self.rival = self.watch_for_rival(connection.clone());
             let request = match self.source {
                 Source::Records => Request::Records { after: self.after },
                 Source::Summaries { restored } => {
@@ -256,7 +264,7 @@ impl Records {
     }
 
     async fn move_on(&mut self) -> Result<()> {
-        self.subscription = None;
+        self.hang_up();
         self.turn += 1;
         self.fruitless = self.fruitless.saturating_add(1);
         self.is_last_resort = self.fruitless >= KEYS as u32 - 1;
@@ -277,11 +285,14 @@ impl Records {
         gone.min().filter(|_| count == seats || (count > seats / 2 && has_waited))
     }
 
-    fn watch_for_rival(&self) -> Option<AbortOnDropHandle<usize>> {
+    fn hang_up(&mut self) {
+        (self.subscription, self.rival) = (None, None);
+    }
+
+    fn watch_for_rival(&self, in_use: Connection) -> Option<AbortOnDropHandle<(usize, Moves)>> {
         let Access::Replicas(finder, _) = self.ledger.redialer().access() else { return None };
-        let (finder, seat) = (finder.clone(), self.seat());
-        let watch =
-            async move { earlier_follower(&finder, seat, || Some(MoveCost::RECORDS)).await };
+        let (finder, own) = (finder.clone(), (self.seat(), self.moves));
+        let watch = async move { earlier_follower(&finder, own, || Some(in_use.clone())).await };
         Some(AbortOnDropHandle::new(tokio::spawn(watch)))
     }
 

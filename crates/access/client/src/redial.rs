@@ -1,5 +1,6 @@
 //! Keeps one connection open to whoever serves a ledger: its leader, a follower or a gateway.
 
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -7,14 +8,15 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
-use wire::{Refusal, Role, Span};
+use wire::stream::Request;
+use wire::{Refusal, Role};
 
 use crate::backoff::Backoff;
 use crate::clock::LedgerClock;
 use crate::driver::Activity;
 use crate::finder::{Dialer, Finder};
-use crate::lateness::{MoveCost, earlier_follower, mark_gap};
-use crate::{Connection, Endpoint};
+use crate::lateness::{LAG_MAX, Moves, earlier_follower, lag_max, mark_gap};
+use crate::{Connection, Endpoint, Ledger};
 
 /// How often a replica's connection is looked at, and the least gap between surveys.
 const TICK: Duration = Duration::from_millis(25);
@@ -33,15 +35,13 @@ const CALM_GAP: Duration = Duration::from_secs(10);
 
 /// How often a gateway is asked how far its feeds have come. It learns that no oftener itself.
 const GATEWAY_MARK_GAP: Duration = Duration::from_secs(1);
+/// A connection to a gateway is replaced once a mark has waited this many gaps behind other answers.
+const GATEWAY_BACKLOG_GAPS_MAX: u32 = 3;
 
-/// A replica whose newest block is this much older than another's is not keeping up.
-const LAG_MAX: Span = Span::millis(250);
-/// Leaving one that is too far behind for a replay costs a snapshot for each feed, so each feed
-/// allows it this much more, up to a limit.
-const LAG_PER_FEED: Span = Span(100);
-const LAG_WITH_FEEDS_MAX: Span = Span::seconds(2);
 /// A follower is left once it has been found behind this many times in a row.
 const STRIKES_MAX: u32 = 3;
+/// A spare stays this long after its main connection has joined it, so that both do not move at once.
+const SHARING_TIME: Duration = Duration::from_secs(1);
 
 /// What it dials.
 #[derive(Clone)]
@@ -61,6 +61,7 @@ pub(crate) enum Wanted {
 pub(crate) struct Redialer {
     state: Arc<State>,
     keeper: OnceLock<AbortOnDropHandle<()>>,
+    spare: OnceLock<Ledger>,
 }
 
 struct State {
@@ -69,6 +70,10 @@ struct State {
     connection: watch::Sender<Option<Connection>>,
     clock: LedgerClock,
     gateway_trouble: Mutex<Option<String>>,
+    /// The follower that was last chosen.
+    seat: watch::Sender<Option<usize>>,
+    /// That of the main connection, if this is a spare.
+    avoided: OnceLock<watch::Receiver<Option<usize>>>,
 }
 
 impl Redialer {
@@ -79,8 +84,18 @@ impl Redialer {
             access,
             connection: watch::Sender::new(None),
             gateway_trouble: Mutex::default(),
+            seat: watch::Sender::new(None),
+            avoided: OnceLock::new(),
         };
-        Self { state: Arc::new(state), keeper: OnceLock::new() }
+        Self { state: Arc::new(state), keeper: OnceLock::new(), spare: OnceLock::new() }
+    }
+
+    /// If this dials followers, a handle that keeps to another one. `follower` makes it the first time.
+    pub fn spare(&self, follower: impl FnOnce() -> Ledger) -> Option<Ledger> {
+        matches!(self.access(), Access::Replicas(_, Wanted::Follower)).then_some(())?;
+        let spare = self.spare.get_or_init(follower);
+        spare.redialer().state.avoided.get_or_init(|| self.state.seat.subscribe());
+        Some(spare.clone())
     }
 
     pub fn dialer(&self) -> &Dialer {
@@ -159,10 +174,9 @@ impl State {
         *self.gateway_trouble.lock() = opened.as_ref().err().map(ToString::to_string);
         if let Ok(connection) = opened {
             self.adopt(&connection);
-            while timeout(GATEWAY_MARK_GAP, connection.closed()).await.is_err() {
-                if connection.activity().feeds > 0 {
-                    connection.ask_for_mark();
-                }
+            tokio::select! {
+                () = connection.closed() => {}
+                () = mark_until_backlogged(&connection) => {}
             }
         }
     }
@@ -193,21 +207,36 @@ impl State {
             if seats.is_empty() && matches!(wanted, Wanted::Survivor) {
                 seats = finder.keeping_up(Role::Candidate, LAG_MAX);
             }
+            let avoided = self.avoided.get().and_then(|it| *it.borrow());
+            seats.retain(|seat| Some(*seat) != avoided);
             match seats.as_slice() {
                 [] => sleep(survey_gap(began.elapsed(), WAITING_GAP_MAX)).await,
                 seats => break *self.dialer.host.random.pick(seats),
             }
         };
         let activity = || self.current().map(|it| it.activity()).unwrap_or_default();
+        let mut moves = Moves::NONE;
         loop {
             let endpoint = finder.endpoints().swap_remove(seat);
-            seat = tokio::select! {
+            self.seat.send_replace(Some(seat));
+            (seat, moves) = tokio::select! {
+                () = self.crowded_out(seat) => return,
                 () = self.stay_with(&endpoint, finder) => return finder.doubt(seat),
                 () = outpaced(finder, seat, activity) => return,
-                earlier = earlier_follower(finder, seat, || MoveCost::of_feeds(activity())) => earlier,
+                earlier = earlier_follower(finder, (seat, moves), || self.current()) => earlier,
             };
             self.hang_up();
         }
+    }
+
+    /// Returns if this is a spare, and its main connection is at `seat` too.
+    async fn crowded_out(&self, seat: usize) {
+        if let Some(mut avoided) = self.avoided.get().cloned()
+            && avoided.wait_for(|it| *it == Some(seat)).await.is_ok()
+        {
+            return sleep(SHARING_TIME).await;
+        }
+        std::future::pending().await
     }
 
     fn current(&self) -> Option<Connection> {
@@ -221,7 +250,7 @@ impl State {
     /// Serves calls through one replica until its connection ends.
     async fn stay_with(&self, replica: &Endpoint, finder: &Finder) {
         let opened = tokio::select! {
-            opened = self.dialer.open(replica) => opened,
+            opened = finder.open(replica) => opened,
             never = survey_meanwhile(finder) => never,
         };
         if let Ok(connection) = opened {
@@ -237,6 +266,24 @@ impl State {
     fn adopt(&self, connection: &Connection) {
         self.clock.set(connection.welcomed_at());
         self.connection.send_replace(Some(connection.clone()));
+    }
+}
+
+/// Keeps the mark of a gateway's feeds fresh, and returns if they run late. A new connection has no
+/// backlog, and behind a load balancer it may reach another gateway.
+async fn mark_until_backlogged(connection: &Connection) {
+    loop {
+        sleep(GATEWAY_MARK_GAP).await;
+        let Activity { feeds: 1.., mut progress, .. } = connection.activity() else { continue };
+        let (mut mark, mut late_gaps) = (pin!(connection.call(&Request::Mark)), 0);
+        while timeout(GATEWAY_MARK_GAP, &mut mark).await.is_err() {
+            // One large snapshot is no backlog, and a new connection would only start it again.
+            let before = std::mem::replace(&mut progress, connection.activity().progress);
+            late_gaps += u32::from(progress != before && connection.is_drained());
+            if late_gaps == GATEWAY_BACKLOG_GAPS_MAX {
+                return tracing::warn!("the gateway's feeds run late, so this client reconnects");
+            }
+        }
     }
 }
 
@@ -277,8 +324,7 @@ async fn outpaced(finder: &Finder, seat: usize, activity: impl Fn() -> Activity)
             surveyed_at = Instant::now();
             finder.survey();
         }
-        let lag_max = Span(LAG_MAX.0 + LAG_PER_FEED.0 * feeds as u64).min(LAG_WITH_FEEDS_MAX);
-        let sound = finder.keeping_up(Role::Follower, lag_max);
+        let sound = finder.keeping_up(Role::Follower, lag_max(feeds));
         strikes = if sound.is_empty() || sound.contains(&seat) { 0 } else { strikes + 1 };
         if strikes > 0 {
             finder.survey();

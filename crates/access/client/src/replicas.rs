@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use tokio::time::timeout;
-use wire::stream::{Consistency, Request, Response};
-use wire::{KEYS, Notice, Query, Refusal, ReplicaInfo, ReplicaStatus};
+use wire::stream::Request;
+use wire::{KEYS, Notice, ReplicaInfo, ReplicaStatus};
 
 use crate::redial::Access;
 use crate::{Endpoint, KnownKeys, Ledger, Result};
@@ -67,19 +67,6 @@ impl Ledger {
         };
         let replicas = join_all(self.endpoints().into_iter().map(greets)).await;
         !replicas.contains(&Some(true)) && replicas.iter().flatten().count() <= KEYS / 2
-    }
-
-    /// Whether each replica runs version 2, if it answers within that time. That version cannot
-    /// decode the query.
-    pub async fn runs_version_2(&self, within: Duration) -> Vec<Option<bool>> {
-        let request =
-            Request::Query { query: Query::LinkKeys, consistency: Consistency::Committed };
-        let ask = async |at: Endpoint| {
-            let answer = self.redialer().dialer().open(&at).await.ok()?.call(&request).await;
-            Some(matches!(answer, None | Some(Response::Refused(Refusal::Malformed { .. }))))
-        };
-        let answers = join_all(self.endpoints().into_iter().map(|at| timeout(within, ask(at))));
-        answers.await.into_iter().map(|answer| answer.ok().flatten()).collect()
     }
 
     /// Where the holder of `seat` is, once it is clear that it has not been replaced.

@@ -18,7 +18,7 @@ const DETOUR_TIME: Duration = Duration::from_secs(30);
 
 /// A subscription that reconnects and resumes by itself, for as long as it is read.
 pub(crate) struct Resumable {
-    ledger: Ledger,
+    pub ledger: Ledger,
     overflow: Overflow,
     pub subscription: Option<Subscription>,
     backoff: Backoff,
@@ -106,6 +106,14 @@ impl Resumable {
                 }
                 None => self.restart(),
             }
+        }
+    }
+
+    /// Sends one more request, which `resume` must give from now on.
+    pub fn add(&mut self, tag: u64, request: &Request) {
+        match &mut self.subscription {
+            Some(subscription) => subscription.add(tag, request),
+            None => self.read_through.cover(request),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::{join, join_all, try_join};
+use futures::future::{join_all, join3, try_join};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use wire::*;
@@ -43,6 +43,8 @@ pub struct LedgerSurvey {
     pub reading: Reading,
     /// The replica that says it leads in the latest term.
     pub leader: Option<ReplicaId>,
+    /// The version of the rules that it runs.
+    pub version: Option<u16>,
     pub replicas: Vec<ReplicaSurvey>,
 }
 
@@ -51,6 +53,8 @@ pub struct ReplicaSurvey {
     pub replica: ReplicaId,
     pub address: String,
     pub status: Option<ReplicaStatus>,
+    /// The newest version of the rules that its program can run.
+    pub supported_version: Option<u16>,
     pub error: Option<String>,
 }
 
@@ -147,7 +151,7 @@ pub async fn survey(client: &Client, within: Duration) -> Survey {
     };
     let unreachable = not_in_file(client.deployment(), views[0].as_deref());
     let healthy = links.iter().all(is_sound) && unreachable.iter().all(|it| it.error.is_none());
-    let unasked = |reading| LedgerSurvey { reading, leader: None, replicas: vec![] };
+    let unasked = |reading| LedgerSurvey { reading, leader: None, version: None, replicas: vec![] };
     ledgers.extend(unreachable.into_iter().map(unasked));
     Survey { deployment: client.deployment().id, healthy, ledgers, links }
 }
@@ -175,17 +179,20 @@ async fn survey_ledger(
     ledger: &Ledger,
     within: Duration,
 ) -> (LedgerSurvey, Option<Box<LedgerView>>) {
-    let ((reading, view), statuses) =
-        join(read(ledger, within, ledger.overview()), ledger.current_statuses(within)).await;
+    let overview = read(ledger, within, ledger.overview());
+    let ((reading, view), statuses, versions) =
+        join3(overview, ledger.current_statuses(within), ledger.survey_versions(within)).await;
     let (endpoints, statuses): (Vec<_>, Vec<_>) = statuses.into_iter().unzip();
     let leaders = statuses.iter().flatten().filter(|status| status.role == Role::Leader);
     let leader = leaders.max_by_key(|status| status.term).map(|status| status.replica);
     let replicas =
         (0..).zip(endpoints).zip(statuses).map(|((seat, Endpoint { address, .. }), status)| {
             let error = status.as_ref().err().map(ToString::to_string);
-            ReplicaSurvey { replica: ReplicaId(seat), address, status: status.ok(), error }
+            let (replica, supported_version) =
+                (ReplicaId(seat), versions.supported_by(seat.into()));
+            ReplicaSurvey { replica, address, status: status.ok(), supported_version, error }
         });
-    (LedgerSurvey { reading, leader, replicas: replicas.collect() }, view)
+    (LedgerSurvey { reading, leader, version: versions.active, replicas: replicas.collect() }, view)
 }
 
 fn survey_link(

@@ -97,6 +97,7 @@ impl Trader {
 
     /// As the asset's issuer, creates `amount` for `to`.
     pub async fn mint(&self, asset: AssetId, to: Key, amount: Amount) -> Result<()> {
+        to.check_genuine()?;
         self.execute(Action::Mint { asset, grants: vec![Grant { to, amount }] }).await.map(drop)
     }
 

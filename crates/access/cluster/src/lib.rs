@@ -7,6 +7,7 @@ mod child;
 mod error;
 pub mod files;
 pub mod keys;
+pub mod operators_file;
 mod plan;
 mod ports;
 mod site;

@@ -63,6 +63,7 @@ impl Plan {
             markets: self.markets.clone(),
             later: Default::default(),
             added_links: vec![],
+            later_operators: Default::default(),
         };
         let paths = crate::site::Paths(folder);
         deployment.venue.reporters =

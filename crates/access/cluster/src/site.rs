@@ -24,7 +24,11 @@ const SUBFOLDERS: [&str; 3] = ["keys", "data", "logs"];
 
 /// Reads and checks a deployment file.
 pub fn read_deployment(path: &Path) -> Result<Deployment> {
-    Deployment::from_toml(&read_config(path)?).map_err(bad_config(path))
+    let deployment = Deployment::from_toml(&read_config(path)?).map_err(bad_config(path))?;
+    Ok(Deployment {
+        later_operators: crate::operators_file::read(path, &deployment)?,
+        ..deployment
+    })
 }
 
 /// Where keys are, by name, which is known before the deployment is.

@@ -61,7 +61,7 @@ impl Cluster {
         let found = |replica| {
             let mut arguments = cluster.arguments(replica, &site.draft_path())?;
             arguments.push("--found".into());
-            Ok((replica, cluster.launch(replica, &arguments)?))
+            Ok((replica, cluster.launch(program, replica, &arguments)?))
         };
         for (replica, mut child) in site.replicas().map(found).collect::<Result<Vec<_>>>()? {
             let status = child.wait().map_err(Error::io("wait for", program))?;
@@ -139,9 +139,14 @@ impl Cluster {
 
     /// Starts `process`, unless it is running.
     pub fn start(&self, process: Process) -> Result<()> {
+        self.start_with(&self.program, process)
+    }
+
+    /// The same with another `program`, such as another release.
+    pub fn start_with(&self, program: &Path, process: Process) -> Result<()> {
         if self.pid(process).is_none() {
             let arguments = self.arguments(process, &self.site.deployment_path())?;
-            let child = self.launch(process, &arguments)?;
+            let child = self.launch(program, process, &arguments)?;
             self.children.lock().insert(process, child);
         }
         Ok(())
@@ -289,13 +294,8 @@ impl Cluster {
         }
     }
 
-    fn launch(&self, process: Process, arguments: &[OsString]) -> Result<Child> {
-        Child::start(
-            &self.program,
-            arguments,
-            &self.site.log(process),
-            !self.site.deployment().drill,
-        )
+    fn launch(&self, program: &Path, process: Process, arguments: &[OsString]) -> Result<Child> {
+        Child::start(program, arguments, &self.site.log(process), !self.site.deployment().drill)
     }
 
     fn take(&self, processes: impl IntoIterator<Item = Process>) -> Vec<Child> {

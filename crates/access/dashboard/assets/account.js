@@ -4,7 +4,7 @@ import { get, names, read } from "./api.js";
 import { history, seizures } from "./history.js";
 import { panel } from "./panel.js";
 import {
-  amount, badge, dollars, duration, element, figures, millionths, note, price, priced, quiet, stack,
+  amount, badge, dollars, duration, element, figures, FUND, millionths, note, price, priced, quiet, stack,
   table, time, warning, words,
 } from "./parts.js";
 import { keepers, none, totals, withSilentLedgers } from "./treasury.js";
@@ -21,7 +21,7 @@ export function accountPanels(key) {
   const [account, collateral] = [() => read(path), () => get(`${path}/collateral`)];
   return [
     panel("Account", () => identity(key, path), wide),
-    panel("Margin", async () => margin(await account()), wide),
+    panel("Margin", named(account, (it, name) => margin(it, name, key)), wide),
     panel("Liens", named(collateral, liens), wide),
     panel("Positions", async () => positions(...(await Promise.all([account(), read("listings")]))), wide),
     panel("Open orders", named(account, orders), wide),
@@ -39,6 +39,7 @@ const noAccount = (why) =>
   element("div", { class: "no-account" }, warning("No account has this key."), note(why));
 
 async function identity(key, path) {
+  if (key === FUND) return stack("The insurance fund", note("It is no trader. It takes over positions that a liquidation cannot sell, and bears bad debts."));
   const [collateral, past] = await Promise.all([get(`${path}/collateral`), get(`${path}/history?limit=1`).catch(() => null)]);
   const { ledgers, liens, free, margin } = collateral;
   const isUnused =
@@ -49,7 +50,7 @@ async function identity(key, path) {
   return withSilentLedgers(collateral, stack(hint, element("code", {}, key)));
 }
 
-function margin({ margin, written_down }) {
+async function margin({ margin, claims, written_down, held }, name, key) {
   const values = figures({
     "Cash": dollars(margin.cash),
     "Balance": dollars(margin.balance),
@@ -59,10 +60,17 @@ function margin({ margin, written_down }) {
     "Initial margin": dollars(margin.initial),
     "Free for new risk": dollars(margin.free),
     ...(written_down !== "0" && { "Written down, not yet repaid": dollars(written_down) }),
+    ...Object.fromEntries(held.map((it) => [`${name.asset(it.asset)} held until its price is known`, amount(it.amount)])),
   });
-  const isInBreach = millionths(margin.equity) < millionths(margin.maintenance);
+  const isInBreach = key !== FUND && millionths(margin.equity) < millionths(margin.maintenance);
   const breach = "This account is in breach: its equity is below maintenance margin. Add collateral, or it is liquidated.";
-  return stack(isInBreach ? warning(breach) : "", values);
+  return stack(isInBreach ? warning(breach) : "", values, margin.balance < 0 && claims.length ? await debt(margin) : "");
+}
+
+async function debt({ balance }) {
+  const due = time((await read("listings")).next_settlement);
+  return note("It owes ", dollars(balance.slice(1)), `, which settlement seizes from ${due} on. `,
+    element("code", {}, "tidewater pay-debt"), " chooses the lien.");
 }
 
 function liens(collateral, name, view) {
@@ -110,7 +118,8 @@ function positions(account, listings) {
     "Market": (it) => listed(it)?.market.name,
     "Size": (it) => amount(it.size),
     "Entry": (it) => price(it.cost / it.size),
-    "Mark": (it) => priced(listed(it)?.mark, listed(it)?.doubt),
+    // The listings are of another block, so their mark need not agree with the unrealised result.
+    "Mark": (it) => priced((Number(it.cost) + Number(it.unrealised)) / it.size, listed(it)?.doubt),
     "Unrealised": (it) => dollars(it.unrealised),
     "Unpaid funding": (it) => dollars(it.funding),
     "In breach at": (it) => price(it.liquidation_price) ?? quiet("not by this mark alone"),

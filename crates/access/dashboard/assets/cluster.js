@@ -133,7 +133,7 @@ async function start() {
   const name = await names();
   const commands = ["keys new", `lock ${name.asset(0)} 1000`, `order buy ${name.market(0)} 0.01`];
   return stack(
-    note("This page only reads. With funds on a collateral ledger, lock them and trade from a terminal:"),
+    note("Use the ", element("a", { href: "trade/" }, "trading page"), ", or lock funds and trade from a terminal:"),
     element("pre", {}, commands.map((it) => `tidewater ${it}`).join("\n")),
     note("On a local cluster, ", element("code", {}, "tidewater faucet"), " gives play money."),
   );

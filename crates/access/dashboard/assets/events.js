@@ -60,6 +60,10 @@ export function describe(event, name, expiry, refund) {
     }
     case "seizure_settled":
       return null;
+    case "held_settled": {
+      const detail = `of seizure ${event.seizure}, ${units(event, event.kept)} is kept and ${amount(event.returned)} sent back`;
+      return { kind: "held units settled", detail };
+    }
     case "payout": {
       const { id, value, cut } = event.payout;
       const detail = `${units(event.payout)}, number ${id}${cut === "0" ? "" : `, after a cut of ${price(cut)}`}`;

@@ -4,7 +4,7 @@ import { ageAtGateway, deployment, get, names } from "./api.js";
 import { describe, seizureTerms } from "./events.js";
 import { KEPT_STALE_MS } from "./panel.js";
 import {
-  accountLink, amount, badge, button, count, decimal, dollars, element, millionths, note, price,
+  accountLink, amount, badge, button, count, decimal, dollars, element, FUND, millionths, note, price,
   stack, table, time, warning, words,
 } from "./parts.js";
 import { explanation } from "./treasury.js";
@@ -124,7 +124,7 @@ export async function liquidations(view) {
   return page.framed(table(rowsOf(page.items, page.name), {
     Time: (it) => time(it.stamp),
     Account: (it) => accountLink(it.event.account),
-    Event: (it) => badge(it.kind, it.event.fill ? "" : "warn"),
+    Event: (it) => badge(it.event.account === FUND && it.kind === "takeover" ? "took over" : it.kind, it.event.fill ? "" : "warn"),
     Detail: (it) => element("span", { class: "prose" }, it.detail),
     Realised: (it) => sum(it.realised),
     Fee: (it) => sum(it.fee),

@@ -6,8 +6,17 @@ const keyOf = (node) => node.dataset?.key;
 export function morphChildren(parent, wanted) {
   const keys = new Set(wanted.map(keyOf));
   for (const old of [...parent.childNodes]) if (keyOf(old) && !keys.has(keyOf(old))) old.remove();
+  const byKey = new Map([...parent.childNodes].filter(keyOf).map((it) => [keyOf(it), it]));
   let old = parent.firstChild;
   for (const node of wanted) {
+    const kept = byKey.get(keyOf(node));
+    byKey.delete(keyOf(node));
+    if (kept && kept !== old) {
+      // Moving a node drops its focus, so those before a focused one make way instead.
+      if (kept.contains(document.activeElement)) while (old.parentNode) kept.previousSibling.remove();
+      else parent.insertBefore(kept, old);
+      old = kept;
+    }
     if (old?.nodeName === node.nodeName && keyOf(old) === keyOf(node)) {
       morph(old, node);
       old = old.nextSibling;
@@ -17,6 +26,16 @@ export function morphChildren(parent, wanted) {
   }
   while (old?.nextSibling) old.nextSibling.remove();
   old?.remove();
+}
+
+/** Runs `redraw`. If that removes what had the focus, the nearest control in `root` gets it. */
+export function keepingFocus(root, redraw) {
+  const around = [];
+  for (let it = document.activeElement; root.contains(it); it = it.parentNode) around.push(it);
+  redraw();
+  if (around.length === 0 || around[0].isConnected) return;
+  const nearest = around.filter((it) => it.isConnected).map((it) => it.querySelector("a, button")).find(Boolean);
+  (nearest ?? root).focus({ preventScroll: true });
 }
 
 function morph(old, node) {

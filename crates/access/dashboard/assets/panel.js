@@ -1,7 +1,7 @@
 // A panel redraws itself from the API. When it cannot, it keeps what it had and says how old that is.
 
 import { ageAtGateway, REFRESH_MS } from "./api.js";
-import { morphChildren } from "./morph.js";
+import { keepingFocus, morphChildren } from "./morph.js";
 import { element } from "./parts.js";
 
 /** A gateway waits 2 s for a silent ledger, so what is shown may be twice that old with nothing amiss. */
@@ -26,7 +26,7 @@ export async function repeat(node, step, every = REFRESH_MS) {
 export function panel(title, draw, { wide = false } = {}) {
   const notice = element("p", { class: "notice" });
   const content = element("div", { class: "content" }, "Loading…");
-  const attributes = { "aria-label": title, class: wide ? "wide" : "" };
+  const attributes = { "aria-label": title, class: wide ? "wide" : "", tabindex: -1 };
   const section = element("section", attributes, element("h2", {}, title), notice, content);
   let [askedAt, failure, kept] = [null, null, null];
   let view = { set, asOf };
@@ -48,7 +48,7 @@ export function panel(title, draw, { wide = false } = {}) {
     try {
       const drawn = await draw(asked);
       if (asked !== view) return;
-      morphChildren(content, [drawn]);
+      keepingFocus(section, () => morphChildren(content, [drawn]));
       [askedAt, failure] = [began, null];
     } catch (error) {
       if (askedAt === null) content.replaceChildren();

@@ -87,8 +87,11 @@ export const words = (code) => code.replaceAll("_", " ");
 /** Keeps a duration's two largest units. */
 export const duration = (text) => text?.split(" ").slice(0, 2).join(" ");
 
+/** The insurance fund's account, for which nobody can sign. */
+export const FUND = "02".padEnd(64, "0");
+
 export const accountLink = (key) =>
-  element("a", { href: `#${key}`, title: key }, element("code", {}, `${key.slice(0, 10)}…`));
+  element("a", { href: `#${key}`, title: key }, key === FUND ? "Insurance fund" : element("code", {}, `${key.slice(0, 10)}…`));
 
 /** A price, and why nothing can trade at it if that is so. */
 export function priced(value, doubt) {
@@ -96,9 +99,12 @@ export function priced(value, doubt) {
   return element("span", {}, price(value), doubt ? badge(why ?? doubt.type, "warn") : "");
 }
 
+/** A share of a limit. Its bar turns amber past half and red past 80%. */
+export const usage = (value) => share(value, { low: 0.5, high: 0.8, optimum: 0 });
+
 /** In whole percent, with as many places as keep it from passing for 0% or 100%. */
-export function share(value) {
+export function share(value, ranges = {}) {
   const rounded = [0, 1, 2, 3, 4].map((places) => Number((100 * value).toFixed(places)));
   const percent = rounded.find((it) => it !== 0 && it !== 100) ?? rounded[0];
-  return element("span", {}, element("meter", { value }), ` ${percent}%`);
+  return element("span", {}, element("meter", { value, ...ranges }), ` ${percent}%`);
 }

@@ -3,7 +3,7 @@
 import { get, read } from "./api.js";
 import { chart } from "./chart.js";
 import { KEPT_STALE_MS, panel } from "./panel.js";
-import { accountLink, badge, count, dollars, element, note, quiet, share, stack, table, time, total, words } from "./parts.js";
+import { accountLink, badge, count, dollars, element, note, quiet, stack, table, time, total, usage, words } from "./parts.js";
 
 const MINUTE = 60_000_000;
 
@@ -40,7 +40,7 @@ async function nearest(view) {
   view.asOf(at.stamp, "the gateway has no newer copy of the venue");
   const lines = table(accounts, {
     "Account": (it) => accountLink(it.account),
-    "Margin ratio": (it) => (it.margin_ratio === null ? badge("no equity", "bad") : share(it.margin_ratio)),
+    "Margin ratio": (it) => (it.margin_ratio === null ? badge("no equity", "bad") : usage(it.margin_ratio)),
     "Equity": (it) => dollars(it.equity),
     "Maintenance margin": (it) => dollars(it.maintenance),
   }, { whenEmpty: "No account has a position or a debt", key: (it) => it.account });
@@ -52,7 +52,7 @@ async function caps(view) {
   return table(await read("risk/caps"), {
     "Cap": (it) => words(it.kind),
     "Of": (it) => it.name ?? "all markets",
-    "Full": (it) => share(it.share),
+    "Full": (it) => usage(it.share),
     "Used": (it) => inUnits(it, it.used),
     "Limit": (it) => inUnits(it, it.cap),
   }, { view });

@@ -1,19 +1,24 @@
-//! The operator's dashboard: a static page that reads the public JSON API and nothing else.
+//! The operator's dashboard and the trading page: static pages that use only the public API.
 //!
-//! Every file is compiled in, and the content security policy lets the page reach only the gateway
-//! that served it.
+//! Every file is compiled in, and the content security policy lets a page reach only the gateway
+//! that served it. `npm run page` in `typescript/` builds the files in `trade/`.
 
 use axum::Router;
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
+use axum::response::Redirect;
 use axum::routing::get;
 
 const POLICY: &str = "default-src 'self'; img-src data:; base-uri 'none'; frame-ancestors 'none'";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
+const HTML: &str = "text/html; charset=utf-8";
+const STYLE: &str = "text/css; charset=utf-8";
+/// A gateway that serves the page's code gains nothing by lying to it.
+const TRADE_CONFIG: &str = r#"{"gateways": [".."], "trustsGateway": true}"#;
 
 /// Each file's route, media type and content.
 const FILES: &[(&str, &str, &str)] = &[
-    ("/", "text/html; charset=utf-8", include_str!("../assets/index.html")),
-    ("/dashboard/style.css", "text/css; charset=utf-8", include_str!("../assets/style.css")),
+    ("/", HTML, include_str!("../assets/index.html")),
+    ("/dashboard/style.css", STYLE, include_str!("../assets/style.css")),
     ("/dashboard/main.js", SCRIPT, include_str!("../assets/main.js")),
     ("/dashboard/api.js", SCRIPT, include_str!("../assets/api.js")),
     ("/dashboard/morph.js", SCRIPT, include_str!("../assets/morph.js")),
@@ -26,11 +31,17 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/dashboard/history.js", SCRIPT, include_str!("../assets/history.js")),
     ("/dashboard/treasury.js", SCRIPT, include_str!("../assets/treasury.js")),
     ("/dashboard/events.js", SCRIPT, include_str!("../assets/events.js")),
+    ("/trade/", HTML, include_str!("../trade/index.html")),
+    ("/trade/style.css", STYLE, include_str!("../trade/style.css")),
+    ("/trade/main.js", SCRIPT, include_str!("../trade/main.js")),
+    ("/trade/licenses.txt", "text/plain; charset=utf-8", include_str!("../trade/licenses.txt")),
+    ("/trade/config.json", "application/json", TRADE_CONFIG),
 ];
 
-/// The dashboard's routes: `/`, and its files under `/dashboard/`.
+/// The dashboard at `/`, with its files under `/dashboard/`, and the trading page at `/trade/`.
 pub fn router() -> Router {
-    FILES.iter().fold(Router::new(), |router, &(path, media_type, content)| {
+    let router = Router::new().route("/trade", get(async || Redirect::permanent("trade/")));
+    FILES.iter().fold(router, |router, &(path, media_type, content)| {
         let headers = [
             (CONTENT_TYPE, media_type),
             (CONTENT_SECURITY_POLICY, POLICY),

@@ -13,15 +13,6 @@ pub(super) fn check(
     protocol: &Protocol,
 ) -> Vec<Finding> {
     let name = &ledger.name;
-    let is_old =
-        |it: &&Result<_, String>| it.as_ref().is_err_and(|it| it.ends_with(client::NOT_UPGRADED));
-    if ledger.replicas.iter().filter(is_old).count() >= QUORUM {
-        return vec![Finding::error(
-            "ledger_not_upgraded",
-            format!("{name} still runs version 1, so its links to upgraded ledgers are stale"),
-            "have its operators upgrade its five replicas",
-        )];
-    }
     if ledger.replicas.iter().all(Result::is_err) {
         let cause = ledger.replicas.iter().find_map(|it| it.as_ref().err()).cloned();
         return vec![Finding::error(
@@ -76,7 +67,22 @@ pub(super) fn check(
              `tidewater operator propose hand-over`; one that is ahead never goes back",
         ));
     }
+    findings.extend(upgrade(ledger));
     findings
+}
+
+fn upgrade(LedgerFacts { name, versions, .. }: &LedgerFacts) -> Option<Finding> {
+    let (active, next) = (versions.active?, versions.offered()?);
+    let old = Vec::from_iter(versions.lacking(next).iter().map(|seat| format!("replica {seat}")));
+    let first = crate::listed(&old).map(|old| format!("upgrade {old}, and then "));
+    Some(Finding::warning(
+        "upgrade_unfinished",
+        format!("{name} has upgraded replicas, and still runs version {active} of the rules"),
+        format!(
+            "{}activate version {next}, by the runbook's \"Upgrade a ledger\"",
+            first.unwrap_or_default()
+        ),
+    ))
 }
 
 fn replica(ledger: &LedgerFacts, seat: usize) -> Option<Finding> {
@@ -100,23 +106,13 @@ fn replica(ledger: &LedgerFacts, seat: usize) -> Option<Finding> {
     let set_aside =
         crate::listed(&status.damaged_files).map(|it| format!("; it has set aside {it}"));
     let set_aside = set_aside.unwrap_or_default();
+    let active = ledger.versions.active.unwrap_or_default();
     Some(match status.role {
-        _ if ledger.not_upgraded.contains(&seat) => Finding::error(
+        _ if ledger.versions.lacking(active).contains(&seat) => Finding::error(
             "replica_not_upgraded",
-            format!("{who} still runs version 2, so it and its upgraded peers refuse each other"),
+            format!("{who} does not support version {active} of the rules, which its ledger runs"),
             "upgrade it, and start it on the same folder",
         ),
-        Role::InDoubt | Role::CatchingUp
-            if status.waiting_for.iter().any(|it| ledger.not_upgraded.contains(&it.index())) =>
-        {
-            Finding::error(
-                "replica_waiting",
-                format!(
-                    "{who} cannot vouch for its disk, and waits for replicas of another version"
-                ),
-                "do not override. Upgrade those replicas",
-            )
-        }
         _ if status.is_disk_stalled() => Finding::warning(
             "replica_disk_stalled",
             format!("the disk of {who} has stalled, so it helps to commit nothing"),

@@ -14,8 +14,8 @@ use std::borrow::Borrow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::{At, Client, Ledger, LedgerStage, ListedLedger};
-use futures::future::{join, join_all, join4};
+use client::{At, Client, Ledger, LedgerStage, ListedLedger, VersionSurvey};
+use futures::future::{join, join_all, join4, join5};
 use serde::Serialize;
 use tokio::time::timeout;
 use utoipa::ToSchema;
@@ -66,8 +66,7 @@ pub struct LedgerFacts {
     pub name: String,
     /// By seat: what the replica said, or why it said nothing.
     pub replicas: Vec<Result<ReplicaStatus, String>>,
-    /// The seats that still run version 2 while others do not.
-    pub not_upgraded: Vec<usize>,
+    pub versions: VersionSurvey,
     pub view: Option<Box<LedgerView>>,
     pub link_keys: Option<Box<LinkKeys>>,
     /// How far its clock is from this machine's, in either direction.
@@ -148,6 +147,11 @@ impl Facts {
         findings.extend(venue::check(self));
         findings.sort_by_key(|finding| finding.severity);
         findings
+    }
+
+    /// Whether that ledger had no leader with a majority.
+    pub fn is_stopped(&self, ledger: LedgerId) -> bool {
+        self.ledgers.get(ledger.index()).is_some_and(|it| it.view.is_none())
     }
 
     /// Every collateral ledger, or none if the venue did not answer.
@@ -236,20 +240,11 @@ impl LedgerFacts {
         };
         let is_venue = ledger.id() == LedgerId::VENUE;
         let supply = async { if is_venue { None } else { within(wait, ledger.supply()).await } };
-        // A ledger of version 2 closes the connection that asks this.
-        let keys = async { within(wait, ledger.separate().link_keys()).await };
-        let (overview, supply, statuses, keys) =
-            join4(within(wait, timed), supply, ledger.current_statuses(wait), keys).await;
-        let serves = |it: &ReplicaStatus| matches!(it.role, Role::Leader | Role::Follower);
-        let mut are_old = vec![];
-        if !statuses.iter().flat_map(|(_, it)| it).all(serves) {
-            are_old = ledger.runs_version_2(wait).await;
-        }
-        let is_mixed = are_old.contains(&Some(false));
+        let (keys, versions) = (within(wait, ledger.link_keys()), ledger.survey_versions(wait));
+        let (overview, supply, statuses, keys, versions) =
+            join5(within(wait, timed), supply, ledger.current_statuses(wait), keys, versions).await;
         Self {
-            not_upgraded: (0..are_old.len())
-                .filter(|it| is_mixed && are_old[*it] == Some(true))
-                .collect(),
+            versions,
             link_keys: keys.map(|it| it.value),
             name: ledger.name().to_owned(),
             replicas: statuses

@@ -34,7 +34,7 @@ fn healthy() -> Facts {
             restores: vec![],
         };
         LedgerFacts {
-            not_upgraded: vec![],
+            versions: VersionSurvey { active: Some(4), supported: vec![Some(4); 5] },
             name: info.name.clone(),
             replicas: (0..5).map(|seat| Ok(status(seat))).collect(),
             view: Some(Box::new(view)),
@@ -121,7 +121,6 @@ fn a_replica_that_answers_may_still_be_in_trouble() {
         let status = replica(facts, 2);
         status.waiting_for = vec![status.replica];
     };
-    check(|facts| facts.ledgers[1].not_upgraded = vec![2], &["replica_not_upgraded"]);
     check(stall, &["replica_disk_stalled"]);
     check(|facts| replica(facts, 2).role = Role::Candidate, &["replica_cut_off"]);
     check(|facts| replica(facts, 2).executed.stamp = Stamp(57_000_000), &["replica_lagging"]);
@@ -169,16 +168,6 @@ fn three_lost_disks_call_for_a_restore() {
     let Finding { problem, fix, .. } = facts.diagnose().swap_remove(1);
     assert!(problem.ends_with("3 of the five have lost data; it has set aside damaged-log-7"));
     assert!(fix.contains("operator restore"), "{fix}");
-}
-
-#[test]
-fn a_ledger_that_is_not_upgraded_says_why_its_link_is_stale() {
-    let old = |facts: &mut Facts| {
-        facts.ledgers[HOME].replicas.fill(Err(format!("host:7101: {}", client::NOT_UPGRADED)));
-        facts.ledgers[HOME].view = None;
-        view(facts, 0).links[0].bound = Some(Bound::default());
-    };
-    check(old, &["ledger_not_upgraded"]);
 }
 
 #[test]
@@ -305,4 +294,15 @@ fn the_override_is_not_suggested_against_a_replica_that_runs() {
     assert!(!suggests_it(&facts) && facts.diagnose()[1].fix.contains("deployment file"));
     stop(&mut facts, 1);
     assert!(suggests_it(&facts));
+}
+
+#[test]
+fn an_old_replica_holds_up_an_activation_and_is_an_error_after_it() {
+    let upgrade = |active, last| {
+        let supported = [4, 4, 4, 4, last].map(Some).into();
+        move |facts: &mut Facts| facts.ledgers[HOME].versions = VersionSurvey { active, supported }
+    };
+    check(upgrade(Some(3), 3), &["upgrade_unfinished"]);
+    check(upgrade(Some(3), 4), &["upgrade_unfinished"]);
+    check(upgrade(Some(4), 3), &["replica_not_upgraded"]);
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use doctor::{Facts, Finding};
-use wire::Span;
+use wire::{LedgerId, Span};
 
 use crate::limits::SURVEY_TIME;
 use crate::{Gateway, HistoryState, HistoryStatus};
@@ -14,21 +14,28 @@ const BEHIND_MAX: Span = Span::seconds(60);
 impl Gateway {
     /// Errors first. The replicas are asked at a bounded rate, however many ask here.
     pub async fn findings(&self) -> Vec<Finding> {
-        let client = self.0.followers.clone();
-        let diagnose =
-            async move { Arc::new(Facts::gather(&client, SURVEY_TIME).await.diagnose()) };
-        let mut findings = self.0.findings.get((), diagnose).await.to_vec();
-        findings.extend(self.history_status().iter().flatten().flat_map(HistoryStatus::findings));
-        findings.sort_by_key(|finding| finding.severity);
-        findings
+        let gateway = self.clone();
+        let diagnose = async move {
+            let facts = Facts::gather(&gateway.0.followers, SURVEY_TIME).await;
+            let mut findings = facts.diagnose();
+            let histories = gateway.history_status();
+            findings.extend(
+                histories.iter().flatten().flat_map(|it| it.findings(|id| facts.is_stopped(id))),
+            );
+            findings.sort_by_key(|finding| finding.severity);
+            Arc::new(findings)
+        };
+        self.0.findings.get((), diagnose).await.to_vec()
     }
 }
 
 impl HistoryStatus {
-    pub fn findings(&self) -> Vec<Finding> {
+    /// A ledger that commits nothing has its own finding, and its history is not blamed for waiting.
+    pub fn findings(&self, is_stopped: impl Fn(LedgerId) -> bool) -> Vec<Finding> {
         let Self { name, through, error, gaps, .. } = self;
         let behind = Span::seconds(self.behind_ms / 1_000);
         let progress = match self.state {
+            _ if is_stopped(self.ledger) => None,
             HistoryState::Stuck => Some(Finding::error(
                 "history_stuck",
                 format!(

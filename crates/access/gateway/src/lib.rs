@@ -8,6 +8,8 @@
 
 mod accept;
 pub mod archive;
+mod backlog;
+mod checks;
 mod feed;
 mod findings;
 pub mod limits;
@@ -18,6 +20,7 @@ mod proofs;
 mod quota;
 mod sharing;
 pub mod stream;
+mod submissions;
 mod subscriptions;
 mod turns;
 mod unsent;
@@ -38,6 +41,7 @@ pub use feed::{Step, Subscriber};
 pub use metrics::Metrics;
 pub use proofs::{Courier, ProofReader};
 pub use quota::Quota;
+pub use submissions::{CommandAnswer, Submissions};
 pub use subscriptions::Subscriptions;
 pub use turns::{Turn, Turns};
 pub use upstream::Upstream;
@@ -119,6 +123,11 @@ impl Gateway {
 
     pub fn upstream(&self, ledger: LedgerId) -> Result<&Arc<Upstream>, Refusal> {
         self.0.upstreams.get(ledger.index()).ok_or(Refusal::UnknownLedger { ledger })
+    }
+
+    /// A new connection's way to send commands to `ledger`.
+    pub fn submissions(&self, ledger: LedgerId) -> Result<Submissions, Refusal> {
+        Ok(Submissions::new(self.0.host.clone(), self.upstream(ledger)?.clone()))
     }
 
     pub fn venue(&self) -> &Arc<Upstream> {

@@ -7,11 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use client::{At, Ledger};
+use host::shedding::Shedding;
+use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
-use wire::stream::{Consistency, Request, Response};
+use wire::stream::{Consistency, Dialect, Request, Response};
 use wire::*;
 
 use crate::feed::Topics;
@@ -33,6 +35,8 @@ pub struct Upstream {
     pub(crate) topics: Topics,
     pub(crate) lanes: Lanes,
     pub(crate) metrics: Arc<Metrics>,
+    /// How long orders may wait for their signature checks here.
+    pub(crate) shedding: Arc<Mutex<Shedding>>,
     quota: Quota,
     queries: Arc<Semaphore>,
     /// By encoded request.
@@ -68,6 +72,7 @@ impl Upstream {
             survivor: follower.survivor(),
             topics: Topics::new(follower),
             lanes: Lanes::default(),
+            shedding: Arc::default(),
             quota: Quota::new(),
             queries: Arc::new(Semaphore::new(QUERIES_MAX)),
             long_lists: Batched::new(),
@@ -162,11 +167,12 @@ impl Upstream {
         self: Arc<Self>,
         command: CommandId,
         replicas: Vec<Key>,
+        dialect: Dialect,
     ) -> Result<SignedOutcome, Refusal> {
         Refusal::unless_within("replicas", replicas.len(), KEYS)?;
         let turn = turn(&self.queries).await?;
         to_its_end(async move {
-            let signed = self.follower.signed_outcome(command, &replicas).await;
+            let signed = self.follower.signed_outcome_in(dialect, command, &replicas).await;
             drop(turn);
             signed.map_err(client::Error::into_refusal)
         })
@@ -193,11 +199,6 @@ impl Upstream {
         let Pulse { status, since } =
             timeout(SURVEY_TIME, self.pulse()).await.map_err(|_| self.silent())?;
         Ok(status.executed.stamp.after(since.elapsed().into()))
-    }
-
-    /// The identities of the ledger's replicas.
-    pub fn identities(&self) -> [Key; KEYS] {
-        self.leader.identities()
     }
 
     /// What the follower last said of itself. Waits until it has said something.

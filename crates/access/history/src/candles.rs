@@ -1,4 +1,5 @@
-//! Candles of the trades on the book. Minutes and hours are stored, and the rest are made from them.
+//! Candles of the trades on the book, and of marks. Minutes and hours are stored, and the rest are
+//! made from them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
@@ -11,12 +12,14 @@ use crate::chain::Chain;
 use crate::{Error, History, Page, Paging, Period};
 
 pub(crate) const CANDLES: Chain = Chain { table: "candles", key_column: "place" };
+/// Each mark counts as a trade with no size.
+pub(crate) const MARK_CANDLES: Chain = Chain { table: "mark_candles", key_column: "place" };
 
 const MINUTE: Span = Span::seconds(60);
 const HOUR: Span = Span::hours(1);
 const DAY: Span = Span::hours(24);
 
-/// One interval's trades in one market.
+/// One interval's trades in one market, or its marks, which have no volume.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct Candle {
@@ -48,9 +51,11 @@ pub(crate) struct Place {
     pub market: MarketId,
 }
 
-/// The trades of one batch.
-#[derive(Default)]
-pub(crate) struct Candles(HashMap<Place, Candle>);
+/// What one batch adds to a table of candles.
+pub(crate) struct Candles {
+    table: Chain,
+    added: HashMap<Place, Candle>,
+}
 
 impl Interval {
     pub fn new(length: Span) -> Result<Self, Refusal> {
@@ -68,6 +73,11 @@ impl Interval {
 }
 
 impl Candle {
+    fn at(start: Stamp, price: Price) -> Self {
+        let (volume, notional, trades) = (Size::ZERO, Usd::ZERO, 0);
+        Self { start, open: price, high: price, low: price, close: price, volume, notional, trades }
+    }
+
     fn followed_by(self, later: Self) -> Self {
         Self {
             high: self.high.max(later.high),
@@ -97,10 +107,6 @@ impl Place {
         let (length, start) = (u64::from_be_bytes(length), Stamp(u64::from_be_bytes(start)));
         Ok(Self { length, start, market: MarketId(u16::from_be_bytes(market)) })
     }
-
-    fn read(self, database: &Connection) -> Result<Option<Candle>, Error> {
-        CANDLES.get(database, &self.key())
-    }
 }
 
 pub(crate) fn minute_of(stamp: Stamp) -> Stamp {
@@ -112,14 +118,18 @@ fn start_of(Span(length): Span, stamp: Stamp) -> Stamp {
 }
 
 impl Candles {
+    pub fn new(table: Chain) -> Self {
+        Self { table, added: HashMap::default() }
+    }
+
     /// Deletes the candles from `minute` on, and its hour's. Returns what that hour had before it.
-    pub fn cut_back(batch: &Connection, minute: Stamp) -> Result<Self, Error> {
-        let (hour, mut candles) = (start_of(HOUR, minute), Self::default());
+    pub fn cut_back(table: Chain, batch: &Connection, minute: Stamp) -> Result<Self, Error> {
+        let (hour, mut candles) = (start_of(HOUR, minute), Self::new(table));
         for (length, start) in [(MINUTE, minute), (HOUR, hour)] {
             let [start, end] = [start, Stamp(u64::MAX)].map(|it| Place::first(length, it).key());
-            CANDLES.remove(batch, &start, &end)?;
+            table.remove(batch, &start, &end)?;
         }
-        for row in CANDLES.from(batch, &Place::first(MINUTE, hour).key())? {
+        for row in table.from(batch, &Place::first(MINUTE, hour).key())? {
             let (key, candle) = row?;
             match Place::of(&key)? {
                 place if place.length == MINUTE.0 => candles.extend(HOUR, place.market, candle),
@@ -135,32 +145,33 @@ impl Candles {
         else {
             return;
         };
-        let price = fill.price;
         let trade = Candle {
-            start: stamp,
-            open: price,
-            high: price,
-            low: price,
-            close: price,
             volume: Size(fill.size.0.abs()),
             notional: Usd(fill.notional.0.abs()),
             trades: 1,
+            ..Candle::at(stamp, fill.price)
         };
         self.extend(MINUTE, fill.market, trade);
         self.extend(HOUR, fill.market, trade);
     }
 
+    pub fn add_mark(&mut self, stamp: Stamp, market: MarketId, mark: Price) {
+        self.extend(MINUTE, market, Candle::at(stamp, mark));
+        self.extend(HOUR, market, Candle::at(stamp, mark));
+    }
+
     /// Adds `part` to the end of the candle of that `length` that it lies in.
     fn extend(&mut self, length: Span, market: MarketId, part: Candle) {
         let start = start_of(length, part.start);
-        let candle = self.0.entry(Place { length: length.0, start, market });
+        let candle = self.added.entry(Place { length: length.0, start, market });
         candle.and_modify(|it| *it = it.followed_by(part)).or_insert(Candle { start, ..part });
     }
 
     pub fn store(self, batch: &Connection) -> Result<(), Error> {
-        for (place, added) in self.0 {
-            let candle = place.read(batch)?.map_or(added, |stored| stored.followed_by(added));
-            CANDLES.put(batch, &place.key(), &candle)?;
+        for (place, added) in self.added {
+            let stored: Option<Candle> = self.table.get(batch, &place.key())?;
+            let candle = stored.map_or(added, |stored| stored.followed_by(added));
+            self.table.put(batch, &place.key(), &candle)?;
         }
         Ok(())
     }
@@ -172,6 +183,28 @@ impl History {
     pub fn candles(
         &self,
         market: MarketId,
+        interval: Interval,
+        period: Period,
+        paging: Paging,
+    ) -> Result<Page<Candle>, Error> {
+        self.candles_in(CANDLES, market, interval, period, paging)
+    }
+
+    /// The same for marks. It leaves out the intervals in which no market's mark moved.
+    pub fn mark_candles(
+        &self,
+        market: MarketId,
+        interval: Interval,
+        period: Period,
+        paging: Paging,
+    ) -> Result<Page<Candle>, Error> {
+        self.candles_in(MARK_CANDLES, market, interval, period, paging)
+    }
+
+    fn candles_in(
+        &self,
+        table: Chain,
+        market: MarketId,
         Interval { length: Span(length), part: Span(part) }: Interval,
         period: Period,
         paging: Paging,
@@ -181,7 +214,7 @@ impl History {
         let end = ends.into_iter().flatten().fold(coverage.stamp.0 + 1, u64::min).div_ceil(length);
         self.read(|database| {
             let snapshot = database.unchecked_transaction()?;
-            let oldest = CANDLES.before(&snapshot, &Place::first(Span(part), Stamp(0)).key())?.next;
+            let oldest = table.before(&snapshot, &Place::first(Span(part), Stamp(0)).key())?.next;
             let oldest = oldest.map(|key| Place::of(&key)).transpose()?;
             let from = period.from.unwrap_or_default().0.div_ceil(length);
             let first = oldest.map_or(end, |oldest| oldest.start.0 / length).max(from);
@@ -189,7 +222,7 @@ impl History {
             let mut items = vec![];
             for start in (last..end).rev().map(|number| number * length) {
                 let parts = (start..start + length).step_by(part as usize).map(|start| {
-                    Place { length: part, start: Stamp(start), market }.read(&snapshot)
+                    table.get(&snapshot, &Place { length: part, start: Stamp(start), market }.key())
                 });
                 let parts = parts.collect::<Result<Vec<_>, _>>()?.into_iter().flatten();
                 let whole = parts.reduce(Candle::followed_by);

@@ -3,6 +3,9 @@
 //! Every event names the cash that it left, so each line is checked against the venue's own figure.
 //! A difference across a gap in the history gets a `not_recorded` line, at the end of the gap. Any
 //! other is an error. So a range reads on to the first figure after its end.
+//!
+//! A range values the open positions at both ends. The opening values are then reversed, as accruals
+//! are, so that `total` is the cash on every line in between.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -16,7 +19,8 @@ use crate::line::{Describer, Line, Movement};
 use crate::progress::{At, Gap, Progress};
 use crate::row::{Label, Row};
 use crate::statement::{Book, Sheet, time};
-use crate::{Entry, Error, Filter, History, Kind, Names, Period, Statement};
+use crate::valuation::{Valuation, ValuedPosition};
+use crate::{Error, Filter, History, Kind, Names, Period, Statement, marks};
 
 /// The account as the venue saw it at the block that ends the statement.
 #[derive(Clone, Debug)]
@@ -39,6 +43,9 @@ struct Cash {
     /// The closing block, and the account there if the venue gave it.
     end: At,
     closing: Option<(Margin, Vec<Position>)>,
+    /// The positions where the period starts and where it ends, unless the history cannot tell.
+    at_from: Option<Valuation>,
+    at_to: Option<Valuation>,
     sheet: Sheet<Line>,
     /// Undone lines of the period that wait for its opening line.
     held: Vec<(At, Line)>,
@@ -52,7 +59,7 @@ struct Cash {
 impl History {
     /// Everything that moved the account's cash up to `closing`, and then its open positions.
     /// Without a `closing`, it ends with the cash at the last block stored. A `period` that has
-    /// ended by then ends it with the cash at that time.
+    /// ended by then ends it with the cash and the positions at that time.
     pub fn statement(
         &self,
         account: Key,
@@ -65,6 +72,10 @@ impl History {
             Some(it) => (it.names, Some((it.margin, it.positions))),
             None => (self.names()?, None),
         };
+        let positions = closing.as_ref().map(|(_, positions)| positions.as_slice());
+        let value_at = |time| Valuation::begin(self, account, &venue, time, (end, positions));
+        let at_from = period.from.map_or(Ok(None), value_at)?;
+        let at_to = period.to.filter(|to| *to <= end.1).map_or(Ok(None), value_at)?;
         let mut book = Cash {
             history: self.clone(),
             account,
@@ -74,6 +85,8 @@ impl History {
             describer: Describer::new(names),
             end,
             closing,
+            at_from,
+            at_to,
             sheet: Sheet::default(),
             held: vec![],
             total: Usd::ZERO,
@@ -86,6 +99,15 @@ impl History {
 }
 
 impl Book for Cash {
+    fn prepare(&mut self) -> Result<bool, Error> {
+        for valuation in [&mut self.at_from, &mut self.at_to].into_iter().flatten() {
+            if valuation.step()? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     fn add(&mut self, row: &Row) -> Result<(), Error> {
         let Label { ledger, block, stamp, .. } = row.label;
         let undone = self.venue.is_undone(row);
@@ -133,18 +155,18 @@ impl Book for Cash {
         self.reconcile(end, margin.cash, |it| it.at_end)?;
         self.open(end.1);
         self.write(end, Line::of_kind("cash"), None);
-        for position in positions {
-            for (kind, change) in
-                [("unrealised", position.unrealised), ("unpaid_funding", position.funding)]
-            {
-                let line = self.describer.in_market(kind, position.market);
-                self.write(end, Line { size: Some(position.size), ..line }, Some(change));
-            }
-        }
+        let marks = self.history.read(|database| marks::before(database, (end.0 + 1, end.1)))?;
+        let valued = positions.iter().map(|it| ValuedPosition {
+            market: it.market,
+            size: it.size,
+            mark: marks.get(&it.market).copied(),
+            unrealised: Some(it.unrealised),
+            funding: Some(it.funding),
+        });
+        self.write_balance(end, "", Some(valued.collect()));
         if self.total != margin.balance && !self.is_complete {
             return Err(self.unbalanced(end, margin.balance));
         }
-        self.write(end, Line::of_kind("balance"), None);
         Ok(())
     }
 }
@@ -153,9 +175,9 @@ impl Cash {
     /// Takes the cash from the last entry that moved it before the period, and returns its id.
     fn skip_to_period(&mut self, history: &History) -> Result<u64, Error> {
         let Some(from) = self.period.from else { return Ok(0) };
-        let earlier = Filter { period: Period { from: None, to: Some(from) }, ..Filter::default() };
-        let is_start = |it: &Entry| it.block <= self.end.0 && cash_after(&it.event).is_some();
-        let Some(start) = history.newest(self.account, earlier, is_start)? else { return Ok(0) };
+        let Some(start) = history.last_movement(self.account, None, from, self.end.0)? else {
+            return Ok(0);
+        };
         self.total = cash_after(&start.event).unwrap_or_default();
         self.checked = (start.block, start.stamp);
 
@@ -244,7 +266,11 @@ impl Cash {
         }
         if let Some(to) = self.period.to.filter(|to| *to <= stamp && !self.is_complete) {
             self.receive_fees_before(to)?;
-            self.write((self.checked.0, to), Line::of_kind("cash"), None);
+            let (at, positions) = ((self.checked.0, to), self.at_to.take().map(Valuation::finish));
+            self.write(at, Line::of_kind("cash"), None);
+            if positions.as_ref().is_none_or(|it| !it.is_empty()) {
+                self.write_balance(at, "", positions);
+            }
             self.is_complete = true;
         }
         Ok(())
@@ -253,12 +279,37 @@ impl Cash {
     /// Writes what came before the period as one line, unless that has been done.
     fn open(&mut self, stamp: Stamp) {
         if self.period.from.take().is_some() {
-            let brought_forward = std::mem::take(&mut self.total);
-            self.write((self.checked.0, stamp), Line::of_kind("opening"), Some(brought_forward));
+            let (at, cash) = ((self.checked.0, stamp), std::mem::take(&mut self.total));
+            self.write(at, Line::of_kind("opening"), Some(cash));
+            let positions = self.at_from.take().map(Valuation::finish);
+            let has_positions = positions.as_ref().map(|it| !it.is_empty());
+            if has_positions != Some(false) {
+                self.write_balance(at, "opening_", positions);
+            }
+            if has_positions == Some(true) {
+                self.write(at, Line::of_kind("opening_reversal"), Some(cash - self.total));
+            }
             std::mem::take(&mut self.held)
                 .into_iter()
                 .for_each(|(at, line)| self.write(at, line, None));
         }
+    }
+
+    /// Adds each position's value to the cash, and writes the balance or says that it is unknown.
+    /// Each line's kind starts with `prefix`.
+    fn write_balance(&mut self, at: At, prefix: &str, positions: Option<Vec<ValuedPosition>>) {
+        let mut is_known = positions.is_some();
+        for it in positions.into_iter().flatten() {
+            for (kind, price, change) in
+                [("unrealised", it.mark, it.unrealised), ("unpaid_funding", None, it.funding)]
+            {
+                let line = self.describer.in_market(&format!("{prefix}{kind}"), it.market);
+                self.write(at, Line { size: Some(it.size), price, ..line }, change);
+                is_known &= change.is_some();
+            }
+        }
+        let kind = if is_known { "balance" } else { "balance_unknown" };
+        self.write(at, Line::of_kind(&format!("{prefix}{kind}")), None);
     }
 
     /// The part of the fees since the fund's last event that `total` lacks. Others receive none.

@@ -9,7 +9,16 @@ use rusqlite::{Connection, params};
 use wire::{decode, encode};
 
 use crate::Error;
+use crate::progress::At;
 use crate::seal::{seal, unseal};
+
+/// Sorts after every [`block_key`].
+pub(crate) const AFTER_ALL_BLOCKS: [u8; 17] = [u8::MAX; 17];
+
+/// The key of a block's row, in a table that is searched by time.
+pub(crate) fn block_key((block, stamp): At) -> Vec<u8> {
+    [stamp.0.to_be_bytes(), block.to_be_bytes()].concat()
+}
 
 /// A table of two columns, a key and a sealed value.
 #[derive(Clone, Copy)]
@@ -104,6 +113,18 @@ impl Chain {
         let delete = format!("DELETE FROM {table} WHERE {column} >= ? AND {column} < ?");
         batch.execute(&delete, [start, end])?;
         self.write(batch, &Link { next, ..before })
+    }
+
+    /// In a table of [`block_key`]s, deletes the rows of the blocks after `kept`.
+    pub fn remove_blocks_after(self, batch: &Connection, kept: u64) -> Result<(), Error> {
+        let mut first_lost = AFTER_ALL_BLOCKS.to_vec();
+        loop {
+            let Link { key, .. } = self.before(batch, &first_lost)?;
+            if key.last_chunk().is_none_or(|block| u64::from_be_bytes(*block) <= kept) {
+                return self.remove(batch, &first_lost, &AFTER_ALL_BLOCKS);
+            }
+            first_lost = key;
+        }
     }
 
     fn write(self, batch: &Connection, Link { key, next, value }: &Link) -> Result<(), Error> {

@@ -123,7 +123,9 @@ pub(crate) fn filing(event: &Event) -> Option<(Key, Kind)> {
         Event::Fill { .. } => Kind::Fill,
         Event::Cash { reason, .. } => kind_of(reason),
         Event::Breach { .. } | Event::Bankruptcy { .. } => Kind::Breach,
-        Event::Seizure { .. } | Event::SeizureSettled { .. } => Kind::Seizure,
+        Event::Seizure { .. } | Event::SeizureSettled { .. } | Event::HeldSettled { .. } => {
+            Kind::Seizure
+        }
         Event::Payout { .. } | Event::PayoutResent { .. } | Event::Paid { .. } => Kind::Payout,
         Event::Lien { .. }
         | Event::ReleaseRefused { .. }

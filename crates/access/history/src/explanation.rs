@@ -78,7 +78,9 @@ impl History {
         let (executed, names) = (result.map(|(_, executed)| *executed), self.names()?);
         let steps = figures.as_ref().map(|it| working(it, seizure.as_ref(), &names));
         let mut summary = summary(seizure, executed, figures.as_deref(), &names);
-        if seizure.is_some() && self.was_bankrupt_in(account, block)? {
+        if let Some(held) = seizure.filter(|it| it.reason == SeizureReason::Held) {
+            summary.extend(self.end_of_hold(account, &held, &names)?);
+        } else if seizure.is_some() && self.was_bankrupt_in(account, block)? {
             summary.push(format!(
                 "The account was bankrupt, so in block {block} its positions were closed at their \
                  bankruptcy prices. The explanation of its breach has the figures from before that."
@@ -93,6 +95,29 @@ impl History {
             summary,
             steps: steps.unwrap_or_default(),
         }))
+    }
+
+    /// What became of a held seizure's units, if their price is known by now.
+    fn end_of_hold(
+        &self,
+        account: Key,
+        held: &Seizure,
+        names: &Names,
+    ) -> Result<Option<String>, Error> {
+        let found =
+            self.newest(account, Filter::of_kind(Kind::Seizure), |entry| match entry.event {
+                Event::HeldSettled { seizure: id, .. }
+                | Event::Seizure { seizure: Seizure { id, .. }, .. } => id == held.id,
+                _ => false,
+            })?;
+        let Some(Entry { block, event: Event::HeldSettled { kept, returned, .. }, .. }) = found
+        else {
+            return Ok(None);
+        };
+        let name = names.asset(held.asset);
+        Ok(Some(format!(
+            "In block {block}, the venue kept {kept} {name} and sent {returned} back."
+        )))
     }
 
     fn was_bankrupt_in(&self, account: Key, block: u64) -> Result<bool, Error> {
@@ -111,6 +136,17 @@ fn summary(
 ) -> Vec<String> {
     let mut sentences = match seizure {
         None => vec!["The account was found in breach.".to_owned()],
+        Some(Seizure { id, lien, asset, amount, reason: reason @ SeizureReason::Held, .. }) => {
+            let name = names.asset(asset);
+            let taken = format!(
+                "Seizure {id} took {amount} {name} of lien {lien}, to hold for the account."
+            );
+            let mut sentences = vec![taken, why(reason).to_owned()];
+            if executed == Some(false) {
+                sentences.push("The lien had expired, so nothing left it.".to_owned());
+            }
+            return sentences;
+        }
         Some(it @ Seizure { id, lien, asset, amount, value, .. })
             if figures.is_some_and(|figures| passes_debt(&it, figures)) =>
         {
@@ -160,6 +196,11 @@ fn why(reason: SeizureReason) -> &'static str {
         }
         SeizureReason::PoolShort => {
             "The pool was short of a payout, and called in the account's debt without a fee."
+        }
+        SeizureReason::Held => {
+            "A fall in its price had been reported, and not yet confirmed. At that price, the \
+             seizure before this one needed these units too. Those that the true price does not \
+             require are sent back."
         }
         SeizureReason::Chosen => "The account chose to pay from this lien.",
     }

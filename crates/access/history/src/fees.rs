@@ -8,13 +8,11 @@ use rusqlite::Connection;
 use wire::{Event, Key, Stamp, Usd};
 
 use crate::Error;
-use crate::chain::{Chain, Link};
+use crate::chain::{AFTER_ALL_BLOCKS, Chain, Link, block_key};
 use crate::progress::At;
 
 /// A row for each of the venue's blocks that has a fee or moves the fund's cash.
 pub(crate) const FEES: Chain = Chain { table: "fees", key_column: "block" };
-/// Sorts after every key.
-const END: [u8; 17] = [u8::MAX; 17];
 
 /// The fees since the fund's last event.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -29,19 +27,15 @@ pub(crate) struct Accrued {
 #[derive(Default)]
 pub(crate) struct Fees(Option<Accrued>);
 
-fn key((block, stamp): At) -> Vec<u8> {
-    [stamp.0.to_be_bytes(), block.to_be_bytes()].concat()
-}
-
 impl Accrued {
     /// As of the last block that is stamped before `time`.
     pub fn before(database: &Connection, time: Stamp) -> Result<Self, Error> {
-        Self::of(&FEES.before(database, &key((0, time)))?)
+        Self::of(&FEES.before(database, &block_key((0, time)))?)
     }
 
     /// As of a block.
     pub fn in_block(database: &Connection, at: At) -> Result<Self, Error> {
-        Self::of(&FEES.up_to(database, &key(at))?)
+        Self::of(&FEES.up_to(database, &block_key(at))?)
     }
 
     fn of(link: &Link) -> Result<Self, Error> {
@@ -64,7 +58,7 @@ impl Fees {
             Some(accrued) if accrued.at == at => accrued,
             _ => {
                 self.store(batch)?;
-                let Accrued { at_end, .. } = Accrued::of(&FEES.before(batch, &END)?)?;
+                let Accrued { at_end, .. } = Accrued::of(&FEES.before(batch, &AFTER_ALL_BLOCKS)?)?;
                 self.0.insert(Accrued { at, at_first_event: None, at_end })
             }
         };
@@ -77,18 +71,11 @@ impl Fees {
 
     /// Stores the last block that was added.
     pub fn store(&self, batch: &Connection) -> Result<(), Error> {
-        self.0.iter().try_for_each(|it| FEES.put(batch, &key(it.at), it))
+        self.0.iter().try_for_each(|it| FEES.put(batch, &block_key(it.at), it))
     }
 
     /// Forgets the blocks after `kept`.
     pub fn cut_back(batch: &Connection, kept: u64) -> Result<(), Error> {
-        let mut first_lost = END.to_vec();
-        loop {
-            let link = FEES.before(batch, &first_lost)?;
-            if Accrued::of(&link)?.at.0 <= kept {
-                return FEES.remove(batch, &first_lost, &END);
-            }
-            first_lost = link.key;
-        }
+        FEES.remove_blocks_after(batch, kept)
     }
 }

@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use rusqlite::{Connection, params};
 use wire::*;
 
-use crate::candles::Candles;
+use crate::candles::{CANDLES, Candles};
 use crate::entry::{Subject, filing, is_liquidation, lien_of, market_of};
 use crate::fees::Fees;
 use crate::heads::{Head, Heads};
@@ -31,8 +31,8 @@ pub(crate) struct Filer<'a> {
 impl<'a> Filer<'a> {
     /// Its entries get ids above `floor`, and above those before them.
     pub fn new(batch: &'a Connection, heads: &'a Heads, floor: u64) -> Self {
-        let (last, (moved, candles, fees)) = (heads.last.max(floor), Default::default());
-        Self { batch, heads, moved, first: last + 1, last, candles, fees }
+        let (last, (moved, fees)) = (heads.last.max(floor), Default::default());
+        Self { batch, heads, moved, first: last + 1, last, candles: Candles::new(CANDLES), fees }
     }
 
     /// The heads that moved, and the ids of the entries.

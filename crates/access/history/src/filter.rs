@@ -66,6 +66,10 @@ impl Period {
         .map(|()| self)
     }
 
+    pub(crate) fn before(time: Stamp) -> Self {
+        Self { from: None, to: Some(time) }
+    }
+
     pub fn contains(self, stamp: Stamp) -> bool {
         !self.starts_after(stamp) && !self.has_ended_by(stamp)
     }
@@ -74,7 +78,7 @@ impl Period {
         self.from.is_some_and(|from| stamp < from)
     }
 
-    pub(crate) fn has_ended_by(self, stamp: Stamp) -> bool {
+    pub fn has_ended_by(self, stamp: Stamp) -> bool {
         self.to.is_some_and(|to| to <= stamp)
     }
 }
@@ -113,6 +117,11 @@ impl Run {
         self.markets |= label.market.map_or(0, bit);
         self.has_collateral |= label.ledger != LedgerId::VENUE;
         self.length += 1;
+    }
+
+    /// Whether any of its entries is a fill or a payment of funding.
+    pub fn has_markets(&self) -> bool {
+        self.markets != 0
     }
 
     /// The run that follows this one, which ended with entry `milestone`.

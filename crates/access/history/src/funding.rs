@@ -7,7 +7,7 @@ use wire::*;
 use crate::entry::Subject;
 use crate::list::List;
 use crate::row::{Label, Row};
-use crate::{Blocks, Error, Filter, History, Page, Paging, Period};
+use crate::{Blocks, Entry, Error, Filter, History, PAGE_MAX, Page, Paging, Period};
 
 /// One charge of funding in a market.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -40,6 +40,36 @@ impl History {
             gaps.insert(0, Blocks { after: 0, through: missed.block });
         }
         Ok(page)
+    }
+
+    /// What one long contract was charged after the entry `paid` and before `time`, up to block `end`.
+    /// `None` if the first release may have charged any of it, since that recorded too little.
+    pub(crate) fn funding_since(
+        &self,
+        market: MarketId,
+        paid: &Entry,
+        time: Stamp,
+        end: u64,
+    ) -> Result<Option<FinePrice>, Error> {
+        if self.rates_missed()?.is_some_and(|missed| paid.block <= missed.block) {
+            return Ok(None);
+        }
+        let filter = Filter { period: Period::before(time), ..Filter::default() };
+        let list = List { subject: Subject::Funding(market), filter };
+        let venue = self.progress(LedgerId::VENUE);
+        let (mut sum, mut next) = (0, self.read(|database| self.head(database, list))?);
+        while next > paid.id {
+            let rows = self.read(|database| {
+                let scanned = list.scan(database, next, paid.id, PAGE_MAX)?;
+                next = scanned.stopped_at.map_or(Ok(0), |row| list.after(database, &row))?;
+                Ok(scanned.rows)
+            })?;
+            for row in rows.into_iter().filter(|it| it.label.block <= end && !venue.is_undone(it)) {
+                let Some(charge) = funding_rate(row, false)?.per_contract else { return Ok(None) };
+                sum += charge.0;
+            }
+        }
+        Ok(Some(FinePrice(sum)))
     }
 
     fn rates_missed(&self) -> Result<Option<Label>, Error> {

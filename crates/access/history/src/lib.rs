@@ -1,5 +1,5 @@
 //! History that outlives log compaction: each trader's orders, fills, funding, seizures and payouts,
-//! each market's candles and funding, and the proofs of what happened to each lien.
+//! each market's candles, marks and funding, and the proofs of what happened to each lien.
 //!
 //! It is built only from committed [`wire::Record`]s, in a process that does not vote. A block's
 //! entries and the place to resume commit together, so a restart neither skips nor repeats one.
@@ -26,6 +26,7 @@ mod keys;
 mod line;
 mod liquidations;
 mod list;
+mod marks;
 mod names;
 mod orders;
 mod progress;
@@ -37,6 +38,7 @@ mod seal;
 mod statement;
 mod undo;
 mod upgrade;
+mod valuation;
 mod working;
 mod writer;
 

@@ -103,7 +103,7 @@ impl Gap {
 /// The entries of `blocks` with ids up to `last_entry`.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Undone {
-    blocks: Blocks,
+    pub blocks: Blocks,
     last_entry: u64,
 }
 
@@ -239,6 +239,16 @@ impl Progress {
             start: first.start,
             next: last.next,
         })
+    }
+
+    /// Whether no gap lies between block `after` and `time`.
+    pub fn is_whole_until(&self, after: u64, time: Stamp) -> bool {
+        self.gaps.iter().all(|gap| gap.blocks.through <= after || gap.start >= time)
+    }
+
+    /// Whether every gap ended before `time`.
+    pub fn is_whole_since(&self, time: Stamp) -> bool {
+        self.gaps.iter().all(|gap| gap.next.1 < time)
     }
 
     /// The coverage of a list. It leaves out the gaps and summaries that lie outside `period`.

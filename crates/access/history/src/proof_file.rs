@@ -106,7 +106,7 @@ impl ProofFile {
                         >= QUORUM;
             let is_own = (command.deployment, command.ledger) == (deployment.id, source);
             let cause = "the ledger's operators did not sign a command of the repair";
-            Refusal::unless(is_quorum && is_own && signed.authenticator.is_none(), cause)?;
+            Refusal::unless(is_quorum && is_own, cause)?;
             match (command.action.operation(), commands.len()) {
                 (Some(Operation::SetOperators { operators: next }), 1..) => operators = *next,
                 (Some(Operation::RepairLink { repair }), 0)

@@ -56,6 +56,20 @@ impl Replay {
         self.ends.retain(|end| *end > id);
         Self { read_through: id, ..self }
     }
+
+    /// Leaves out the entries after `id`, which is one of the list's or 0.
+    pub fn through(mut self, id: u64) -> Self {
+        self.ends.retain(|end| *end < id);
+        if id != 0 {
+            self.ends.insert(0, id);
+        }
+        self
+    }
+
+    /// The most entries that it has left to read.
+    pub fn entries_max(&self) -> u64 {
+        self.ends.len() as u64 * u64::from(MILESTONE_EVERY)
+    }
 }
 
 impl History {

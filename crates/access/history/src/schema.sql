@@ -1,6 +1,6 @@
 -- Format 3. Subjects and bodies are in the canonical binary encoding. A sealed value is followed by
 -- a CRC-32 of its row's key and itself. Where the key is a blob, it also names the next key.
--- An upgrade runs this too, and keeps the tables that exist.
+-- An upgrade runs this too, and keeps the tables that exist. marks.rs adds one more.
 CREATE TABLE about (
     deployment BLOB NOT NULL,
     sealed_saved BLOB NOT NULL,

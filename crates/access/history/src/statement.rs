@@ -21,6 +21,11 @@ pub struct Statement {
 
 /// Keeps a statement's running totals, and writes its lines.
 pub(crate) trait Book: Send {
+    /// Does one short step of the work that comes before any line. Returns `false` if none was left.
+    fn prepare(&mut self) -> Result<bool, Error> {
+        Ok(false)
+    }
+
     fn add(&mut self, row: &Row) -> Result<(), Error>;
 
     /// Whether it may need any entry of `run`.
@@ -58,6 +63,10 @@ impl Statement {
     }
 
     fn advance(&mut self, mut replay: Replay) -> Result<(), Error> {
+        if self.book.prepare()? {
+            self.replay = Some(replay);
+            return Ok(());
+        }
         let Some(rows) = self.history.next_run(&mut replay, |run| self.book.wants(run))? else {
             return self.book.close();
         };

@@ -1,4 +1,4 @@
-//! Takes the venue's lost blocks out of what was added up from them: orders, candles and fees.
+//! Takes the venue's lost blocks out of what was added up from them: orders, candles, marks and fees.
 //!
 //! Entries need none of this, since each is known to be undone by its id and block.
 
@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use rusqlite::Connection;
 use wire::*;
 
-use crate::candles::{Candles, minute_of};
+use crate::candles::{CANDLES, Candles, minute_of};
 use crate::entry::Subject;
 use crate::fees::Fees;
 use crate::orders::log::Changes;
@@ -15,13 +15,14 @@ use crate::orders::recent::Kept;
 use crate::progress::Progress;
 use crate::reader::Index;
 use crate::row::Row;
-use crate::{Error, OrderReport};
+use crate::{Error, OrderReport, marks};
 
-/// Mends the candles and the fees, and returns the orders to keep in memory. `after` is the venue's
+/// Mends the candles, marks and fees, and returns the orders to keep in memory. `after` is the venue's
 /// position after the restore. It reads every entry since the minute of the backup.
 pub(crate) fn undo(batch: &Connection, index: &Index, after: &Progress) -> Result<Changes, Error> {
     let (recent, before) = (&index.orders, &index.ledgers[LedgerId::VENUE.index()]);
     Fees::cut_back(batch, after.through)?;
+    marks::cut_back(batch, after)?;
     let mut orders = BTreeMap::new();
     let keep = |orders: &mut BTreeMap<_, _>, account: Key, order: OrderReport| {
         orders.extend(order.restored(after).map(|order| (order.id, (account, order))));
@@ -56,7 +57,7 @@ pub(crate) fn undo(batch: &Connection, index: &Index, after: &Progress) -> Resul
         }
     }
     if let Some((id, minute)) = first_lost {
-        let mut candles = Candles::cut_back(batch, minute)?;
+        let mut candles = Candles::cut_back(CANDLES, batch, minute)?;
         for row in index.extent.rows_after(batch, before_minute) {
             let row = row?;
             if row.id >= id {

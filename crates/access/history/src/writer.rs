@@ -26,7 +26,7 @@ use crate::reader::Index;
 use crate::row::Label;
 use crate::seal::seal;
 use crate::undo::undo;
-use crate::{Error, History, Kind, upgrade};
+use crate::{Error, History, Kind, marks, upgrade};
 
 const FORMAT: u32 = 3;
 
@@ -86,6 +86,7 @@ impl Writer {
             other => return Err(Error::OtherFormat(other)),
         }
         add_ledgers(&mut database, deployment)?;
+        add_marks(&mut database)?;
         let (index, log) = recover(&*database.unchecked_transaction()?)?;
         let traded_ids = TradedIds::recover(&database, &index)?;
         let checkpointer = Checkpointer::new(path.clone(), WAITING_PAGES);
@@ -163,13 +164,15 @@ impl Writer {
         advanced.iter().try_for_each(|(ledger, progress)| progress.save(&batch, *ledger))?;
         let mut filer = Filer::new(&batch, &index.heads, self.id_floor);
         file_more(&mut filer)?;
-        let mut tracker = Tracker::new(&index.orders);
+        let (mut tracker, mut of_venue) = (Tracker::new(&index.orders), vec![]);
         for (ledger, record, missed) in fresh {
             filer.record(ledger, record)?;
             if ledger == LedgerId::VENUE {
                 tracker.record(record, missed);
+                of_venue.push(record);
             }
         }
+        marks::store(&batch, &of_venue)?;
         let (changes, strays) = tracker.finish();
         let (names, retired) = file_orders(&mut filer, &mut self.traded_ids, &changes, &strays)?;
         let (mut extent, mut appended) = (index.extent.clone(), None);
@@ -283,6 +286,14 @@ fn add_ledgers(database: &mut Connection, deployment: &Deployment) -> Result<(),
         extent.ledgers += 1;
         extent.save(&batch)?;
     }
+    Ok(batch.commit()?)
+}
+
+/// Brings the marks into step with whatever an earlier release did to the file.
+fn add_marks(database: &mut Connection) -> Result<(), Error> {
+    let batch = database.transaction()?;
+    marks::create(&batch)?;
+    marks::cut_back(&batch, &Progress::read(&batch, LedgerId::VENUE)?)?;
     Ok(batch.commit()?)
 }
 

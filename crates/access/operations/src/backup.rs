@@ -78,6 +78,8 @@ pub async fn take<R: Rules>(
 #[derive(Serialize)]
 pub struct Restored {
     pub last: BlockInfo,
+    /// Whether the backup names its last block, which shows that it is whole. Old backups do not.
+    pub is_known_whole: bool,
     /// Any of these that was replaced after the backup has its power back.
     pub authorities: Vec<Authority>,
 }
@@ -121,7 +123,11 @@ pub async fn restore<R: Rules>(
         drop(host.disk.remove_witness_folder(staged));
         skipped?;
         move_files(staged, data).map_err(cluster::Error::io("write", data))?;
-        Ok(Restored { last: *copy.state.last(), authorities: authorities(&copy.state) })
+        Ok(Restored {
+            last: *copy.state.last(),
+            is_known_whole: backup.join(LAST_BLOCK).exists(),
+            authorities: authorities(&copy.state),
+        })
     };
     restored.await.inspect_err(|_| drop(is_new.then(|| fs::remove_dir(data))))
 }
@@ -167,18 +173,24 @@ fn require_empty(data: &Path) -> Result<()> {
 
 /// A restored replica that joined a running ledger would make all of it count as restored.
 async fn require_stopped(ledger: &client::Ledger) -> Result<()> {
-    // The leader may be a replacement that this machine's file does not list.
-    let is_led = |it: &ReplicaStatus| {
-        it.role == Role::Leader || it.role == Role::Follower && it.leader.is_some()
-    };
     let began = Instant::now();
-    while ledger.statuses(STATUS_WAIT).await.iter().flatten().any(is_led) {
+    while is_running(&Vec::from_iter(ledger.statuses(STATUS_WAIT).await.into_iter().flatten())) {
         if began.elapsed() >= LEADER_FORGOTTEN {
             return Err(Error::StillRunning(ledger.name().to_owned()));
         }
         sleep(LEADER_FORGOTTEN / 10).await;
     }
     Ok(())
+}
+
+/// Whether the replicas that answered have a leader, or are enough to elect one.
+fn is_running(answers: &[ReplicaStatus]) -> bool {
+    // The leader may be a replacement that this machine's file does not list.
+    let is_led = |it: &ReplicaStatus| {
+        it.role == Role::Leader || it.role == Role::Follower && it.leader.is_some()
+    };
+    let is_sound = |it: &&ReplicaStatus| matches!(it.role, Role::Follower | Role::Candidate);
+    answers.iter().any(is_led) || answers.iter().filter(is_sound).count() >= wire::QUORUM
 }
 
 /// A state's last block, and the restores that it has been through.
@@ -345,6 +357,28 @@ mod tests {
         let skipped = consensus::TERMS_SKIPPED;
         let stray = |term| stray_restore((&at(skipped), &[restore]), (&at(term), &[]));
         assert_eq!([1, skipped + 1, 2 * skipped].map(stray), [Some(restore), Some(restore), None]);
+    }
+
+    #[test]
+    fn a_ledger_is_running_while_three_sound_replicas_hold_an_election() {
+        use Role::*;
+        let leaderless = |&role| ReplicaStatus {
+            ledger: LedgerId::VENUE,
+            replica: wire::ReplicaId(0),
+            role,
+            term: 1,
+            leader: None,
+            executed: BlockInfo::default(),
+            waiting_for: vec![],
+            lacks_link_key: false,
+            lost_data: false,
+            damaged_files: vec![],
+        };
+        let runs =
+            |roles: &'static [Role]| is_running(&Vec::from_iter(roles.iter().map(leaderless)));
+        assert!(runs(&[Candidate, Follower, Candidate]));
+        assert!(!runs(&[Candidate, Follower]));
+        assert!(!runs(&[Candidate, Follower, InDoubt, CatchingUp, Diverged]));
     }
 
     #[test]

@@ -35,7 +35,7 @@ pub enum Error {
     #[error("{}: {cause}", path.display())]
     BadBackup { path: PathBuf, cause: String },
     #[error(
-        "nothing was restored, because {0} is running. A replica that lost its disk needs only an empty folder. To rehearse, use the file that `tidewater operator plan-rehearsal` writes"
+        "nothing was restored, because {0} is running: it has a leader, or three sound replicas that can elect one. A replica that lost its disk needs only an empty folder. To rehearse, use the file that `tidewater operator plan-rehearsal` writes"
     )]
     StillRunning(String),
 }

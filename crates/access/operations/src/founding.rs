@@ -139,6 +139,7 @@ pub fn join(id: DeploymentId, charters: Vec<Charter>) -> Result<Deployment> {
         assets: vec![],
         later: Default::default(),
         added_links: vec![],
+        later_operators: Default::default(),
     };
     for home in homes {
         let ledger = LedgerId(deployment.ledgers.len() as u16);

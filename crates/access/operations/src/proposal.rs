@@ -3,11 +3,15 @@
 //! A proposal file is the command as JSON, with the signatures so far. Signing needs no network.
 
 use std::path::Path;
+use std::time::Duration;
 
 use client::Ledger;
 use wire::*;
 
 use crate::{Error, Result, files};
+
+/// How long each replica has to say which versions it supports.
+pub const VERSIONS_WAIT: Duration = Duration::from_secs(2);
 
 /// An operator command whose signatures are all good.
 #[derive(Clone, Debug)]
@@ -114,6 +118,9 @@ impl Proposal {
 
     /// Why `ledger` would refuse it now, whatever it asks for and whoever has signed.
     pub async fn obstacle(&self, ledger: &Ledger) -> Result<Option<Refusal>> {
+        if let Err(refusal) = self.require_readable(ledger).await {
+            return Ok(Some(refusal));
+        }
         let Command { action, deadline, .. } = &self.0.command;
         let changed = ledger.last_change(self.operation().clone().into()).await?.value;
         let client::At { at, value: view } = ledger.overview().await?;
@@ -126,8 +133,26 @@ impl Proposal {
         })
     }
 
+    /// Names the replicas that are too old for it. A leader that is one of them could not say why.
+    async fn require_readable(&self, ledger: &Ledger) -> Result<(), Refusal> {
+        let version = self.operation().since();
+        if version <= Version::LAST_AUTOMATIC {
+            return Ok(());
+        }
+        let (needed, survey) = (version.number(), ledger.survey_versions(VERSIONS_WAIT).await);
+        let old = Vec::from_iter(survey.lacking(needed).iter().map(|it| format!("replica {it}")));
+        Refusal::unless(
+            old.is_empty() || survey.active >= Some(needed),
+            format_args!(
+                "version {needed} is not supported by {}; upgrade all five replicas first",
+                old.join(", ")
+            ),
+        )
+    }
+
     /// Runs it, and returns the block that did. Submitting it again gives the same answer.
     pub async fn submit(&self, ledger: &Ledger) -> Result<u64> {
+        self.require_readable(ledger).await.map_err(client::Error::Refused)?;
         let receipt = ledger.submit(self.0.clone()).await?;
         receipt.outcome.map_err(client::Error::Refused)?;
         Ok(receipt.block)

@@ -11,10 +11,10 @@ use wire::*;
 
 use crate::{Card, Error, Result, files};
 
-/// How long a ledger has to say which keys are retired, or to show that it is of version 2.
+/// How long a ledger has to say which keys are retired or how its links stand.
 const KEYS_WAIT: Duration = Duration::from_secs(3);
 /// A repair of another link may rotate this one before the venue runs its half. That must not use up
-/// this repair's epoch, or the peer would take the old lanes for the new. Version 2 leaves no room.
+/// this repair's epoch, or the peer would take the old lanes for the new.
 const EPOCHS_AHEAD: u32 = 100;
 /// The field of a half's file that names its ledger. Every collateral ledger's half has the same peer.
 const LEDGER: &str = "ledger";
@@ -38,13 +38,6 @@ impl End {
         let link = view.links.iter().find(|link| link.peer == peer).cloned();
         let link = link.ok_or(Refusal::UnknownLedger { ledger: peer })?;
         Ok(Self { ledger: ledger.clone(), view, link })
-    }
-
-    /// If so, its party draws up the repair, and reads its half, with that version's program.
-    pub async fn runs_version_2(&self) -> Result<bool> {
-        let are_old = self.ledger.runs_version_2(KEYS_WAIT).await;
-        let cause = format!("too few replicas of {} say which version it runs", self.ledger.name());
-        Ok(prevailing(&are_old).ok_or(Refusal::unavailable(cause))?)
     }
 
     async fn totals(&self) -> Result<TotalsByOwner> {
@@ -100,20 +93,9 @@ impl End {
     }
 }
 
-/// What all the replicas that answer say, or else a majority. Those of another version take no part.
-fn prevailing(answers: &[Option<bool>]) -> Option<bool> {
-    let count = |answer| answers.iter().filter(|it| **it == Some(answer)).count();
-    [true, false].into_iter().find(|&it| count(it) > KEYS / 2 || count(it) > 0 && count(!it) == 0)
-}
-
 /// The venue's half and the collateral ledger's. `cards` hold a new link key for all ten replicas.
 /// The plan is the same after one end has run its half, so the parties need not draw it up together.
-pub async fn plan(
-    ends: &[End; 2],
-    cards: &[Card],
-    cash_max: Usd,
-    run_version_2: [bool; 2],
-) -> Result<[Repair; 2]> {
+pub async fn plan(ends: &[End; 2], cards: &[Card], cash_max: Usd) -> Result<[Repair; 2]> {
     let [venue, home] = ends;
     Refusal::unless(cash_max >= Usd::ZERO, "the limit on cash cannot be negative")?;
     let (venue_keys, home_keys) = (venue.keys_with(cards)?, home.keys_with(cards)?);
@@ -124,15 +106,7 @@ pub async fn plan(
     } else {
         venue.require_new(home, &venue_keys)?;
         home.require_new(venue, &home_keys)?;
-        // Version 2 takes the very next epoch, which another link's repair could use up on this one.
-        let may_be_rotated = venue.link.frozen.is_none() && venue.view.links.len() > 1;
-        let cause = format_args!(
-            "{} runs version 2, so the venue's operators must first propose `suspend-link`",
-            home.ledger.name()
-        );
-        Refusal::unless(!(run_version_2 == [false, true] && may_be_rotated), cause)?;
-        let ahead = if run_version_2.contains(&true) { 1 } else { EPOCHS_AHEAD };
-        venue.last_epoch().max(home.last_epoch()).saturating_add(ahead)
+        venue.last_epoch().max(home.last_epoch()).saturating_add(EPOCHS_AHEAD)
     };
     let half = |end: &End, own_keys, peer_keys| Repair {
         peer: end.link.peer,
@@ -149,7 +123,7 @@ pub async fn plan(
 /// cannot know which of its peer's were retired on another link.
 pub async fn require_unretired(ends: [&Ledger; 2], half: &Repair) -> Result<()> {
     let ask = async |ledger: &Ledger| {
-        let answer = tokio::time::timeout(KEYS_WAIT, ledger.separate().link_keys()).await;
+        let answer = tokio::time::timeout(KEYS_WAIT, ledger.link_keys()).await;
         let keys = answer.ok().and_then(Result::ok).map(|it| *it.value).unwrap_or_default();
         [keys.retired, keys.retired_by_peers].concat()
     };
@@ -193,21 +167,17 @@ pub async fn require_no_epoch_taken(
     let open = venue.links.iter().filter(|it| it.peer != half.peer && it.frozen.is_none());
     let waiting = futures::future::join_all(open.map(waits)).await;
     let Some(name) = waiting.into_iter().flatten().next() else { return Ok(()) };
-    // Version 2 rotates no other link.
-    let is_old = prevailing(&client.venue().runs_version_2(KEYS_WAIT).await) == Some(true);
     let cause = format_args!(
         "{name} has run its half of a repair whose epoch this one would use up; first run the \
          venue's half of that repair, or propose `suspend-link {name}`"
     );
-    Ok(Refusal::unless(is_old, cause)?)
+    Err(Refusal::invalid(cause).into())
 }
 
-/// Writes a half to a new file. It names its `ledger`, unless version 2 must read it.
-pub fn write_half(path: &Path, ledger: Option<&Ledger>, half: &Repair) -> Result<()> {
+/// Writes a half to a new file. It names its `ledger`.
+pub fn write_half(path: &Path, ledger: &Ledger, half: &Repair) -> Result<()> {
     let mut fields = serde_json::to_value(half).expect("every field has a JSON form");
-    if let Some(ledger) = ledger {
-        fields[LEDGER] = ledger.name().into();
-    }
+    fields[LEDGER] = ledger.name().into();
     files::create(path, &files::to_json(&fields))
 }
 
@@ -284,14 +254,4 @@ pub async fn last_statement(venue: &Ledger, ledger: LedgerId) -> Result<Statemen
         whole.differences.extend(page.differences);
     }
     Ok(whole)
-}
-
-#[test]
-fn a_ledger_runs_the_version_of_most_of_its_replicas() {
-    let (old, new) = (Some(true), Some(false));
-    assert_eq!(prevailing(&[old, old, old, old, new]), old);
-    assert_eq!(prevailing(&[old, None, new, new, new]), new);
-    assert_eq!(prevailing(&[old, None, None, None, None]), old);
-    assert_eq!(prevailing(&[old, old, None, None, new]), None);
-    assert_eq!(prevailing(&[None; 5]), None);
 }

@@ -231,7 +231,7 @@ impl<'a> Rehearsal<'a> {
             signer,
             request: RequestId([0; 16]),
             deadline: self.block.stamp,
-            action,
+            action: action.timed_for(context.version, self.block.echo(), self.block.stamp),
         }));
         let outcomes = self.venue.execute(&mut context, &inbox, &Vec::from_iter(&commands));
         let mut operations =

@@ -64,14 +64,17 @@ impl Knowledge {
     /// not given, so this assumes the one that allows the most.
     pub fn import(link: &LinkView, at: BlockInfo) -> Self {
         let declared = link.bound.unwrap_or_default();
-        let pair =
-            |upper: Height| Pair { height: Height(upper.0.saturating_sub(3)), echo: at.stamp };
+        let pair = |upper: Height| {
+            // An estimate can fall, as more reporters are heard.
+            let height = if upper.is_unmeasured() { 0 } else { upper.0.saturating_sub(3) };
+            Pair { height: Height(height), echo: at.stamp }
+        };
         Self {
             declared,
             proven: declared.proven,
             term: at.term,
             echo: link.lag.map(|lag| Stamp(at.stamp.0.saturating_sub(lag.0))),
-            tightest: declared.upper.map(Height::estimate).map(pair),
+            tightest: declared.upper.map(pair),
             ..Self::default()
         }
     }
@@ -117,8 +120,16 @@ impl Knowledge {
         self.tightest.into_iter().chain(self.inherited)
     }
 
-    /// Checks that the declared bound claims no more than the proofs so far allow.
-    pub fn check(&self, ledger: LedgerId, now: Stamp, protocol: &Protocol, out: &mut Findings) {
+    /// Checks that the declared bound claims no more than the proofs so far allow. Until the link
+    /// answers after an outage, that includes the time that the stamps `missed` in it.
+    pub fn check(
+        &self,
+        ledger: LedgerId,
+        now: Stamp,
+        missed: Span,
+        protocol: &Protocol,
+        out: &mut Findings,
+    ) {
         let Bound { proven, upper, fresh } = self.declared;
         let reached = self.proven;
         require!(
@@ -137,6 +148,7 @@ impl Knowledge {
             out.name(ledger),
             age.map_or("unknown".to_owned(), |age| age.to_string())
         );
+        let now = if upper.is_some_and(Height::is_unmeasured) { now.after(missed) } else { now };
         let upper = upper.map(Height::estimate);
         let Some(upper) = upper.filter(|_| !self.declared.is_retired()) else { return };
         let least = self.pairs().map(|pair| pair.upper(now, protocol.pace).max(proven)).min();
@@ -150,13 +162,15 @@ impl Knowledge {
         );
     }
 
-    /// Ends block `number` of the venue.
-    pub fn leave(&mut self, number: u64) {
+    /// Ends block `number` of the venue. While it `awaits_reporters` no price counts, so nothing
+    /// rests on an estimate.
+    pub fn leave(&mut self, number: u64, awaits_reporters: bool) {
         if self.declared.fresh {
             (self.fresh_in_term, self.inherited) = (true, None);
         }
         // After an outage that nothing measured, credit goes by the estimate.
-        let height = self.declared.upper.map(Height::estimate);
+        let is_relied_on = |upper: &Height| !(awaits_reporters && upper.is_unmeasured());
+        let height = self.declared.upper.filter(is_relied_on).map(Height::estimate);
         let upper = Upper { height, same_clock: self.fresh_in_term };
         if self.history.back().is_none_or(|(_, last)| *last != upper) {
             if self.history.len() == HISTORY_MAX {

@@ -195,6 +195,7 @@ impl Chain {
         &mut self,
         number: u64,
         encoded: &[u8],
+        decoded: Option<Box<Record>>,
         at: Moment,
         out: &mut Findings,
     ) -> Option<Record> {
@@ -204,7 +205,7 @@ impl Chain {
                 self.broken = true;
                 out.report.partial.push(out.name(self.ledger));
             }
-            Known::NotYet if !self.broken => return self.extend(encoded, at, out),
+            Known::NotYet if !self.broken => return self.extend(encoded, decoded, at, out),
             _ if self.broken => out.count().unchecked += 1,
             Known::NotYet | Known::Forgotten => out.count().unchecked += 1,
             Known::Skipped => {
@@ -231,8 +232,14 @@ impl Chain {
             && decode::<Record>(encoded).is_ok_and(|record| !leads_on(last, &record))
     }
 
-    fn extend(&mut self, encoded: &[u8], at: Moment, out: &mut Findings) -> Option<Record> {
-        let record = self.next_record(encoded, out);
+    fn extend(
+        &mut self,
+        encoded: &[u8],
+        decoded: Option<Box<Record>>,
+        at: Moment,
+        out: &mut Findings,
+    ) -> Option<Record> {
+        let record = self.next_record(decoded.map_or_else(|| decode(encoded), |it| Ok(*it)), out);
         self.broken = record.is_none();
         let record = record?;
         let info = info(&record);
@@ -258,10 +265,9 @@ impl Chain {
         Some(record)
     }
 
-    fn next_record(&self, encoded: &[u8], out: &mut Findings) -> Option<Record> {
-        let record = decode::<Record>(encoded)
-            .inspect_err(|error| out.violate(Check::MalformedRecord, error))
-            .ok()?;
+    fn next_record(&self, decoded: Result<Record, Refusal>, out: &mut Findings) -> Option<Record> {
+        let record =
+            decoded.inspect_err(|error| out.violate(Check::MalformedRecord, error)).ok()?;
         let (previous, head) = (record.effects.previous, self.head());
         let (commands, receipts) = (record.block.commands.len(), record.effects.receipts.len());
         let follows = previous == head || self.blocks.is_empty();

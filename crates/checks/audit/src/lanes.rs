@@ -198,10 +198,10 @@ impl Lanes {
                 position == first && *sent_in <= block && applied.as_ref() == Ok(sent)
             };
             match (lane.waiting.pop_front_if(is_true), applied) {
-                (Some((_, message)), _) => arrived.push((source, message)),
+                (Some((_, message)), _) => arrived.extend(message.split().map(|it| (source, it))),
                 (None, Ok(message)) if unseen || (cursor..first).contains(&position) => {
                     lane.waiting.pop_front_if(|_| position == first);
-                    arrived.push((source, message))
+                    arrived.extend(message.split().map(|it| (source, it)))
                 }
                 (None, applied) => out.violate(
                     Check::FalseMessage,
@@ -304,11 +304,15 @@ impl Lanes {
         record: &Record,
         out: &mut Findings,
     ) {
-        use Message::{CountPayouts, CountSeizures, LowerMinimum, ReleaseRefused};
+        use Message::{CountPayouts, CountSeizures, LowerMinimum, ReleaseRefused, Runs};
         let moves_money = |message: &Message| {
             !matches!(
                 message,
-                ReleaseRefused { .. } | LowerMinimum { .. } | CountSeizures | CountPayouts
+                ReleaseRefused { .. }
+                    | LowerMinimum { .. }
+                    | CountSeizures
+                    | CountPayouts
+                    | Runs { .. }
             )
         };
         let is_heard = |peer| record.block.version == Version::V1 || !self.end(source, peer).silent;
@@ -321,7 +325,10 @@ impl Lanes {
                 is_result(message) && !is_heard(to) && record.effects.events.iter().any(is_repair);
             moves_money(message) && !may_be_carried
         };
-        let sent = record.effects.sent.iter().map(|it| (it.destination, &it.message));
+        let one_by_one =
+            |it: &Sent| std::iter::repeat(it.destination).zip(it.message.clone().split());
+        let sent = Vec::from_iter(record.effects.sent.iter().flat_map(one_by_one));
+        let sent = sent.iter().map(|(to, message)| (*to, message));
         let mut sent: Vec<_> = sent.filter(is_compared).collect();
         let due = due.iter().filter(|(to, message)| is_heard(*to) || is_result(message));
         let mut due: Vec<_> = due.map(|(to, message)| (*to, message)).filter(is_compared).collect();

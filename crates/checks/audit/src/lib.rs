@@ -11,8 +11,10 @@ mod collateral;
 mod commands;
 mod follow;
 mod lanes;
+mod map;
 mod money;
 mod observation;
+mod outages;
 mod report;
 pub mod saved;
 mod signatures;
@@ -22,9 +24,8 @@ mod wide;
 
 pub use auditor::Auditor;
 pub use follow::{FollowError, Start, export, follow};
-pub use observation::{Acknowledgement, Moment, Observation, Reading, Unacknowledged};
+pub use observation::{Acknowledgement, Decoded, Moment, Observation, Reading, Unacknowledged};
 pub use report::{Check, Coverage, Loss, Place, Promise, Report, Violation};
 pub use venue::SeizureCause;
 
-/// The seed is fixed, so the same observations give the same report.
-type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+use self::map::Map;

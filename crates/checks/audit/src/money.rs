@@ -55,6 +55,18 @@ impl Money {
         Ok(Self { lanes, venue, collateral: collateral.collect::<Result<_, _>>()? })
     }
 
+    pub fn held_seizures(&self) -> Vec<HeldSeizure> {
+        self.venue.held_seizures()
+    }
+
+    pub fn hold(&mut self, seizure: HeldSeizure) {
+        self.venue.hold(seizure);
+    }
+
+    pub fn reporters(&self) -> &[Key] {
+        self.venue.reporters()
+    }
+
     /// Begins to model the next collateral ledger, from its founding.
     pub fn add(&mut self, deployment: &Deployment, ledger: LedgerId) {
         self.collateral.push(Collateral::new(deployment, ledger));
@@ -138,8 +150,8 @@ impl Money {
     ) {
         let (mut for_liens, mut for_pools) =
             (Map::<LienId, Wide>::default(), Map::<AssetId, Wide>::default());
-        for message in in_flight {
-            match *message {
+        for message in in_flight.cloned().flat_map(Message::split) {
+            match message {
                 Message::Locked { lien, added: amount, .. }
                 | Message::Seize { lien, amount, .. }
                 | Message::Drop { lien, amount } => {

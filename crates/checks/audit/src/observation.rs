@@ -32,6 +32,9 @@ pub enum Observation {
     Gone { ledger: LedgerId },
 }
 
+/// An observation, and its record if it is one. Another thread than the auditor's can make this.
+pub struct Decoded(pub(crate) Observation, pub(crate) Option<Box<Record>>);
+
 /// A ledger whose records are not read counts as exported after this block, which comes after any
 /// that it will ever sign for.
 pub(crate) const NEVER: BlockInfo =
@@ -97,6 +100,22 @@ impl Observation {
             Self::Gone { ledger } => (*ledger, NEVER.number),
             Self::Signed(checkpoint) => (checkpoint.source, checkpoint.block),
         }
+    }
+}
+
+impl Decoded {
+    pub fn new(observation: Observation) -> Self {
+        let record = match &observation {
+            Observation::Record { encoded, .. } => decode::<Record>(encoded).ok().map(Box::new),
+            _ => None,
+        };
+        Self(observation, record)
+    }
+
+    /// The size of its encoding, if it is a record.
+    pub fn record_bytes(&self) -> Option<usize> {
+        let Observation::Record { encoded, .. } = &self.0 else { return None };
+        Some(encoded.len())
     }
 }
 

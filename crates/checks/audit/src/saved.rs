@@ -206,7 +206,7 @@ pub fn resume(file: impl Read, deployment: &Deployment) -> Result<Auditor, Error
     }
     let model = match reader.version {
         1 => reader.frame_as(|bytes| Model::read_v1(&founded, bytes))?,
-        _ => reader.frame()?,
+        _ => reader.frame_as(Model::read)?,
     };
     let model = model.ok_or_else(|| reader.damaged("it has no model"))?;
     Ok(Auditor::resume(deployment, model))

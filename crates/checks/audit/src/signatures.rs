@@ -1,6 +1,8 @@
 //! Who signed what. Checking every signature would cost the audit as many cores as a replica, so
 //! unless asked to, it checks every operator command and a steady sample of the other commands and
-//! certificates.
+//! certificates. It takes no attestation for a signature, and reads them only to say who lied.
+
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
@@ -68,7 +70,7 @@ impl Signers {
     }
 
     /// Checks that a block's commands were meant for this ledger, and signed.
-    pub fn check_commands(&mut self, accepted: &[Accepted], stamp: Stamp, out: &mut Findings) {
+    pub fn check_commands(&mut self, accepted: &[Accepted], block: &Block, out: &mut Findings) {
         let mut taken = vec![];
         for (signed, _) in accepted {
             let Command { deployment, ledger, request, action, .. } = &signed.command;
@@ -79,7 +81,7 @@ impl Signers {
                 Unauthorised,
                 "request {request} was meant for another ledger"
             );
-            if self.checks_all || action.operation().is_some() || self.commands.takes(stamp) {
+            if self.checks_all || action.operation().is_some() || self.commands.takes(block.stamp) {
                 taken.push((signed, signed.command.signing_bytes()));
             }
         }
@@ -89,10 +91,12 @@ impl Signers {
             }))
         };
         let are_all_good = are_good(&taken);
+        let attesters = if are_all_good { BTreeMap::new() } else { attesters_in(block) };
         for command in taken.chunks(1) {
             let Command { signer, request, .. } = &command[0].0.command;
             let good = are_all_good || are_good(command);
-            require!(out, good, Unauthorised, "{signer} did not sign request {request}");
+            let blame = attesters.get(&(*signer, request.0)).map_or("", String::as_str);
+            require!(out, good, Unauthorised, "{signer} did not sign request {request}{blame}");
             out.count().signatures += 1;
         }
     }
@@ -139,4 +143,18 @@ impl Signers {
         );
         out.count().signatures += 1;
     }
+}
+
+/// For each attested request of a block, the words that name its attesters.
+fn attesters_in(block: &Block) -> BTreeMap<(Key, [u8; 16]), String> {
+    let attested = Sifted::new(block.commands.clone(), &block.attested).verdicts;
+    let name = |it: Attester| format!("replica {} ({})", it.replica.0, it.identity);
+    let blame = |it: Verified| {
+        let ([first, second], command) = (it.attesters()?.map(name), it.command());
+        Some((
+            (command.signer, command.request.0),
+            format!(", which {first} and {second} attested"),
+        ))
+    };
+    attested.into_iter().flatten().filter_map(blame).collect()
 }

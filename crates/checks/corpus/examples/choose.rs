@@ -9,7 +9,7 @@ use std::sync::mpsc;
 use std::{env, fs, io, panic, thread};
 
 use tidewater_corpus::{Case, Restarts};
-use wire::{Branch, Change, with_forced};
+use wire::{Branch, Change, Version, with_forced};
 
 type Replay = tidewater_corpus::Replay<venue::Versioned, collateral::Collateral>;
 
@@ -63,7 +63,8 @@ fn main() -> io::Result<ExitCode> {
     let folders: Vec<PathBuf> = env::args_os().skip(1).map(PathBuf::from).collect();
     let [recorded, chosen] = &folders[..] else { panic!("usage: choose RECORDED CHOSEN") };
     let name = |change: Change| chosen.join(format!("{change:?}"));
-    let mut missing = Vec::from_iter(Change::ALL.iter().copied().filter(|it| !name(*it).exists()));
+    let lacks_case = |it: &Change| it.since() == Version::CURRENT && !name(*it).exists();
+    let mut missing = Vec::from_iter(Change::ALL.iter().copied().filter(lacks_case));
     let (mut unnoticed, mut noticed) = (BTreeSet::new(), BTreeSet::new());
     let (paths, mut is_exact) = ([cases_in(chosen)?, cases_in(recorded)?].concat(), true);
     for (path, reached) in paths.iter().zip(replay_all(&paths)?) {

@@ -5,7 +5,9 @@ use std::{fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::{Context, Peer};
-use wire::{Block, BlockInfo, Bound, Command, Deployment, LedgerId, Message, Version};
+use wire::{
+    Block, BlockInfo, Bound, Command, Deployment, Downtime, Height, LedgerId, Message, Version,
+};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Case {
@@ -31,13 +33,15 @@ pub enum Start {
 pub enum Step {
     /// For a whole ledger.
     Block { number: u64, term: u64, block: Block },
+    /// For rules alone, in the cases of version 2.
+    RulesV2(Input),
     /// For rules alone.
-    Rules { context: StoredContext, inbox: Vec<(LedgerId, Message)>, commands: Vec<Command> },
+    Rules(Input, Interruption),
 }
 
-/// The parts of a [`Context`] that tests of the rules set.
+/// One block as the rules see it, with the parts of a [`Context`] that their tests set.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct StoredContext {
+pub struct Input {
     block: BlockInfo,
     version: Version,
     allowance: u32,
@@ -45,6 +49,17 @@ pub struct StoredContext {
     held: bool,
     /// Each link's bound, and whether it is backlogged.
     peers: Vec<(LedgerId, Bound, bool)>,
+    pub(crate) inbox: Vec<(LedgerId, Message)>,
+    pub(crate) commands: Vec<Command>,
+}
+
+/// The parts of a [`Context`] that version 3 added.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Interruption {
+    interrupted: bool,
+    downtime: Downtime,
+    /// Each peer's greatest signed height, and its term.
+    peers: Vec<(Height, u64)>,
 }
 
 impl Step {
@@ -55,18 +70,30 @@ impl Step {
     ) -> Self {
         let Context { block, version, allowance, restored, held, .. } = *context;
         let peers = context.peers.iter().map(|it| (it.ledger, it.bound, it.backlogged)).collect();
-        let context = StoredContext { block, version, allowance, restored, held, peers };
-        Self::Rules { context, inbox: inbox.to_vec(), commands: commands.to_vec() }
+        let (inbox, commands) = (inbox.to_vec(), commands.to_vec());
+        Self::Rules(
+            Input { block, version, allowance, restored, held, peers, inbox, commands },
+            Interruption {
+                interrupted: context.interrupted,
+                downtime: context.downtime,
+                peers: context.peers.iter().map(|it| (it.seen, it.term)).collect(),
+            },
+        )
     }
 }
 
-impl From<&StoredContext> for Context {
-    fn from(stored: &StoredContext) -> Self {
-        let StoredContext { block, version, allowance, restored, held, .. } = *stored;
+impl Input {
+    pub(crate) fn context(&self, interruption: &Interruption) -> Context {
+        let Self { block, version, allowance, restored, held, .. } = *self;
+        let Interruption { interrupted, downtime, .. } = *interruption;
         let peer =
             |&(ledger, bound, backlogged)| Peer { ledger, bound, backlogged, ..Peer::default() };
-        let peers = stored.peers.iter().map(peer).collect();
-        Self { block, version, allowance, restored, held, peers, ..Self::default() }
+        let mut peers = Vec::from_iter(self.peers.iter().map(peer));
+        for (peer, signed) in peers.iter_mut().zip(&interruption.peers) {
+            (peer.seen, peer.term) = *signed;
+        }
+        let context = Context { interrupted, downtime, ..Context::default() };
+        Context { block, version, allowance, restored, held, peers, ..context }
     }
 }
 

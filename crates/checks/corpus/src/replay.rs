@@ -2,7 +2,7 @@
 
 use std::marker::PhantomData;
 
-use ledger::{CheckedBlock, Context, Ledger, Recorder, Rules};
+use ledger::{CheckedBlock, Ledger, Recorder, Rules};
 use wire::{Hash, LedgerId, Record, decode, encode};
 
 use crate::{Case, Start, Step};
@@ -67,9 +67,12 @@ fn run_ledger<R: Rules>(case: &Case, restarts: Restarts) -> Outputs<'_> {
 fn run_rules<R: Rules>(case: &Case, restarts: Restarts) -> Outputs<'_> {
     let mut rules = R::found(&case.deployment, LedgerId::VENUE);
     Box::new(case.steps.iter().map(move |step| {
-        let Step::Rules { context, inbox, commands } = step else { panic!("rules run no blocks") };
-        let mut context = Context::from(context);
-        let outcomes = rules.execute(&mut context, inbox, &Vec::from_iter(commands));
+        let (input, mut context) = match step {
+            Step::RulesV2(input) => (input, input.context(&Default::default())),
+            Step::Rules(input, interruption) => (input, input.context(interruption)),
+            Step::Block { .. } => panic!("rules run no blocks"),
+        };
+        let outcomes = rules.execute(&mut context, &input.inbox, &Vec::from_iter(&input.commands));
         let state = encode(&rules);
         if restarts == Restarts::AfterEachStep {
             rules = decode(&state).expect("a sound state");

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,7 +12,9 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use wire::{Deployment, Span, decode, encode};
 
+use crate::disk::Slowed;
 use crate::net::Shaped;
+use crate::uplink::Uplink;
 use crate::{Hindered, Hostility, hindrance, run_hostile};
 
 const CONDITIONS_BYTES_MAX: usize = 1 << 20;
@@ -29,6 +32,31 @@ pub struct Conditions {
     pub hindered: Vec<Hindered>,
     /// For a relay, when it starts: how it misbehaves.
     pub hostility: Option<Hostility>,
+    /// A frame may end without this.
+    #[borsh(serialize_with = "write_if_any", deserialize_with = "read_if_any")]
+    pub slowness: Slowness,
+}
+
+/// What makes a process's machine slow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Slowness {
+    /// A limit on all that it sends, in bits a second.
+    pub uplink: Option<NonZeroU64>,
+    /// Added to each sync.
+    pub sync: Span,
+}
+
+fn write_if_any(slowness: &Slowness, writer: &mut impl io::Write) -> io::Result<()> {
+    if *slowness == Slowness::default() { Ok(()) } else { slowness.serialize(writer) }
+}
+
+fn read_if_any(reader: &mut impl io::Read) -> io::Result<Slowness> {
+    let mut rest = vec![];
+    if reader.read_to_end(&mut rest)? == 0 {
+        Ok(Slowness::default())
+    } else {
+        borsh::from_slice(&rest)
+    }
 }
 
 /// A process's end of the line.
@@ -56,11 +84,13 @@ impl Hooks {
         Ok(Self(conditions))
     }
 
-    /// `host`, with its network and wall clock under these conditions.
+    /// `host`, with its network, disk and wall clock under these conditions.
     pub fn decorate(&self, host: Host) -> Host {
         let clock = Arc::new(Stepped { clock: host.clock, conditions: self.0.clone() });
-        let net = Arc::new(Shaped { net: host.net, conditions: self.0.clone() });
-        Host { clock, net, ..host }
+        let net = Arc::new(Uplink::new(host.net, self.0.clone()));
+        let net = Arc::new(Shaped { net, conditions: self.0.clone() });
+        let disk = Arc::new(Slowed(host.disk, self.0.clone()));
+        Host { clock, net, disk, ..host }
     }
 
     /// Runs a relay under these conditions, until it is dropped.

@@ -15,7 +15,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::Conditions;
+use crate::{Alarm, Conditions};
 
 const CHUNK_BYTES_MAX: usize = 64 << 10;
 /// How many chunks may be on their way in one direction, like a TCP window.
@@ -35,7 +35,7 @@ impl Net for Shaped {
             let mut stream = self.net.connect(address).await;
             if !rtt.is_zero() {
                 sleep(rtt).await;
-                stream = stream.map(|near| distant(near, rtt / 2));
+                stream = stream.and_then(|near| distant(near, rtt / 2));
             }
             Ok(Box::new(Severable { stream: stream?, path, healing: [None, None] }) as Stream)
         })
@@ -115,19 +115,21 @@ impl AsyncWrite for Severable {
 }
 
 /// `stream`, with everything arriving `delay` later in each direction.
-fn distant(stream: Stream, delay: Duration) -> Stream {
+fn distant(stream: Stream, delay: Duration) -> io::Result<Stream> {
+    let (outward, homeward) = (Alarm::new()?, Alarm::new()?);
     let (near, middle) = tokio::io::duplex(4 * CHUNK_BYTES_MAX);
     let ((from_near, to_near), (from_far, to_far)) =
         (tokio::io::split(middle), tokio::io::split(stream));
-    tokio::spawn(carry(from_near, to_far, delay));
-    tokio::spawn(carry(from_far, to_near, delay));
-    Box::new(near)
+    tokio::spawn(carry(from_near, to_far, delay, outward));
+    tokio::spawn(carry(from_far, to_near, delay, homeward));
+    Ok(Box::new(near))
 }
 
 async fn carry(
     mut from: impl AsyncRead + Unpin,
     mut to: impl AsyncWrite + Unpin,
     delay: Duration,
+    mut alarm: Alarm,
 ) -> io::Result<()> {
     let (departures, mut arrivals) = mpsc::channel(CHUNKS_MAX);
     let depart = async move {
@@ -141,7 +143,11 @@ async fn carry(
     };
     let arrive = async {
         while let Some((due, chunk)) = arrivals.recv().await {
-            sleep_until(due).await;
+            // Only Tokio's timer moves a simulated clock. On a real one the alarm comes first.
+            tokio::select! {
+                rung = alarm.until(due) => rung?,
+                () = sleep_until(due) => {}
+            }
             to.write_all(&chunk).await?;
         }
         to.shutdown().await

@@ -60,7 +60,6 @@ fn commands() -> Vec<Signed> {
 pub(crate) fn stream_examples() -> Vec<Vec<u8>> {
     let mut venue = Pair::trading().venue;
     let requests = (commands().into_iter().map(Request::Submit))
-        .chain([Request::SubmitAuthenticated(commands().remove(0), Authenticator([7; 40]))])
         .chain(honest_proofs().iter().cloned().map(Request::Deliver))
         .chain(
             queries()

@@ -1,5 +1,7 @@
 //! The machines of one run, and the supervisor that restarts what stops.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,7 +9,7 @@ use futures::FutureExt;
 use host::Host;
 use host::simulated::{DiskImage, World};
 use tokio::sync::Notify;
-use wire::{KEYS, ReplicaId};
+use wire::{KEYS, ReplicaId, Version};
 
 use crate::actors::{self, Stage};
 use crate::logbook::{Logbook, Seat};
@@ -63,18 +65,22 @@ pub(crate) struct Cluster {
     pub(crate) nodes: Vec<Node>,
     pub(crate) stage: Stage,
     pub(crate) setup: Setup,
+    /// The newest version that a replica supports from its next start.
+    pub(crate) installed: Rc<Cell<Version>>,
 }
 
 impl Cluster {
     pub(crate) fn new(world: &World, setup: &Setup, logbook: &Logbook) -> Self {
         world.set_delay(setup.delay.clone());
         let stage = Stage::new(setup, logbook);
+        let installed = if setup.has_upgrade { Version::V3 } else { Version::CURRENT };
         let mut cluster = Self {
             world: world.clone(),
             logbook: logbook.clone(),
             nodes: Vec::new(),
             stage,
             setup: setup.clone(),
+            installed: Rc::new(installed.into()),
         };
         for ledger in setup.deployment.ledger_ids() {
             for replica in 0..KEYS as u8 {
@@ -100,6 +106,9 @@ impl Cluster {
         }
         if setup.has_latecomer {
             cluster.add_actor("latecomer", Job::User, actors::latecomer);
+        }
+        if setup.has_upgrade {
+            cluster.add_actor("activators", Job::User, actors::activators);
         }
         cluster.add_actor("observer", Job::Referee, actors::observer);
         cluster

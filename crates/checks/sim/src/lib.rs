@@ -15,6 +15,7 @@ mod memory;
 mod nemesis;
 mod panics;
 mod process;
+mod rollout;
 mod seats;
 mod setup;
 mod spotlight;
@@ -74,6 +75,7 @@ pub fn run(seed: u64) -> Outcome {
             disguises.act(&mut cluster);
             nemesis.act(&mut cluster);
             disasters.act(&mut cluster);
+            cluster.roll_out();
             cluster.tick();
         }
         disguises.heal(&mut cluster);

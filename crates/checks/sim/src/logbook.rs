@@ -126,6 +126,7 @@ impl Logbook {
             return;
         }
         self.count("blocks");
+        record.block.attested.iter().for_each(|_| self.count("attested batches"));
         self.require_bounded(ledger, record);
         record
             .effects

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::{Context, Listed, Reading, Rules};
-use wire::{Command, Deployment, Key, LedgerId, Message, Outcome, Query, Refusal, View};
+use ledger::{Context, Conversion, Listed, Progress, Reading, Rules, Uncounted};
+use wire::{Command, Deployment, Key, LedgerId, Message, Outcome, Query, Refusal, Version, View};
 
 use crate::spotlight;
 
@@ -65,12 +65,24 @@ impl<R: Rules> Rules for InFaultyMemory<R> {
         self.rules.execute(context, inbox, commands)
     }
 
+    fn can_time_an_outage(&self) -> bool {
+        self.rules.can_time_an_outage()
+    }
+
+    fn time_outage(&mut self, context: &Context, commands: &[&Command]) -> Uncounted {
+        self.rules.time_outage(context, commands)
+    }
+
     fn query(&self, context: Context, query: &Query) -> Result<View, Refusal> {
         self.rules.query(context, query)
     }
 
     fn reporters(&self) -> Vec<Key> {
         self.rules.reporters()
+    }
+
+    fn trader(&self, signer: &Key, account: Option<&Key>) -> Option<ledger::Trader> {
+        self.rules.trader(signer, account)
     }
 
     fn holders(&self) -> Vec<Key> {
@@ -93,11 +105,26 @@ impl<R: Rules> Rules for InFaultyMemory<R> {
         self.rules.prepare();
     }
 
+    fn begin_conversion(&self, to: Version) -> Option<Box<dyn Conversion<Self>>> {
+        Some(Box::new(self.rules.begin_conversion(to)?))
+    }
+
     fn counted_rows(&self) -> u32 {
         self.rules.counted_rows()
     }
 
     fn has_work(&self) -> bool {
         self.rules.has_work()
+    }
+}
+
+impl<R> Conversion<InFaultyMemory<R>> for Box<dyn Conversion<R>> {
+    fn step(&mut self, memory: &mut InFaultyMemory<R>) -> Progress {
+        (**self).step(&mut memory.rules)
+    }
+
+    fn finish(self: Box<Self>, memory: &mut InFaultyMemory<R>) -> InFaultyMemory<R> {
+        let rules = Conversion::<R>::finish(*self, &mut memory.rules);
+        InFaultyMemory { flipped: memory.flipped, rules }
     }
 }

@@ -72,6 +72,7 @@ enum Mend {
     Cuts(Vec<(usize, usize)>),
     Delay,
     Clocks(Vec<usize>),
+    Speed(usize),
 }
 
 pub(crate) struct Nemesis {
@@ -86,6 +87,8 @@ pub(crate) struct Nemesis {
     mends: Vec<(Duration, Mend)>,
     /// When the venue stops and its clocks are set back. It has its own source of choices.
     setback: Option<(Duration, Random)>,
+    /// When a leader, or its whole ledger, turns slow. It too has its own source of choices.
+    slowdown: Option<(Duration, Random)>,
 }
 
 impl Nemesis {
@@ -103,7 +106,11 @@ impl Nemesis {
         let reboots = [Fault::PowerLoss, Fault::CrashInWrite].iter().any(|it| kinds.contains(it));
         let own = Random::from_seed(setup.seed.rotate_left(40));
         let setback = (CALM + Duration::from_millis(own.range(1_000..4_000)), own);
+        let own = Random::from_seed(!setup.seed.rotate_left(24));
+        let slowdown =
+            own.one_in(3).then(|| (CALM + Duration::from_millis(own.range(0..3_000)), own));
         Self {
+            slowdown,
             setback: (!reboots).then_some(setback),
             setup: setup.clone(),
             kinds,
@@ -137,6 +144,9 @@ impl Nemesis {
         due.into_iter().for_each(|(_, mend)| self.mend(cluster, mend));
         if let Some((_, random)) = self.setback.take_if(|(at, _)| *at <= now) {
             self.set_clocks_back(cluster, &random);
+        }
+        if let Some((_, random)) = self.slowdown.take_if(|(at, _)| *at <= now) {
+            self.slow_down(cluster, &random);
         }
         if now < self.next_at {
             return;
@@ -197,6 +207,28 @@ impl Nemesis {
             node.process.kill();
             node.back_at = node.back_at.max(until);
             node.process.machine.set_wall_error(node.process.machine.wall_error() - step);
+        }
+    }
+
+    /// Limits uplinks or processors, for long enough that a leader may be replaced for it.
+    fn slow_down(&mut self, cluster: &mut Cluster, random: &Random) {
+        let leader = cluster.logbook.leader(self.favourite).filter(|_| !random.one_in(4));
+        let is_victim = |job| {
+            matches!(job, Job::Replica((ledger, seat))
+            if ledger == self.favourite && leader.is_none_or(|it| it == seat))
+        };
+        let until = cluster.world.now() + Duration::from_millis(random.range(1_000..6_000));
+        let is_uplink = random.one_in(2);
+        let fault = if is_uplink { "fault SlowUplink" } else { "fault SlowProcessor" };
+        cluster.logbook.count(fault);
+        for node in nodes(cluster, is_victim) {
+            let process = &mut cluster.nodes[node].process;
+            tracing::info!("{fault} on {} until {until:?}", process.machine.name());
+            match is_uplink {
+                true => process.machine.limit_uplink(random.range(1..4)),
+                false => process.quota = random.range(5..50),
+            }
+            self.mends.push((until, Mend::Speed(node)));
         }
     }
 
@@ -379,7 +411,7 @@ impl Nemesis {
         self.mends.push((until, Mend::Cuts(cuts)));
     }
 
-    fn mend(&self, cluster: &Cluster, mend: Mend) {
+    fn mend(&self, cluster: &mut Cluster, mend: Mend) {
         let machine = |node: usize| &cluster.nodes[node].process.machine;
         match mend {
             Mend::Disk(node) => {
@@ -391,6 +423,10 @@ impl Nemesis {
                     .for_each(|(from, to)| cluster.world.mend(machine(from), machine(to)));
             }
             Mend::Clocks(nodes) => nodes.into_iter().for_each(|it| machine(it).set_wall_error(0)),
+            Mend::Speed(node) => {
+                machine(node).mend_uplink();
+                cluster.nodes[node].process.quota = 100;
+            }
             Mend::Delay => cluster.world.set_delay(self.setup.delay.clone()),
         }
     }

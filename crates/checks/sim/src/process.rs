@@ -25,6 +25,8 @@ pub(crate) struct Process {
     program: Rc<Program>,
     run: Option<Run>,
     pub(crate) paused: bool,
+    /// It runs for this many milliseconds in every hundred.
+    pub(crate) quota: u64,
 }
 
 struct Run {
@@ -36,12 +38,12 @@ struct Run {
 
 impl Process {
     pub(crate) fn new(machine: Machine, program: Program) -> Self {
-        Self { machine, program: Rc::new(program), run: None, paused: false }
+        Self { machine, program: Rc::new(program), run: None, paused: false, quota: 100 }
     }
 
     /// The same program on another machine, not yet started.
     pub(crate) fn copy_to(&self, machine: Machine) -> Self {
-        Self { machine, program: self.program.clone(), run: None, paused: false }
+        Self { machine, program: self.program.clone(), run: None, paused: false, quota: 100 }
     }
 
     pub(crate) fn is_up(&self) -> bool {
@@ -71,7 +73,8 @@ impl Process {
 
     /// Runs the tick that begins at `now`. Returns the reason if the program stopped by itself.
     pub(crate) fn step(&mut self, now: Duration) -> Option<String> {
-        let run = self.run.as_mut().filter(|_| !self.paused)?;
+        let may_run = !self.paused && now.as_millis() as u64 % 100 < self.quota;
+        let run = self.run.as_mut().filter(|_| may_run)?;
         spotlight::shine(now, Some(&self.machine));
         let (main, now) = (run.main.as_mut()?, run.started.1 + (now - run.started.0));
         let stopped = run.runtime.block_on(async {

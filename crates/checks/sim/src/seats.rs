@@ -1,5 +1,7 @@
 //! Puts replicas in their seats, as operators would: founders at first, and successors later.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +12,7 @@ use host::simulated::Machine;
 use ledger::Rules;
 use tokio::sync::Notify;
 use venue::Versioned;
-use wire::LedgerId;
+use wire::{LedgerId, Version};
 
 use crate::cluster::{Cluster, Job, Node};
 use crate::logbook::Seat;
@@ -44,9 +46,12 @@ impl Cluster {
         machine.set_drift(drift);
         machine.set_step_time(crate::setup::step_time(self.setup.seed, machine.name()));
         let (config, shutdown) = (self.replica_config(seat, generation), Arc::new(Notify::new()));
+        let installed = self.installed.clone();
         let (found, run) = match seat.0 {
-            LedgerId::VENUE => programs::<InFaultyMemory<Versioned>>(config, shutdown.clone()),
-            _ => programs::<InFaultyMemory<Collateral>>(config, shutdown.clone()),
+            LedgerId::VENUE => {
+                programs::<InFaultyMemory<Versioned>>(config, installed, shutdown.clone())
+            }
+            _ => programs::<InFaultyMemory<Collateral>>(config, installed, shutdown.clone()),
         };
         let mut job = Job::Successor(seat, generation);
         if generation == 0 {
@@ -96,7 +101,11 @@ impl Cluster {
 const FOUNDED: &str = "founded";
 
 /// One that founds the replica, and one that runs it.
-fn programs<R: Rules>(config: replica::Config, shutdown: Arc<Notify>) -> (Program, Program) {
+fn programs<R: Rules>(
+    config: replica::Config,
+    installed: Rc<Cell<Version>>,
+    shutdown: Arc<Notify>,
+) -> (Program, Program) {
     let founding = config.clone();
     let found = move |host| {
         let config = founding.clone();
@@ -104,7 +113,9 @@ fn programs<R: Rules>(config: replica::Config, shutdown: Arc<Notify>) -> (Progra
     };
     let run = move |host| {
         let asked_to_stop = shutdown.clone().notified_owned();
-        let running = tokio::spawn(replica::run::<R>(host, config.clone(), asked_to_stop));
+        let mut config = config.clone();
+        config.options.version_max = installed.get();
+        let running = tokio::spawn(replica::run::<R>(host, config, asked_to_stop));
         async move { running.await.map_or("it panicked".into(), |end| describe(end, "it returned")) }
             .boxed_local()
     };

@@ -34,6 +34,8 @@ pub(crate) struct Setup {
     pub(crate) has_latecomer: bool,
     /// Whether a price crashes once the faults have healed, so far that the operators must confirm it.
     pub(crate) has_last_crash: bool,
+    /// Whether the ledgers begin at version 3, and are upgraded amid the faults.
+    pub(crate) has_upgrade: bool,
 }
 
 impl Setup {
@@ -64,6 +66,7 @@ impl Setup {
             seed,
             has_latecomer,
             has_last_crash: seed % 16 == 5,
+            has_upgrade: seed % 32 == 27,
             has_repairs: disasters < 3 && !has_latecomer,
             has_restores: disasters < 2 && !has_latecomer,
             deployment: Arc::new(deployment),

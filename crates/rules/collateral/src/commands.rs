@@ -1,6 +1,6 @@
 //! What owners, issuers and operators ask of a collateral ledger. Each checks first, then changes.
 
-use ledger::{Context, Gate};
+use ledger::Context;
 use wire::{
     Action, Amount, Asset, AssetId, Basis, Command, Done, Event, Height, Key, LIEN_LIFE_MAX,
     LedgerId, Lien, LienChange, LienId, Message, Operation, Outcome, Refusal, Span, Usd, Version,
@@ -109,7 +109,7 @@ impl Collateral {
         asset: AssetId,
         amount: Amount,
     ) -> Result<(), Refusal> {
-        Gate::check_recipient(&to)?;
+        to.check_usable()?;
         if context.version != Version::V1 {
             self.funds.require_free(from, asset, amount)?;
             self.funds.holders.check_transfer(from, to, asset, amount)?;
@@ -156,7 +156,7 @@ impl Collateral {
         self.funds.require_free(lien.owner, lien.asset, amount)?;
         self.admit_change(context, &lien, amount, expiry)?;
         self.funds.lock(context, lien.owner, lien.asset, amount)?;
-        self.totals.count_top_up(context, &lien, amount);
+        self.totals.top_ups.count(context, &lien, amount);
         Ok(self.add_to(context, Lien { expiry, ..lien }, amount, LienChange::ToppedUp))
     }
 

@@ -13,6 +13,7 @@ mod keepers;
 mod liens;
 mod messages;
 mod statement;
+mod top_ups;
 
 use std::{io, thread};
 
@@ -69,9 +70,8 @@ impl Rules for Collateral {
     ) -> Vec<Outcome> {
         if context.restored {
             self.liens.skip_lost_serials(context.block.stamp);
-            // The lost blocks may have stated them.
-            self.totals.unheard.clear();
         }
+        self.totals.top_ups.begin_block(context);
         self.return_expired(context);
         if !self.is_backlogged(context) {
             self.backlog.clear();

@@ -1,13 +1,14 @@
 //! The statement that ends a repair: all that the venue must know of this ledger, as it is now.
 
-use std::io;
+use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::stored::{read_flag_and, write_flag_and};
 use ledger::{Context, TotalsByOwner};
-use wire::{Amount, AssetId, Change, Key, LedgerId, Lien, Message, Version};
+use wire::{Amount, AssetId, Key, LedgerId, Lien, Message, Version};
 
 use crate::Collateral;
+use crate::top_ups::{TopUps, Unacknowledged};
 
 /// This ledger's count of what the venue has seized and paid, since both ran version 2.
 #[derive(Clone, Default)]
@@ -15,22 +16,34 @@ pub(crate) struct Totals {
     pub by_owner: TotalsByOwner,
     /// Whether payouts may still arrive that the venue issued under version 1, and did not count.
     pub skips_payouts: bool,
-    /// What each lien, by serial, has added since a restore. The venue has heard none of that.
-    pub unheard: imbl::OrdMap<u64, Amount>,
+    pub top_ups: TopUps,
 }
+
+/// Precedes what version 4 added. It stands where earlier versions have a flag, which is never this.
+const ADDED_IN_V4: u8 = 4;
 
 impl BorshSerialize for Totals {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let TopUps { unstated, unacknowledged } = &self.top_ups;
         self.by_owner.serialize(writer)?;
-        write_flag_and(self.skips_payouts, &Vec::from_iter(&self.unheard), writer)
+        if *unacknowledged != Unacknowledged::default() {
+            (ADDED_IN_V4, unacknowledged).serialize(writer)?;
+        }
+        write_flag_and(self.skips_payouts, &Vec::from_iter(unstated), writer)
     }
 }
 
 impl BorshDeserialize for Totals {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let by_owner = TotalsByOwner::deserialize_reader(reader)?;
-        let (skips_payouts, unheard): (_, Vec<(u64, Amount)>) = read_flag_and(reader)?;
-        Ok(Self { by_owner, skips_payouts, unheard: unheard.into_iter().collect() })
+        let (unacknowledged, flag) = match u8::deserialize_reader(reader)? {
+            ADDED_IN_V4 => BorshDeserialize::deserialize_reader(reader)?,
+            flag => (Unacknowledged::default(), flag),
+        };
+        let (skips_payouts, unstated): (_, Vec<(u64, Amount)>) =
+            read_flag_and(&mut [flag].chain(reader))?;
+        let top_ups = TopUps { unstated: unstated.into_iter().collect(), unacknowledged };
+        Ok(Self { by_owner, skips_payouts, top_ups })
     }
 }
 
@@ -45,16 +58,6 @@ impl Totals {
         }
     }
 
-    /// A top-up after a restore could hide one that the restore lost, so the statement tells them apart.
-    pub fn count_top_up(&mut self, context: &Context, lien: &Lien, amount: Amount) {
-        if context.held
-            && context.repairs.is_empty()
-            && context.version.has(Change::RepairListsTopUps)
-        {
-            *self.unheard.entry(lien.id.serial).or_default() += amount;
-        }
-    }
-
     pub fn count_payout(&mut self, to: Key, asset: AssetId, amount: Amount) {
         if !self.skips_payouts {
             self.by_owner.add_paid(to, asset, amount);
@@ -66,17 +69,16 @@ impl Collateral {
     pub(crate) fn send_statement(&mut self, context: &mut Context) {
         self.totals.skips_payouts = false;
         let height = context.block.height;
-        let unheard = std::mem::take(&mut self.totals.unheard);
         let liens = self.liens.iter().filter(|lien| lien.expiry > height).flat_map(|lien| {
-            let Lien { id: lien, owner, asset, remaining, expiry, .. } = *lien;
-            let top_up = |&added| Message::Locked { lien, owner, asset, added, expiry };
-            let stated = Message::StatedLien { lien, owner, asset, remaining, expiry };
-            [stated].into_iter().chain(unheard.get(&lien.serial).map(top_up))
+            let Lien { id, owner, asset, remaining, expiry, .. } = *lien;
+            let stated = Message::StatedLien { lien: id, owner, asset, remaining, expiry };
+            [stated].into_iter().chain(self.totals.top_ups.of(lien))
         });
         let totals = self.totals.by_owner.iter().map(|totals| Message::StatedTotals { totals });
         let supplies = self.funds.supplies();
         let pools = supplies.map(|it| Message::StatedPool { asset: it.asset.id, amount: it.pool });
         let statement = liens.chain(totals).chain(pools).chain([Message::StatementEnd { height }]);
         statement.for_each(|message| context.send(LedgerId::VENUE, message));
+        self.totals.top_ups.end_statement(context);
     }
 }

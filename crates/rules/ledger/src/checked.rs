@@ -2,7 +2,8 @@
 
 use link::{CheckedProof, Link};
 use wire::{
-    Block, Certificate, Downtime, Height, LogEntry, Refusal, Span, Stamp, Verified, Version,
+    AttestedBatch, Block, Certificate, Downtime, Height, LogEntry, Refusal, Sifted, Span, Stamp,
+    Verified, Version,
 };
 
 /// The costly part of a block's checking needs no state, so it can be done early and in parallel.
@@ -34,7 +35,7 @@ impl CheckedBlock {
             };
             proofs.push(checked.hashed());
         }
-        let commands = Verified::check_all(block.commands);
+        let commands = Sifted::new(block.commands, &block.attested).check_rest();
         Self {
             version: block.version,
             stamp: block.stamp,
@@ -61,6 +62,7 @@ impl CheckedBlock {
             handovers: self.handovers.clone(),
             proofs: self.proofs.iter().map(CheckedProof::proof).collect(),
             commands: self.commands.iter().flatten().map(Verified::signed).collect(),
+            attested: AttestedBatch::covering(self.commands.iter().flatten()),
         })
     }
 }

@@ -32,12 +32,15 @@ fn queries<R: Rules>(ledger: &Ledger<R>) -> Box<dyn Iterator<Item = Query> + Sen
     if ledger.gate().ledger == LedgerId::VENUE {
         let statements = peers.into_iter().map(|ledger| Query::Statement { ledger, skip: 0 });
         let accounts = holders.map(|account| Query::Account { account });
+        // Earlier versions of the rules refuse this query, and their audits could not read it.
+        let held = Some(Query::HeldSeizures { after: None }).filter(|it| ledger.query(it).is_ok());
         Box::new(
             [Query::Ledger, Query::Listings, Query::Risk]
                 .into_iter()
                 .chain(totals)
                 .chain(statements)
-                .chain(accounts),
+                .chain(accounts)
+                .chain(held),
         )
     } else {
         let holdings = holders.map(|owner| Query::Holdings { owner });
@@ -54,6 +57,7 @@ fn next_page(query: &Query, view: &View) -> Option<Query> {
             let count = page.differences.len() as u64;
             (count > 0).then_some(Query::Statement { ledger, skip: skip + count })
         }
+        (_, View::HeldSeizures(page)) => Some(Query::HeldSeizures { after: Some(page.last()?.id) }),
         _ => None,
     }
 }

@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    Action, Command, DEADLINE_MAX, Deployment, DeploymentId, Key, KeySet, LedgerId,
-    OPERATOR_DEADLINE_MAX, Operation, QUORUM, Refusal, Signed, Stamp,
+    Action, Command, DEADLINE_MAX, Deployment, DeploymentId, KeySet, LedgerId,
+    OPERATOR_DEADLINE_MAX, Operation, QUORUM, Refusal, Restore, Signed, Stamp,
 };
 
 /// Who a ledger is, and who operates it.
@@ -42,6 +42,25 @@ impl Gate {
         Ok(())
     }
 
+    /// Refuses an activation that would fail as the first command of a block stamped `now`. A leader
+    /// must know that beforehand, since the block has the new version whatever its commands do.
+    pub fn check_activation(
+        &self,
+        signed: &Signed,
+        restores: &[Restore],
+        now: Stamp,
+    ) -> Result<(), Refusal> {
+        self.check(signed, now)?;
+        self.check_quorum(signed)?;
+        if signed.command.deadline < now {
+            return Err(Refusal::DeadlinePassed);
+        }
+        if !signed.command.action.is_drawn_since(restores) {
+            return Err(Refusal::ProposalOutdated);
+        }
+        Ok(())
+    }
+
     /// Refuses an operation that overwrites a value without naming it.
     pub fn check_basis(command: &Command) -> Result<(), Refusal> {
         match &command.action {
@@ -52,18 +71,6 @@ impl Gate {
             }
             _ => Ok(()),
         }
-    }
-
-    /// Refuses a mint to an unusable key. Logs hold such mints, and must replay as they ran, so this
-    /// is for a leader alone. It costs a point's decoding for each grant.
-    pub fn check_grants(command: &Command) -> Result<(), Refusal> {
-        let Action::Mint { grants, .. } = &command.action else { return Ok(()) };
-        grants.iter().try_for_each(|grant| Self::check_recipient(&grant.to))
-    }
-
-    /// Refuses a key that nobody, or everybody, can sign for. Transfers' receipts store the wording.
-    pub fn check_recipient(to: &Key) -> Result<(), Refusal> {
-        Refusal::unless(!to.is_weak(), "the recipient is not a usable key; check it for typos")
     }
 
     /// Requires three different operators among the signers of an operator command.

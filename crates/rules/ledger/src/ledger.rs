@@ -9,8 +9,8 @@ use table::Listed;
 use wire::{
     AddedLedger, Basis, BlockInfo, Bound, Change, Command, Delivery, Deployment, Done, Downtime,
     Effects, Event, KeySet, LedgerId, LedgerView, LinkView, Message, Operation, Outcome, Payload,
-    Protocol, Query, Receipt, Refusal, ReplicaInfo, Restore, Sent, Span, Verified, Version, View,
-    latest_keys,
+    Protocol, Query, Receipt, Refusal, ReplicaInfo, Restore, Sent, Span, Verified, Version,
+    Versions, View, latest_keys,
 };
 
 use crate::backlog::Backlog;
@@ -20,7 +20,8 @@ use crate::funds::FundsIndex;
 use crate::gate::Gate;
 use crate::reading::Reading;
 use crate::receipts::{Found, Receipts, Seen};
-use crate::rules::{Context, Peer, Rules, Work};
+use crate::rules::{Context, Peer, Rules, Uncounted, Work};
+use crate::versions::PeerVersions;
 
 /// The version of the state's encoding, which is its first two bytes.
 const STATE_FORMAT: u16 = 2;
@@ -53,9 +54,11 @@ pub struct Ledger<R> {
     pub(crate) added: Arc<Vec<AddedLedger>>,
     pub(crate) restores: Vec<Restore>,
     receipts: Receipts,
-    rules: R,
+    pub(crate) rules: R,
     /// It is stored from version 3 on.
     pub(crate) changes: Changes,
+    /// It is stored from version 4 on.
+    pub(crate) peer_versions: PeerVersions,
 }
 
 impl<R: BorshSerialize> BorshSerialize for Ledger<R> {
@@ -76,14 +79,17 @@ impl<R: BorshSerialize> BorshSerialize for Ledger<R> {
             receipts,
             rules,
             changes,
+            peer_versions,
         } = self;
         (version, gate, protocol, replicas, last, clock_offset, effort).serialize(writer)?;
         (links, added, restores, receipts, rules).serialize(writer)?;
         if version.has(Change::ProposalsExpireOnChange) {
-            changes.serialize(writer)
-        } else {
-            Ok(())
+            changes.serialize(writer)?;
         }
+        if *version >= Version::V4 {
+            peer_versions.serialize(writer)?;
+        }
+        Ok(())
     }
 }
 
@@ -97,6 +103,10 @@ impl<R: BorshDeserialize> BorshDeserialize for Ledger<R> {
         let changes = match version.has(Change::ProposalsExpireOnChange) {
             true => Changes::deserialize_reader(reader)?,
             false => Changes::default(),
+        };
+        let peer_versions = match version >= Version::V4 {
+            true => PeerVersions::deserialize_reader(reader)?,
+            false => PeerVersions::default(),
         };
         let backlog = Backlog::default();
         Ok(Self {
@@ -115,6 +125,7 @@ impl<R: BorshDeserialize> BorshDeserialize for Ledger<R> {
             receipts,
             rules,
             changes,
+            peer_versions,
         })
     }
 }
@@ -165,6 +176,7 @@ impl<R: Rules> Ledger<R> {
             receipts: Receipts::default(),
             rules: R::found(deployment, ledger),
             changes: Changes::default(),
+            peer_versions: PeerVersions::default(),
         })
     }
 
@@ -230,6 +242,7 @@ impl<R: Rules> Ledger<R> {
             receipts,
             rules,
             changes: Changes::default(),
+            peer_versions: PeerVersions::default(),
         })
     }
 
@@ -308,6 +321,7 @@ impl<R: Rules> Ledger<R> {
 
         let (allowance, version) = (block.allowance, block.version);
         let mut context = Context {
+            block: now,
             version,
             upgraded_from,
             allowance,
@@ -331,11 +345,15 @@ impl<R: Rules> Ledger<R> {
             inbox = self.receive(block, &mut context, &mut effects.deliveries);
             verdicts = self.judge_all(block, &mut context);
         }
+        self.announce_version(&mut context);
         context.events.reserve(inbox.len());
         let new: Vec<_> = (block.commands.iter().zip(&verdicts))
             .filter(|(_, verdict)| matches!(verdict, Verdict::New))
             .flat_map(|(command, _)| command.as_ref().map(Verified::command))
             .collect();
+
+        let Uncounted { before, after } = self.rules.time_outage(&context, &new);
+        self.links.iter_mut().for_each(|link| link.correct_time(before, after));
 
         let commands = new.iter().map(|it| it.action.steps() as u32).sum();
         let work = Work { commands, messages: inbox.len() as u32, ..Work::default() };
@@ -356,6 +374,8 @@ impl<R: Rules> Ledger<R> {
         effects.receipts = receipts_of(verdicts, outcomes, &now);
         self.receipts.finish(&now, &effects.receipts);
         effects.events = context.events;
+        let can_read = |peer| self.peer_versions.shared_with(peer, self.version) >= Version::V4;
+        crate::results::join(&mut context.sent, can_read);
         effects.sent =
             context.sent.into_iter().map(|(to, message)| self.send(to, message)).collect();
         let checkpoints = self
@@ -375,14 +395,21 @@ impl<R: Rules> Ledger<R> {
     /// and returns that.
     fn pass_time(&mut self, now: &BlockInfo, block: &CheckedBlock, restored: bool) -> Downtime {
         let downtime = match block.downtime {
-            // Earlier versions noted no boot time, so nothing can measure an upgrade's stop.
-            Downtime::Estimated if block.version > self.version && !restored => Downtime::Measured,
+            // Versions before 3 noted no boot time, so nothing can measure their upgrade's stop.
+            Downtime::Estimated if block.version.min(Version::V3) > self.version && !restored => {
+                Downtime::Measured
+            }
             downtime => downtime,
         };
         // A restored venue's hold is part of its outage.
         let is_held = self.links.iter().any(Link::is_held);
         let elapsed = if is_held { Span(0) } else { now.stamp.since(self.last.stamp) };
-        self.links.iter_mut().for_each(|link| link.begin_block(now.term, elapsed, downtime));
+        let for_links = match downtime {
+            // No price counts until the reporters have said how long it was.
+            Downtime::Unknown if self.rules.can_time_an_outage() => Downtime::Estimated,
+            downtime => downtime,
+        };
+        self.links.iter_mut().for_each(|link| link.begin_block(now.term, elapsed, for_links));
         downtime
     }
 
@@ -412,6 +439,10 @@ impl<R: Rules> Ledger<R> {
                 Ok(View::Outcome(receipt.map(|it| it.unwrap_or_else(too_late).into())))
             }
             Query::Mandates => Ok(View::Mandates(self.mandates().to_vec())),
+            Query::Versions => Ok(View::Versions(Versions {
+                active: self.version.number(),
+                supported: Version::CURRENT.number(),
+            })),
             Query::Handovers { peer } => Ok(View::Handovers(outbox(peer)?.handovers().to_vec())),
             Query::Unacknowledged { peer, owner } => {
                 Ok(self.funds.unacknowledged(&self.links[self.link_index(peer)?], owner))
@@ -428,6 +459,7 @@ impl<R: Rules> Ledger<R> {
             | Query::LastChange { .. }
             | Query::Outcome { .. }
             | Query::Mandates
+            | Query::Versions
             | Query::Handovers { .. } => Reading::now(self.query(query)),
             Query::Unacknowledged { peer, owner } => {
                 let link = self.link_index(peer).map(|index| self.links[index].clone());
@@ -451,6 +483,9 @@ impl<R: Rules> Ledger<R> {
             backlog: link.outbox().backlog(),
             seen: link.seen(),
             term: link.peer_term(),
+            lane_epoch: link.lane_epoch(),
+            acknowledged: link.outbox().lanes()[usize::from(wire::URGENT_LANE)].pruned(),
+            version: self.peer_versions.shared_with(link.peer(), self.version),
         };
         Context {
             block: self.last,
@@ -490,7 +525,14 @@ impl<R: Rules> Ledger<R> {
                 Ok(Received::Messages { before, messages }) => {
                     deliveries.push(Delivery { proof, before });
                     // A message that means nothing here has still advanced the cursor.
-                    inbox.extend(messages.iter().flat_map(Payload::message).map(|it| (peer, it)));
+                    let messages = messages.iter().flat_map(Payload::message);
+                    let for_rules = |it| self.peer_versions.receive(peer, it, self.version);
+                    inbox.extend(
+                        messages
+                            .filter_map(for_rules)
+                            .flat_map(Message::split)
+                            .map(|it| (peer, it)),
+                    );
                 }
                 Ok(Received::Froze(cause)) => context.emit(Event::Frozen { peer, cause }),
             }
@@ -504,9 +546,15 @@ impl<R: Rules> Ledger<R> {
     }
 
     fn judge_all(&mut self, block: &CheckedBlock, context: &mut Context) -> Vec<Verdict> {
-        self.receipts.advance(self.last.stamp, block.commands.len());
+        self.receipts.advance(
+            self.last.stamp,
+            block.commands.len(),
+            self.gate.ledger,
+            block.version,
+        );
         self.receipts.warm(block.commands.iter().flatten());
-        let judge = |(place, command)| self.judge(command, place, context);
+        let attesters = self.attesters();
+        let judge = |(place, command)| self.judge(command, place, &attesters, context);
         let verdicts = block.commands.iter().enumerate().map(judge);
         verdicts.map(|verdict| verdict.unwrap_or_else(Verdict::Refused)).collect()
     }
@@ -515,10 +563,13 @@ impl<R: Rules> Ledger<R> {
         &mut self,
         command: &Result<Verified, Refusal>,
         place: usize,
+        attesters: &[wire::Attester],
         context: &mut Context,
     ) -> Result<Verdict, Refusal> {
         let command = command.as_ref().map_err(Refusal::clone)?;
+        command.require_genuine(attesters)?;
         self.gate.check(command.signed(), self.last.stamp)?;
+        self.version.require_known(&command.command().action)?;
         let found = self.receipts.find(command, &self.last, self.version);
         let request = match found
             .map_err(|why| self.allow_for_lost_blocks(why, command.command().deadline))?
@@ -576,6 +627,8 @@ impl<R: Rules> Ledger<R> {
                 seat(replica).and_then(|()| self.replace_replica(replica.index(), with))
             }
             Operation::HandOver { to } => seat(to),
+            Operation::Activate { version } => self.activate(context, *version),
+            Operation::ConfirmReplicas { identities } => self.confirm_replicas(identities),
             Operation::RewindLink { rewind } if self.version == Version::V1 => {
                 self.link_index(rewind.peer).and_then(|index| self.links[index].rewind(rewind))
             }
@@ -636,10 +689,12 @@ impl<R: Rules> Ledger<R> {
 
     fn send(&mut self, destination: LedgerId, message: Message) -> Sent {
         let index = self.link_index(destination).expect("the rules send only to peers");
+        let shared = self.peer_versions.shared_with(destination, self.version);
+        assert!(message.since() <= shared || message.may_be_skipped(), "{message:?} would be lost");
         let (link, payload) = (&mut self.links[index], Payload::of(&message));
-        let position = match message {
-            Message::SeizureResult { .. } if self.version > Version::V1 => link.reply(payload),
-            _ => link.send(message.lane(), payload),
+        let position = match message.is_result() && self.version > Version::V1 {
+            true => link.reply(payload),
+            false => link.send(message.lane(), payload),
         };
         Sent { destination, position, message }
     }

@@ -4,9 +4,11 @@
 //! links, deadlines, resends and the operators' quorum. Its [`Rules`] do the rest. A proof's cursor,
 //! its effects and its replies all change in one call, which is why each message acts exactly once.
 
+mod attesters;
 mod backlog;
 mod changes;
 mod checked;
+mod conversion;
 mod copy;
 mod cut;
 mod export;
@@ -19,11 +21,14 @@ mod membership;
 mod reading;
 mod receipts;
 mod recovery;
+mod results;
 mod rules;
 pub mod stored;
 mod totals;
+mod versions;
 
 pub use checked::CheckedBlock;
+pub use conversion::{Conversion, Converting, Progress};
 pub use copy::Copying;
 pub use cut::{CUTS_KEPT, Cut, Cutting, Piece, Recorder};
 pub use export::Export;
@@ -31,6 +36,6 @@ pub use gate::Gate;
 pub use ledger::{Executed, Ledger, TERMS_SKIPPED_BY_RESTORE};
 pub use mandates::Mandates;
 pub use reading::{Answer, Reading, Step};
-pub use rules::{Context, LinkState, Peer, Rules, Work};
+pub use rules::{Context, LinkState, Peer, Rules, Trader, Uncounted, Work};
 pub use table::Listed;
 pub use totals::{TotalsByOwner, count_between};

@@ -61,12 +61,17 @@ impl<R: Rules> Ledger<R> {
         let shared =
             views[index].shared_keys(&views).filter(|_| self.version.has(Change::RepairsShareKeys));
         let old_lanes = self.links[index].repair(repair, shared)?;
+        self.peer_versions.forget(repair.peer);
         if self.version.has(Change::KeysRetireEverywhere) {
             self.replace_retired_keys(repair.own_keys);
         }
         if repair.peer == LedgerId::VENUE {
             let unacknowledged = old_lanes.iter().flat_map(link::Lane::messages);
-            let kept = unacknowledged.flat_map(Payload::message).filter(survives_repair);
+            // The venue may have been restored to a version that reads no joined results.
+            let kept = unacknowledged
+                .flat_map(Payload::message)
+                .flat_map(Message::split)
+                .filter(survives_repair);
             context.sent.extend(kept.map(|message| (repair.peer, message)));
         }
         context.repairs.retain(|earlier| earlier.peer != repair.peer);

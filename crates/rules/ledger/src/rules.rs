@@ -6,11 +6,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use table::Listed;
 use wire::{
     BlockInfo, Bound, Command, Deployment, Downtime, Event, FreezeCause, Height, LedgerId, Message,
-    Outcome, Query, Refusal, Repair, Version, View,
+    Outcome, Query, Refusal, Repair, Span, Version, View,
 };
 
-use crate::Reading;
 use crate::recovery::survives_repair;
+use crate::{Conversion, Reading};
 
 /// The business of one kind of ledger.
 ///
@@ -41,6 +41,17 @@ pub trait Rules: Clone + Send + Sync + BorshSerialize + BorshDeserialize + 'stat
         commands: &[&Command],
     ) -> Vec<Outcome>;
 
+    /// Whether the reporters' clocks could time an outage that began now.
+    fn can_time_an_outage(&self) -> bool {
+        false
+    }
+
+    /// Reads the reporters' clocks in the commands that are about to be executed. `context` does not
+    /// describe the links yet, since their bounds depend on the answer.
+    fn time_outage(&mut self, _context: &Context, _commands: &[&Command]) -> Uncounted {
+        Uncounted::default()
+    }
+
     /// Answers from the state after the last block. `context` is a fresh one for that block, and
     /// whatever is put in it is thrown away.
     fn query(&self, context: Context, query: &Query) -> Result<View, Refusal>;
@@ -60,6 +71,12 @@ pub trait Rules: Clone + Send + Sync + BorshSerialize + BorshDeserialize + 'stat
         vec![]
     }
 
+    /// The open account that `signer` may trade for, which is its own unless it names one. The leader
+    /// shares its turns by this, and no result depends on it.
+    fn trader(&self, _signer: &wire::Key, _account: Option<&wire::Key>) -> Option<Trader> {
+        None
+    }
+
     fn tables(&mut self) -> Vec<Listed<'_>> {
         vec![]
     }
@@ -71,6 +88,11 @@ pub trait Rules: Clone + Send + Sync + BorshSerialize + BorshDeserialize + 'stat
 
     /// Does ahead of time the work that the first block after a load would. It changes no result.
     fn prepare(&mut self) {}
+
+    /// Begins to convert the state ahead of the first block of version `to`, if that has another layout.
+    fn begin_conversion(&self, _to: Version) -> Option<Box<dyn Conversion<Self>>> {
+        None
+    }
 
     /// The length of the table whose length the rules read, if they have one. The hash of the rows
     /// leaves out blanks at a table's end.
@@ -112,6 +134,23 @@ pub struct Context {
     pub sent: Vec<(LedgerId, Message)>,
 }
 
+/// What the leader knows of an account when it shares out turns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Trader {
+    /// No other open account has this number.
+    pub account: u32,
+    /// The credit of the claims that may back new risk, and any cash.
+    pub credit: wire::Usd,
+    pub has_positions: bool,
+}
+
+/// The time that the stamps missed in the last outage, as it was known before and after a block's reports.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Uncounted {
+    pub before: Span,
+    pub after: Span,
+}
+
 /// The steps of work in one block, by cause.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Work {
@@ -148,6 +187,13 @@ pub struct Peer {
     pub seen: Height,
     /// The term of its newest checkpoint that is applied in full, or 0.
     pub term: u64,
+    /// The epoch of the link's last repair, or 0.
+    pub lane_epoch: u32,
+    /// How many urgent messages the peer has acknowledged since that repair.
+    pub acknowledged: u64,
+    /// The newest version that both ends are known to run. No newer kind of message may be sent. It
+    /// is at most 3 until the peer has proved more, and again after each repair.
+    pub version: Version,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

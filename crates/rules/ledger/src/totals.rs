@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Bound;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use table::{Listed, Map, RowHint};
+use table::{Follower, Listed, Map, RowHint};
 use wire::{Amount, AssetId, Key, PAGE_MAX, Totals, View};
 
 use crate::Reading;
@@ -57,6 +57,16 @@ impl TotalsByOwner {
 
     pub fn set(&mut self, Totals { owner, asset, seized, paid }: Totals) {
         self.counts.insert((owner, asset), (seized, paid));
+    }
+
+    /// The rows written since `follower` last asked. Only [`assign`](Self::assign) empties or reuses one.
+    pub fn written(&mut self, follower: &Follower) -> Vec<u32> {
+        follower.written(self.counts.table())
+    }
+
+    pub fn in_row(&mut self, row: u32) -> Option<Totals> {
+        let ((owner, asset), (seized, paid)) = self.counts.table()[row]?;
+        Some(Totals { owner, asset, seized, paid })
     }
 
     pub fn get(&self, owner: Key, asset: AssetId) -> Totals {

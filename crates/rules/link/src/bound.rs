@@ -6,7 +6,8 @@
 //! height from above by this ledger's clock alone.
 //!
 //! That clock may miss time for which this ledger's machines were off. Until a new echo comes, the
-//! bound is then past every expiry, and for a while it also holds the wall clocks' estimate.
+//! bound is then past every expiry, and for a while it also holds the wall clocks' estimate, to which
+//! is added the time that the reporters' clocks show to have gone uncounted.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{BlockInfo, Bound, Checkpoint, Downtime, Echo, Height, LIEN_LIFE_MAX, Protocol, Span};
@@ -33,6 +34,8 @@ enum Pair {
     Measured(Height, Echo),
     /// Time may have gone uncounted since.
     InDoubt(Height, Echo, Doubt),
+    /// The same, and the reporters' clocks show that this much did.
+    Timed(Height, Echo, Doubt, Span),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -53,12 +56,28 @@ impl Pair {
     fn get(self) -> Option<(Height, Echo)> {
         match self {
             Self::None => None,
-            Self::Measured(height, echo) | Self::InDoubt(height, echo, _) => Some((height, echo)),
+            Self::Measured(height, echo)
+            | Self::InDoubt(height, echo, _)
+            | Self::Timed(height, echo, ..) => Some((height, echo)),
         }
     }
 
     fn doubt(self) -> Option<Doubt> {
-        if let Self::InDoubt(.., doubt) = self { Some(doubt) } else { None }
+        match self {
+            Self::None | Self::Measured(..) => None,
+            Self::InDoubt(_, _, doubt) | Self::Timed(_, _, doubt, _) => Some(doubt),
+        }
+    }
+
+    fn uncounted(self) -> Span {
+        if let Self::Timed(.., uncounted) = self { uncounted } else { Span(0) }
+    }
+
+    fn in_doubt((height, echo): (Height, Echo), doubt: Doubt, uncounted: Span) -> Self {
+        match uncounted {
+            Span(0) => Self::InDoubt(height, echo, doubt),
+            _ => Self::Timed(height, echo, doubt, uncounted),
+        }
     }
 }
 
@@ -75,20 +94,30 @@ impl HeightBound {
             Downtime::Estimated => Some(Doubt { term, left: grace }),
             Downtime::Unknown => Some(Doubt { term, left: Span(0) }),
         };
-        if let Some(((height, echo), doubt)) = self.pair.get().zip(doubt) {
-            self.pair = Pair::InDoubt(height, echo, doubt);
+        if let Some((pair, doubt)) = self.pair.get().zip(doubt) {
+            self.pair = Pair::in_doubt(pair, doubt, self.pair.uncounted());
+        }
+    }
+
+    pub fn correct(&mut self, before: Span, after: Span) {
+        if let Some((pair, doubt)) = self.pair.get().zip(self.pair.doubt()) {
+            let of_earlier_outages = self.pair.uncounted().0.saturating_sub(before.0);
+            self.pair =
+                Pair::in_doubt(pair, doubt, Span(of_earlier_outages.saturating_add(after.0)));
         }
     }
 
     /// Whether any lien would count as expired, even after `checkpoint`.
     pub fn stays_unknown_with(&self, checkpoint: &Checkpoint) -> bool {
-        self.pair.doubt().is_some_and(|doubt| doubt.left == Span(0) && !doubt.ends_with(checkpoint))
+        let is_past_every_life =
+            |it: Doubt| it.left == Span(0) || self.pair.uncounted() >= LIEN_LIFE_MAX;
+        self.pair.doubt().is_some_and(|it| is_past_every_life(it) && !it.ends_with(checkpoint))
     }
 
     /// Ends a doubt if `checkpoint` echoes a later time, however late it comes. That gives a true
     /// bound, so the higher of the two is true as well. Only a fresh echo may lower it.
     pub fn end_doubt(&mut self, checkpoint: &Checkpoint, now: &BlockInfo, protocol: &Protocol) {
-        if let Pair::InDoubt(height, old, doubt) = self.pair
+        if let Some(((height, old), doubt)) = self.pair.get().zip(self.pair.doubt())
             && let Some(echo) = checkpoint.echo.filter(|_| doubt.ends_with(checkpoint))
         {
             let pairs = [(height, old), (checkpoint.height, Echo { term: 0, ..echo })];
@@ -123,7 +152,7 @@ impl HeightBound {
         let (height, echo) = (checkpoint.height, Echo { term: 0, ..echo });
         let pair = match self.pair.doubt() {
             // This echo may be from before the outage too.
-            Some(doubt) => Pair::InDoubt(height, echo, doubt),
+            Some(doubt) => Pair::in_doubt((height, echo), doubt, self.pair.uncounted()),
             None => Pair::Measured(height, echo),
         };
         let lower = Self { pair, ..*self };
@@ -138,7 +167,8 @@ impl HeightBound {
     }
 
     pub fn at(&self, now: &BlockInfo, protocol: &Protocol) -> Bound {
-        let counted = self.pair.get().map(|it| run_on(it, now, protocol).max(self.seen));
+        let corrected = BlockInfo { stamp: now.stamp.after(self.pair.uncounted()), ..*now };
+        let counted = self.pair.get().map(|it| run_on(it, &corrected, protocol).max(self.seen));
         let upper = counted.map(|height| match self.pair.doubt().map(|it| it.left) {
             None => height,
             Some(Span(0)) => height.plus(protocol.heights_ceil(LIEN_LIFE_MAX)),

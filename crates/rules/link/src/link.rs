@@ -144,8 +144,8 @@ impl Link {
             && proof.run.end() > taken
             && proof.lane_size().is_some_and(|size| {
                 let new = proposed.unapplied(proof).unwrap_or_default().iter();
-                let is_reply = |it: &Message| matches!(it, Message::SeizureResult { .. });
-                let replies = new.flat_map(Payload::message).filter(is_reply).count() as u64;
+                let replies =
+                    new.flat_map(Payload::message).filter(Message::is_result).count() as u64;
                 replies + (size - proof.run.end()) < self.protocol.backlog_max
             })
     }
@@ -184,6 +184,11 @@ impl Link {
         self.bound.pass(term, elapsed, downtime, &self.protocol);
     }
 
+    /// The time that went uncounted in the last outage is now put at `after`, and no longer at `before`.
+    pub fn correct_time(&mut self, before: Span, after: Span) {
+        self.bound.correct(before, after);
+    }
+
     /// Applies a proof from the block `now`. A fault changes nothing.
     pub fn receive<'a>(
         &mut self,
@@ -197,12 +202,12 @@ impl Link {
         let checkpoint = &certificate.checkpoint;
         if let Some((cause, keys)) = self.inbox.alarm(checkpoint) {
             checked.require_quorum(keys)?;
-            self.freeze(cause, Some(certificate.clone()));
+            self.freeze_on(certificate, cause, version);
             return Ok(Received::Froze(cause));
         }
         let authentic = self.inbox.authenticate(checked)?;
         if self.outbox.is_contradicted_by(checkpoint) {
-            self.freeze(FreezeCause::Contradiction, Some(certificate.clone()));
+            self.freeze_on(certificate, FreezeCause::Contradiction, version);
             return Ok(Received::Froze(FreezeCause::Contradiction));
         }
         let needs_echo = version.has(Change::RepairNeedsEcho);

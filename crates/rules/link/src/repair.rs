@@ -65,6 +65,11 @@ impl Link {
         self.recovery.open_from
     }
 
+    /// The epoch of the last repair, or 0.
+    pub fn lane_epoch(&self) -> u32 {
+        self.recovery.lane_epoch
+    }
+
     pub(crate) fn is_open_in(&self, block: u64) -> bool {
         !self.is_frozen() && block >= self.recovery.open_from
     }
@@ -73,6 +78,20 @@ impl Link {
     pub fn freeze(&mut self, cause: FreezeCause, evidence: Option<Certificate>) {
         let evidence = evidence.or_else(|| self.frozen.as_ref()?.evidence.clone());
         self.frozen = Some(Arc::new(Freeze { cause, evidence }));
+    }
+
+    /// Freezes the link because of the peer's `certificate`. A statement that ended earlier in this
+    /// block will now never be applied, so like a [refused](Self::refuse_statement) one it proves no height.
+    pub(crate) fn freeze_on(
+        &mut self,
+        certificate: &Certificate,
+        cause: FreezeCause,
+        version: Version,
+    ) {
+        if self.is_restating() && version.has(Change::FreezeProvesNothing) {
+            self.bound.proven = Height(0);
+        }
+        self.freeze(cause, Some(certificate.clone()));
     }
 
     pub fn suspend(&mut self) {

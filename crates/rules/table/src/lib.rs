@@ -9,6 +9,8 @@
 //! - [`Changes`], which does the same for the rows that must be saved, and encodes them;
 //! - a [`Pin`], through which a slow reader finds any row as it was.
 //!
+//! A [`Follower`] learns only which rows were written.
+//!
 //! A table that is not listed is part of the shell: still right, but cloned each time. A listed
 //! table must never be replaced by another. This crate knows nothing of ledgers.
 
@@ -16,6 +18,7 @@ mod bits;
 mod capture;
 mod changes;
 mod encoded;
+mod follower;
 mod hashes;
 mod listed;
 mod load;
@@ -28,6 +31,7 @@ mod unordered;
 pub use bits::Part;
 pub use capture::{Capture, Pin, Rows};
 pub use changes::{Batch, Changes, Contents};
+pub use follower::Follower;
 pub use hashes::{Digest, RowHashes, hash_of};
 pub use listed::{Listed, shell, trial};
 pub use load::{in_parallel, load, require};

@@ -35,7 +35,9 @@ pub fn load(
 
     let mut found = vec![Bits::default(); shapes.len()];
     let jobs = saved.into_iter().rev().map(|(Contents(listed), reader)| {
-        let wanted = found.iter_mut().zip(listed).map(|(found, (_, rows))| found.add_all(rows));
+        // A conversion to a later version may have replaced a table with a shorter one.
+        let kept = listed.iter().zip(&shapes).map(|((_, rows), it)| rows.clone().below(it.len));
+        let wanted = found.iter_mut().zip(kept).map(|(found, rows)| found.add_all(&rows));
         (listed, Vec::from_iter(wanted), reader)
     });
     let jobs = Vec::from_iter(jobs);

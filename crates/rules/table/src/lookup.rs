@@ -19,13 +19,16 @@ use crate::{Listed, Table, require};
 /// A bucket is added for each this many keys.
 const KEYS_PER_BUCKET: usize = 2;
 
+/// A bucket with more entries than this keeps them on the heap, which is a second trip to memory.
+const INLINE_MAX: usize = 5;
+
 /// How many buckets are fetched at once while it is rebuilt.
 const WARM_BATCH: usize = 32;
 
 /// Hashes and values.
 #[derive(Clone)]
 #[repr(align(64))]
-struct Bucket<V>(SmallVec<[(u32, V); 5]>);
+struct Bucket<V>(SmallVec<[(u32, V); INLINE_MAX]>);
 
 impl<V> Default for Bucket<V> {
     fn default() -> Self {
@@ -148,6 +151,9 @@ impl<K: Eq, V: Value, S: Spread<K>> Lookup<K, V, S> {
         let Bucket(entries) = &mut self.buckets[home];
         if let Some(place) = entries.iter().position(|it| *it == (hash, value)) {
             entries.swap_remove(place);
+            if entries.len() < INLINE_MAX {
+                entries.shrink_to_fit();
+            }
             self.len -= 1;
         }
     }
@@ -198,6 +204,15 @@ mod tests {
             assert_eq!(frozen.get(&key, key_of), (key < 10_000).then_some(key + 7));
         }
         assert_eq!((lookup.len, frozen.len), (25_000, 10_000));
+    }
+
+    #[test]
+    fn buckets_that_overflowed_return_to_their_rows() {
+        let mut lookup = Lookup::<u64, u64>::default();
+        (0..10_000).for_each(|key| lookup.insert(&key, key));
+        assert!(lookup.buckets.iter().any(|it| it.0.spilled()));
+        (0..10_000).for_each(|key| lookup.remove(&key, key));
+        assert!(!lookup.buckets.iter().any(|it| it.0.spilled()));
     }
 
     #[test]

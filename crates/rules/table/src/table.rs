@@ -29,11 +29,14 @@ pub struct Table<T> {
     /// False until it is first read or loaded, which an index never is. Meanwhile every row counts as
     /// dirty, and writes skip the bits.
     is_tracked: bool,
-    /// The rows that may be written with no more ado: they are dirty, and nobody is owed them.
+    /// The rows that may be written with no more ado: they are dirty, nobody is owed them, and every
+    /// follower has them noted.
     settled: Bits,
     /// The rows written since the changes were last captured.
     dirty: Bits,
     readers: Vec<Reader<T>>,
+    /// Each follower's ticket, and the rows written since it last asked.
+    followers: Vec<(Weak<()>, Bits)>,
     undo: Option<Box<Undo<T>>>,
     /// Starts fetching what a row points to.
     pub(crate) warm_lists: fn(&T),
@@ -72,7 +75,7 @@ struct Undo<T> {
 
 impl<T> Default for Table<T> {
     fn default() -> Self {
-        let (chunks, settled, dirty, readers) = Default::default();
+        let (chunks, settled, dirty, readers, followers) = Default::default();
         Self {
             chunks,
             len: 0,
@@ -80,6 +83,7 @@ impl<T> Default for Table<T> {
             settled,
             dirty,
             readers,
+            followers,
             undo: None,
             warm_lists: |_| (),
         }
@@ -111,6 +115,7 @@ impl<T: Row> Table<T> {
         let room = (self.chunks.len() * CHUNK) as u32;
         self.settled.grow(room);
         self.dirty.grow(room);
+        self.followers.iter_mut().for_each(|(_, written)| written.grow(room));
     }
 
     pub fn len(&self) -> u32 {
@@ -152,6 +157,8 @@ impl<T: Row> Table<T> {
                 reader.copy(row, old);
             }
         }
+        self.followers.retain(|(ticket, _)| ticket.strong_count() > 0);
+        self.followers.iter_mut().for_each(|(_, written)| written.insert(row));
         if let Some(undo) = &mut self.undo {
             undo.rows.entry(row).or_insert_with(|| old.clone());
         }
@@ -183,6 +190,18 @@ impl<T: Row> Table<T> {
         self.grow_bits();
         self.owe(ticket, owed.clone(), Some(encoder));
         owed
+    }
+
+    /// The rows written since `ticket` last asked, or every row if it never has.
+    pub(crate) fn take_written(&mut self, ticket: &Ticket) -> Bits {
+        self.track();
+        self.settled.clear();
+        let ticket = Arc::downgrade(&ticket.0);
+        let place = self.followers.iter().position(|it| it.0.ptr_eq(&ticket));
+        let written = place.map_or_else(|| Bits::all(self.len), |it| self.followers.remove(it).1);
+        self.followers.push((ticket, Bits::default()));
+        self.grow_bits();
+        written.below(self.len)
     }
 
     fn track(&mut self) {

@@ -12,13 +12,13 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Work;
-use wire::Change;
 
+use crate::scopes::Exchange;
 use crate::state::account::AccountId;
 use crate::{MAKERS_ASSURED, MAKERS_MAX, Venue};
 
 /// A kind of background work. They are listed in the order in which a block runs them.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd)]
 pub(crate) enum Task {
     Samples,
     Breaches,
@@ -121,6 +121,12 @@ impl Allowance {
         self.budget.spend(steps);
     }
 
+    /// Keeps little back for the tasks that a pause holds up, however far behind they are.
+    pub fn pause(&mut self) {
+        let held = Task::Liquidations..=Task::Triggers;
+        WEIGHTS.iter().filter(|it| held.contains(&it.0)).for_each(|it| self.behind &= !bit(it.0));
+    }
+
     /// Leaves orders and releases only `steps` beyond those assured.
     pub fn limit_matching(&mut self, steps: u32) {
         self.matching.extra = BLOCK_MAKERS_MAX - steps;
@@ -134,6 +140,40 @@ impl Allowance {
     /// Counts the resting orders that an instruction met or removed on `budget`.
     pub fn count_matching(&mut self, budget: &Budget) {
         self.matching.steps += budget.spent;
+    }
+
+    /// The makers that an account's next order may meet, or the claims that its release may seize.
+    pub fn budget_for(&self, id: AccountId) -> Budget {
+        let own = self.matching.extra_by_account.get(&id).copied().unwrap_or(0);
+        let extra = (ACCOUNT_MAKERS_MAX - own).min(BLOCK_MAKERS_MAX - self.matching.extra);
+        Budget::new(MAKERS_MAX.min(self.assured_to(id) + extra))
+    }
+
+    fn assured_to(&self, id: AccountId) -> u32 {
+        let used = self.matching.assured_by_account.get(&id).copied().unwrap_or(0);
+        let shared = if used == 0 { BLOCK_ASSURED_MAX } else { BLOCK_ASSURED_SHARED };
+        if used < ACCOUNT_ASSURED_MAX && self.matching.assured < shared {
+            MAKERS_ASSURED
+        } else {
+            1
+        }
+    }
+
+    /// Counts what was spent of a [`budget_for`](Self::budget_for) the account.
+    pub fn charge_account(&mut self, id: AccountId, budget: &Budget) {
+        self.count_matching(budget);
+        if budget.spent <= 1 {
+            return;
+        }
+        let assured = self.assured_to(id);
+        if let met @ 2.. = budget.spent.min(assured) {
+            self.matching.assured += met - 1;
+            *self.matching.assured_by_account.entry(id).or_default() += met - 1;
+        }
+        if let extra @ 1.. = budget.spent.saturating_sub(assured) {
+            self.matching.extra += extra;
+            *self.matching.extra_by_account.entry(id).or_default() += extra;
+        }
     }
 
     /// What `task` may spend, leaving the tasks after it their shares. It is never zero.
@@ -159,41 +199,25 @@ fn bit(task: Task) -> u32 {
     1 << task as u32
 }
 
-impl Venue {
-    /// Runs an account's order or release, on a budget of the makers that it may meet or the claims
-    /// that it may seize.
+impl Exchange<'_> {
+    /// Runs an account's order, on a budget of the makers that it may meet.
     pub(crate) fn on_demand<T>(
         &mut self,
         id: AccountId,
         work: impl FnOnce(&mut Self, &mut Budget) -> T,
     ) -> T {
-        let matching = &self.allowance.matching;
-        let own = matching.extra_by_account.get(&id).copied().unwrap_or(0);
-        let extra = (ACCOUNT_MAKERS_MAX - own).min(BLOCK_MAKERS_MAX - matching.extra);
-        let used = matching.assured_by_account.get(&id).copied().unwrap_or(0);
-        let shared = if used == 0 { BLOCK_ASSURED_MAX } else { BLOCK_ASSURED_SHARED };
-        let has_more = used < ACCOUNT_ASSURED_MAX && matching.assured < shared;
-        let assured = if has_more { MAKERS_ASSURED } else { 1 };
-        let mut budget = Budget::new(MAKERS_MAX.min(assured + extra));
+        let mut budget = self.allowance.budget_for(id);
         let result = work(self, &mut budget);
-        self.allowance.count_matching(&budget);
-        if let met @ 2.. = budget.spent.min(assured)
-            && self.version.has(Change::BoundedWork)
-        {
-            self.allowance.matching.assured += met - 1;
-            self.allowance.matching.assured_by_account.insert(id, used + met - 1);
-        }
-        if let extra @ 1.. = budget.spent.saturating_sub(assured) {
-            self.allowance.matching.extra += extra;
-            self.allowance.matching.extra_by_account.insert(id, own + extra);
-        }
+        self.allowance.charge_account(id, &budget);
         result
     }
+}
 
+impl Venue {
     /// Runs `work` on `task`'s share of the allowance.
     pub(crate) fn run_task(&mut self, task: Task, work: impl FnOnce(&mut Self, &mut Budget)) {
         let share = self.allowance.share(task);
-        let can_avoid_pause = self.pause.is_none() && !self.sweep.is_searching();
+        let can_avoid_pause = self.shared.pause.is_none() && !self.sweep.is_searching();
         let extra =
             if task == Task::Bankruptcies && can_avoid_pause { BANKRUPTCY_STEPS } else { 0 };
         let mut budget = Budget::new(share.steps.saturating_add(extra));
@@ -279,6 +303,17 @@ mod tests {
         for (task, _) in WEIGHTS {
             assert!((333..=1_000).contains(&shares(1_000, &[*task])[0]));
         }
+    }
+
+    #[test]
+    fn a_sweep_does_not_share_with_the_liquidations_that_it_holds_up() {
+        let mut allowance = Allowance { behind: bit(Task::Liquidations), ..Allowance::default() };
+        allowance.begin_block(1_000);
+        allowance.pause();
+        assert_eq!(
+            [allowance.share(Task::Bankruptcies).steps],
+            *shares(1_000, &[Task::Bankruptcies])
+        );
     }
 
     #[test]

@@ -4,29 +4,23 @@ use wire::{
     Amount, AssetFigures, AssetId, FIGURES_ASSETS_MAX, FIGURES_MARKETS_MAX, Figures, MarketFigures,
 };
 
-use crate::Venue;
+use crate::scopes::AccountRef;
 use crate::standing::Standing;
-use crate::state::account::Account;
 use crate::state::holding::Holding;
 use crate::state::stake::NetPosition;
 
-impl Venue {
+impl AccountRef<'_> {
     /// The asset that is being `seized` is listed however many the account has.
-    pub(crate) fn figures(
-        &self,
-        account: &Account,
-        standing: &Standing,
-        seized: Option<AssetId>,
-    ) -> Box<Figures> {
-        let (positions, exposure) = (account.positions(), &standing.exposure);
-        let holdings = account.holdings.iter().enumerate();
+    pub(crate) fn figures(&self, standing: &Standing, seized: Option<AssetId>) -> Box<Figures> {
+        let (positions, exposure) = (self.account.positions(), &standing.exposure);
+        let holdings = self.account.holdings.iter().enumerate();
         let listed = holdings.filter(|(i, it)| *i < FIGURES_ASSETS_MAX || Some(it.asset) == seized);
         Box::new(Figures {
             equity: standing.equity(),
             requirement: exposure.maintenance,
             debt: standing.owes(),
             credit: standing.credit,
-            cash: account.cash,
+            cash: self.account.cash,
             cost: positions.cost(),
             unrealised: exposure.unrealised,
             funding: exposure.funding,
@@ -38,13 +32,13 @@ impl Venue {
     }
 
     fn market_figures(&self, NetPosition { market, size }: NetPosition) -> MarketFigures {
-        let listed = &self.listings[market];
+        let listed = &self.shared.listings[market];
         let (price, maintenance_margin) = (listed.mark(), listed.terms.maintenance_margin);
         MarketFigures { market, price, size, maintenance_margin }
     }
 
     fn asset_figures(&self, holding: &Holding) -> AssetFigures {
-        let listed = &self.listings[holding.asset];
+        let listed = self.asset(holding);
         AssetFigures {
             asset: holding.asset,
             price: listed.pricing.price,

@@ -1,27 +1,62 @@
 //! Funding: a rate from the book's premium over the mark, paid through a running index so that no
 //! position is visited for it.
 
+use std::collections::BTreeSet;
+
 use ledger::Context;
 use wire::{
-    CashReason, Change, Event, FinePrice, MICRO, MarketId, MarketStatus, Rate, Size, Span, Usd,
+    CashReason, Event, FinePrice, LedgerId, MICRO, MarketId, MarketStatus, Message, Rate, Side,
+    Size, Span, Usd,
 };
 
 use crate::Venue;
-use crate::change::Changing;
+use crate::budget::Budget;
 use crate::math::{FINE_UNIT, fine, fine_value_floor, mul_div_ceil, mul_div_floor, mul_remainder};
-use crate::state::account::AccountId;
+use crate::scopes::AccountMut;
+use crate::state::account::FUND;
 use crate::state::funding::{Funding, RATE_PERIOD};
 
 /// The premium goes by the average price of an order this large.
 pub(crate) const IMPACT_NOTIONAL: Usd = Usd::whole(6_000);
 
 impl Venue {
+    /// Continues the round of samples of each market's premium.
+    pub(crate) fn take_samples(
+        &mut self,
+        context: &mut Context,
+        inbox: &[(LedgerId, Message)],
+        budget: &mut Budget,
+    ) {
+        let mut unsampled = std::mem::take(&mut self.treasury.settlement.unsampled);
+        if unsampled == 0 || self.shared.pause.is_some() {
+            return;
+        }
+        let topping_up =
+            BTreeSet::from_iter(inbox.iter().filter_map(|(_, message)| match message {
+                Message::Locked { owner, .. } => Some(*owner),
+                _ => None,
+            }));
+        // A link may have come back in this block, and with it what cash counts for.
+        self.custody().reckon();
+        while unsampled > 0 && !budget.is_spent() {
+            unsampled -= 1;
+            let market = MarketId(unsampled);
+            if self.shared.listings[market].is_open() {
+                let [bid, ask] = [Side::Buy, Side::Sell].map(|side| {
+                    self.exchange().impact_price(context, market, side, &topping_up, budget)
+                });
+                self.shared.listings[market].sample_premium(bid, ask);
+            }
+        }
+        self.treasury.settlement.unsampled = unsampled;
+    }
+
     /// Counts `elapsed` in each market that is open, and charges the funding that has fallen due.
     /// A market whose price is in doubt keeps what has accrued until the price is back.
     pub(crate) fn accrue_funding(&mut self, context: &mut Context, elapsed: Span) {
         let mut largest = None;
-        for place in 0..self.listings.markets.len() {
-            let market = &mut self.listings.markets[place];
+        for place in 0..self.shared.listings.markets.len() {
+            let market = &mut self.shared.listings.markets[place];
             if market.is_open() {
                 market.funding.open.0 += elapsed.0;
             }
@@ -29,58 +64,59 @@ impl Venue {
                 MarketStatus::Delisted => market.funding.open > Span(0),
                 _ => market.funding.due || market.funding.open >= RATE_PERIOD,
             };
-            if is_due && !market.pricing.in_doubt() && self.pause.is_none() {
+            if is_due && !market.pricing.in_doubt() && self.shared.pause.is_none() {
                 let market = market.terms.id;
                 largest = largest.max(Some(self.charge_funding(context, market)));
             }
         }
         if let Some(largest) = largest {
-            self.watch.charge_all(largest);
-            self.sweep.note_funding();
-            self.listings.epoch += 1;
-            self.listings.funded_at = self.listings.epoch;
+            self.traders.queues.watch.charge_all(largest);
+            self.shared.current_move.has_begun = true;
+            self.shared.listings.epoch += 1;
+            self.shared.listings.funded_at = self.shared.listings.epoch;
         }
     }
 
     /// Raises the index, and the anchor with it, so that the sweep treats the payment as a move in
     /// price. Returns the share of the mark that it comes to.
     fn charge_funding(&mut self, context: &mut Context, id: MarketId) -> Rate {
-        let market = &mut self.listings[id];
-        let (rate, Funding { index, open, dust, .. }) =
-            (market.funding.rate(), market.funding.clone());
+        let market = &mut self.shared.listings[id];
+        let (rate, Funding { index, open, .. }) = (market.funding.rate(), market.funding.clone());
         let share = (rate.wide().abs() * i128::from(open.0), MICRO * i128::from(RATE_PERIOD.0));
         let each = FinePrice(mul_div_floor(market.anchor.0, share.0, share.1));
         let signed = |number: i128| number * rate.wide().signum();
         let (per_contract, per_lot) =
             (signed(each.0), signed(fine_value_floor(market.terms.lot, each).0));
         market.anchor.0 += per_contract;
-        if self.version.has(Change::WinnersPayFirst) {
-            self.sweep.count_funding(id, FinePrice(per_contract));
-        }
+        self.shared.current_move.funding.entry(id).or_default().0 += per_contract;
         let index = FinePrice(index.0 + per_contract);
-        market.funding = Funding::paid_to(index, dust % FINE_UNIT);
+        market.funding = Funding::paid_to(index);
+        let dust = self.traders.totals.funding_dust[id.index()];
+        self.traders.totals.funding_dust[id.index()] %= FINE_UNIT;
         let share = Rate(mul_div_ceil(each.0, MICRO, fine(market.mark()).0).min(MICRO) as i64);
-        self.fund.survey.drift(-fine_value_floor(-market.open_interest, each));
+        self.treasury.fund.survey.drift(-fine_value_floor(-self.books[id].open_interest, each));
 
         let (per_lot, per_contract) = (Usd(per_lot), Some(FinePrice(per_contract)));
         context.emit(Event::Funding { market: id, rate, per_lot, per_contract, open: Some(open) });
         if dust >= FINE_UNIT {
-            self.move_cash(context, Changing::FUND, Usd(dust / FINE_UNIT), CashReason::Rounding);
+            self.custody().move_cash(context, FUND, Usd(dust / FINE_UNIT), CashReason::Rounding);
         }
         share
     }
+}
 
+impl AccountMut<'_> {
     /// Moves the funding that has accrued on one position to cash.
-    pub(crate) fn pay_funding(&mut self, context: &mut Context, id: AccountId, market: MarketId) {
-        let (mut position, listed) =
-            (self.accounts[id].position(market), &mut self.listings[market]);
+    pub(crate) fn pay_funding(&mut self, context: &mut Context, market: MarketId) {
+        let (mut position, listed) = (self.account.position(market), &self.shared.listings[market]);
         let each = position.funding_per_contract(listed);
         if each == FinePrice(0) || position.size == Size::ZERO {
             return;
         }
-        listed.funding.dust += mul_remainder(position.size.wide(), each.0, FINE_UNIT);
+        self.totals.funding_dust[market.index()] +=
+            mul_remainder(position.size.wide(), each.0, FINE_UNIT);
         let accrued = position.take_funding(listed);
-        self.accounts[id].set_position(position, &self.listings);
-        self.move_cash(context, &Changing::neutral(id), accrued, CashReason::Funding { market });
+        self.account.set_position(position, &self.shared.listings);
+        self.neutral().move_cash(context, accrued, CashReason::Funding { market });
     }
 }

@@ -5,7 +5,12 @@
 //!
 //! Start at `venue.rs`, which gives the order of a block. An order goes through `trading/`, a lien
 //! through `collateral/`, and a breach through `loss/`. All three are judged by `margin.rs`.
-//! Those rules work on what `state/` lays out in memory, which knows nothing of them.
+//!
+//! The state is in four `parts.rs`, and each rule is a method of the narrowest of the `scopes.rs` that
+//! has all it needs. `state/` lays the parts out in memory, and knows no rule.
+//!
+//! All of that knows only the newest version of the rules. `versioned/` runs blocks of earlier
+//! versions on the frozen venues, and converts their state.
 
 mod budget;
 mod change;
@@ -18,14 +23,16 @@ mod margin;
 mod math;
 mod operators;
 mod oracle;
+mod parts;
 mod pause;
 mod preview;
 mod reading;
+mod reports;
+mod scopes;
 mod settlement;
 mod standing;
 mod state;
 mod trading;
-mod upgrade;
 mod venue;
 mod versioned;
 mod views;

@@ -1,13 +1,17 @@
 //! How an account is judged for new risk, which is more strictly than for a breach.
 //!
 //! Upholds P2. Both read an account's holdings as staged. So new risk is checked only on a [`Staged`]
-//! account, and whatever acts on an account goes by its [`Venue::current_standing`].
+//! account, and whatever acts on an account goes by its [`AccountMut::current_standing`].
 
-use wire::{Change, Key, LedgerId, Priced, Rate, Refusal, Usd};
+use std::borrow::Cow;
+use std::ops::Deref;
 
-use crate::Venue;
+use wire::{LedgerId, Priced, Rate, Refusal, Usd};
+
 use crate::math::worth_floor;
-use crate::state::account::{Account, AccountId};
+use crate::parts::{Shared, Traders, Treasury};
+use crate::scopes::{AccountMut, AccountRef};
+use crate::state::account::AccountId;
 use crate::state::holding::Holding;
 use crate::state::links::Phase;
 use crate::state::stake::Exposure;
@@ -25,6 +29,8 @@ pub(crate) struct Backing {
     stale_link: Option<LedgerId>,
     /// Whether some of `withheld` is cash that rests on others' prices in doubt.
     fund_in_doubt: bool,
+    /// Whether some of it was locked while a report was overdue.
+    awaits_report: bool,
 }
 
 impl Backing {
@@ -34,30 +40,56 @@ impl Backing {
 }
 
 /// An account whose tallies have just been brought up to this block's bounds.
-pub(crate) struct Staged {
-    id: AccountId,
-    pub exposure: Exposure,
+pub(crate) struct Staged<'a>(AccountRef<'a>);
+
+impl<'a> Deref for Staged<'a> {
+    type Target = AccountRef<'a>;
+
+    #[inline]
+    fn deref(&self) -> &AccountRef<'a> {
+        &self.0
+    }
 }
 
-impl Venue {
+impl Traders {
+    /// Stages an account in place, so that judging it again in this block costs little.
     #[inline]
-    pub(crate) fn staged(&mut self, id: AccountId) -> Staged {
-        self.restage(id);
-        Staged { id, exposure: self.accounts[id].exposure(&self.listings) }
+    pub(crate) fn staged<'a>(&'a mut self, shared: &'a Shared, id: AccountId) -> Staged<'a> {
+        self.account_mut(shared, id).stage();
+        Staged(self.account(shared, id))
+    }
+}
+
+impl AccountMut<'_> {
+    #[inline]
+    pub(crate) fn stage(&mut self) {
+        self.restage();
+        self.account.remember_exposure(&self.shared.listings);
+    }
+}
+
+impl AccountRef<'_> {
+    /// Lets `judge` see the account staged, and changes nothing. It is copied only if it needs restaging.
+    pub(crate) fn with_staged<T>(&self, judge: impl FnOnce(Staged) -> T) -> T {
+        let mut account = Cow::Borrowed(self.account);
+        if !self.are_staged(&account.holdings) {
+            self.restage_holdings(&mut account.to_mut().holdings);
+        }
+        judge(Staged(AccountRef { account: &account, ..*self }))
     }
 
-    /// Judges an owner's `holdings` and `net_cash`. `engaged` says whether there are positions or orders.
+    /// Judges it with these `holdings` and `net_cash`. `engaged` says whether there are positions or orders.
     pub(crate) fn backing(
         &self,
-        owner: &Key,
+        treasury: &Treasury,
         holdings: &[Holding],
         net_cash: Usd,
         engaged: bool,
     ) -> Backing {
-        debug_assert!(holdings.iter().all(|holding| self.is_staged(holding)));
+        debug_assert!(self.are_staged(holdings));
         let mut backing = Backing { cash: net_cash, ..Backing::default() };
         for holding in holdings {
-            let (asset, tally) = (&self.listings[holding.asset], &holding[Phase::Backing]);
+            let (asset, tally) = (self.asset(holding), &holding[Phase::Backing]);
             let credit = asset.credit(tally.claimed);
             let seized = match engaged {
                 true => asset.credit(tally.seized).min(tally.seized_value),
@@ -68,24 +100,28 @@ impl Venue {
                 let (mut low_credit, mut low_seized) = (credit, seized);
                 if asset.pricing.in_doubt() {
                     let haircut = if engaged { asset.haircut() } else { Rate::ZERO };
-                    low_credit = asset.credit_low(asset.held_before_fall(owner, tally.claimed));
+                    low_credit = asset.credit_low(self.held_before_fall(asset, tally.claimed));
                     low_seized =
                         seized.min(worth_floor(tally.seized, asset.pricing.low(), haircut));
                     backing.withheld += credit + seized - low_credit - low_seized;
+                } else if self.before_fall(asset).is_some() {
+                    low_credit = asset.credit(self.vouched_for(asset, tally.claimed));
+                    backing.withheld += credit - low_credit;
+                    backing.awaits_report |= low_credit < credit;
                 }
                 backing.credit += low_credit;
                 backing.cash += low_seized;
             } else {
                 backing.withheld += credit + seized;
-                if !self.links.bound(asset.terms.ledger).fresh {
+                if !self.shared.links[asset.terms.ledger].is_fresh() {
                     backing.stale_link = Some(asset.terms.ledger);
                     backing.withheld += self.aged_unheard(holding);
                 }
             }
         }
-        backing.counted_cash = self.cash_share().of(backing.cash);
+        backing.counted_cash = treasury.cash_share().of(backing.cash);
         if backing.counted_cash < backing.cash {
-            self.explain_share(&mut backing);
+            self.explain_share(treasury, &mut backing);
         }
         backing
     }
@@ -93,10 +129,8 @@ impl Venue {
     /// The credit of the claims on a stale link that are past backing new risk. Its silence may be
     /// all that has aged them, or may hide their extensions.
     fn aged_unheard(&self, holding: &Holding) -> Usd {
-        let asset = &self.listings[holding.asset];
-        if !self.version.has(Change::TrueCauses)
-            || self.links.bound(asset.terms.ledger).is_retired()
-        {
+        let asset = self.asset(holding);
+        if self.shared.links.bound(asset.terms.ledger).is_retired() {
             return Usd::ZERO;
         }
         let [_, later @ ..] = holding.tallies();
@@ -105,12 +139,12 @@ impl Venue {
 
     /// Notes how much of the cash that a deficit takes off could come back, and what that waits for.
     #[cold]
-    fn explain_share(&self, backing: &mut Backing) {
-        let (stale, at_best) = match self.version.has(Change::TrueCauses) {
-            true => (self.stale_link_in_fund(), self.fund.reckoning.best_share().of(backing.cash)),
-            false => (self.links.first_stale(), backing.cash),
-        };
-        backing.fund_in_doubt = self.cash_share().has_doubt;
+    fn explain_share(&self, treasury: &Treasury, backing: &mut Backing) {
+        let (stale, at_best) = (
+            treasury.stale_link_in_fund(self.shared),
+            treasury.fund.reckoning.best_share().of(backing.cash),
+        );
+        backing.fund_in_doubt = treasury.cash_share().has_doubt;
         if at_best > backing.counted_cash && (stale.is_some() || backing.fund_in_doubt) {
             backing.withheld += at_best - backing.counted_cash;
             backing.stale_link = backing.stale_link.or(stale);
@@ -120,7 +154,7 @@ impl Venue {
     /// What is left of `backing` after `needed`. A refusal is retryable if waiting could cure it.
     pub(crate) fn cover(
         &self,
-        account: &Account,
+        treasury: &Treasury,
         backing: &Backing,
         needed: Usd,
     ) -> Result<Usd, Refusal> {
@@ -128,48 +162,51 @@ impl Venue {
         if available >= needed {
             return Ok(available - needed);
         }
-        let withheld = backing.withheld + account.position_exposure(&self.listings).at_risk;
+        let withheld =
+            backing.withheld + self.account.position_exposure(&self.shared.listings).at_risk;
         let stale_link = backing.stale_link.map(|ledger| Refusal::LinkStale { ledger });
-        let in_fund = || backing.fund_in_doubt.then(|| self.doubt_in_fund());
+        let in_fund = || backing.fund_in_doubt.then(|| treasury.doubt_in_fund(self.shared));
+        let overdue = backing.awaits_report.then_some(Refusal::PricesStale);
         let cause = (available + withheld >= needed)
-            .then(|| stale_link.or_else(|| self.doubt_in(account)).or_else(in_fund))
+            .then(|| stale_link.or_else(|| self.first_doubt()).or_else(in_fund).or(overdue))
             .flatten();
         Err(cause.unwrap_or(Refusal::MarginShort { needed, available }))
     }
 
-    /// The refusal that names the first of an account's prices that is in doubt.
-    pub(crate) fn doubt_in(&self, account: &Account) -> Option<Refusal> {
-        let markets = account.positions().iter().map(|it| Priced::Market { market: it.market });
-        let assets = account.holdings.iter().map(|it| Priced::Asset { asset: it.asset });
-        markets.chain(assets).find_map(|of| self.listings.doubt_about(of))
+    /// The refusal that names the first of its prices that is in doubt.
+    pub(crate) fn first_doubt(&self) -> Option<Refusal> {
+        let markets =
+            self.account.positions().iter().map(|it| Priced::Market { market: it.market });
+        let assets = self.account.holdings.iter().map(|it| Priced::Asset { asset: it.asset });
+        markets.chain(assets).find_map(|of| self.shared.listings.doubt_about(of))
     }
 
-    /// A link that has just gone stale, and that an account's claims or its cash may rest on.
-    pub(crate) fn briefly_stale_link(&self, id: AccountId) -> Option<LedgerId> {
-        let own = self.accounts[id].holdings.iter().map(|it| self.listings[it.asset].terms.ledger);
-        let has_cash = self.cash_share().of(self.accounts[id].cash) < self.accounts[id].cash;
-        let in_fund = self.stale_link_in_fund().filter(|_| has_cash);
-        own.chain(in_fund).find(|it| self.links.is_briefly_stale(*it))
+    /// A link that has just gone stale, and that its claims or its cash may rest on.
+    pub(crate) fn briefly_stale_link(&self, treasury: &Treasury) -> Option<LedgerId> {
+        let own = self.account.holdings.iter().map(|it| self.asset(it).terms.ledger);
+        let has_cash = treasury.cash_share().of(self.account.cash) < self.account.cash;
+        let in_fund = treasury.stale_link_in_fund(self.shared).filter(|_| has_cash);
+        own.chain(in_fund).find(|it| self.shared.links[*it].is_briefly_stale)
     }
 
     /// Whether the claims of `holding` that are far enough from expiry back new risk now.
     pub(crate) fn backs_new_risk(&self, holding: &Holding) -> bool {
-        let asset = &self.listings[holding.asset];
-        !holding.is_pending()
-            && !asset.pricing.is_missing()
-            && self.links.backs_new_risk(asset.terms.ledger)
+        let asset = self.asset(holding);
+        !holding.is_pending() && !asset.pricing.is_missing() && self.link(holding).backs_new_risk
     }
+}
 
-    /// Refuses unless `account`, with `cash` and `exposure` in place of its own, has initial margin.
+impl Staged<'_> {
+    /// Refuses unless the account, with `cash` and `exposure` in place of its own, has initial margin.
     pub(crate) fn check_new_risk(
         &self,
-        account: &Staged,
+        treasury: &Treasury,
         cash: Usd,
         exposure: &Exposure,
     ) -> Result<(), Refusal> {
-        let account = &self.accounts[account.id];
-        let backing = self.backing(&account.key, &account.holdings, exposure.net_cash(cash), true);
-        match self.cover(account, &backing, exposure.required()) {
+        let account = self.account;
+        let backing = self.backing(treasury, &account.holdings, exposure.net_cash(cash), true);
+        match self.cover(treasury, &backing, exposure.required()) {
             Err(Refusal::MarginShort { .. })
                 if account.breached && !account.positions().is_empty() =>
             {

@@ -3,7 +3,7 @@
 use ledger::Context;
 use wire::{
     Asset, Basis, Command, Done, Event, Market, MarketId, MarketStatus, Operation, Outcome, Price,
-    Priced, Rate, Refusal, Size, VenueTerms,
+    Priced, Rate, Refusal, VenueTerms,
 };
 
 use crate::Venue;
@@ -13,9 +13,13 @@ use crate::state::listings::{AssetState, MarketState};
 
 impl Venue {
     /// Refuses a proposal that another change has overtaken, in this block or before it.
-    pub(crate) fn require_current(&self, command: &Command) -> Result<(), Refusal> {
+    pub(crate) fn require_current(
+        &self,
+        context: &Context,
+        command: &Command,
+    ) -> Result<(), Refusal> {
         let Some(operation) = command.action.operation() else { return Ok(()) };
-        let (markets, assets) = (&self.listings.markets, &self.listings.assets);
+        let (markets, assets) = (&self.shared.listings.markets, &self.shared.listings.assets);
         let basis = match operation {
             Operation::SetMarket { market } => {
                 Basis::of_market(markets.get(market.id.index()).map(|it| &it.terms), market)
@@ -23,18 +27,19 @@ impl Venue {
             Operation::SetAsset { asset } => {
                 Basis::of_asset(assets.get(asset.id.index()).map(|it| &it.terms), asset)
             }
-            Operation::SetTerms { terms } => Basis::of(&self.terms, terms),
+            Operation::SetTerms { terms } => Basis::of(&self.shared.terms, terms),
             Operation::SetMarketStatus { market, status } => {
-                Basis::of(&self.listings.market(*market)?.status, status)
+                Basis::of(&self.shared.listings.market(*market)?.status, status)
             }
-            Operation::SetFundCap { total } => Basis::of(&self.fund.total_cap, total),
-            Operation::SetFeeTiers { tiers } => Basis::of(&self.listings.fee_tiers, tiers),
+            Operation::SetFundCap { total } => Basis::of(&self.treasury.fund.total_cap, total),
+            Operation::SetFeeTiers { tiers } => Basis::of(&self.shared.listings.fee_tiers, tiers),
             Operation::SetSupplyCap { asset, cap } => {
-                Basis::of(&self.listings.asset(*asset)?.supply.cap.unwrap_or_default(), cap)
+                self.shared.listings.asset(*asset)?;
+                Basis::of(&self.treasury[*asset].supply.cap.unwrap_or_default(), cap)
             }
             _ => return Ok(()),
         };
-        basis.require_unchanged(command, self.version)
+        basis.require_unchanged(command, context.version)
     }
 
     pub(crate) fn operate(&mut self, context: &mut Context, operation: &Operation) -> Outcome {
@@ -49,83 +54,86 @@ impl Venue {
             Operation::SetFundCap { total } => self.set_fund_cap(*total)?,
             Operation::SetFeeTiers { tiers } => {
                 wire::check_fee_tiers(tiers)?;
-                self.listings.fee_tiers.clone_from(tiers);
+                self.shared.listings.fee_tiers.clone_from(tiers);
             }
             Operation::DrawFund { asset, value, to } => {
-                let payout = self.plan_draw(context, *asset, *value, *to)?;
+                let payout = self.custody().plan_draw(context, *asset, *value, *to)?;
                 context.emit(operated);
-                return Ok(self.issue_payout(context, FUND, payout));
+                return Ok(self.custody().issue_payout(context, FUND, payout));
             }
-            Operation::SetSupplyCap { asset, cap } => self.check_cap(*asset, *cap)?,
-            Operation::EndGrace => self.links.require_grace()?,
+            Operation::SetSupplyCap { asset, cap } => self.custody().check_cap(*asset, *cap)?,
+            Operation::EndGrace => self.shared.links.require_grace()?,
             _ => return Err(Refusal::WrongLedger),
         }
         context.emit(operated);
         match operation {
-            Operation::SetAsset { asset } => self.fund_pool_late(context, asset),
-            Operation::SetSupplyCap { asset, cap } => self.set_cap(context, *asset, *cap),
-            Operation::EndGrace => self.links.end_grace(context),
+            Operation::SetAsset { asset } => self.custody().fund_pool_late(context, asset),
+            Operation::SetSupplyCap { asset, cap } => self.custody().set_cap(context, *asset, *cap),
+            Operation::EndGrace => self.shared.links.end_grace(context),
             _ => {}
         }
         self.assess_prices(context);
-        self.listings.epoch += 1;
+        self.shared.listings.epoch += 1;
         // The watch is right only about accounts that have been reviewed since they changed.
         self.review_touched(context);
         self.recheck(true);
         self.review_touched(context);
-        self.reckon();
+        self.custody().reckon();
         Ok(Done::Accepted)
     }
 
     fn set_market(&mut self, terms: &Market) -> Result<(), Refusal> {
         terms.check()?;
-        let markets = &mut self.listings.markets;
+        let markets = &mut self.shared.listings.markets;
         check_place(terms.id.index(), &terms.name, markets.iter().map(|it| &it.terms.name))?;
         let Some(market) = markets.get_mut(terms.id.index()) else {
             markets.push(MarketState::new(terms));
+            self.grow();
             return Ok(());
         };
-        let unused = market.open_interest == Size::ZERO && market.book.is_empty();
+        let book = &mut self.books[terms.id];
         Refusal::unless(
-            unused || terms.lot == market.terms.lot,
+            book.is_empty() || terms.lot == market.terms.lot,
             "the lot can change only while the market has no positions or orders",
         )?;
         if terms.maintenance_margin != market.terms.maintenance_margin {
-            self.watch.suspect_holders(&mut market.holders);
+            self.traders.queues.watch.suspect_holders(&mut book.holders);
         }
         let old = std::mem::replace(&mut market.terms, terms.clone());
         if terms.maintenance_margin > old.maintenance_margin {
-            self.waive_liquidation_fees();
+            self.shared.waive_liquidation_fees();
         }
         Ok(())
     }
 
     fn set_asset(&mut self, terms: &Asset) -> Result<(), Refusal> {
         terms.check()?;
-        if !self.links.ledgers().any(|ledger| ledger == terms.ledger) {
+        if !self.shared.links.ledgers().any(|ledger| ledger == terms.ledger) {
             return Err(Refusal::UnknownLedger { ledger: terms.ledger });
         }
-        let assets = &mut self.listings.assets;
+        let assets = &mut self.shared.listings.assets;
         check_place(terms.id.index(), &terms.name, assets.iter().map(|it| &it.terms.name))?;
         let Some(asset) = assets.get_mut(terms.id.index()) else {
             assets.push(AssetState::new(terms));
+            self.grow();
             return Ok(());
         };
         Refusal::unless(terms.ledger == asset.terms.ledger, "an asset cannot change its ledger")?;
         let old = std::mem::replace(&mut asset.terms, terms.clone());
         if terms.haircut > old.haircut {
-            self.waive_liquidation_fees();
+            self.shared.waive_liquidation_fees();
         }
-        self.watch.suspect_all();
-        self.fund.survey.restart();
+        self.traders.queues.watch.suspect_all();
+        self.treasury.fund.survey.restart();
         Ok(())
     }
 
     fn set_terms(&mut self, terms: &VenueTerms) -> Result<(), Refusal> {
         terms.check()?;
-        let old = std::mem::replace(&mut self.terms, terms.clone());
+        let old = std::mem::replace(&mut self.shared.terms, terms.clone());
         if terms.reporters != old.reporters {
-            self.forget_prices();
+            self.shared.forget_prices();
+            self.reporting.keep_only(&terms.reporters);
         }
         Ok(())
     }
@@ -135,10 +143,7 @@ impl Venue {
         check_price(price)?;
         let pricing = match of {
             Priced::Market { market } => &mut self.listed_market(market)?.pricing,
-            Priced::Asset { asset } => {
-                self.listings.asset(asset)?;
-                &mut self.listings[asset].pricing
-            }
+            Priced::Asset { .. } => self.shared.pricing_of(of)?,
         };
         let cause = format_args!("no suspect price within a factor of 2 of {price} is being held");
         Refusal::unless(pricing.confirm(price), cause)
@@ -153,22 +158,22 @@ impl Venue {
     /// The final price becomes the mark in the next block. Until then the market is halted.
     fn delist(&mut self, market: MarketId, price: Price) -> Result<(), Refusal> {
         check_price(price)?;
-        let (now, market) = (self.now, self.listed_market(market)?);
+        let (now, market) = (self.shared.now, self.listed_market(market)?);
         market.status = MarketStatus::Delisted;
         market.pricing.finish_at(price, now);
         Ok(())
     }
 
     fn listed_market(&mut self, market: MarketId) -> Result<&mut MarketState, Refusal> {
-        match self.listings.market(market)?.status {
+        match self.shared.listings.market(market)?.status {
             MarketStatus::Delisted => Err(Refusal::MarketDelisted),
-            _ => Ok(&mut self.listings[market]),
+            _ => Ok(&mut self.shared.listings[market]),
         }
     }
 
     fn set_fund_cap(&mut self, total: Rate) -> Result<(), Refusal> {
         wire::check_fund_cap(total)?;
-        self.fund.total_cap = total;
+        self.treasury.fund.total_cap = total;
         Ok(())
     }
 }

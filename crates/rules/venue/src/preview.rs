@@ -44,8 +44,8 @@ impl Venue {
         let (outcome, (after, changed)) = self.try_out(context, key, action, |venue, events| {
             let changed = events.iter().filter_map(|event| {
                 let Event::Order { order, .. } = event else { return None };
-                let slot = venue.orders.find(id, OrderRef::Id(order.id));
-                Some((order.id, slot.map(|slot| venue.orders[slot])))
+                let slot = venue.traders.orders.find(id, OrderRef::Id(order.id));
+                Some((order.id, slot.map(|slot| venue.traders.orders[slot])))
             });
             let changed = BTreeMap::from_iter(changed);
             (venue.account_with_orders(id), changed)
@@ -55,7 +55,6 @@ impl Venue {
             let before = before(&orders);
             orders.retain(|order| !changed.contains_key(&order.id));
             orders.extend(changed.into_values().flatten());
-            orders.sort_by_key(|order| (order.terms.market, order.arrival));
             view(before, after(&orders), outcome)
         }))
     }
@@ -86,7 +85,7 @@ impl Venue {
             let outcome = venue.act(&mut context, key, action);
             let steps = venue.allowance.matching_steps() as usize;
             Refusal::unless_within("steps in a preview", steps, PREVIEW_STEPS_MAX as usize)?;
-            venue.reckon();
+            venue.custody().reckon();
             Ok((outcome, look(venue, &context.events)))
         })
     }

@@ -20,7 +20,7 @@ impl Venue {
                 self.read_orders_of(id, |orders| View::Account(Box::new(account(&orders))))
             }
             Query::Book { market, depth } => {
-                let book = self.listings.market(market).map(|it| it.book.clone());
+                let book = self.shared.listings.market(market).map(|_| self.books[market].clone());
                 Reading::later(move || Ok(book_view(&book?, depth as usize)))
             }
             Query::Claims { from } => {
@@ -30,7 +30,7 @@ impl Venue {
                 Reading::later(move || Ok(View::Claims(claims().claim_page(&owners))))
             }
             Query::Totals { peer, after } => {
-                self.repairs.read_totals(peer, after).within(|it| &mut it.repairs)
+                self.treasury.repairs.read_totals(peer, after).within(|it| &mut it.treasury.repairs)
             }
             Query::Preview { ref account, ref action } => {
                 match self.find_large(shown(account, action)) {
@@ -45,7 +45,7 @@ impl Venue {
     }
 
     fn find_large(&self, key: &Key) -> Option<AccountId> {
-        self.accounts.find(key).filter(|id| self.has_more_than(*id, AT_ONCE_MAX))
+        self.traders.accounts.find(key).filter(|id| self.has_more_than(*id, AT_ONCE_MAX))
     }
 
     pub(crate) fn read_orders_of(
@@ -53,8 +53,9 @@ impl Venue {
         id: AccountId,
         view: impl FnOnce(Vec<Order>) -> View + Send + 'static,
     ) -> Reading<Self> {
-        let reading = self.orders.read(order_lists(&self.accounts[id]).collect(), view);
-        reading.within(|venue| &mut venue.orders)
+        let reading =
+            self.traders.orders.read(order_lists(&self.traders.accounts[id]).collect(), view);
+        reading.within(|venue| &mut venue.traders.orders)
     }
 
     /// What makes, on another thread, the view of an account as it is now, given its orders.
@@ -62,7 +63,7 @@ impl Venue {
         &mut self,
         id: AccountId,
     ) -> impl FnOnce(&[Order]) -> wire::Account + use<> {
-        let (account, mut view) = (self.accounts[id].clone(), self.account_summary(id));
+        let (account, mut view) = (self.traders.accounts[id].clone(), self.account_summary(id));
         let claims = self.with_claims_of(&[id]);
         move |orders| {
             claims().list_claims(&mut view, id, &account);
@@ -74,9 +75,9 @@ impl Venue {
     /// What makes, on another thread, the venue as it is now, with no rows but these accounts' claims.
     fn with_claims_of(&mut self, accounts: &[AccountId]) -> impl FnOnce() -> Self + use<> {
         let (excerpt, mut shell) =
-            (self.claims.excerpt(accounts), table::shell(self, Self::tables));
+            (self.traders.claims.excerpt(accounts), table::shell(self, Self::tables));
         move || {
-            shell.claims.adopt(excerpt);
+            shell.traders.claims.adopt(excerpt);
             shell
         }
     }

@@ -4,14 +4,14 @@
 //! An account is closed only if it is short with the prices in doubt at their better values. Value
 //! leaves it only if it is covered at the worse.
 
-use wire::{Amount, Change, Usd};
+use wire::{Amount, Usd};
 
-use crate::Venue;
 use crate::math::{mul_div_floor, worth_floor};
-use crate::state::account::{Account, AccountId};
+use crate::scopes::{AccountMut, AccountRef};
 use crate::state::claims::Place;
 use crate::state::holding::Holding;
 use crate::state::links::Phase;
+use crate::state::permits::Excuse;
 use crate::state::stake::Exposure;
 
 #[derive(Clone, Copy, Default)]
@@ -30,8 +30,10 @@ pub(crate) struct Standing {
     pub fetch: Usd,
     /// The part of `fetch` from units that were locked during a doubt.
     added_fetch: Usd,
-    /// What reported falls take off that: all of it for a lapse that no grace excuses.
+    /// What reported falls and old prices take off that.
     fallen_fetch: Usd,
+    /// The part of `fetch` from units that will count as added if a doubt begins before the next report.
+    unreported_fetch: Usd,
     /// The part of `fetch` that is on stale links.
     pub stale_fetch: Usd,
     /// How far the rest of `fetch` would fall if prices in doubt took their worse values.
@@ -84,6 +86,11 @@ impl Standing {
         equity + self.benefit() < self.exposure.maintenance
     }
 
+    /// Whether `equity` is so far below maintenance margin that nothing can be waited for.
+    pub fn is_deep(&self, equity: Usd) -> bool {
+        3 * (equity + self.benefit()).0 < 2 * self.exposure.maintenance.0
+    }
+
     /// Initial margin less `equity`, leaving out any net unrealised gain, if positions lost `loss`.
     pub fn gap(&self, equity: Usd, loss: Usd) -> Usd {
         let Exposure { initial, unrealised, .. } = self.exposure;
@@ -110,7 +117,8 @@ impl Standing {
         (self.owes() - self.exposure.unpriced).max(Usd::ZERO)
     }
 
-    /// What would be left if every claim were seized, with what was locked after a fall at the reported price.
+    /// What would be left if every claim were seized, with what was locked during a doubt at the
+    /// price that is being reported, if any.
     pub fn solvency(&self) -> Usd {
         self.accepted_solvency() - self.fallen_fetch
     }
@@ -130,9 +138,14 @@ impl Standing {
         (self.added_fetch - self.accepted_solvency()).max(Usd::ZERO)
     }
 
-    /// The solvency that rests on units which were locked during a doubt.
+    /// The solvency that rests on units which were locked during a doubt, or while a report was overdue.
     pub fn added_solvency(&self) -> Usd {
-        self.added_fetch - self.fallen_fetch
+        self.added_fetch - self.fallen_fetch + self.unreported_fetch
+    }
+
+    /// Whether any of its units were locked during a doubt, or while a report was overdue.
+    pub fn has_added_units(&self) -> bool {
+        self.added_fetch + self.unreported_fetch > Usd::ZERO
     }
 
     /// The share of `value` that stands behind `notional` of its positions.
@@ -141,18 +154,26 @@ impl Standing {
     }
 }
 
-impl Venue {
-    /// Judges an account for a breach, with its claims in the stages that they were last seen in.
-    pub(crate) fn last_standing(&self, account: &Account) -> Standing {
-        let exposure = account.position_exposure(&self.listings);
+impl AccountMut<'_> {
+    /// Restages the account, and judges it for a breach.
+    pub(crate) fn current_standing(&mut self) -> Standing {
+        self.stage();
+        self.read().last_standing()
+    }
+}
+
+impl AccountRef<'_> {
+    /// Judges the account for a breach, with its claims in the stages that they were last seen in.
+    pub(crate) fn last_standing(&self) -> Standing {
+        let exposure = self.account.position_exposure(&self.shared.listings);
         let mut standing = Standing {
             exposure,
-            balance: account.cash + exposure.funding + exposure.unrealised,
+            balance: self.account.cash + exposure.funding + exposure.unrealised,
             in_doubt: exposure.unpriced > Usd::ZERO,
             ..Standing::default()
         };
-        for holding in account.holdings.iter().filter(|holding| !holding.is_pending()) {
-            let asset = &self.listings[holding.asset];
+        for holding in self.account.holdings.iter().filter(|holding| !holding.is_pending()) {
+            let asset = self.asset(holding);
             let (live, lapsed) = (holding.live(), holding.lapsed());
             let (fetch, overdue) =
                 (asset.fetch(live + lapsed), holding[Phase::Overdue].seized_value);
@@ -163,117 +184,92 @@ impl Venue {
                 standing.lapsed_credit += asset.credit(lapsed);
                 standing.overdue += overdue;
                 standing.excused += asset.credit(self.excused_claims(holding));
-                if self.excuses_overdue(holding) {
+                if self.link(holding).excuses == Excuse::All {
                     standing.excused += overdue;
                 }
             }
-            if !self.links.bound(asset.terms.ledger).fresh {
+            if !self.shared.links[asset.terms.ledger].is_fresh() {
                 standing.stale_fetch += fetch;
             }
             if asset.pricing.in_doubt() {
-                self.add_doubt(&mut standing, account, holding);
+                self.add_doubt(&mut standing, holding);
+            } else if self.before_fall(asset).is_some() {
+                standing.unreported_fetch += asset.fetch(self.added_units(holding));
             }
         }
         standing
     }
 
     #[cold]
-    fn add_doubt(&self, standing: &mut Standing, account: &Account, holding: &Holding) {
-        let (asset, live) = (&self.listings[holding.asset], holding.live());
+    fn add_doubt(&self, standing: &mut Standing, holding: &Holding) {
+        let (asset, live) = (self.asset(holding), holding.live());
         let claimed = live + holding.lapsed();
         standing.in_doubt |= asset.unpriced(claimed) > Usd::ZERO;
-        let (added, fallen) = asset.added_after_fall(&account.key, live);
+        let (added, fallen) = self.added_after_fall(asset, live);
         standing.credit -= fallen;
-        let fetch =
-            asset.fetch(claimed) - asset.fetch(asset.held_before_fall(&account.key, claimed));
+        let fetch = asset.fetch(claimed) - asset.fetch(self.held_before_fall(asset, claimed));
         standing.added_fetch += fetch;
-        if asset.has_fallen() {
-            let (price, fee) = (asset.pricing.reported_low(), asset.terms.conversion_fee);
+        let price = self.shared.price_of_added_units(asset).unwrap_or_default();
+        if price < asset.pricing.price {
+            let fee = asset.terms.conversion_fee;
             let counted = live + self.excused_claims(holding);
-            let counted = counted - asset.held_before_fall(&account.key, counted);
+            let counted = counted - self.held_before_fall(asset, counted);
             standing.fallen_fetch += fetch - worth_floor(counted, price, fee).min(fetch);
         }
         standing.credit_at_risk += asset.credit(live) - fallen - asset.credit_low(live - added);
-        standing.claims_benefit += match self.version.has(Change::BenefitOfDoubt) {
-            true => asset.credit(live - added) + asset.credit(self.excused_claims(holding)),
-            false => asset.unpriced(claimed),
-        };
-        if self.counts_doubt_on(asset.terms.ledger) {
+        standing.claims_benefit +=
+            asset.credit(live - added) + asset.credit(self.excused_claims(holding));
+        if self.shared.links[asset.terms.ledger].is_fresh() {
             standing.fetch_at_risk += asset.at_risk(claimed, asset.terms.conversion_fee);
         }
     }
 
-    /// Restages the account, and judges it for a breach.
-    pub(crate) fn current_standing(&mut self, id: AccountId) -> Standing {
-        self.staged(id);
-        self.last_standing(&self.accounts[id])
-    }
-
-    /// What a breach, a lapse or a release may seize.
-    pub(crate) fn seizable_debt(&self, standing: &Standing) -> Usd {
-        if self.version.has(Change::SureDebt) { standing.sure_debt() } else { standing.owes() }
-    }
-
     /// The lapsed claims of `holding` that a grace excuses.
     pub(crate) fn excused_claims(&self, holding: &Holding) -> Amount {
-        match self.is_in_grace(holding) {
-            false => Amount::ZERO,
-            true if self.excuses_overdue(holding) => holding.lapsed(),
-            true => holding[Phase::Lapsed].claimed,
+        match self.link(holding).excuses {
+            Excuse::Nothing => Amount::ZERO,
+            Excuse::Unexpired => holding[Phase::Lapsed].claimed,
+            Excuse::All => holding.lapsed(),
         }
     }
 
     /// Whether the lapsed claim at `place` is one of those.
-    pub(crate) fn is_excused(&self, holding: &Holding, place: Place) -> bool {
-        let upper = self.links.bound(place.ledger).upper;
-        self.excuses_overdue(holding)
-            || self.is_in_grace(holding) && self.links.phase(place.expiry, upper) != Phase::Overdue
+    pub(crate) fn is_excused(&self, place: Place) -> bool {
+        let links = &self.shared.links;
+        match links[place.ledger].excuses {
+            Excuse::Nothing => false,
+            Excuse::Unexpired => {
+                links.phase(place.expiry, links.bound(place.ledger).upper) != Phase::Overdue
+            }
+            Excuse::All => true,
+        }
     }
 
     /// What dark links take off an account's equity, beyond what a grace excuses. Their liens may
     /// well have been renewed.
-    pub(crate) fn lost_in_the_dark(&self, account: &Account) -> Usd {
+    pub(crate) fn lost_in_the_dark(&self) -> Usd {
         let lost = |holding: &Holding| {
             let unexcused = holding.lapsed() - self.excused_claims(holding);
             let overdue = holding[Phase::Overdue].seized_value;
-            self.listings[holding.asset].credit(unexcused)
-                + if self.excuses_overdue(holding) { Usd::ZERO } else { overdue }
+            self.asset(holding).credit(unexcused)
+                + if self.link(holding).excuses == Excuse::All { Usd::ZERO } else { overdue }
         };
-        account.holdings.iter().filter(|it| self.is_dark(it)).map(lost).sum()
-    }
-
-    /// A lien that may have expired is excused only while its ledger has had no time to answer.
-    fn excuses_overdue(&self, holding: &Holding) -> bool {
-        self.is_in_grace(holding)
-            && (self.follows_outage(holding) || !self.version.has(Change::GraceEndsAtExpiry))
-    }
-
-    pub(crate) fn follows_outage(&self, holding: &Holding) -> bool {
-        self.links.follows_outage_on(self.listings[holding.asset].terms.ledger)
-    }
-
-    pub(crate) fn is_in_grace(&self, holding: &Holding) -> bool {
-        self.links.in_grace_on(self.listings[holding.asset].terms.ledger)
-    }
-
-    pub(crate) fn is_dark(&self, holding: &Holding) -> bool {
-        self.links.is_dark(self.listings[holding.asset].terms.ledger)
+        self.account.holdings.iter().filter(|it| self.link(it).is_dark()).map(lost).sum()
     }
 
     /// Solvency at the worse values, without the liens on dark links that may have expired.
-    pub(crate) fn sure_solvency(&self, account: &Account, standing: &Standing) -> Usd {
+    pub(crate) fn sure_solvency(&self, standing: &Standing) -> Usd {
         let fetch = |holding: &Holding| {
-            let (asset, mut claimed) =
-                (&self.listings[holding.asset], holding.live() + holding.lapsed());
+            let (asset, mut claimed) = (self.asset(holding), holding.live() + holding.lapsed());
             let mut late = Usd::ZERO;
-            if self.is_dark(holding) {
+            if self.link(holding).is_dark() {
                 claimed -= holding[Phase::Overdue].claimed;
                 late = holding[Phase::Overdue].seized_value;
             }
-            claimed = asset.held_before_fall(&account.key, claimed);
+            claimed = self.held_before_fall(asset, claimed);
             asset.fetch(claimed) - asset.at_risk(claimed, asset.terms.conversion_fee) - late
         };
-        let holdings = account.holdings.iter().filter(|holding| !holding.is_pending());
+        let holdings = self.account.holdings.iter().filter(|holding| !holding.is_pending());
         standing.balance - standing.exposure.at_risk + holdings.map(fetch).sum()
     }
 }

@@ -3,152 +3,61 @@
 use std::{io, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::{Context, Listed, Reading, Rules};
+use ledger::{Context, Listed, Reading, Rules, Uncounted};
 use wire::{
-    Action, Change, Command, Deployment, Done, Downtime, Event, Key, LedgerId, Message, Outcome,
-    Pause, Query, Refusal, Span, Stamp, VenueTerms, Version, View,
+    Action, Command, Deployment, Done, Downtime, Event, Key, LedgerId, Message, Outcome, Pause,
+    Query, Refusal, Span, Stamp, View,
 };
 
 use crate::budget::{Allowance, Task};
-use crate::collateral::calls::Calls;
 use crate::collateral::release::Release;
-use crate::collateral::stages::Ageing;
-use crate::collateral::statement::Repairs;
-use crate::loss::fund::Fund;
-use crate::loss::review::Trouble;
 use crate::loss::sweep::Sweep;
-use crate::loss::watch::Watch;
-use crate::loss::write_down::WriteDowns;
+use crate::parts::{Counts, Shared, Traders, Treasury};
 use crate::settlement::Settlement;
 use crate::state::WARM_BATCH;
-use crate::state::account::{AccountId, Accounts};
-use crate::state::claims::Claims;
-use crate::state::links::Links;
+use crate::state::book::Book;
+use crate::state::books::Books;
 use crate::state::listings::Listings;
 use crate::state::orders::Orders;
+use crate::state::permits::Permits;
 use crate::state::reporting::Reporting;
-use crate::trading::Timers;
+use crate::state::totals::AssetTotals;
 
 /// The most room that is kept for the next block's events, which is about 10 MB.
 const EVENTS_KEPT_MAX: usize = 1 << 16;
 
 /// The venue's whole state. All but its tables is cheap to clone.
-#[derive(Clone, BorshSerialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Venue {
-    /// The stamp of the block being executed, or of the last.
-    pub(crate) now: Stamp,
-    /// The version of the block being executed. Between blocks it may be too new, after a load.
-    #[borsh(skip)]
-    pub(crate) version: Version,
-    pub(crate) terms: VenueTerms,
-    pub(crate) links: Links,
-    pub(crate) listings: Listings,
+    pub(crate) shared: Shared,
+    pub(crate) traders: Traders,
+    pub(crate) books: Books,
+    pub(crate) treasury: Treasury,
     pub(crate) reporting: Reporting,
-    pub(crate) accounts: Accounts,
-    pub(crate) claims: Claims,
-    pub(crate) repairs: Repairs,
-    pub(crate) ageing: Ageing,
-    pub(crate) orders: Orders,
-    pub(crate) timers: Timers,
-    pub(crate) trouble: Trouble,
     pub(crate) sweep: Sweep,
-    pub(crate) write_downs: WriteDowns,
-    pub(crate) pause: Option<Pause>,
-    pub(crate) fund: Fund,
-    pub(crate) settlement: Settlement,
-    pub(crate) calls: Calls,
-    pub(crate) counts: Counts,
     pub(crate) allowance: Allowance,
-    #[borsh(skip)]
-    pub(crate) watch: Watch,
-    /// Accounts to review before the block ends.
-    #[borsh(skip)]
-    pub(crate) touched: Vec<AccountId>,
     /// Room for a block's events, which stays in the cache. They are then copied to a list of just
     /// their size, since feeds keep it.
     #[borsh(skip)]
     pub(crate) events: Vec<Event>,
 }
 
-impl BorshDeserialize for Venue {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        fn read<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<T> {
-            T::deserialize_reader(reader)
-        }
-        let (now, terms, links, listings, reporting) = read(reader)?;
-        let accounts: Accounts = read(reader)?;
-        Ok(Self {
-            now,
-            terms,
-            links,
-            listings,
-            reporting,
-            claims: Claims::read(reader, accounts.len())?,
-            accounts,
-            repairs: read(reader)?,
-            ageing: read(reader)?,
-            orders: read(reader)?,
-            timers: read(reader)?,
-            trouble: read(reader)?,
-            sweep: read(reader)?,
-            write_downs: read(reader)?,
-            pause: read(reader)?,
-            fund: read(reader)?,
-            settlement: read(reader)?,
-            calls: read(reader)?,
-            counts: read(reader)?,
-            allowance: read(reader)?,
-            version: Version::default(),
-            watch: Watch::default(),
-            touched: vec![],
-            events: vec![],
-        })
-    }
-}
-
-/// `positions` are those open now. The rest count from founding.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Counts {
-    pub positions: u64,
-    pub breaches: u64,
-    pub seizures: u64,
-    pub late_seizures: u64,
-    /// The ids last given out, which a restore from a backup moves on.
-    pub last_seizure: u64,
-    pub last_payout: u64,
-}
-
 impl Rules for Venue {
     const AWAITS_PROOFS: bool = true;
 
     fn found(deployment: &Deployment, _: LedgerId) -> Self {
-        let collateral_ledgers = deployment.founders() - 1;
-        Self {
-            now: Stamp(0),
-            version: Version::V2,
-            terms: deployment.venue.clone(),
-            links: Links::new(deployment.protocol, collateral_ledgers),
-            listings: Listings::new(&deployment.markets, &deployment.assets),
+        let mut venue = Self {
+            shared: Shared::new(deployment),
+            traders: Traders::with_fund(),
+            books: Books::default(),
+            treasury: Treasury::default(),
             reporting: Reporting::default(),
-            accounts: Accounts::with_fund(),
-            claims: Claims::default(),
-            repairs: Repairs::new(collateral_ledgers),
-            ageing: Ageing::new(collateral_ledgers),
-            orders: Orders::default(),
-            timers: Timers::default(),
-            trouble: Trouble::default(),
             sweep: Sweep::default(),
-            write_downs: WriteDowns::default(),
-            pause: None,
-            fund: Fund::default(),
-            settlement: Settlement::default(),
-            calls: Calls::default(),
-            counts: Counts::default(),
             allowance: Allowance::default(),
-            watch: Watch::default(),
-            touched: vec![],
             events: vec![],
-        }
+        };
+        venue.grow();
+        venue
     }
 
     fn execute(
@@ -166,66 +75,53 @@ impl Rules for Venue {
 
         // Prices first, wherever the reports stand in the block.
         let reported: Vec<_> = (commands.iter())
-            .filter(|command| is_report(command))
+            .filter(|command| command.action.is_report())
             .map(|command| self.take_report(context, command))
             .collect();
         self.update_prices(context);
-        self.set_default_caps(context);
-        self.lower_minimums(context);
-        self.refill_outflows(context, elapsed);
+        self.custody().set_default_caps(context);
+        self.treasury.lower_minimums(context, &self.shared);
+        self.treasury.refill_outflows(context, &self.shared, elapsed);
         self.settle(context);
-        self.run_task(Task::Samples, |venue, budget| venue.take_samples(context, inbox, budget));
+        self.run_task(Task::Samples, |it, budget| it.take_samples(context, inbox, budget));
         self.accrue_funding(
             context,
             if self.was_stopped(context, elapsed) { Span(0) } else { elapsed },
         );
         let rechecked = self.recheck(before != self.conditions());
-        self.run_task(Task::Breaches, Self::continue_round);
-        self.survey(elapsed);
+        self.run_task(Task::Breaches, |it, budget| it.traders.continue_round(&it.shared, budget));
+        self.custody().survey(elapsed);
 
         // Then top-ups, before anyone is found in breach.
-        for batch in inbox.chunks(WARM_BATCH) {
-            self.warm_messages(batch);
-            batch.iter().for_each(|(source, message)| self.receive(context, *source, message));
-        }
-        self.run_task(Task::Stages, |venue, budget| venue.age_claims(context, budget));
-        self.run_task(Task::Revisits, Self::revisit_watched);
+        self.receive_all(context, inbox);
+        self.run_task(Task::Stages, |it, budget| it.custody().age_claims(context, budget));
+        self.run_task(Task::Revisits, |it, budget| it.traders.revisit_watched(&it.shared, budget));
         self.review_touched(context);
-        self.reckon();
+        self.custody().reckon();
 
         // Then losses, before any order can fill.
-        self.run_task(Task::Switches, |venue, budget| venue.fire_switches(context, budget));
-        self.run_task(Task::Bankruptcies, |venue, budget| {
-            venue.sweep_bankrupt(context, budget);
-            venue.write_down(context, budget);
+        self.run_task(Task::Switches, |it, budget| {
+            it.traders.fire_switches(context, &it.shared, budget)
+        });
+        self.run_task(Task::Bankruptcies, |it, budget| {
+            it.sweep_bankrupt(context, budget);
+            it.custody().write_down(context, budget);
         });
         self.pause_if_unfinished(context);
-        if self.pause.is_none() {
+        if self.shared.pause.is_none() {
             self.work_while_running(context, rechecked);
+        } else if self.is_sweeping() {
+            self.seize_during_sweep(context);
         }
 
-        self.run_home_releases(context, inbox, rechecked);
-        let (mut outcomes, mut reported) =
-            (Vec::with_capacity(commands.len()), reported.into_iter());
-        for batch in commands.chunks(WARM_BATCH) {
-            self.warm_commands(batch);
-            outcomes.extend(batch.iter().map(|command| match is_report(command) {
-                true => reported.next().expect("an outcome for each report"),
-                false => {
-                    self.require_current(command)?;
-                    let before = self.allowance.matching_steps();
-                    let outcome = self.act(context, &command.signer, &command.action);
-                    if let steps @ 2.. = self.allowance.matching_steps() - before {
-                        context.work.matching_by.push((command.signer, command.request, steps));
-                    }
-                    outcome
-                }
-            }));
-        }
-        self.run_task(Task::Cancels, |venue, budget| venue.remove_void_orders(context, budget));
+        self.custody().run_home_releases(context, inbox, rechecked);
+        let outcomes = self.run_commands(context, commands, reported);
+        self.run_task(Task::Cancels, |it, budget| {
+            it.exchange().remove_void_orders(context, budget)
+        });
         self.review_touched(context);
-        self.close_empty_accounts();
-        self.reckon();
+        self.custody().close_empty_accounts();
+        self.custody().reckon();
         self.allowance.end_block(&mut context.work);
         let events = context.events.split_off(0);
         self.events = std::mem::replace(&mut context.events, events);
@@ -233,12 +129,20 @@ impl Rules for Venue {
         outcomes
     }
 
+    fn can_time_an_outage(&self) -> bool {
+        self.reporting.clocks.are_known(&self.shared.terms.reporters)
+    }
+
+    fn time_outage(&mut self, context: &Context, commands: &[&Command]) -> Uncounted {
+        self.read_clocks(context, commands)
+    }
+
     fn query(&self, context: Context, query: &Query) -> Result<View, Refusal> {
         self.view(context, query)
     }
 
     fn holders(&self) -> Vec<wire::Key> {
-        self.accounts.keys().collect()
+        self.traders.accounts.keys().collect()
     }
 
     fn read(&mut self, context: Context, query: &Query) -> Reading<Self> {
@@ -246,162 +150,228 @@ impl Rules for Venue {
     }
 
     fn tables(&mut self) -> Vec<Listed<'_>> {
-        let mut tables = Vec::from(self.accounts.tables());
-        tables.extend(self.claims.tables());
-        tables.extend(self.orders.tables());
+        let mut tables = Vec::from(self.traders.accounts.tables());
+        tables.extend(self.traders.claims.tables());
+        tables.extend(self.traders.orders.tables());
         // These stay last, since there is one more for each ledger that is added.
-        tables.extend(self.repairs.all_totals().map(|totals| totals.listed()));
+        tables.extend(self.treasury.repairs.all_totals().map(|totals| totals.listed()));
         tables
     }
 
     fn reindex(&mut self) -> io::Result<()> {
+        let Listings { markets, assets, .. } = &self.shared.listings;
+        let by_market = [self.books.markets.len(), self.traders.totals.funding_dust.len()];
+        let is_whole =
+            by_market == [markets.len(); 2] && self.treasury.assets.len() == assets.len();
+        table::require(is_whole, "the venue's parts differ in their markets or assets")?;
         thread::scope(|scope| {
             let others = [
-                scope.spawn(|| self.claims.reindex()),
-                scope.spawn(|| self.orders.reindex()),
-                scope.spawn(|| self.repairs.all_totals().try_for_each(|totals| totals.reindex())),
+                scope.spawn(|| self.traders.claims.reindex()),
+                scope.spawn(|| self.traders.orders.reindex()),
+                scope.spawn(|| {
+                    self.treasury.repairs.all_totals().try_for_each(|totals| totals.reindex())
+                }),
             ];
-            self.accounts.reindex()?;
-            self.listings.index_holders(&self.accounts)?;
+            self.traders.accounts.reindex()?;
+            self.books.index_holders(&self.traders.accounts)?;
             others.into_iter().try_for_each(|it| it.join().expect("indexing never panics"))
         })
     }
 
     fn prepare(&mut self) {
-        self.arm_all();
+        self.traders.arm_all(&self.shared);
     }
 
     fn counted_rows(&self) -> u32 {
-        self.accounts.len()
+        self.traders.accounts.len()
     }
 
     fn has_work(&self) -> bool {
-        let money_waits = match self.pause {
+        let Self { shared, traders: Traders { queues, .. }, books, treasury, .. } = self;
+        let money_waits = match shared.pause {
             Some(Pause::Restored) => false,
-            Some(Pause::Sweep | Pause::WriteDown) => true,
+            Some(Pause::Sweep) => {
+                !self.sweep_awaits_a_price() || queues.trouble.may_have_debts_to_seize()
+            }
+            Some(Pause::WriteDown) => true,
             None => {
-                let needs_links = self.has_triggers_due()
-                    || self.write_downs.is_repaying()
-                    || self.calls.is_running();
-                self.has_trouble()
-                    || self.market_to_empty().is_some()
-                    || self.settlement.is_collecting()
-                    || needs_links && !self.links.any_awaited()
+                let needs_links = books.has_triggers_due(shared)
+                    || treasury.write_downs.is_repaying()
+                    || treasury.calls.is_running();
+                queues.trouble.is_behind()
+                    || queues.swept.is_behind()
+                    || treasury.has_held_units_to_settle(shared)
+                    || books.market_to_empty(shared).is_some()
+                    || treasury.settlement.is_collecting()
+                    || needs_links && shared.permits().rely_on_links
             }
         };
         money_waits
-            || self.has_home_releases_due()
-            || self.ageing.is_behind()
-            || self.timers.is_behind(self.now)
-            || self.fund.survey.is_blind()
+            || treasury.has_home_releases_due(shared, &self.traders)
+            || queues.ageing.is_behind()
+            || !queues.voiding.is_empty()
+            || queues.switches.due(shared.now).is_some()
+            || treasury.settlement.unsampled > 0
+            || treasury.fund.survey.is_blind()
     }
-}
-
-fn is_report(command: &Command) -> bool {
-    matches!(command.action, Action::Report { .. })
 }
 
 impl Venue {
     /// Moves to the block's stamp and bounds, and returns how long it is since the last block.
     fn advance(&mut self, context: &mut Context) -> Span {
-        if self.now == Stamp(0) {
-            self.now = context.block.stamp;
-            self.settlement = Settlement::starting(self.now);
+        if self.shared.now == Stamp(0) {
+            self.shared.now = context.block.stamp;
+            self.treasury.settlement = Settlement::starting(self.shared.now);
         }
-        let elapsed = context.block.stamp.since(self.now);
-        (self.now, self.version) = (context.block.stamp, context.version);
+        let elapsed = context.block.stamp.since(self.shared.now);
+        self.shared.now = context.block.stamp;
         self.allowance.begin_block(context.allowance);
-        if context.upgraded_from.is_some() {
-            self.fund.survey.restart();
-        }
         if context.restored {
             self.skip_lost_ids();
         }
-        if context.peers.len() > self.links.ledgers().count() {
-            self.links.grow(context.peers.len());
-            self.repairs.grow(context.peers.len());
-            self.ageing.grow(context.peers.len());
+        if context.peers.len() > self.shared.links.ledgers().count() {
+            self.shared.links.grow(context.peers.len());
+            self.grow();
         }
-        self.repairs.begin(context);
-        self.links.advance(context, elapsed, self.pause == Some(Pause::Restored));
-        self.forget_prices_after_outage(elapsed);
-        if elapsed > self.terms.price_age_max && self.version.has(Change::OldReports) {
-            self.reporting.ages.came_back = self.now;
-        }
+        self.treasury.repairs.begin(context);
+        let was_held = self.shared.pause == Some(Pause::Restored);
+        self.shared.links.advance(context, elapsed, was_held, &self.reporting.clocks);
+        self.shared.forget_prices_after_outage(elapsed);
+        self.reporting.follow_term(&context.block, context.downtime);
         if context.downtime != Downtime::Measured {
-            self.reporting.ages.lose_time(&self.terms.reporters, self.now);
-            self.run_out_switches(context.downtime);
+            self.traders.run_out_switches(&self.shared, context.downtime);
         }
         if self.was_stopped(context, elapsed) {
-            self.settlement.skip(elapsed);
+            self.treasury.settlement.skip(elapsed);
         }
         elapsed
     }
 
+    /// Gives the other parts an entry for each link, market and asset that is new.
+    pub(crate) fn grow(&mut self) {
+        let Shared { links, listings, .. } = &self.shared;
+        self.traders.queues.ageing.grow(links.ledgers().count());
+        self.traders.totals.funding_dust.resize(listings.markets.len(), 0);
+        self.books.markets.resize_with(listings.markets.len(), Book::default);
+        self.treasury.assets.resize_with(listings.assets.len(), AssetTotals::default);
+        self.treasury.repairs.grow(links.ledgers().count());
+    }
+
     /// What calls for another look at the accounts when it changes.
     fn conditions(&self) -> impl PartialEq + use<> {
-        (self.listings.epoch, self.links.in_grace(), self.links.any_awaited(), self.pause)
+        let Permits { settle, close_by_force, .. } = *self.shared.permits();
+        (self.shared.listings.epoch, settle, close_by_force, self.shared.pause)
     }
 
     /// Whether nobody could trade in the time since the last block, which then costs no funding.
     fn was_stopped(&self, context: &Context, elapsed: Span) -> bool {
-        context.held || self.links.is_jump(elapsed)
+        context.held || self.shared.links.is_jump(elapsed)
+    }
+
+    /// Applies the block's proven messages, but for requests for releases.
+    fn receive_all(&mut self, context: &mut Context, inbox: &[(LedgerId, Message)]) {
+        for batch in inbox.chunks(WARM_BATCH) {
+            self.traders.warm_messages(&self.shared, batch);
+            for (source, message) in batch {
+                if !self.collect_statement(context, *source, message) {
+                    self.custody().receive(context, *source, message);
+                }
+            }
+        }
     }
 
     /// The background work that a pause holds up.
     fn work_while_running(&mut self, context: &mut Context, rechecked: bool) {
         self.work_off_trouble(context);
-        // The tasks that ask whether links are fresh would take an awaited one for lost.
-        let links_known = !self.links.any_awaited();
-        if rechecked && links_known {
-            self.run_task(Task::Unwinding, |venue, budget| venue.unwind_fund(context, budget));
+        let Permits { rely_on_links, .. } = *self.shared.permits();
+        if rechecked && rely_on_links {
+            self.run_task(Task::Unwinding, |it, budget| it.exchange().unwind_fund(context, budget));
         }
-        self.run_task(Task::Delisting, |venue, budget| {
-            venue.empty_delisted_markets(context, budget)
+        self.run_task(Task::Delisting, |it, budget| {
+            it.exchange().empty_delisted_markets(context, budget)
         });
-        if links_known {
-            self.run_task(Task::Repayment, |venue, budget| venue.repay(context, budget));
+        if rely_on_links {
+            self.run_task(Task::Repayment, |it, budget| it.custody().repay(context, budget));
         }
-        self.run_task(Task::Collection, |venue, budget| venue.collect_debts(context, budget));
-        if links_known {
-            self.run_task(Task::Calls, |venue, budget| venue.continue_calls(context, budget));
-            self.reckon();
-            self.run_task(Task::Triggers, |venue, budget| venue.fire_triggers(context, budget));
+        self.run_task(Task::Collection, |it, budget| it.custody().collect_debts(context, budget));
+        if rely_on_links {
+            self.run_task(Task::Calls, |it, budget| it.custody().continue_calls(context, budget));
+            self.custody().reckon();
+            self.run_task(Task::Triggers, |it, budget| {
+                it.exchange().fire_triggers(context, budget)
+            });
         }
+    }
+
+    /// Runs the commands in order. The reports among them have run already, with the outcomes `reported`.
+    fn run_commands(
+        &mut self,
+        context: &mut Context,
+        commands: &[&Command],
+        reported: Vec<Outcome>,
+    ) -> Vec<Outcome> {
+        let (mut outcomes, mut reported) =
+            (Vec::with_capacity(commands.len()), reported.into_iter());
+        for batch in commands.chunks(WARM_BATCH) {
+            self.exchange().warm_commands(batch);
+            outcomes.extend(batch.iter().map(|command| match command.action.is_report() {
+                true => reported.next().expect("an outcome for each report"),
+                false => self.run_command(context, command),
+            }));
+        }
+        outcomes
+    }
+
+    fn run_command(&mut self, context: &mut Context, command: &Command) -> Outcome {
+        self.require_current(context, command)?;
+        let before = self.allowance.matching_steps();
+        let outcome = self.act(context, &command.signer, &command.action);
+        if let steps @ 2.. = self.allowance.matching_steps() - before {
+            context.work.matching_by.push((command.signer, command.request, steps));
+        }
+        outcome
     }
 
     /// Other ledgers and traders may know ids that a backup does not, and the result of a forgotten
     /// seizure must never settle a new one. Fewer than one a microsecond were ever handed out.
     fn skip_lost_ids(&mut self) {
-        let Counts { last_seizure, last_payout, .. } = &mut self.counts;
-        for last in [last_seizure, last_payout, &mut self.orders.count, &mut self.orders.trades] {
-            *last = self.now.0.max(*last);
+        let Counts { last_seizure, last_payout, .. } = &mut self.treasury.counts;
+        let Orders { count, trades, .. } = &mut self.traders.orders;
+        for last in [last_seizure, last_payout, count, trades] {
+            *last = self.shared.now.0.max(*last);
         }
     }
 
     pub(crate) fn act(&mut self, context: &mut Context, signer: &Key, action: &Action) -> Outcome {
         match action {
             Action::Trade { account, instructions } => {
-                let id = self.authorise(signer, account.as_ref())?;
-                let results = instructions.iter().map(|it| self.instruct(context, id, it));
+                let id = self.traders.authorise(&self.shared, signer, account.as_ref())?;
+                let mut exchange = self.exchange();
+                let results = instructions.iter().map(|it| exchange.instruct(context, id, it));
                 Ok(Done::Traded { results: results.collect() })
             }
             &Action::Release { lien, amount } => {
-                self.release(context, signer, Release { lien, amount, seize_max: None })
+                self.custody().release(context, signer, Release { lien, amount, seize_max: None })
             }
             &Action::ReleaseWithLimits { lien, amount, seize_max, .. } => {
-                self.release(context, signer, Release { lien, amount, seize_max })
+                self.custody().release(context, signer, Release { lien, amount, seize_max })
             }
-            &Action::PayDebt { lien, value } => self.pay_debt(context, signer, lien, value),
+            &Action::PayDebt { lien, value } => {
+                self.custody().pay_debt(context, signer, lien, value)
+            }
             Action::Payout { asset, value, cut_max } => {
-                self.pay_out(context, signer, *asset, *value, *cut_max)
+                self.custody().pay_out(context, signer, *asset, *value, *cut_max)
             }
             Action::DeadMansSwitch { account, after } => {
-                let id = self.authorise(signer, account.as_ref())?;
-                self.set_switch(context, id, *after)
+                let id = self.traders.authorise(&self.shared, signer, account.as_ref())?;
+                self.traders.set_switch(context, &self.shared, id, *after)
             }
-            Action::ApproveAgent { agent, life } => self.approve_agent(signer, *agent, *life),
-            Action::Report { markets, assets } => self.report(signer, markets, assets),
+            Action::ApproveAgent { agent, life } => {
+                self.traders.approve_agent(&self.shared, signer, *agent, *life)
+            }
+            Action::Report { .. } | Action::TimedReport { .. } => {
+                unreachable!("reports are taken first")
+            }
             Action::Operate { operation } | Action::Propose { operation, .. } => {
                 self.operate(context, operation)
             }

@@ -7,8 +7,9 @@ use wire::{
 };
 
 use crate::Venue;
+use crate::margin::Staged;
 use crate::math::mul_div_floor;
-use crate::state::account::{Account, AccountId};
+use crate::state::account::{Account, AccountId, FUND};
 use crate::state::book::Book;
 use crate::state::holding::Holding;
 use crate::state::listings::{AssetState, MarketState};
@@ -31,42 +32,53 @@ impl Venue {
         Ok(match query {
             Query::Account { account } => View::Account(Box::new(self.account_view(account))),
             Query::Margin { account } => {
-                let id = self.accounts.find(account);
-                View::Margin(id.map(|id| self.margin_view(id)).unwrap_or_default())
+                let id = self.traders.accounts.find(account);
+                let margin = |id| self.account(id).with_staged(|it| self.margin_view(&it));
+                View::Margin(id.map(margin).unwrap_or_default())
             }
             Query::Room { account, asset } => {
-                let holding =
-                    self.accounts.find(account).and_then(|id| self.accounts[id].holding(*asset));
+                let holding = self
+                    .traders
+                    .accounts
+                    .find(account)
+                    .and_then(|id| self.traders.accounts[id].holding(*asset));
                 let reserve = holding.map(|it| it.reserve).unwrap_or_default();
-                View::Room(self.listings.asset(*asset)?.room_for_holder(reserve))
+                self.shared.listings.asset(*asset)?;
+                View::Room(self.treasury[*asset].room_for_holder(reserve))
             }
             Query::Book { market, depth } => {
-                book_view(&self.listings.market(*market)?.book, *depth as usize)
+                self.shared.listings.market(*market)?;
+                book_view(&self.books[*market], *depth as usize)
             }
             Query::Trades { market } => {
-                View::Trades(self.listings.market(*market)?.trades.to_vec())
+                self.shared.listings.market(*market)?;
+                View::Trades(self.books[*market].trades.to_vec())
             }
             Query::Claims { from } => View::Claims(self.claim_page(&self.owners_from(*from))),
+            Query::HeldSeizures { after } => {
+                View::HeldSeizures(self.treasury.held_seizures_after(*after))
+            }
             Query::Listings => View::Listings(self.listings_view()),
             Query::Risk => View::Risk(Box::new(self.risk_view())),
             Query::Preview { account, action } => self.clone().preview(context, account, action)?,
-            Query::Totals { peer, after } => View::Totals(self.repairs.totals(*peer, *after)?),
+            Query::Totals { peer, after } => {
+                View::Totals(self.treasury.repairs.totals(*peer, *after)?)
+            }
             Query::Statement { ledger, skip } => {
-                View::Statement(self.repairs.last_statement(*ledger, *skip)?)
+                View::Statement(self.treasury.repairs.last_statement(*ledger, *skip)?)
             }
             _ => return Err(Refusal::WrongLedger),
         })
     }
 
-    fn margin_view(&self, id: AccountId) -> Margin {
-        let mut account: Account = self.accounts[id].clone();
-        self.restage_holdings(id, &mut account.holdings);
-        let exposure = account.exposure(&self.listings);
-        let standing = self.last_standing(&account);
-        let cash = exposure.net_cash(account.cash);
-        let backing = self.backing(&account.key, &account.holdings, cash, account.is_engaged());
+    fn margin_view(&self, staged: &Staged) -> Margin {
+        let Account { cash, ref holdings, .. } = *staged.account;
+        let (exposure, standing) =
+            (staged.account.exposure(&self.shared.listings), staged.last_standing());
+        let engaged = staged.account.is_engaged();
+        let backing = staged.backing(&self.treasury, holdings, exposure.net_cash(cash), engaged);
         Margin {
-            cash: account.cash,
+            cash,
             balance: standing.balance,
             credit: standing.credit,
             equity: standing.equity(),
@@ -77,8 +89,10 @@ impl Venue {
     }
 
     pub(crate) fn account_view(&self, key: &Key) -> wire::Account {
-        let Some(id) = self.accounts.find(key) else { return wire::Account::default() };
-        let (account, mut view) = (&self.accounts[id], self.account_summary(id));
+        let Some(id) = self.traders.accounts.find(key) else {
+            return wire::Account { held: self.treasury.held_for(key), ..wire::Account::default() };
+        };
+        let (account, mut view) = (&self.traders.accounts[id], self.account_summary(id));
         self.list_claims(&mut view, id, account);
         list_orders(&mut view, account, self.listed_orders(account));
         view
@@ -86,25 +100,43 @@ impl Venue {
 
     /// An account's view, but for the lists that may be long.
     pub(crate) fn account_summary(&self, id: AccountId) -> wire::Account {
-        let (account, margin) = (&self.accounts[id], self.margin_view(id));
+        let account = &self.traders.accounts[id];
+        let (margin, holdings) =
+            self.account(id).with_staged(|it| (self.margin_view(&it), it.account.holdings.clone()));
         let slack = margin.equity - margin.maintenance;
+        let position = |position: Position| {
+            let market = &self.shared.listings[position.market];
+            position_view(&position, market, slack, self.credit_in_coin_of(market, &holdings))
+        };
         wire::Account {
             margin,
-            positions: (account.positions().iter())
-                .map(|position| position_view(&position, &self.listings[position.market], slack))
+            positions: account.positions().iter().map(position).collect(),
+            agents: account
+                .agents
+                .iter()
+                .filter(|agent| self.shared.now < agent.until)
+                .copied()
                 .collect(),
-            agents: account.agents.iter().filter(|agent| self.now < agent.until).copied().collect(),
             cancel_at: account.cancel_at,
-            volume: account.volume.at(self.now),
-            fee_tier: self.fee_tier(id).copied(),
-            written_down: self.write_downs.owed_to(id),
+            volume: account.volume.at(self.shared.now),
+            fee_tier: self.account(id).fee_tier().copied(),
+            written_down: self.treasury.write_downs.owed_to(id),
+            held: self.treasury.held_for(&account.key),
             ..wire::Account::default()
         }
     }
 
+    /// The credit that moves with a market's mark. Reporters give an asset of the same name the same price.
+    fn credit_in_coin_of(&self, market: &MarketState, holdings: &[Holding]) -> Usd {
+        let held = holdings.iter().map(|it| (&self.shared.listings[it.asset], it.live()));
+        let same =
+            held.filter(|(asset, _)| asset.terms.name.eq_ignore_ascii_case(&market.terms.name));
+        same.map(|(asset, live)| asset.credit(live)).sum()
+    }
+
     /// Whether an account's view would go through more than `most` orders, claims and seizures.
     pub(crate) fn has_more_than(&self, id: AccountId, most: usize) -> bool {
-        let account = &self.accounts[id];
+        let account = &self.traders.accounts[id];
         let left = most.checked_sub((account.claims + account.open_orders) as usize);
         let others = self.seizures_view(id, account).map(drop);
         let void = self.listed_orders(account).skip(account.open_orders as usize).map(drop);
@@ -112,8 +144,9 @@ impl Venue {
     }
 
     fn listed_orders(&self, account: &Account) -> impl Iterator<Item = &Order> {
-        let slots = order_lists(account).flat_map(|ends| self.orders.walk(List::Account, ends));
-        slots.map(|slot| &self.orders[slot])
+        let slots =
+            order_lists(account).flat_map(|ends| self.traders.orders.walk(List::Account, ends));
+        slots.map(|slot| &self.traders.orders[slot])
     }
 
     pub(crate) fn list_claims(&self, view: &mut wire::Account, id: AccountId, account: &Account) {
@@ -123,19 +156,21 @@ impl Venue {
 
     fn seizures_view(&self, id: AccountId, account: &Account) -> impl Iterator<Item = Seizure> {
         let holdings = account.holdings.iter();
-        holdings.flat_map(move |it| self.claims.seizures_of(id, it.asset, ..)).map(|it| it.1)
+        holdings
+            .flat_map(move |it| self.traders.claims.seizures_of(id, it.asset, ..))
+            .map(|it| it.1)
     }
 
     /// The accounts whose claims make a page, from the one in the place `from` on.
     pub(crate) fn owners_from(&self, from: u64) -> Owners {
         let (mut owners, mut claims) = (Owners::default(), 0);
-        for place in from..self.accounts.len().into() {
+        for place in from..self.traders.accounts.len().into() {
             if claims.max((place - from) as usize) >= LIENS_PER_PAGE {
                 owners.next = Some(place);
                 break;
             }
             let id = AccountId(place as u32);
-            if let account @ Account { claims: 1.., .. } = &self.accounts[id] {
+            if let account @ Account { claims: 1.., .. } = &self.traders.accounts[id] {
                 claims += account.claims as usize;
                 owners.accounts.push((id, account.key, account.holdings.to_vec()));
             }
@@ -155,8 +190,8 @@ impl Venue {
         id: AccountId,
         holdings: &[Holding],
     ) -> impl Iterator<Item = wire::Claim> {
-        let claims = holdings.iter().flat_map(move |it| self.claims.of(id, it.asset, ..));
-        claims.map(|(place, amount)| self.claim_view(place, amount))
+        let claims = holdings.iter().flat_map(move |it| self.traders.claims.of(id, it.asset, ..));
+        claims.map(|(place, amount)| self.shared.claim_view(place, amount))
     }
 
     fn listings_view(&self) -> wire::Listings {
@@ -164,10 +199,10 @@ impl Venue {
             market: it.terms.clone(),
             mark: it.pricing.known_price(),
             fresh: !it.pricing.in_doubt(),
-            open_interest: it.open_interest,
+            open_interest: self.books[it.terms.id].open_interest,
             funding_rate: it.funding.rate(),
             status: it.status,
-            fund_risk: it.fund_risk,
+            fund_risk: self.books[it.terms.id].fund_risk,
             doubt: it.pricing.doubt(),
         };
         let asset = |it: &AssetState| ListedAsset {
@@ -177,66 +212,69 @@ impl Venue {
             doubt: it.pricing.doubt(),
         };
         wire::Listings {
-            markets: self.listings.markets.iter().map(market).collect(),
-            assets: self.listings.assets.iter().map(asset).collect(),
-            terms: self.terms.clone(),
-            fee_tiers: self.listings.fee_tiers.clone(),
-            fund_total_cap: self.fund.total_cap,
+            markets: self.shared.listings.markets.iter().map(market).collect(),
+            assets: self.shared.listings.assets.iter().map(asset).collect(),
+            terms: self.shared.terms.clone(),
+            fee_tiers: self.shared.listings.fee_tiers.clone(),
+            fund_total_cap: self.treasury.fund.total_cap,
             next_settlement: self.next_settlement(),
         }
     }
 
     fn risk_view(&self) -> Risk {
         Risk {
-            accounts: self.accounts.traders(),
-            positions: self.counts.positions,
-            open_orders: self.orders.len() as u64,
-            in_breach: self.trouble.in_breach,
-            breaches: self.counts.breaches,
-            seizures: self.counts.seizures,
-            late_seizures: self.counts.late_seizures,
-            fund_balance: self.fund_balance(),
-            fund_value: self.fund.reckoning.value,
-            deficit: self.fund.reckoning.deficit(),
-            pause: self.pause(),
-            written_down: self.write_downs.total(),
-            assets: self.listings.assets.iter().map(|asset| self.asset_risk(asset)).collect(),
+            accounts: self.traders.accounts.traders(),
+            positions: self.traders.totals.positions,
+            open_orders: self.traders.orders.len() as u64,
+            in_breach: self.traders.queues.trouble.in_breach,
+            breaches: self.traders.totals.breaches,
+            seizures: self.treasury.counts.seizures,
+            late_seizures: self.treasury.counts.late_seizures,
+            fund_balance: self.account(FUND).last_standing().balance,
+            fund_value: self.treasury.fund.reckoning.value,
+            deficit: self.treasury.fund.reckoning.deficit(),
+            pause: self.shared.pause,
+            written_down: self.treasury.write_downs.total(),
+            assets: self
+                .shared
+                .listings
+                .assets
+                .iter()
+                .map(|asset| self.asset_risk(asset))
+                .collect(),
         }
     }
 
     fn asset_risk(&self, asset: &AssetState) -> AssetRisk {
-        let bound = self.links.bound(asset.terms.ledger);
+        let (bound, totals) =
+            (self.shared.links.bound(asset.terms.ledger), &self.treasury[asset.terms.id]);
         let expiring = |within: Span| {
             let last = bound
                 .upper
                 .unwrap_or(bound.proven)
                 .estimate()
-                .plus(self.links.protocol.heights_ceil(within));
-            Expiring { within, amount: asset.expiries.by(last) }
+                .plus(self.shared.links.protocol.heights_ceil(within));
+            Expiring { within, amount: totals.expiries.by(last) }
         };
         AssetRisk {
             asset: asset.terms.id,
-            claimed: asset.claimed,
-            credit: asset.credit(asset.credited),
-            pool: asset.pool,
-            seizures_in_flight: asset.in_flight,
+            claimed: totals.claimed,
+            credit: asset.credit(totals.credited),
+            pool: totals.pool,
+            seizures_in_flight: totals.in_flight,
             expiries: HORIZONS.map(expiring).to_vec(),
-            supply_cap: asset.supply.cap.unwrap_or_default(),
-            room: asset.room(),
-            deposits_waiting: asset.supply.deposits_waiting,
-            outflow_limit: asset.outflow.size,
-            outflow_available: asset.outflow.available(
-                asset.pool,
-                asset.pricing.price,
-                self.version,
-            ),
+            supply_cap: totals.supply.cap.unwrap_or_default(),
+            room: totals.room(),
+            deposits_waiting: totals.supply.deposits_waiting,
+            outflow_limit: totals.outflow.size,
+            outflow_available: totals.outflow.available(totals.own_pool(), asset.pricing.price),
         }
     }
 }
 
 /// An account's lists of orders that have any open.
 pub(crate) fn order_lists(account: &Account) -> impl Iterator<Item = Chain> {
-    account.quotes().iter().filter(|quote| quote.open > 0).map(|quote| quote.orders)
+    account.quotes().filter(|quote| quote.open > 0).map(|quote| quote.orders)
 }
 
 pub(crate) fn list_orders<'a>(
@@ -244,7 +282,9 @@ pub(crate) fn list_orders<'a>(
     account: &Account,
     listed: impl Iterator<Item = &'a Order>,
 ) {
-    for order in listed.filter(|it| account.quote(it.terms.market).why_void(it.arrival).is_none()) {
+    let mut open = Vec::from_iter(listed.filter(|it| account.why_void(it).is_none()));
+    open.sort_by_key(|order| (order.terms.market, order.arrival));
+    for order in open {
         view.orders.push(order.view());
         view.fired.extend(order.retry_at.map(|_| order.id));
     }
@@ -255,12 +295,18 @@ pub(crate) fn book_view(book: &Book, depth: usize) -> View {
     View::Book(wire::Book { bids: best(Side::Buy), asks: best(Side::Sell) })
 }
 
-fn position_view(position: &Position, market: &MarketState, slack: Usd) -> wire::Position {
+fn position_view(
+    position: &Position,
+    market: &MarketState,
+    slack: Usd,
+    moving_credit: Usd,
+) -> wire::Position {
     let (exposure, size) = (position.exposure(market), position.size.wide());
     // A rise of one dollar adds this much slack, in millionths of a micro-dollar.
-    let slope = size * MICRO - size.abs() * market.terms.maintenance_margin.wide();
-    let distance = mul_div_floor(slack.0, MICRO * MICRO, slope.abs());
-    let price = market.mark().wide().saturating_sub(distance * slope.signum());
+    let slope = size * MICRO - size.abs() * market.terms.maintenance_margin.wide()
+        + mul_div_floor(moving_credit.0, MICRO * MICRO, market.mark().wide());
+    let distance = (slope != 0).then(|| mul_div_floor(slack.0, MICRO * MICRO, slope.abs()));
+    let price = distance.map_or(0, |it| market.mark().wide().saturating_sub(it * slope.signum()));
     wire::Position {
         market: position.market,
         size: position.size,

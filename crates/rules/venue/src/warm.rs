@@ -8,7 +8,8 @@ use smallvec::SmallVec;
 use table::prefetch;
 use wire::{Action, Command, Instruction, LedgerId, Message, NewOrder, OrderKind, Price, Size};
 
-use crate::Venue;
+use crate::parts::{Shared, Traders};
+use crate::scopes::Exchange;
 use crate::state::WARM_BATCH;
 use crate::state::listings::is_within;
 use crate::state::orders::{Slot, limit_of};
@@ -16,7 +17,7 @@ use crate::state::orders::{Slot, limit_of};
 /// What is found for one batch. It seldom needs the heap.
 type Batch<T> = SmallVec<[T; 2 * WARM_BATCH]>;
 
-impl Venue {
+impl Exchange<'_> {
     /// Warms the senders of `commands`, the orders that they name, the places where they would rest,
     /// and the makers that they meet.
     pub(crate) fn warm_commands(&self, commands: &[&Command]) {
@@ -27,26 +28,26 @@ impl Venue {
             _ => None,
         });
         for (key, instructions) in trades.clone() {
-            self.accounts.warm_key(key);
+            self.traders.accounts.warm_key(key);
             prefetch(instructions.as_slice());
         }
 
         let (mut judged, mut named, mut placed) = (Batch::new(), Batch::new(), Batch::new());
         for (key, instructions) in trades {
-            let Some(id) = self.accounts.guess(key) else { continue };
-            self.accounts.warm_row(id);
+            let Some(id) = self.traders.accounts.guess(key) else { continue };
+            self.traders.accounts.warm_row(id);
             if instructions.iter().any(|it| !matches!(it, Instruction::Cancel { .. })) {
                 judged.push(id);
             }
             for instruction in instructions {
                 if let Some(name) = instruction.order() {
-                    self.orders.warm_name(id, name);
+                    self.traders.orders.warm_name(id, name);
                     named.push((id, name));
                 }
                 if let Instruction::Place { order } = instruction
-                    && let Some(market) = self.listings.markets.get(order.market.index())
+                    && let Some(book) = self.books.markets.get(order.market.index())
                 {
-                    market.book.warm_best(order.side.opposite());
+                    book.warm_best(order.side.opposite());
                     placed.push((id, order));
                 }
             }
@@ -54,56 +55,56 @@ impl Venue {
 
         let (mut makers, mut resting) = (Batch::new(), Batch::new());
         for (id, order) in placed {
-            self.accounts[id].warm_quote(order.market);
+            self.traders.accounts[id].warm_quote(order.market);
             if let Some(slot) = self.first_maker(order) {
-                self.orders.warm(slot);
-                self.accounts[id].warm_position(order.market);
+                self.traders.orders.warm(slot);
+                self.traders.accounts[id].warm_position(order.market);
                 makers.push(slot);
             } else if let Some(price) = limit_of(order.kind) {
-                self.listings[order.market].book.warm(order.side);
+                self.books[order.market].warm(order.side);
                 resting.push((id, order, price));
             }
         }
         let named: Batch<_> =
-            named.iter().filter_map(|(id, it)| self.orders.guess(*id, *it)).collect();
-        named.iter().for_each(|slot| self.orders.warm(*slot));
-        self.accounts.warm_lists(&judged, &self.listings);
+            named.iter().filter_map(|(id, it)| self.traders.orders.guess(*id, *it)).collect();
+        named.iter().for_each(|slot| self.traders.orders.warm(*slot));
+        self.traders.accounts.warm_lists(&judged, &self.shared.listings);
 
-        let owners = Batch::from_iter(makers.iter().map(|slot| self.orders[*slot].account));
-        owners.iter().for_each(|id| self.accounts.warm_row(*id));
-        for order in named.iter().map(|slot| &self.orders[*slot]) {
-            self.listings[order.terms.market].book.warm(order.terms.side);
+        let owners = Batch::from_iter(makers.iter().map(|slot| self.traders.orders[*slot].account));
+        owners.iter().for_each(|id| self.traders.accounts.warm_row(*id));
+        for order in named.iter().map(|slot| &self.traders.orders[*slot]) {
+            self.books[order.terms.market].warm(order.terms.side);
         }
         for (id, order, price) in resting {
-            self.orders.warm_last(self.accounts[id].quote(order.market).orders);
-            self.listings[order.market].book.warm_last(&self.orders, order.side, price);
+            self.traders.orders.warm_last(self.traders.accounts[id].quote(order.market).orders);
+            self.books[order.market].warm_last(&self.traders.orders, order.side, price);
         }
 
-        self.accounts.warm_lists(&owners, &self.listings);
-        for order in makers.iter().map(|slot| &self.orders[*slot]) {
-            self.accounts[order.account].warm_position(order.terms.market);
+        self.traders.accounts.warm_lists(&owners, &self.shared.listings);
+        for order in makers.iter().map(|slot| &self.traders.orders[*slot]) {
+            self.traders.accounts[order.account].warm_position(order.terms.market);
         }
-        for order in makers.iter().chain(&named).map(|slot| &self.orders[*slot]) {
+        for order in makers.iter().chain(&named).map(|slot| &self.traders.orders[*slot]) {
             let NewOrder { market, side, .. } = order.terms;
-            self.orders.warm_removal(order);
-            self.accounts[order.account].warm_quote(market);
-            order.resting_price().inspect(|it| self.listings[market].book.warm_level(side, *it));
+            self.traders.orders.warm_removal(order);
+            self.traders.accounts[order.account].warm_quote(market);
+            order.resting_price().inspect(|it| self.books[market].warm_level(side, *it));
         }
     }
 
     /// Warms a maker's owner, all at once. If `wanted` would use the order up, it also starts on the
     /// next order, and returns that.
     pub(crate) fn warm_maker(&self, slot: Slot, price: Price, wanted: Size) -> Option<Slot> {
-        let order = &self.orders[slot];
-        self.accounts.warm(&[order.account], &self.listings);
-        self.accounts[order.account].warm_position(order.terms.market);
-        self.accounts[order.account].warm_quote(order.terms.market);
+        let order = &self.traders.orders[slot];
+        self.traders.accounts.warm(&[order.account], &self.shared.listings);
+        self.traders.accounts[order.account].warm_position(order.terms.market);
+        self.traders.accounts[order.account].warm_quote(order.terms.market);
         if wanted < order.terms.size {
             return None;
         }
-        self.orders.warm_removal(order);
-        let (_, next) = self.listings[order.terms.market].book.after(&self.orders, slot, price)?;
-        self.orders.warm(next);
+        self.traders.orders.warm_removal(order);
+        let (_, next) = self.books[order.terms.market].after(&self.traders.orders, slot, price)?;
+        self.traders.orders.warm(next);
         Some(next)
     }
 
@@ -111,12 +112,14 @@ impl Venue {
         if matches!(order.kind, OrderKind::PostOnly { .. }) {
             return None;
         }
-        let (best, slot) = self.listings[order.market].book.best(order.side.opposite())?;
+        let (best, slot) = self.books[order.market].best(order.side.opposite())?;
         limit_of(order.kind).is_none_or(|limit| is_within(order.side, best, limit)).then_some(slot)
     }
+}
 
+impl Traders {
     /// Warms the accounts and claims that `messages` are about.
-    pub(crate) fn warm_messages(&self, messages: &[(LedgerId, Message)]) {
+    pub(crate) fn warm_messages(&self, shared: &Shared, messages: &[(LedgerId, Message)]) {
         for (_, message) in messages {
             match message {
                 Message::Locked { lien, owner, .. } => {
@@ -147,7 +150,7 @@ impl Venue {
             }
         }
         self.claims.warm_expiries(&expiries);
-        self.accounts.warm(&owners, &self.listings);
+        self.accounts.warm(&owners, &shared.listings);
         self.claims.warm(&owners);
     }
 }

@@ -97,6 +97,8 @@ impl Operation {
             Self::DrawFund { .. }
             | Self::ReplaceReplica { .. }
             | Self::HandOver { .. }
+            | Self::Activate { .. }
+            | Self::ConfirmReplicas { .. }
             | Self::RewindLink { .. }
             | Self::SuspendLink { .. }
             | Self::RepairLink { .. }

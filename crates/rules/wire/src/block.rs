@@ -28,6 +28,8 @@ pub struct Block<P = Proof, C = Signed> {
     pub handovers: Vec<Certificate>,
     pub proofs: Vec<P>,
     pub commands: Vec<C>,
+    /// Which of the commands two replicas have checked. From version 4 on.
+    pub attested: Vec<AttestedBatch>,
 }
 
 /// What a new leader knows of the time since the last block. Only wall clocks run while a machine is off.
@@ -114,6 +116,7 @@ impl Default for Block {
             handovers,
             proofs,
             commands,
+            attested: vec![],
         }
     }
 }
@@ -121,13 +124,14 @@ impl Default for Block {
 impl<P: BorshSerialize, C: BorshSerialize> BorshSerialize for Block<P, C> {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { version, stamp, height, handovers, proofs, commands, .. } = self;
-        let Self { allowance, clock_offset, downtime, .. } = self;
+        let Self { allowance, clock_offset, downtime, attested, .. } = self;
         version.write(VERSION_MARKER, writer)?;
         BorshSerialize::serialize(&(stamp, height, handovers, proofs, commands), writer)?;
         match *version {
             Version::V1 => Ok(()),
             Version::V2 => BorshSerialize::serialize(&(allowance, clock_offset), writer),
-            _ => BorshSerialize::serialize(&(allowance, clock_offset, downtime), writer),
+            Version::V3 => BorshSerialize::serialize(&(allowance, clock_offset, downtime), writer),
+            _ => BorshSerialize::serialize(&(allowance, clock_offset, downtime, attested), writer),
         }
     }
 }
@@ -144,6 +148,10 @@ impl BorshDeserialize for Block {
             Version::V1 | Version::V2 => Downtime::Measured,
             _ => BorshDeserialize::deserialize_reader(reader)?,
         };
+        let attested = match version {
+            Version::V1 | Version::V2 | Version::V3 => vec![],
+            _ => BorshDeserialize::deserialize_reader(reader)?,
+        };
         Ok(Self {
             version,
             stamp: Stamp(stamp),
@@ -154,6 +162,7 @@ impl BorshDeserialize for Block {
             handovers,
             proofs,
             commands,
+            attested,
         })
     }
 }

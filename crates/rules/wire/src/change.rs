@@ -1,5 +1,7 @@
-//! The rules that version 3 changed. A block of version 2 must replay as it first ran, so each
-//! changed rule keeps both forms, and asks [`Version::has`] which one applies.
+//! The rules that a version changed in code that also runs earlier versions. A logged block must
+//! replay as it first ran, so each such rule keeps both forms, and asks [`Version::has`] which applies.
+//!
+//! The live venue has no such branches: earlier versions run on the frozen venues.
 
 use std::cell::RefCell;
 use std::panic::Location;
@@ -7,130 +9,152 @@ use std::panic::Location;
 use crate::Version;
 
 macro_rules! changes {
-    ($($(#[$doc:meta])* $name:ident,)*) => {
-        /// A rule that version 3 changed.
+    ($($version:ident { $($(#[$doc:meta])* $name:ident,)* })*) => {
+        /// A rule that some version changed.
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
         pub enum Change {
-            $($(#[$doc])* $name,)*
+            $($($(#[$doc])* $name,)*)*
         }
 
         impl Change {
-            pub const ALL: &[Self] = &[$(Self::$name),*];
+            pub const ALL: &[Self] = &[$($(Self::$name,)*)*];
+
+            /// The first version that has the change.
+            #[inline]
+            pub const fn since(self) -> Version {
+                match self {
+                    $($(Self::$name => Version::$version,)*)*
+                }
+            }
         }
     };
 }
 
 changes! {
-    // Margin and collateral.
-    /// A link that has yet to echo a new term is waited for.
-    AwaitedLinks,
-    /// The benefit of the doubt covers only credit that counts, and holds off only what it could.
-    BenefitOfDoubt,
-    /// A drop, a reducing fill and a forced close give away only what the worse values leave.
-    CoverAtWorseValues,
-    /// Every seizure leaves out what is owed only at marks in doubt.
-    SureDebt,
-    /// What is locked while its price is in doubt counts once, at the reported price if that is lower.
-    LocksAfterFall,
-    /// A lock that comes before its asset has a cap is judged once there is one.
-    EarlyLocks,
-    /// Seizures take from dark links last.
-    FreshLinksFirst,
-    /// Half-way through its window, a lapsed claim pays for what is still unsure.
-    LastSeizure,
-    /// Only credit that was used counts toward the margin to free, and only once.
-    UsedCredit,
-    /// A grace excuses a lien that may have expired only just after the outage.
-    GraceEndsAtExpiry,
-    /// A short outage does not renew the wait that follows an outage.
-    WaitsRunOut,
-    /// An account that a grace keeps from liquidation is not counted as waiting for it.
-    ExcusedDoNotWait,
-    /// A lapse on a dark link pays no fee.
-    FreeLapseInTheDark,
-    /// Cash counts at what the pools would pay with stale links lost and prices at their worse.
-    WorstDeficit,
-    /// The survey of debts goes on when the last claim on a stale link ends.
-    SurveyKeepsItsAim,
-    /// A refusal may be retried if, and only if, waiting could cure it.
-    TrueCauses,
-    /// Each payout lowers the outflow limit to a quarter of what is left.
-    ShrinkingOutflow,
-    /// No more than a quarter of a pool leaves in any hour, besides what debtors pay in.
-    HourlyOutflow,
-    /// What a holder releases goes to its reserve first.
-    ReservesRefill,
-    /// A seizure takes its share of the units that have paid for commands.
-    SeizuresTakeSpent,
-    /// Rounding to whole units neither cuts a payout nor passes a payment's limit.
-    ExactPayments,
-    /// The drops that a keeper causes cannot use up its owner's commands.
-    DropsSpareOwner,
+    V4 {
+        /// A statement whose link freezes in the same block proves no height, so it writes off no claim.
+        FreezeProvesNothing,
+        /// The top-ups since a restore are counted and stated until the venue acknowledges a statement.
+        TopUpsAwaitAcknowledgement,
+        /// The venue keeps a result for 22 s past its deadline, since orders have short deadlines.
+        VenueKeepsResultsLonger,
+    }
 
-    // Markets, prices and orders.
-    /// A halted market's reports set its worse values.
-    HaltedReports,
-    /// An account in trouble has its delisted positions closed before any other.
-    DelistedFirst,
-    /// In a sweep, a holder takes all that its gain from the move can pay for.
-    WinnersPayFirst,
-    /// Settlement waits for both marks and collateral prices.
-    SettlementAwaitsPrices,
-    /// With no reporter silent, the median is always taken.
-    MedianOfAll,
-    /// A report that may have waited out an outage is refused.
-    OldReports,
-    /// A lapse passes over its account's orders, and a post-only order is not refused by its owner's.
-    OwnOrders,
-    /// An order cancels those of its own account only if it fills or rests.
-    RefusalsCancelNothing,
-    /// An amendment is refused if it would stop before its first fill, or at a maker that is spared.
-    AmendmentsLookAhead,
-    /// A trade between two orders adds to their owners' volumes only if the fund gets a fee from it.
-    PaidVolume,
-    /// For funding, all of an account's orders that only reduce share its position.
-    FirmDepth,
-    /// A funding sample goes by this block's deficit, and none is taken in a pause.
-    TrueSamples,
-    /// A price that a pause keeps from moving does not come out of doubt, and in a hold is old.
-    HeldPrices,
-    /// A stop fires even if the mark has left its level before its turn.
-    StopsRememberDips,
-    /// A block's assured makers are limited, and an account that must wait is not queued again.
-    BoundedWork,
-    /// An order that meets a void one takes those behind it out of the book too.
-    VoidRuns,
-    /// Restaging an account reads its claims in spans of expiries, and is charged for those.
-    RestagingBySpans,
+    // Links, the ledger's frame and the collateral ledger.
+    V3 {
+        /// A seizure takes its share of the units that have paid for commands.
+        SeizuresTakeSpent,
+        /// A statement is taken only under a checkpoint that bounds its ledger's present height.
+        RepairNeedsEcho,
+        /// A statement that is refused proves no height, so it writes off no claim.
+        RefusalProvesNothing,
+        /// A repair lists a lost top-up even if a later one, or a seizure, has made up for it.
+        RepairListsTopUps,
+        /// A command whose deadline passed before a restore is not said never to have run.
+        RestoreForgetsOutcomes,
+        /// A proposal is refused if its setting has changed since it was drawn up, even back again.
+        ProposalsExpireOnChange,
+        /// A link key that any link has retired is refused for a repair, begins no new link, and leaves every open one.
+        /// A replica's identity that was replaced is never seated again.
+        KeysRetireEverywhere,
+        /// An open link that one repair has handed over to its keys may be repaired with them too.
+        RepairsShareKeys,
+        /// No other command can use up a proposal's request id.
+        ProposalsKeepTheirIds,
+    }
 
-    // Repairs and restores.
-    /// A statement leaves each owner the units that were counted for it, whatever the supply cap.
-    RepairMovesClaims,
-    /// A statement is refused if it differs in an asset that is not listed or has no price.
-    RepairNeedsPrices,
-    /// A statement is taken only under a checkpoint that bounds its ledger's present height.
-    RepairNeedsEcho,
-    /// A statement that is refused proves no height, so it writes off no claim.
-    RefusalProvesNothing,
-    /// A repair lists lost renewals, and its row for a pool always adds up.
-    RepairListsAll,
-    /// A repair lists a lost top-up even if a later one, or a seizure, has made up for it.
-    RepairListsTopUps,
-    /// A statement sets the deposits that wait for their asset to be listed.
-    RepairKeepsUnlistedPools,
-    /// A command whose deadline passed before a restore is not said never to have run.
-    RestoreForgetsOutcomes,
+    // Only the frozen venue of versions 2 and 3 asks about the rest.
+    V3 {
+        // Margin and collateral.
+        /// A link that has yet to echo a new term is waited for.
+        AwaitedLinks,
+        /// The benefit of the doubt covers only credit that counts, and holds off only what it could.
+        BenefitOfDoubt,
+        /// A drop, a reducing fill and a forced close give away only what the worse values leave.
+        CoverAtWorseValues,
+        /// Every seizure leaves out what is owed only at marks in doubt.
+        SureDebt,
+        /// What is locked while its price is in doubt counts once, at the reported price if that is lower.
+        LocksAfterFall,
+        /// A lock that comes before its asset has a cap is judged once there is one.
+        EarlyLocks,
+        /// Seizures take from dark links last.
+        FreshLinksFirst,
+        /// Half-way through its window, a lapsed claim pays for what is still unsure.
+        LastSeizure,
+        /// Only credit that was used counts toward the margin to free, and only once.
+        UsedCredit,
+        /// A grace excuses a lien that may have expired only just after the outage.
+        GraceEndsAtExpiry,
+        /// A short outage does not renew the wait that follows an outage.
+        WaitsRunOut,
+        /// An account that a grace keeps from liquidation is not counted as waiting for it.
+        ExcusedDoNotWait,
+        /// A lapse on a dark link pays no fee.
+        FreeLapseInTheDark,
+        /// Cash counts at what the pools would pay with stale links lost and prices at their worse.
+        WorstDeficit,
+        /// The survey of debts goes on when the last claim on a stale link ends.
+        SurveyKeepsItsAim,
+        /// A refusal may be retried if, and only if, waiting could cure it.
+        TrueCauses,
+        /// Each payout lowers the outflow limit to a quarter of what is left.
+        ShrinkingOutflow,
+        /// No more than a quarter of a pool leaves in any hour, besides what debtors pay in.
+        HourlyOutflow,
+        /// What a holder releases goes to its reserve first.
+        ReservesRefill,
+        /// Rounding to whole units neither cuts a payout nor passes a payment's limit.
+        ExactPayments,
+        /// The drops that a keeper causes cannot use up its owner's commands.
+        DropsSpareOwner,
 
-    // Operators and keys.
-    /// A proposal is refused if its setting has changed since it was drawn up, even back again.
-    ProposalsExpireOnChange,
-    /// A link key that any link has retired is refused for a repair, begins no new link, and leaves every open one.
-    /// A replica's identity that was replaced is never seated again.
-    KeysRetireEverywhere,
-    /// An open link that one repair has handed over to its keys may be repaired with them too.
-    RepairsShareKeys,
-    /// No other command can use up a proposal's request id.
-    ProposalsKeepTheirIds,
+        // Markets, prices and orders.
+        /// A halted market's reports set its worse values.
+        HaltedReports,
+        /// An account in trouble has its delisted positions closed before any other.
+        DelistedFirst,
+        /// In a sweep, a holder takes all that its gain from the move can pay for.
+        WinnersPayFirst,
+        /// Settlement waits for both marks and collateral prices.
+        SettlementAwaitsPrices,
+        /// With no reporter silent, the median is always taken.
+        MedianOfAll,
+        /// A report that may have waited out an outage is refused.
+        OldReports,
+        /// A lapse passes over its account's orders, and a post-only order is not refused by its owner's.
+        OwnOrders,
+        /// An order cancels those of its own account only if it fills or rests.
+        RefusalsCancelNothing,
+        /// An amendment is refused if it would stop before its first fill, or at a maker that is spared.
+        AmendmentsLookAhead,
+        /// A trade between two orders adds to their owners' volumes only if the fund gets a fee from it.
+        PaidVolume,
+        /// For funding, all of an account's orders that only reduce share its position.
+        FirmDepth,
+        /// A funding sample goes by this block's deficit, and none is taken in a pause.
+        TrueSamples,
+        /// A price that a pause keeps from moving does not come out of doubt, and in a hold is old.
+        HeldPrices,
+        /// A stop fires even if the mark has left its level before its turn.
+        StopsRememberDips,
+        /// A block's assured makers are limited, and an account that must wait is not queued again.
+        BoundedWork,
+        /// An order that meets a void one takes those behind it out of the book too.
+        VoidRuns,
+        /// Restaging an account reads its claims in spans of expiries, and is charged for those.
+        RestagingBySpans,
+
+        // Repairs and restores.
+        /// A statement leaves each owner the units that were counted for it, whatever the supply cap.
+        RepairMovesClaims,
+        /// A statement is refused if it differs in an asset that is not listed or has no price.
+        RepairNeedsPrices,
+        /// A repair lists lost renewals, and its row for a pool always adds up.
+        RepairListsAll,
+        /// A statement sets the deposits that wait for their asset to be listed.
+        RepairKeepsUnlistedPools,
+    }
 }
 
 impl Version {
@@ -138,8 +162,10 @@ impl Version {
     #[inline]
     #[cfg_attr(debug_assertions, track_caller)]
     pub fn has(self, change: Change) -> bool {
-        self >= Self::V3
-            || self == Self::V2 && cfg!(debug_assertions) && is_forced(change, Location::caller())
+        self >= change.since()
+            || cfg!(debug_assertions)
+                && self.number() + 1 == change.since().number()
+                && is_forced(change, Location::caller())
     }
 }
 
@@ -157,7 +183,7 @@ fn is_forced(change: Change, at: &'static Location<'static>) -> bool {
     FORCED.with_borrow_mut(|forced| forced.as_mut().is_some_and(|it| it((change, at))))
 }
 
-/// Runs `work` with the branches that are `forced` taken in blocks of version 2 as well, to show that
+/// Runs `work` with the branches that are `forced` taken one version early, to show that
 /// the corpus of released blocks would notice that mistake. It has no effect in a release build.
 #[doc(hidden)]
 pub fn with_forced<T>(forced: impl FnMut(Branch) -> bool + 'static, work: impl FnOnce() -> T) -> T {

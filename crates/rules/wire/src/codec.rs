@@ -25,5 +25,9 @@ pub fn append<T: BorshSerialize + ?Sized>(value: &T, out: &mut Vec<u8>) {
 /// Decodes exactly one value. Trailing bytes are refused, and a length field cannot make the
 /// decoder allocate much more than the input holds.
 pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Refusal> {
-    borsh::from_slice(bytes).map_err(|error| Refusal::Malformed { cause: error.to_string() })
+    borsh::from_slice(bytes).map_err(malformed)
+}
+
+pub(crate) fn malformed(error: std::io::Error) -> Refusal {
+    Refusal::Malformed { cause: error.to_string() }
 }

@@ -49,11 +49,13 @@ pub enum Action {
     Trade { account: Option<Key>, instructions: Vec<Instruction> },
     /// At the venue: take `value` of cash out as `asset`, accepting a cut of at most `cut_max`.
     Payout { asset: AssetId, value: Usd, cut_max: Rate },
-    /// At the venue: cancel all orders unless this is sent again within `after`. `None` disarms.
+    /// At the venue: cancel all orders but reduce-only stops and take-profits, unless this is sent
+    /// again within `after`. `None` disarms.
     DeadMansSwitch { account: Option<Key>, after: Option<Span> },
     /// At the venue: let `agent` trade for `life`, or with `None` stop it at once.
     ApproveAgent { agent: Key, life: Option<Span> },
-    /// At the venue, signed by a reporter: current prices.
+    /// At the venue until version 4, signed by a reporter: current prices. From then on, clients
+    /// sign it as a timed report.
     Report { markets: Vec<MarketPrice>, assets: Vec<AssetPrice> },
     /// On either ledger, signed by three of its five operators: an operation that overwrites nothing.
     Operate { operation: Box<Operation> },
@@ -76,6 +78,9 @@ pub enum Action {
     ApproveKeeper { asset: AssetId, terms: Option<KeeperTerms> },
     /// On a collateral ledger, signed by `owner`'s keeper: lock, top up or extend for the owner.
     Keep { owner: Key, upkeep: Upkeep },
+    /// At the venue from version 4, signed by a reporter: current prices. Their age counts from `echo`,
+    /// a block that the reporter saw first. `clock` is its wall clock, read after that block.
+    TimedReport { markets: Vec<MarketPrice>, assets: Vec<AssetPrice>, echo: Echo, clock: Stamp },
 }
 
 /// One recipient of newly minted units.
@@ -113,6 +118,8 @@ pub enum Done {
     },
     /// The venue issued this seizure, after which the account still has `owed` to pay.
     DebtPaid { seizure: Seizure, owed: Usd },
+    /// The venue took a report's prices, except for these, which are unlisted, out of range or overtaken.
+    PartlyReported { skipped: Vec<Priced> },
 }
 
 /// A ledger's final word on a command. A refusal changes nothing.
@@ -146,7 +153,7 @@ impl Command {
     /// Signs the command. `key` must be the secret of `self.signer`.
     pub fn sign(self, key: &SecretKey) -> Signed {
         let signature = key.sign(&self.signing_bytes());
-        Signed { command: self, signature, cosignatures: vec![], authenticator: None }
+        Signed { command: self, signature, cosignatures: vec![] }
     }
 }
 
@@ -186,6 +193,11 @@ impl Action {
         }
     }
 
+    /// Whether it places or changes an order that may add to a position. It is worth little once late.
+    pub fn opens_risk(&self) -> bool {
+        matches!(self, Action::Trade { .. }) && !self.reduces_risk()
+    }
+
     /// Refuses lists that are empty or past their limit.
     pub fn check_size(&self) -> Result<(), Refusal> {
         let (what, count, limit) = match self {
@@ -193,7 +205,7 @@ impl Action {
             Action::Trade { instructions, .. } => {
                 ("instructions", instructions.len(), INSTRUCTIONS_MAX)
             }
-            Action::Report { markets, assets } => {
+            Action::Report { markets, assets } | Action::TimedReport { markets, assets, .. } => {
                 ("prices", markets.len() + assets.len(), MARKETS_MAX + ASSETS_MAX)
             }
             _ => return Ok(()),

@@ -8,14 +8,13 @@ use std::sync::Arc;
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::VerificationKey;
-use sha2::{Digest, Sha256, Sha512};
+use sha2::{Digest, Sha256};
 
-use crate::authenticator::MacKeys;
 use crate::text::hex_bytes;
 
 hex_bytes! {
     /// An Ed25519 public key. A trader's key is also the name of its account.
-    Key, 32, "64"
+    Key, 32, "64", own_parser
 }
 hex_bytes! {
     /// An Ed25519 signature.
@@ -61,14 +60,13 @@ struct Secret {
     public: Key,
     /// AWS-LC makes the same signatures as `ed25519-zebra` in under half the time.
     signing: Ed25519KeyPair,
-    mac_keys: MacKeys,
 }
 
 impl SecretKey {
     pub fn from_seed(seed: [u8; 32]) -> Self {
         let signing = Ed25519KeyPair::from_seed_unchecked(&seed).expect("any 32 bytes are a seed");
         let public = Key(signing.public_key().as_ref().try_into().expect("a key has 32 bytes"));
-        Self(Arc::new(Secret { seed, public, signing, mac_keys: MacKeys::default() }))
+        Self(Arc::new(Secret { seed, public, signing }))
     }
 
     /// The key that `phrase` stands for. Anyone who guesses the phrase has the key, so this is
@@ -87,17 +85,6 @@ impl SecretKey {
 
     pub fn sign(&self, message: &[u8]) -> Signature {
         Signature(self.0.signing.sign(message).as_ref().try_into().expect("it has 64 bytes"))
-    }
-
-    /// The X25519 secret that this key shares with the holder of `other`, unless that is weak.
-    pub(crate) fn exchange(&self, other: Key) -> Option<[u8; 32]> {
-        let point = CompressedEdwardsY(other.0).decompress().filter(|it| !it.is_small_order())?;
-        let scalar = *Sha512::digest(self.seed()).first_chunk().expect("it has 64 bytes");
-        Some(point.mul_clamped(scalar).to_montgomery().0)
-    }
-
-    pub(crate) fn mac_keys(&self) -> &MacKeys {
-        &self.0.mac_keys
     }
 }
 

@@ -1,5 +1,7 @@
 //! The deployment file: everything public that the parties agree on at founding.
 
+use std::collections::BTreeMap;
+
 use crate::derives::*;
 use crate::*;
 
@@ -35,6 +37,11 @@ pub struct Deployment {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[borsh(skip)]
     pub added_links: Vec<KeySet>,
+    /// The operators who have replaced a ledger's first ones, by its name. They are kept beside the
+    /// deployment file, because Tidewater 0.2.0 refuses a field that it does not know.
+    #[serde(skip)]
+    #[borsh(skip)]
+    pub later_operators: BTreeMap<String, KeySet>,
 }
 
 /// A collateral ledger that joined after the founding, as the venue records it.
@@ -144,6 +151,12 @@ impl Deployment {
     /// Whether this is a file for rehearsing a restore, apart from the real deployment.
     pub fn is_rehearsal(&self) -> bool {
         self.ledgers.iter().flat_map(|it| &it.replicas).any(|it| it.peer_address == Self::NOWHERE)
+    }
+
+    /// The latest known operators of `ledger`. Their predecessors' keys may be in anyone's hands.
+    pub fn latest_operators(&self, ledger: LedgerId) -> KeySet {
+        let info = &self.ledgers[ledger.index()];
+        *self.later_operators.get(&info.name).unwrap_or(&info.operators)
     }
 
     /// Reads and checks a deployment file's text.

@@ -78,6 +78,7 @@ pub enum Event {
     Payout { account: Key, payout: Payout },
     /// Venue: the account's orders in one market, or in all, are no longer open and cannot fill.
     /// Each leaves the book with an `Order` event, in this block or a later one.
+    /// From version 4, a dead-man's switch leaves reduce-only stops and take-profits open.
     OrdersVoided { account: Key, market: Option<MarketId>, change: OrderChange },
     /// Venue: `amount` of a lock or top-up was dropped at once. `claim` is what was kept.
     LockReturned { account: Key, claim: Claim, amount: Amount, cause: ReturnCause },
@@ -104,6 +105,9 @@ pub enum Event {
     /// Collateral ledger: `amount` entered or left an owner's free balance, which is now `free`.
     /// Version 1 of the rules recorded only the `Balance`.
     Transfer { owner: Key, asset: AssetId, kind: TransferKind, amount: Amount, free: Amount },
+    /// Venue: the price of a held seizure's units is now known. A `Payout` with no value follows for
+    /// any that are `returned`.
+    HeldSettled { account: Key, seizure: SeizureId, asset: AssetId, kept: Amount, returned: Amount },
 }
 
 /// Why the venue did not keep all of a lock.
@@ -300,8 +304,9 @@ impl Event {
             Payout { .. } | PayoutResent { .. } | Paid { .. } | Transfer { .. } => true,
             Order { .. } | OrdersVoided { .. } | Level { .. } | Trade { .. } => false,
             Balance { .. } | Pool { .. } | SupplyCap { .. } | OutflowLimit { .. } => false,
-            Funding { .. } => true,
-            Prices { .. } | Doubt { .. } | Paused { .. } => false,
+            Funding { .. } | HeldSettled { .. } => true,
+            Prices { markets, .. } => !markets.is_empty(),
+            Doubt { .. } | Paused { .. } => false,
             Bound { .. } | Grace { .. } | Frozen { .. } | Restated { .. } | Restored { .. } => {
                 false
             }
@@ -327,6 +332,7 @@ impl Event {
             | Bankruptcy { account, .. }
             | Seizure { account, .. }
             | SeizureSettled { account, .. }
+            | HeldSettled { account, .. }
             | Payout { account, .. } => {
                 [Some(Topic::Account { account }), Some(Topic::Collateral { account })]
             }

@@ -2,11 +2,13 @@
 //!
 //! The binary form is [Borsh](https://borsh.io): a value has exactly one encoding, so accepted
 //! bytes re-encode identically. An enum's variants are numbered in order, so new ones go last.
-//! One type is often part of several released formats, so it gains no field until [`v1`] has its
-//! old layout. What is signed never gains one.
+//! One type is often part of several released formats, so what is signed or stored never gains a
+//! field. [`stream`] says how answers grow, and how released clients still read them.
 //! The JSON form has decimal strings for quantities and hex for keys and hashes.
 
-mod authenticator;
+mod activation;
+mod address;
+mod attested;
 mod basis;
 mod batch;
 mod block;
@@ -35,6 +37,7 @@ mod price;
 mod proof;
 mod refusal;
 mod repair;
+mod report;
 mod setting;
 mod signed;
 mod status;
@@ -47,7 +50,9 @@ mod vectors;
 mod version;
 mod view;
 
-pub use authenticator::*;
+pub use activation::*;
+pub use address::*;
+pub use attested::*;
 pub use basis::*;
 pub use batch::*;
 pub use block::*;

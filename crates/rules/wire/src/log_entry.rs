@@ -1,11 +1,13 @@
-//! A block as the log holds it: its encoding, and then its commands' authenticators if it has any.
-//!
-//! Only the block goes into a record, because a MAC means nothing to anyone but its replica.
+//! A block as the log holds it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::*;
+
+/// Logs of version 2 may have one of these for each command, after the block: a MAC for each
+/// replica. They change no result, and are no part of the block's record.
+type OldAuthenticator = Option<[u8; 40]>;
 
 #[derive(Clone)]
 pub struct LogEntry {
@@ -15,23 +17,18 @@ pub struct LogEntry {
 
 impl LogEntry {
     pub fn new<P: BorshSerialize>(block: &Block<P, &Signed>) -> Self {
-        let mut bytes = encode(block);
-        let block_length = bytes.len();
-        if block.commands.iter().any(|signed| signed.authenticator.is_some()) {
-            block.commands.iter().for_each(|signed| append(&signed.authenticator, &mut bytes));
-        }
-        Self { bytes: bytes.into(), block_length }
+        let bytes = Bytes::from(encode(block));
+        Self { block_length: bytes.len(), bytes }
     }
 
-    /// The entry that has these bytes, and its block with the authenticators in place.
+    /// The entry that has these bytes, and its block.
     pub fn read(bytes: Bytes) -> Result<(Self, Block), Refusal> {
-        let malformed = |error: std::io::Error| Refusal::Malformed { cause: error.to_string() };
         let mut rest = &bytes[..];
-        let mut block = Block::deserialize(&mut rest).map_err(malformed)?;
+        let block = Block::deserialize(&mut rest).map_err(malformed)?;
         let block_length = bytes.len() - rest.len();
         if !rest.is_empty() {
-            for signed in &mut block.commands {
-                signed.authenticator = Option::deserialize(&mut rest).map_err(malformed)?;
+            for _ in &block.commands {
+                OldAuthenticator::deserialize(&mut rest).map_err(malformed)?;
             }
         }
         decode::<()>(rest)?;
@@ -42,4 +39,26 @@ impl LogEntry {
     pub fn block(&self) -> Bytes {
         self.bytes.slice(..self.block_length)
     }
+}
+
+#[test]
+fn an_old_entry_gives_its_block_without_the_authenticators() {
+    let key = SecretKey::from_phrase("signer");
+    let command = Command {
+        deployment: DeploymentId([0; 16]),
+        ledger: LedgerId(1),
+        signer: key.public(),
+        request: RequestId([0; 16]),
+        deadline: Stamp(0),
+        action: Action::Lock { asset: AssetId(0), amount: Amount(1), life: Span(1) },
+    };
+    let commands = vec![command.sign(&key); 2];
+    let block = Block { version: Version::V2, commands, ..Block::default() };
+    let stored = Bytes::from(encode(&(&block, [Some([7_u8; 40]), None])));
+
+    let (entry, read) = LogEntry::read(stored.clone()).unwrap();
+    assert_eq!(read, block);
+    assert_eq!(entry.block(), encode(&block));
+    assert!(LogEntry::read(stored.slice(..stored.len() - 1)).is_err());
+    assert!(LogEntry::read([&stored[..], &[0]].concat().into()).is_err());
 }

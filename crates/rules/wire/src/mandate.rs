@@ -15,7 +15,13 @@ pub fn mandated_holders(
             && signed.signers_among(&operators) >= QUORUM
             && Verified::check(signed.clone()).is_ok();
         match signed.command.action.operation().filter(|_| is_theirs) {
-            Some(Operation::SetOperators { operators: next }) => operators = *next,
+            Some(Operation::SetOperators { operators: next }) => {
+                // They may have signed earlier changes too, which would lead back to retired keys.
+                let basis = Basis::of(&operators, next);
+                if basis.require_unchanged(&signed.command, Version::V3).is_ok() {
+                    operators = *next;
+                }
+            }
             Some(Operation::ReplaceReplica { replica, with }) => {
                 holders.push((*replica, with.clone()))
             }

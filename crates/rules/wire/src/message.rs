@@ -8,6 +8,10 @@ pub const URGENT_LANE: u8 = 0;
 /// The venue's lane for everything but seizures.
 pub const ORDINARY_LANE: u8 = 1;
 
+/// The most results in one [`Message::SeizuresExecuted`]. It is then shorter than a request for a
+/// release, so the longest proof still fits every relay's and gateway's limit.
+pub const JOINED_RESULTS_MAX: usize = 8;
+
 /// An asset's minimum balance until the venue lowers it, or its ledger's operators set one.
 pub const MINIMUM_BALANCE_USUAL: Amount = Amount(1_000);
 
@@ -59,9 +63,32 @@ pub enum Message {
     CountPayouts,
     /// From the venue: the asset has become so dear that its default minimum balance should be `amount`.
     LowerMinimum { asset: AssetId, amount: Amount },
+    /// Either way: the sender runs this version of the rules, and so reads the messages that it brings.
+    Runs { version: u16 },
+    /// To the venue, in a statement: top-ups since a restore, which the venue has not heard of unless it
+    /// has applied the statement of a repair with at least this `epoch`.
+    StatedTopUps { lien: LienId, added: Amount, epoch: u32 },
+    /// To the venue: each of these seizures moved its amount to the pool.
+    SeizuresExecuted { seizures: Vec<SeizureId> },
 }
 
 impl Message {
+    /// Whether it answers one seizure or several.
+    pub fn is_result(&self) -> bool {
+        matches!(self, Self::SeizureResult { .. } | Self::SeizuresExecuted { .. })
+    }
+
+    /// The messages that it stands for: joined results one by one, and any other message as it is.
+    /// Results past the limit, which no honest ledger sends, mean nothing.
+    pub fn split(self) -> impl Iterator<Item = Self> {
+        let (whole, seizures) = match self {
+            Self::SeizuresExecuted { seizures } => (None, seizures),
+            whole => (Some(whole), vec![]),
+        };
+        let result = |seizure| Self::SeizureResult { seizure, executed: true };
+        whole.into_iter().chain(seizures.into_iter().take(JOINED_RESULTS_MAX).map(result))
+    }
+
     /// Seizures have a lane of their own, so they overtake any queue of releases.
     pub fn lane(&self) -> u8 {
         match self {

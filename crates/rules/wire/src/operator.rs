@@ -49,6 +49,10 @@ pub enum Operation {
     RetireLedger { ledger: LedgerId },
     /// At the venue: replace the fee tiers of all markets, lowest volume first.
     SetFeeTiers { tiers: Vec<FeeTier> },
+    /// Run the next version of the rules from now on. It cannot be undone.
+    Activate { version: Version },
+    /// At a restored venue: confirm who holds the five seats, so that they may attest trades again.
+    ConfirmReplicas { identities: KeySet },
 }
 
 /// One ledger's half of a repair under version 1.

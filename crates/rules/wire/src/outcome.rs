@@ -58,7 +58,11 @@ impl SignedOutcome {
         let bytes = signing_bytes(of, self.stamp, &self.receipt);
         let is_good =
             replicas.contains(&self.replica) && self.replica.verifies(&bytes, &self.signature);
-        is_good.then(|| serde_json::from_str(&self.receipt).ok())??
+        is_good.then(|| self.unverified_receipt())?
+    }
+
+    pub(crate) fn unverified_receipt(&self) -> Option<Receipt> {
+        serde_json::from_str(&self.receipt).ok()?
     }
 }
 

@@ -36,7 +36,8 @@ pub struct Frontier {
     pub roots: Vec<Hash>,
 }
 
-/// The term and stamp of the newest checkpoint whose urgent lane a ledger has applied in full.
+/// The term and stamp of a block that its sender has seen. On a link, that is the newest checkpoint
+/// whose urgent lane the ledger has applied in full.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct Echo {
@@ -139,7 +140,12 @@ impl Height {
     /// The estimate in an [unmeasured](Self::unmeasured) upper bound. Any other bound is its own.
     #[inline]
     pub fn estimate(self) -> Self {
-        if self.0 / UNMEASURED == 1 { Self(self.0 - UNMEASURED) } else { self }
+        if self.is_unmeasured() { Self(self.0 - UNMEASURED) } else { self }
+    }
+
+    #[inline]
+    pub fn is_unmeasured(self) -> bool {
+        self.0 / UNMEASURED == 1
     }
 }
 
@@ -225,6 +231,16 @@ impl Payload {
 
     pub fn message(&self) -> Result<Message, Refusal> {
         decode(&self.0)
+    }
+
+    /// How many messages its receiver will apply for it.
+    pub fn steps(&self) -> usize {
+        match self.message() {
+            Ok(Message::SeizuresExecuted { seizures }) => {
+                seizures.len().clamp(1, JOINED_RESULTS_MAX)
+            }
+            _ => 1,
+        }
     }
 }
 

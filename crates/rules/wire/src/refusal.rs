@@ -139,6 +139,10 @@ pub enum Refusal {
         "this keeper may lock {budget} more, and leave a lien at most {lien_life_max} to live; only the owner can allow more"
     )]
     KeeperLimit { budget: Amount, lien_life_max: Span },
+    #[error(
+        "this needs version {needed} of the rules, and the ledger runs version {active} until its operators activate the next"
+    )]
+    NotActivated { needed: u16, active: u16 },
 }
 
 /// Why a light client would not take a proof.

@@ -35,6 +35,10 @@ pub enum Setting {
     PeerSigners(LedgerId),
     /// The keys that a repair gave one link.
     RepairedKeys(LedgerId),
+    /// Whether a version of the rules has been activated.
+    Activation(Version),
+    /// Whether the seats' holders have been confirmed since a restore.
+    ConfirmedHolders,
 }
 
 impl Operation {
@@ -53,6 +57,8 @@ impl Operation {
             Self::SetFundCap { .. } => Setting::FundCap,
             Self::DrawFund { to, .. } => Setting::Draw(to),
             Self::EndGrace => Setting::Grace,
+            Self::Activate { version } => Setting::Activation(version),
+            Self::ConfirmReplicas { .. } => Setting::ConfirmedHolders,
             Self::RotateKeys { .. } => Setting::LinkKeys,
             Self::SetOperators { .. } => Setting::Operators,
             Self::ReplaceReplica { replica, .. } => Setting::Seat(replica),

@@ -12,11 +12,6 @@ pub struct Signed {
     pub signature: Signature,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cosignatures: Vec<Cosignature>,
-    /// Optional. It spares followers the check of the signature, and changes no result. The binary
-    /// stream and the log carry it beside the command, and records leave it out.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[borsh(skip)]
-    pub authenticator: Option<Authenticator>,
 }
 
 /// Another operator's signature on the same bytes.
@@ -47,7 +42,7 @@ impl Signed {
         keys.0.iter().filter(|key| self.signers().any(|(by, _)| by == **key)).count()
     }
 
-    fn check_size(&self) -> Result<(), Refusal> {
+    pub(crate) fn check_size(&self) -> Result<(), Refusal> {
         let by_operators = self.command.action.operation().is_some();
         // New operators sign beside the old.
         let cosigners_max = if by_operators { 2 * KEYS - 1 } else { 0 };
@@ -57,11 +52,14 @@ impl Signed {
 }
 
 /// A command within the size limits that its signers are known to have sent. Only this module makes one.
+///
+/// That may rest on two replicas' word, so a ledger first calls [`require_genuine`](Self::require_genuine).
 #[derive(Clone, Debug)]
 pub struct Verified {
     signed: Signed,
     digest: Hash,
     request: Hash,
+    pub(crate) membership: Option<Membership>,
 }
 
 impl Verified {
@@ -99,7 +97,7 @@ impl Verified {
     fn new(signed: Signed, signing_bytes: &[u8]) -> Self {
         let Command { signer, request, deadline, .. } = signed.command;
         let id = CommandId { signer, request, deadline, digest: Hash::of(&[signing_bytes]) };
-        Self { digest: id.digest, request: id.request_hash(), signed }
+        Self { digest: id.digest, request: id.request_hash(), signed, membership: None }
     }
 
     pub fn signed(&self) -> &Signed {

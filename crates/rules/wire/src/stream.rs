@@ -2,14 +2,26 @@
 //!
 //! Each frame is a little-endian `u32` length and one encoded [`Call`] or [`Answer`]. The client
 //! numbers its calls and may have many in flight. The first is always [`Request::Hello`].
+//!
+//! `Hello` names the version of the stream, which is the connection's [`Dialect`]. Version 3 only
+//! extends version 2, so a client decodes both alike, and only a server has to translate:
+//!
+//! - A new variant goes last in its enum. `v2.rs` says what a caller of version 2 gets in its place.
+//! - A new field of a view goes after the rest of the answer. `added.rs` lists those.
+//! - `v2/tests.rs` pins version 2's layouts, and fails if either of those two steps is left out.
+
+mod added;
+mod v2;
+
+use std::io;
 
 use bytes::Bytes;
 
 use crate::derives::*;
 use crate::*;
 
-/// The version of this protocol. Servers also speak version 1, in which traders' calls still work.
-pub const VERSION: u16 = 2;
+/// The version of this protocol. Servers also speak version 2, which is that of Tidewater 0.2.0.
+pub const VERSION: u16 = Dialect::Current.version();
 /// The largest frame that a server reads.
 pub const CALL_BYTES_MAX: usize = 1 << 20;
 /// The largest frame that a client reads.
@@ -41,13 +53,31 @@ impl Call {
 }
 
 /// A response to the call with the same `id`. A subscription has many, until it is refused.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Answer {
     pub id: u64,
     pub response: Response,
 }
 
+/// This copies the response, which [`Dialect::write`] does not.
+impl BorshSerialize for Answer {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&self.id, writer)?;
+        writer.write_all(&Dialect::Current.encode(self.response.clone()))
+    }
+}
+
+/// An answer is the whole of its frame, so this reads to the end.
+impl BorshDeserialize for Answer {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let id = u64::deserialize_reader(reader)?;
+        Ok(Self { id, response: added::read(reader)? })
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Request {
     /// Answered by `Welcome`.
     Hello { version: u16, deployment: DeploymentId, ledger: LedgerId },
@@ -86,15 +116,20 @@ pub enum Request {
     Summaries { after: u64, restored: Option<Stamp> },
     /// `Subscribe`, from a position that can be told from one that a restore has undone.
     Resume { topic: Topic, from: Resume },
-    /// `Submit`, with the command's authenticator.
-    SubmitAuthenticated(Signed, Authenticator),
     /// To a replica. Answered by `Export`s whose pages, joined, are its whole state after the next
     /// block. Only the same release can read them.
-    State,
+    // Number 16 was a command with an authenticator, and is never used again.
+    State = 17,
     /// `Deliver`, from a relay that sends on without waiting. Answers may then come a few together.
     DeliverPipelined(Proof),
     /// Answered by `Outcome`. A gateway has one of these `replicas` sign it, if any still serves.
     Outcome { command: CommandId, replicas: Vec<Key> },
+    /// To a replica. `Outcome`, on behalf of a caller of version 2. The receipt is signed, so a
+    /// gateway cannot translate it.
+    OutcomeForV2 { command: CommandId },
+    /// To a follower, before `Hello`. It gets no answer. The follower passes the rest of the connection
+    /// on to its leader, if that has this identity, and otherwise hangs up.
+    Forward { leader: Key },
 }
 
 /// What a connection's first call asked for.
@@ -107,39 +142,26 @@ pub struct Greeting {
 /// The version of this protocol that one connection speaks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Dialect {
-    V1,
+    /// What Tidewater 0.2.0 speaks.
+    V2,
     #[default]
     Current,
 }
 
 impl Request {
-    /// Submits a command, with its authenticator if it has one.
-    pub fn submit(mut signed: Signed) -> Self {
-        match signed.authenticator.take() {
-            Some(authenticator) => Self::SubmitAuthenticated(signed, authenticator),
-            None => Self::Submit(signed),
-        }
-    }
-
-    /// The command that this submits, with its authenticator in place.
-    pub fn into_command(self) -> Option<Signed> {
-        match self {
-            Self::Submit(signed) => Some(signed),
-            Self::SubmitAuthenticated(signed, authenticator) => {
-                Some(Signed { authenticator: Some(authenticator), ..signed })
-            }
-            _ => None,
-        }
-    }
-
     /// Reads a connection's first call, if a server of `own` may welcome it.
     pub fn greeting(&self, own: DeploymentId) -> Result<Greeting, Refusal> {
         let Request::Hello { version, deployment, ledger } = *self else {
             return Err(Refusal::invalid("the first call must be Hello"));
         };
-        let cause = format_args!("this server speaks versions 1 to {VERSION} of the stream");
-        Refusal::unless((1..=VERSION).contains(&version), cause)?;
-        let dialect = if version == 1 { Dialect::V1 } else { Dialect::Current };
+        let mut spoken = [Dialect::V2, Dialect::Current].into_iter();
+        let dialect = spoken.find(|it| it.version() == version).ok_or_else(|| {
+            let older = if version < VERSION { "this program" } else { "the server" };
+            Refusal::invalid(format_args!(
+                "the server speaks versions 2 to {VERSION} of the stream, and not {version}; \
+                 upgrade {older}"
+            ))
+        })?;
         if deployment == own {
             Ok(Greeting { dialect, ledger })
         } else {
@@ -149,21 +171,50 @@ impl Request {
 }
 
 impl Dialect {
-    /// Refuses a call for proofs or records in version 1, which cannot hold today's.
-    pub fn check(self, request: &Request) -> Result<(), Refusal> {
-        use Request::{Cursor, Deliver, DeliverPipelined, Proofs, Records, Summaries};
-        match (self, request) {
-            (
-                Self::V1,
-                Records { .. }
-                | Summaries { .. }
-                | Proofs { .. }
-                | Cursor { .. }
-                | Deliver(_)
-                | DeliverPipelined(_),
-            ) => Err(needs_upgrade()),
-            _ => Ok(()),
+    /// The number that `Hello` gives.
+    pub const fn version(self) -> u16 {
+        match self {
+            Self::V2 => 2,
+            Self::Current => 3,
         }
+    }
+
+    /// Whether a caller sends something every minute, even while it only reads. TCP alone takes a
+    /// quarter of an hour to notice one that has vanished with data on its way.
+    pub fn has_pings(self) -> bool {
+        self != Self::V2
+    }
+
+    /// Refuses a caller that would have to know the ledger's `rules`, and is too old to.
+    pub fn require_knows(self, rules: Version) -> Result<(), Refusal> {
+        let cause = format_args!(
+            "this ledger now runs version {} of the rules, which this program cannot follow; \
+             upgrade it to the release that the ledger's replicas run",
+            rules.number()
+        );
+        Refusal::unless(self == Self::Current || rules <= Version::V3, cause)
+    }
+
+    /// Whether a caller can read the receipt in `outcome` as it was signed.
+    pub fn can_read(self, outcome: &SignedOutcome) -> bool {
+        let is_unchanged = |it: Receipt| self.receipt(it.clone()) == it;
+        self == Self::Current || outcome.unverified_receipt().is_none_or(is_unchanged)
+    }
+
+    /// `receipt` in a form that a caller can read.
+    pub fn receipt(self, mut receipt: Receipt) -> Receipt {
+        if self == Self::V2 {
+            v2::receipt(&mut receipt);
+        }
+        receipt
+    }
+
+    /// `refusal` in a form that a caller can read.
+    pub fn refusal(self, mut refusal: Refusal) -> Refusal {
+        if self == Self::V2 {
+            v2::refusal(&mut refusal);
+        }
+        refusal
     }
 
     /// The encoding of `response`.
@@ -174,18 +225,15 @@ impl Dialect {
     }
 
     /// Appends the encoding of `response`.
-    pub fn write(self, response: Response, out: &mut Vec<u8>) {
+    pub fn write(self, mut response: Response, out: &mut Vec<u8>) {
         match self {
-            Self::V1 => v1::write_response(response, out),
-            Self::Current => append(&response, out),
+            Self::V2 => {
+                v2::response(&mut response);
+                append(&response, out);
+            }
+            Self::Current => added::write(&mut response, out),
         }
     }
-}
-
-pub(crate) fn needs_upgrade() -> Refusal {
-    Refusal::invalid(
-        "this ledger has been upgraded, and the call needs version 2 of the stream; upgrade this program",
-    )
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -234,6 +282,11 @@ pub enum Response {
 }
 
 impl Response {
+    /// Reads what [`Dialect::write`] wrote, in either dialect.
+    pub fn read(mut bytes: &[u8]) -> Result<Self, Refusal> {
+        added::read(&mut bytes).map_err(malformed)
+    }
+
     /// Takes as much of an encoded record as one answer carries. The last part leaves it empty.
     pub fn next_part(record: &mut Bytes) -> Self {
         let part = record.split_to(record.len().min(RECORD_PART_BYTES_MAX));

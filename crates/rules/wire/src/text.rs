@@ -50,9 +50,23 @@ macro_rules! written_as_text {
     };
 }
 
-/// Defines a fixed number of bytes that is written as hex.
+/// Defines a fixed number of bytes that is written as hex. With `own_parser`, the caller implements
+/// `FromStr`.
 macro_rules! hex_bytes {
     ($(#[doc = $doc:literal])+ $name:ident, $bytes:literal, $digits:literal) => {
+        hex_bytes!($(#[doc = $doc])+ $name, $bytes, $digits, own_parser);
+
+        impl std::str::FromStr for $name {
+            type Err = $crate::ParseError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                hex::FromHex::from_hex(text)
+                    .map(Self)
+                    .map_err(|_| $crate::ParseError::new(text, concat!($digits, " hex digits")))
+            }
+        }
+    };
+    ($(#[doc = $doc:literal])+ $name:ident, $bytes:literal, $digits:literal, own_parser) => {
         $(#[doc = $doc])+
         #[derive(Clone, Copy, PartialEq, Eq, Hash)]
         #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
@@ -77,16 +91,6 @@ macro_rules! hex_bytes {
         impl std::fmt::Display for $name {
             fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
                 f.pad(&hex::encode(self.0))
-            }
-        }
-
-        impl std::str::FromStr for $name {
-            type Err = $crate::ParseError;
-
-            fn from_str(text: &str) -> Result<Self, Self::Err> {
-                hex::FromHex::from_hex(text)
-                    .map(Self)
-                    .map_err(|_| $crate::ParseError::new(text, concat!($digits, " hex digits")))
             }
         }
 

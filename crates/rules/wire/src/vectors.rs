@@ -9,7 +9,6 @@ use crate::*;
 
 #[derive(Deserialize)]
 struct Vectors {
-    identities: [Key; KEYS],
     vectors: Vec<Vector>,
 }
 
@@ -20,20 +19,19 @@ struct Vector {
     command: Command,
     bytes: String,
     signature: Signature,
-    authenticator: Option<Authenticator>,
 }
 
 #[test]
 fn every_published_vector_encodes_and_signs_as_written() {
     let text = include_str!("../../../../docs/signing-vectors.json");
-    let Vectors { identities, vectors } = serde_json::from_str(text).unwrap();
+    let Vectors { vectors } = serde_json::from_str(text).unwrap();
     let mut lacking = BTreeSet::from_iter(Action::VARIANTS.iter().copied());
-    for Vector { name, seed, command, bytes, signature, authenticator } in vectors {
+    for Vector { name, seed, command, bytes, signature } in vectors {
         lacking.remove(<&str>::from(&command.action));
         assert_eq!(hex::encode(command.signing_bytes()), bytes, "{name}");
         let key = SecretKey::from_seed(seed.0);
-        let signed = command.sign(&key).authenticate(&key, &identities);
-        assert_eq!((signed.signature, signed.authenticator), (signature, authenticator), "{name}");
+        let signed = command.sign(&key);
+        assert_eq!(signed.signature, signature, "{name}");
         assert!(Verified::check(signed).is_ok(), "{name}");
     }
     assert_eq!(

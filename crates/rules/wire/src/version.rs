@@ -15,17 +15,18 @@ impl Version {
     pub const V1: Self = Self(1);
     /// Only replayed, too. Its layouts are still those of checkpoints, effects and founding states.
     pub const V2: Self = Self(2);
-    /// Version 2, with each [`Change`](crate::Change).
+    /// The rules of release 0.2.0.
     pub const V3: Self = Self(3);
-    /// What leaders cut.
-    pub const CURRENT: Self = Self::V3;
+    pub const V4: Self = Self(4);
+    /// The newest that this program knows.
+    pub const CURRENT: Self = Self::V4;
 
     pub const fn number(self) -> u16 {
         self.0
     }
 
-    /// The version of the checkpoints that a block of this version makes and accepts. Version 3
-    /// left links as they were, so that each ledger can upgrade alone.
+    /// The version of the checkpoints that a block of this version makes and accepts. Later
+    /// versions left links as they were, so that each ledger can upgrade alone.
     pub fn of_checkpoints(self) -> Self {
         self.min(Self::V2)
     }

@@ -54,6 +54,10 @@ pub enum Query {
     /// Either ledger: the signed commands that have replaced a replica or the operators, or repaired
     /// a link, oldest first.
     Mandates,
+    /// Venue, from version 4: a page of the seizures that are held for their owners, in order of id.
+    HeldSeizures { after: Option<SeizureId> },
+    /// Either ledger: the version of the rules that it runs, and the newest that the replica could.
+    Versions,
 }
 
 /// The answer to a [`Query`].
@@ -85,6 +89,8 @@ pub enum View {
     #[schema(value_type = Object)]
     Outcome(Option<Box<Receipt>>),
     Mandates(Vec<Signed>),
+    HeldSeizures(Vec<HeldSeizure>),
+    Versions(Versions),
 }
 
 /// Roughly how many liens or claims are on a page. Reading one holds up other queries for about 1 ms.
@@ -213,6 +219,30 @@ pub enum SeizureReason {
     PoolShort,
     /// The owner chose to pay from this lien.
     Chosen,
+    /// The seizure just before it needs these units too if a reported fall in their price is true.
+    /// They raise no cash, and are held for their owner until the price is known.
+    Held,
+}
+
+/// A seizure whose units are held for their owner while their price is in doubt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct HeldSeizure {
+    pub id: SeizureId,
+    pub account: Key,
+    pub asset: AssetId,
+    pub amount: Amount,
+    /// The units of the seizure just before it, and the cash that those raised at the old price.
+    pub paid: Amount,
+    pub raised: Usd,
+}
+
+/// All that the venue holds of one asset for an owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct HeldUnits {
+    pub asset: AssetId,
+    pub amount: Amount,
 }
 
 /// `amount` of an asset, booked at `value`. The account paid `value` + `cut`.
@@ -247,6 +277,10 @@ pub struct Account {
     pub fee_tier: Option<FeeTier>,
     /// What write-downs have taken from it, and the fund has not yet repaid.
     pub written_down: Usd,
+    /// What was seized during a reported fall, and goes back to it unless that fall is confirmed.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub held: Vec<HeldUnits>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

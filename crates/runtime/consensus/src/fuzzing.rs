@@ -3,11 +3,11 @@
 use bytes::Bytes;
 use openraft::raft::{AppendEntriesRequest, AppendResult, VoteRequest};
 
-use crate::endorsement::read_meta;
+use crate::format::read_meta;
+use crate::format::{Ballot, Layout, Record, SnapshotLabel, SnapshotMeta, Types, decode, encode};
 use crate::net::protocol::{
-    Append, Candidacy, Hello, Request, Response, SameVersion, ServerFrame, TransferStep,
+    ActiveVersion, Append, Candidacy, Hello, Request, Response, ServerFrame, TransferStep,
 };
-use crate::raft::{Ballot, Layout, Record, SnapshotLabel, SnapshotMeta, Types, decode, encode};
 use crate::{Member, Position};
 
 /// Reads `bytes` as each kind of frame, all the way into `openraft`'s types.
@@ -54,7 +54,7 @@ pub fn examples() -> Vec<Vec<u8>> {
     let others = [
         encode(&ServerFrame::Answer(1, Response::Appended(conflict))),
         encode(&Hello {
-            version: SameVersion,
+            version: ActiveVersion::OLDEST,
             group: "group".into(),
             seat: 1,
             claim: Some(Default::default()),

@@ -9,24 +9,19 @@ use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::leader::{self, Directive};
+use crate::disk::{folder, memo};
+use crate::duties::leader::{self, Directive};
+use crate::duties::reads;
+use crate::format::Block;
 use crate::net::Traffic;
-use crate::net::protocol::Request;
-use crate::node::Node;
-use crate::raft::Block;
+use crate::net::protocol::{ActiveVersion, Request};
+use crate::node::{Node, Note};
 use crate::supervisor::Supervisor;
 use crate::{BLOCK_BYTES_MAX, Config, Member, Progress, Refusal, SEATS, Seat};
-use crate::{Readiness, StartError, StateMachine, Status, Vitals, folder, memo, reads};
+use crate::{Readiness, StartError, StateMachine, Status, Vitals};
 
 /// Notes that may wait for their reader. More are dropped.
 const NOTES_MAX: usize = 4096;
-
-/// A small message from another replica of the group.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Note {
-    pub from: Seat,
-    pub bytes: Bytes,
-}
 
 /// A running replica. Cheap to clone; it stops when the last clone is dropped.
 #[derive(Clone)]
@@ -78,7 +73,7 @@ impl Consensus {
         self.node.progress()
     }
 
-    /// Lets the watchdog see execution and clients too. A leader is then expected to propose a block
+    /// Lets a leader be judged by its execution and its clients too. It must then propose a block
     /// at least once a `pace`. Call it once. `vitals` must return at once, and must not hold this handle.
     pub fn watch_over(&self, pace: Duration, vitals: impl Fn() -> Vitals + Send + Sync + 'static) {
         self.node.signs.connect(pace, Box::new(vitals));
@@ -123,6 +118,11 @@ impl Consensus {
         let (reader, barrier) = oneshot::channel();
         drop(self.readers.send(reader));
         timeout(reads::PATIENCE, barrier).await.ok().and_then(Result::ok).ok_or(Refusal::NoLeader)
+    }
+
+    /// Names the version that the state runs. A peer that does not support it then hangs up.
+    pub fn set_version(&self, version: u32) {
+        self.node.roster.set_version(ActiveVersion(version).max(ActiveVersion::OLDEST));
     }
 
     /// Sends a note, which is dropped if `to` is out of reach. Notes never wait behind blocks.

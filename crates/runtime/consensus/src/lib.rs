@@ -2,54 +2,60 @@
 //!
 //! A block is delivered only once three disks have synced it, and is then never lost, even if two
 //! replicas come back with old or empty disks. This crate knows nothing of what blocks mean.
+//!
+//! Each module imports only those above it:
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `config`, `error`, `machine`, `status` | The public types |
+//! | `format` | Entries, votes and labels, as stored and sent |
+//! | `disk` | The data folder |
+//! | `net` | Who the peers are, what is said to them, and the connections that say it |
+//! | `leadership` | Who should lead |
+//! | `raft` | The log and the state machine that `openraft` drives |
+//! | `node` | What a process shares among its parts |
+//! | `snapshots` | Making, sending and fetching them |
+//! | `service` | What lasts from opening the disk to closing it |
+//! | `recovery` | Rejoining with an old, empty or damaged disk |
+//! | `duties` | Elections, proposals, replication and reads |
+//! | `serve` | Answering peers |
+//! | `supervisor`, `handle`, `fuzzing` | Putting it together |
 
-mod compaction;
 mod config;
-mod cuts;
-mod election;
-mod endorsement;
+mod disk;
+mod duties;
 mod error;
-mod folder;
+mod format;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod handle;
-mod incarnation;
-mod leader;
-mod lineage;
+mod leadership;
 mod machine;
-mod memo;
 mod net;
 mod node;
-mod ownership;
-mod patience;
 mod raft;
-mod reads;
-mod rejoin;
-mod reports;
-mod role;
-mod roster;
+mod recovery;
+mod serve;
 mod service;
-mod shortcut;
-mod skip;
+mod snapshots;
 mod status;
 mod supervisor;
-mod transfer;
-mod watchdog;
 
 pub use config::{Config, Member, SEATS, Seat, Tuning};
+pub use disk::folder::{Contents, found, mark_backup, override_doubt, read_folder, skip_terms};
+pub use disk::memo::{FILE as ROSTER_FILE, RETIRED};
+pub use disk::ownership::{REHEARSAL, mark_rehearsal, require_own_folder};
 pub use error::{Refusal, StartError};
-pub use folder::{Contents, found, mark_backup, override_doubt, read_folder, skip_terms};
-pub use handle::{Consensus, Note};
+pub use format::skip::{TERMS_SKIPPED, has_skipped};
+pub use handle::Consensus;
 pub use machine::{
     Checker, Cut, CutSlot, Cuts, Disowned, Entry, Position, Preview, Saved, StateHash, StateMachine,
 };
-pub use memo::{FILE as ROSTER_FILE, RETIRED};
+pub use net::health::Vitals;
 pub use net::protocol::VERSION;
-pub use ownership::{REHEARSAL, mark_rehearsal, require_own_folder};
-pub use skip::{TERMS_SKIPPED, has_skipped};
+pub use node::Note;
 pub use status::{Progress, Readiness, Status};
 pub use store::{FileKind, Packed, Packer};
-pub use watchdog::Vitals;
 
 /// The largest block that may be proposed.
 pub const BLOCK_BYTES_MAX: usize = 8 << 20;

@@ -13,15 +13,17 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::cuts::{self, Chain};
-use crate::folder::Opened;
-use crate::memo;
-use crate::node::Node;
-use crate::raft::{self, Log, Network, Raft, SharedMachine, State, WrongState};
-use crate::rejoin::{self, Floor};
+use crate::disk::folder::{self, Opened};
+use crate::duties::replication::Network;
+use crate::duties::{elections, leader, reads};
+use crate::format::{LogId, Types, skip};
+use crate::node::{Node, files};
+use crate::raft::{self, Chain, Log, Raft, SharedMachine, State, WrongState};
+use crate::recovery::rejoin::{self, Floor};
+use crate::serve::serve;
 use crate::service::Service;
+use crate::snapshots::{cuts, shortcut};
 use crate::{Disowned, Position, Preview, Progress, Readiness};
-use crate::{election, folder, leader, net, reads, shortcut, watchdog};
 
 /// A replica that has no floor by then loads its own snapshot while it waits, perhaps in vain.
 const FLOOR_HEAD_START: Duration = Duration::from_millis(500);
@@ -93,12 +95,12 @@ impl Supervisor {
                 biased;
                 () = stop.cancelled() => End::Stop(ASKED_TO_STOP.into()),
                 () = node.roster.unseated() => End::Unseated,
-                error = memo::keep(&node, &store) => error.into(),
+                error = files::keep_roster(&node, &store) => error.into(),
                 () = node.rebuild.notified() => End::Rebuild,
                 () = node.outvoted.notified() => End::Outvoted,
                 () = service.given_up.notified() => End::GivenUp,
                 error = store.failed() => error.into(),
-                () = net::serve(&mut *listener, &service) => unreachable!("serving never ends"),
+                () = serve(&mut *listener, &service) => unreachable!("serving never ends"),
                 end = self.take_part(&service, condition, overridden) => end.unwrap_or_else(End::from),
             };
             was_superseded = node.roster.is_superseded();
@@ -125,7 +127,7 @@ impl Supervisor {
         node.role.reset(Readiness::Starting, term);
         if matches!(end, End::Unseated)
             && let Some(Err(error)) =
-                self.stop.run_until_cancelled(memo::retire(node, &service.store)).await
+                self.stop.run_until_cancelled(files::retire(node, &service.store)).await
         {
             tracing::error!(%error, "cannot note that this replica is replaced; do not restart it");
         }
@@ -147,8 +149,7 @@ impl Supervisor {
         };
         let closed = match end {
             End::Superseded => {
-                // A folder that has only forgotten its incarnation may still be the latest.
-                let is_old = node.roster.recorded().own.is_some();
+                let is_old = node.roster.may_lack_writes();
                 let noted = if is_old { service.store.note_loss().await } else { Ok(()) };
                 service.store.close_and_doubt().await.and(noted)
             }
@@ -207,7 +208,7 @@ impl Supervisor {
         if let Some(own) = folder::last(store)
             && was_in_doubt
             && node.is_restored.load(Relaxed)
-            && crate::skip::may_be_shared(own.term)
+            && skip::may_be_shared(own.term)
             && floor.is_some_and(|floor| floor.last > Some(own))
         {
             return Ok(End::GivenUp);
@@ -220,7 +221,7 @@ impl Supervisor {
             store: store.clone(),
             role: node.role.clone(),
             preview: self.preview.clone(),
-            sync_time: node.detector.sync_time.clone(),
+            sync_time: node.sync_time.clone(),
         };
         let settings = raft::settings(&node.config.tuning);
         let network = Network { node: node.clone(), store: store.clone() };
@@ -277,18 +278,13 @@ async fn upkeep(
     let overridden = async { rejoin::catch_up(&service, floor).await.transpose() };
     let duties = async {
         tokio::join!(
-            election::run(node, raft, service.began),
-            leader::watch_majority(node, raft),
-            watchdog::run(node, raft),
-            leader::pulse_while_new(node),
-            leader::pulse_while_busy(node, raft),
-            leader::yield_while_behind(node, raft),
+            elections::run(node, raft, service.began),
             leader::record_replacements(node, raft),
         )
     };
     tokio::select! {
         Some(floor) = overridden => floor.map(End::Overridden),
-        Err(error) = cuts::keep(&service, raft, chains) => Err(error),
+        Err(error) = cuts::keep(node, &service.store, &service.offers, raft, chains) => Err(error),
         _ = duties => unreachable!("duties never end"),
         why = halted(raft) => Ok(End::Stop(why)),
     }
@@ -304,8 +300,8 @@ async fn halted(raft: &Raft) -> String {
     }
 }
 
-fn progress(metrics: &openraft::RaftMetrics<raft::Types>, store: &store::Store) -> Progress {
-    let index = |id: Option<raft::LogId>| id.map(|id| id.index);
+fn progress(metrics: &openraft::RaftMetrics<Types>, store: &store::Store) -> Progress {
+    let index = |id: Option<LogId>| id.map(|id| id.index);
     let matched = metrics.replication.iter().flat_map(|seats| seats.values());
     Progress {
         last_index: metrics.last_log_index.unwrap_or(0),

@@ -11,6 +11,7 @@ mod net;
 mod random;
 mod real;
 pub mod share;
+pub mod shedding;
 pub mod simulated;
 mod throttle;
 pub mod tls;

@@ -8,7 +8,7 @@ use consensus::{Member, Tuning};
 use host::tls::Identity;
 use ledger::{Ledger, Rules};
 use wire::stream::is_loopback;
-use wire::{Deployment, Key, LedgerId, Refusal, ReplicaId, ReplicaInfo, SecretKey, Span};
+use wire::{Deployment, Key, LedgerId, Refusal, ReplicaId, ReplicaInfo, SecretKey, Span, Version};
 
 /// Where a replica finds the secrets that sign checkpoints.
 ///
@@ -57,6 +57,9 @@ pub struct Options {
     /// so all five must have the same period.
     pub snapshot_period: Span,
     pub tuning: Tuning,
+    /// The newest version of the rules that it offers to run. Tests lower it to stand in for an
+    /// earlier release.
+    pub version_max: Version,
 }
 
 impl Default for Options {
@@ -69,6 +72,7 @@ impl Default for Options {
             connections_max: crate::limits::CONNECTIONS_MAX,
             snapshot_period: Span::seconds(1),
             tuning: Tuning::default(),
+            version_max: Version::CURRENT,
         }
     }
 }

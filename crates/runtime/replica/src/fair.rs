@@ -5,77 +5,63 @@ use std::hash::Hash;
 
 use foldhash::HashMap;
 
-/// Newcomers get this many turns for each that the others get, so they cannot shut those out.
-const NEWCOMERS_TURNS: u8 = 3;
+/// Virtual time: steps of work divided by their sender's weight, in fixed point.
+pub type VirtualTime = u128;
+/// One step at a weight of one.
+pub const STEP: VirtualTime = 1 << 20;
+/// How far a sender that has been quiet starts ahead of busy ones. Half of it covers the longest batch.
+pub const HEAD_START: VirtualTime = 256 * STEP;
 
-/// Senders that wait for a turn. As in FQ-CoDel (RFC 8290), one that has had none yet goes ahead, so
-/// a quiet sender does not wait for a whole round of busy ones.
-pub struct Round<K> {
-    newcomers: VecDeque<K>,
-    /// `None` is a turn for the first of `long`.
-    others: VecDeque<Option<K>>,
-    /// Those that have had no turn and need more than one, with their steps. They are in the order in
-    /// which equal shares would finish their work, so throwaway senders gain nothing by asking for much.
-    long: BTreeMap<(u64, u64), (K, u64)>,
-    /// How many have joined `long`, and the steps of those that have left it.
-    joined: u64,
-    served: u64,
-    streak: u8,
+/// Weighted fair queueing (Demers, Keshav and Shenker, 1989): senders wait in the order in which
+/// their next piece of work would finish, if all were served at once by weight.
+pub struct Schedule<K> {
+    waiting: BTreeMap<Slot, K>,
+    /// Where the work of a sender that has been quiet starts.
+    earliest: VirtualTime,
+    inserted: u64,
 }
 
-impl<K> Default for Round<K> {
+/// A place in a [`Schedule`]. The least goes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Slot {
+    pub finish: VirtualTime,
+    number: u64,
+    pub start: VirtualTime,
+}
+
+impl<K> Default for Schedule<K> {
     fn default() -> Self {
-        let (newcomers, others, long) = Default::default();
-        Self { newcomers, others, long, joined: 0, served: 0, streak: 0 }
+        Self { waiting: BTreeMap::new(), earliest: 0, inserted: 0 }
     }
 }
 
-impl<K: PartialEq> Round<K> {
-    /// Queues a sender that has had no turn. It is a newcomer only if one turn will pay for it.
-    pub fn join(&mut self, sender: K, steps: usize) {
-        if steps == 1 {
-            return self.newcomers.push_back(sender);
-        }
-        let finish = self.served + (steps * (self.long.len() + 1)) as u64;
-        self.joined += 1;
-        self.long.insert((finish, self.joined), (sender, steps as u64));
-        self.others.push_back(None);
+impl<K: Copy> Schedule<K> {
+    /// Queues work of that `length`, for a sender whose earlier work finished at `after`.
+    pub fn insert(&mut self, sender: K, after: VirtualTime, length: VirtualTime) -> Slot {
+        self.inserted += 1;
+        let start = after.max(self.earliest);
+        let slot = Slot { finish: start + length, number: self.inserted, start };
+        self.waiting.insert(slot, sender);
+        slot
     }
 
-    /// Queues a sender that has had a turn.
-    pub fn rejoin(&mut self, sender: K) {
-        self.others.push_back(Some(sender));
+    pub fn remove(&mut self, slot: Slot) {
+        self.waiting.remove(&slot);
     }
 
-    pub fn pop(&mut self) -> Option<K> {
-        if self.newcomers.is_empty() || (self.streak == NEWCOMERS_TURNS && !self.others.is_empty())
-        {
-            self.streak = 0;
-            return self.others.pop_front()?.or_else(|| {
-                let (_, (sender, steps)) = self.long.pop_first()?;
-                self.served += steps;
-                Some(sender)
-            });
-        }
-        self.streak = NEWCOMERS_TURNS.min(self.streak + 1);
-        self.newcomers.pop_front()
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (Slot, K)> {
+        self.waiting.iter().map(|(slot, sender)| (*slot, *sender))
     }
 
-    pub fn remove(&mut self, sender: K) {
-        self.newcomers.retain(|it| *it != sender);
-        self.long.retain(|_, (it, _)| *it != sender);
-        let mut turns = 0..self.long.len();
-        self.others
-            .retain(|it| it.as_ref().map_or_else(|| turns.next().is_some(), |it| *it != sender));
+    pub fn earliest(&self) -> VirtualTime {
+        self.earliest
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.newcomers.is_empty() && self.others.is_empty()
-    }
-
-    pub fn into_all(self) -> impl Iterator<Item = K> {
-        let long = self.long.into_values().map(|(sender, _)| sender);
-        self.newcomers.into_iter().chain(self.others.into_iter().flatten()).chain(long)
+    /// Work that began at `start` has been served. Shared among all who wait, it came to `each`.
+    ///
+    /// The clock runs at half that speed, so whoever uses under half a share keeps its head start.
+    pub fn advance(&mut self, start: VirtualTime, each: VirtualTime) {
+        self.earliest = (self.earliest + each / 2).max(start.saturating_sub(HEAD_START));
     }
 }
 
@@ -171,17 +157,19 @@ mod tests {
 
     #[test]
     fn a_stream_of_short_senders_passes_a_long_one_only_until_it_has_waited_for_its_share() {
-        let mut round = Round::default();
-        (0..9).for_each(|sender| round.join(sender, 2));
-        round.join(-1, 100);
-        round.remove(8);
-        let waited = (9..1_000).position(|sender| {
-            round.join(sender, 2);
-            round.pop() == Some(-1)
+        let mut schedule = Schedule::default();
+        (0..8).for_each(|sender| _ = schedule.insert(sender, 0, 2 * STEP));
+        schedule.insert(-1, 0, 100 * STEP);
+        let waited = (8..2_000).position(|sender| {
+            schedule.insert(sender, 0, 2 * STEP);
+            let (slot, sender) = schedule.iter().next().unwrap();
+            schedule.advance(slot.start, (slot.finish - slot.start) / 10);
+            schedule.remove(slot);
+            sender == -1
         });
-        assert!((450..=500).contains(&waited.unwrap()), "{waited:?}");
-        assert_eq!(std::iter::from_fn(|| round.pop()).count(), 9);
-        assert!(round.is_empty());
+        // That is half a share among ten.
+        assert!((950..=1_000).contains(&waited.unwrap()), "{waited:?}");
+        assert_eq!(schedule.iter().len(), 9);
     }
 
     #[test]

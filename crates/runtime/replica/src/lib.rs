@@ -7,6 +7,7 @@
 //! | --- | --- |
 //! | `serve` | Reads calls, and answers queries, feeds and streams |
 //! | `lead` | On the leader: checks commands and proofs, cuts blocks, and sends receipts |
+//! | `attest` | Has one follower check each batch of trades beside the leader, for the other three |
 //! | `execute` | Checks committed blocks again, and executes them on a thread of its own |
 //! | `sign` | Signs checkpoints, gathers certificates, and compares states with the peers |
 //! | `records` | Keeps what each block did, for the audit and the history |
@@ -17,6 +18,7 @@
 //! Everything runs on a [`host::Host`], so the simulator runs this very code.
 
 mod anchor;
+mod attest;
 mod config;
 mod connection;
 mod error;
@@ -30,6 +32,7 @@ mod monitor;
 mod node;
 mod notices;
 mod peers;
+mod pulls;
 mod records;
 mod routes;
 mod run;
@@ -43,7 +46,7 @@ pub use monitor::server::serve as serve_metrics;
 pub use records::fuzzing;
 pub use run::{found, run};
 
-// Replicas that execute blocks by different rules must refuse each other's greetings.
-const _: () = assert!(consensus::VERSION >= wire::Version::CURRENT.number() as u32);
+// A greeting names a version of the rules, and a replica accepts only those that it can execute.
+const _: () = assert!(consensus::VERSION == wire::Version::CURRENT.number() as u32);
 // A ledger notices a restore even if it goes on from a log that the restore could not see.
 const _: () = assert!(consensus::TERMS_SKIPPED >= 2 * ledger::TERMS_SKIPPED_BY_RESTORE);

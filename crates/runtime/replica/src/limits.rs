@@ -8,9 +8,11 @@ pub const CONNECTIONS_MAX: usize = 4_096;
 pub const FILES_RESERVED: u64 = 768;
 /// Enough connections for gateways, relays and operators.
 pub const CONNECTIONS_MIN: u64 = 128;
+/// Connections that a follower passes on to the leader. A new one displaces the oldest.
+pub const FORWARDED_MAX: usize = 64;
 /// How long a new connection may take over TLS and `Hello`.
 pub const GREETING_TIME_MAX: Duration = Duration::from_secs(5);
-/// How long a connection without subscriptions may stay silent.
+/// How long a caller may stay silent. A subscriber that speaks version 2 of the stream has no limit.
 pub const IDLE_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// With this much unsent, a connection's calls and streams wait for it to read.

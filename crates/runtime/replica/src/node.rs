@@ -1,18 +1,21 @@
 //! What every task of a running replica can see.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use consensus::{Consensus, Readiness, Status};
 use host::Host;
 use tokio::sync::watch;
 use tokio::time::timeout;
-use wire::{Deployment, Protocol, Refusal, ReplicaId, ReplicaInfo, ReplicaStatus, Role, Stamp};
+use wire::{
+    Deployment, Protocol, Refusal, ReplicaId, ReplicaInfo, ReplicaStatus, Role, Stamp, Version,
+};
 
 use crate::anchor::Anchor;
 use crate::execute::Head;
 use crate::metrics::Metrics;
+use crate::pulls::Pulls;
 use crate::{Config, config};
 
 /// How long a [barrier](Node::barrier) may wait for a leader and for execution.
@@ -31,6 +34,11 @@ pub struct Node {
     pub diverged: Arc<AtomicBool>,
     /// Set when a restore or an override may have given up its blocks, and cleared in the same way.
     pub given_up: Arc<AtomicBool>,
+    /// Asks execution to prepare for a version.
+    pub prepare: Arc<dyn Fn(Version) + Send + Sync>,
+    /// For each peer, when this replica asked the last question to which it said that it had prepared.
+    pub prepared_at: [AtomicU64; wire::KEYS],
+    pub pulls: parking_lot::Mutex<Pulls>,
     pub anchor: Anchor,
     pub metrics: Arc<Metrics>,
 }
@@ -51,6 +59,12 @@ impl Node {
         let mut deployment = (*self.config.deployment).clone();
         self.head.borrow().iter().for_each(|head| _ = deployment.add_ledgers(&head.added));
         deployment
+    }
+
+    /// Whether `version` is active. Until it is, all that this replica stores or sends must stay
+    /// readable by the release before.
+    pub fn runs(&self, version: Version) -> bool {
+        self.head.borrow().as_ref().is_some_and(|head| head.version >= version)
     }
 
     pub fn leader(&self) -> Option<ReplicaId> {

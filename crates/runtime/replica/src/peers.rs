@@ -36,6 +36,32 @@ pub enum Note {
     /// The sender does not know who signed a snapshot.
     AskMandates,
     Mandates(ledger::Mandates),
+    /// Just before each `Clock`, while the sender supports a newer version than its state runs.
+    Supports(u16),
+    /// From the leader, every `pace` while an activation waits only for replicas to prepare.
+    Prepare {
+        version: wire::Version,
+        asked_at: u64,
+    },
+    /// The answer of a replica that has prepared.
+    Prepared {
+        asked_at: u64,
+    },
+    /// Just before each `Clock`, while attestations count: the sender has room for this many batches.
+    Pull {
+        batches: u8,
+        asked_at: u64,
+    },
+    /// From the leader: a numbered batch of trades to check, which is an encoded list of commands.
+    Attest {
+        batch: u64,
+        trades: Vec<u8>,
+    },
+    /// The sender's attestation of the good ones among them. It pulls another batch.
+    Attested {
+        batch: u64,
+        signature: Signature,
+    },
 }
 
 /// One replica's signature on a checkpoint.

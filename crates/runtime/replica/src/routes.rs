@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use consensus::Seat;
 use ledger::Mandates;
@@ -14,7 +15,7 @@ use crate::node::Node;
 use crate::peers::Note;
 use crate::records::Archive;
 use crate::serve::FeedNews;
-use crate::{lead, sign};
+use crate::{attest, lead, sign};
 
 #[derive(Clone)]
 pub struct Routes {
@@ -22,6 +23,8 @@ pub struct Routes {
     pub sign: UnboundedSender<sign::News>,
     pub feeds: UnboundedSender<FeedNews>,
     pub archive: Arc<Archive>,
+    /// The time that execution has taken so far.
+    pub execution_micros: Arc<AtomicU64>,
     /// What each peer last answered.
     pub mandates: watch::Sender<BTreeMap<Seat, Mandates>>,
 }
@@ -31,6 +34,7 @@ impl Routes {
         match progress {
             Progress::Committed(position) => _ = self.lead.send(lead::News::Committed(position)),
             Progress::Executed(block) => {
+                self.execution_micros.fetch_add(block.took, Relaxed);
                 _ = self.feeds.send(FeedNews::Block(block.clone()));
                 _ = self.sign.send(sign::News::Block(block.clone()));
                 _ = self.lead.send(lead::News::Executed(block.clone()));
@@ -46,6 +50,7 @@ impl Routes {
 
     /// Passes on the peers' notes until replication ends.
     pub async fn deliver(self, node: Arc<Node>, mut notes: Receiver<consensus::Note>) {
+        let (mut supported, attester) = (BTreeMap::new(), attest::Follower::new(node.clone()));
         while let Some(consensus::Note { from, bytes }) = notes.recv().await {
             match wire::decode(&bytes) {
                 Ok(Note::Signed(signings)) => {
@@ -64,12 +69,36 @@ impl Routes {
                     {
                         node.anchor.hear(term, stamp);
                     }
+                    attester.pull(from, asked_at);
+                    let own = node.config.options.version_max;
+                    if !node.runs(own) {
+                        Note::Supports(own.number()).send(&node, from);
+                    }
                     let count = node.anchor.count();
                     let wall = Stamp(node.host.clock.wall_micros());
                     Note::Clock { term, wall, count, asked_at }.send(&node, from);
                 }
                 Ok(Note::Clock { term, wall, count, asked_at }) => {
-                    _ = self.lead.send(lead::News::Clock { term, from, wall, count, asked_at });
+                    let supports = supported.remove(&from);
+                    let news = lead::News::Clock { term, from, wall, count, asked_at, supports };
+                    _ = self.lead.send(news);
+                }
+                Ok(Note::Supports(version)) => _ = supported.insert(from, version),
+                Ok(Note::Prepare { version, asked_at }) => {
+                    (node.prepare)(version);
+                    if node.head.borrow().as_ref().is_some_and(|head| head.prepared >= version) {
+                        Note::Prepared { asked_at }.send(&node, from);
+                    }
+                }
+                Ok(Note::Prepared { asked_at }) => {
+                    node.prepared_at[usize::from(from)].store(asked_at, Relaxed);
+                }
+                Ok(Note::Pull { batches, asked_at }) => {
+                    node.pulls.lock().hear(from, batches, node.now().saturating_sub(asked_at));
+                }
+                Ok(Note::Attest { batch, trades }) => attester.attest(from, batch, trades),
+                Ok(Note::Attested { batch, signature }) => {
+                    node.pulls.lock().answer(from, batch, signature);
                 }
                 Ok(Note::Executed(stamp)) => _ = self.lead.send(lead::News::Report { from, stamp }),
                 Ok(Note::AskMandates) => {

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use consensus::{Consensus, Readiness, Vitals};
@@ -10,7 +11,7 @@ use ledger::Rules;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use wire::{LedgerId, ReplicaInfo};
+use wire::{LedgerId, ReplicaInfo, Version};
 
 use crate::anchor::Anchor;
 use crate::execute::{Machine, Outputs};
@@ -18,7 +19,7 @@ use crate::metrics::Metrics;
 use crate::node::Node;
 use crate::records::Archive;
 use crate::routes::Routes;
-use crate::serve::{Callers, Services};
+use crate::serve::{Forwarding, Services};
 use crate::{Config, Error, lead, monitor, notices, serve, sign};
 
 /// How long a leader that is shutting down tries to hand over.
@@ -99,6 +100,7 @@ async fn start<R: Rules>(
     let fingerprints = Arc::new(move |own| _ = signer.send(sign::News::Fingerprint(own)));
     let archive = Arc::new(Archive::new(&host, &config, metrics.clone(), fingerprints));
     let routes = Routes {
+        execution_micros: Arc::default(),
         lead: to_lead.clone(),
         sign: to_sign,
         feeds: to_feeds.clone(),
@@ -110,22 +112,26 @@ async fn start<R: Rules>(
         publish: Arc::new(move |progress| readers.publish(progress)),
         head: watch::Sender::new(None),
         replicas: watch::Sender::new(vec![]),
+        version: watch::Sender::new(Version::LAST_AUTOMATIC),
         diverged: Arc::default(),
         given_up: Arc::default(),
+        status: Arc::default(),
         history: archive.clone(),
         metrics: metrics.clone(),
     };
     let (head, replicas) = (outputs.head.subscribe(), outputs.replicas.subscribe());
+    let version = outputs.version.subscribe();
     let (diverged, given_up) = (outputs.diverged.clone(), outputs.given_up.clone());
+    let late_status = outputs.status.clone();
     let machine = Machine::<R>::new(&host, &config, outputs);
-    let (rechecks, reader) = (machine.rechecks(), machine.reader());
+    let (rechecks, reader, prepare) = (machine.rechecks(), machine.reader(), machine.preparer());
     tasks.spawn(machine.copy_between_blocks());
     let exports = serve::Exports::new(machine.exporter());
     rechecks.recall().await;
-    let (backlog, callers) = (machine.backlog_gauge(), Arc::<Callers>::default());
+    let backlog = machine.backlog_gauge();
     let anchor = Anchor::recall(&host, &config.folder).await?;
     let (consensus, notes) = Consensus::start(host.clone(), replication, machine).await?;
-    let status = consensus.status();
+    let status = late_status.get_or_init(|| consensus.status()).clone();
     let node = Arc::new(Node {
         host,
         config,
@@ -134,6 +140,9 @@ async fn start<R: Rules>(
         head,
         diverged,
         given_up,
+        prepare,
+        prepared_at: Default::default(),
+        pulls: Default::default(),
         anchor,
         metrics,
     });
@@ -142,9 +151,9 @@ async fn start<R: Rules>(
     tasks.spawn(rechecks.clone().keep());
     let reads = serve::start_reads(&node, reader.clone(), to_feeds.clone(), tasks);
     let services = Services {
-        lead: lead::start::<R>(&node, rechecks, for_lead, tasks),
+        lead: lead::start::<R>(&node, rechecks, reader.clone(), for_lead, tasks),
         finals: sign::start(&node, for_sign, to_lead, tasks),
-        callers,
+        forwarding: Arc::new(Forwarding::new(replicas.clone())),
         reads: reads.clone(),
         feeds: to_feeds,
         archive: archive.clone(),
@@ -152,7 +161,8 @@ async fn start<R: Rules>(
         notices: Default::default(),
         node: node.clone(),
     };
-    show_vitals(&services, backlog);
+    tasks.spawn(services.forwarding.clone().check_leader(node.clone()));
+    show_vitals(&services, routes.execution_micros.clone(), backlog);
     tasks.spawn_on(serve::listen(clients, Arc::new(services)), &serving);
     tasks.spawn_on(serve::run_feeds(node.clone(), reads, archive.clone(), for_feeds), &serving);
     tasks.spawn(routes.deliver(node.clone(), notes));
@@ -161,24 +171,39 @@ async fn start<R: Rules>(
     tasks.spawn(notices::find_peers(node.clone()));
     tasks.spawn(notices::find_signers(node.clone(), mandates));
     tasks.spawn(follow_replacements(node.clone(), replicas));
+    tasks.spawn(follow_version(node.clone(), version));
     if let Some(listener) = monitors {
         tasks.spawn(monitor::serve(listener, node.clone(), reader));
     }
     Ok((node, archive))
 }
 
-/// Shows replication's watchdog how execution and signing go, and who is calling.
-fn show_vitals(services: &Services, backlog: impl Fn() -> u8 + Send + Sync + 'static) {
-    let (node, callers, finals) =
-        (&services.node, services.callers.clone(), services.finals.clone());
-    let (head, clock) = (node.head.clone(), node.host.clock.clone());
-    node.consensus.watch_over(Duration::from_micros(node.protocol().pace.0), move || Vitals {
-        executed: head.borrow().as_ref().map_or(0, |head| head.position.index),
-        certified: sign::certified_block(&finals),
-        backlog_percent: backlog(),
-        has_commands: callers.commands.is_recent(clock.boot_micros()),
-        has_relay_calls: callers.relays.is_recent(clock.boot_micros()),
+/// Shows replication how execution and signing go, and whether clients can reach the leader.
+fn show_vitals(
+    services: &Services,
+    execution_micros: Arc<AtomicU64>,
+    backlog: impl Fn() -> u8 + Send + Sync + 'static,
+) {
+    let (node, forwarding, finals) =
+        (&services.node, services.forwarding.clone(), services.finals.clone());
+    let (head, status) = (node.head.clone(), node.status.clone());
+    node.consensus.watch_over(Duration::from_micros(node.protocol().pace.0), move || {
+        let head = head.borrow().clone();
+        Vitals {
+            executed: head.as_ref().map_or(0, |head| head.position.index),
+            certified: head.map_or(0, |head| sign::certified_block(&finals, &head)),
+            backlog_percent: backlog(),
+            misses_leader: forwarding.misses_leader_of(status.borrow().term),
+            execution_micros: Some(execution_micros.load(Relaxed)),
+        }
     });
+}
+
+/// Has replication greet peers with the version that the state runs. A restore may lower it.
+async fn follow_version(node: Arc<Node>, mut version: watch::Receiver<Version>) {
+    while version.changed().await.is_ok() {
+        node.consensus.set_version(version.borrow_and_update().number().into());
+    }
 }
 
 /// Tells replication who holds each seat, whenever the ledger's state may have changed that.

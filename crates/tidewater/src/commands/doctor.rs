@@ -50,10 +50,11 @@ impl Doctor {
                 (Facts::gather_from(&client, own, wait).await, vec![])
             }
             None => {
-                let history = self.api.check_history(&self.deployment, wait);
-                let (facts, history) = tokio::join!(Facts::gather(&client, wait), history);
+                let histories = self.api.histories(&self.deployment, wait);
+                let (facts, histories) = tokio::join!(Facts::gather(&client, wait), histories);
+                let history = histories?.findings(|id| facts.is_stopped(id));
                 let backing = check_backing(&client, &facts, wait).await;
-                (facts, history?.into_iter().chain(backing).collect())
+                (facts, history.into_iter().chain(backing).collect())
             }
         };
         findings.splice(..0, facts.diagnose());

@@ -88,6 +88,12 @@ Example:
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
+    /// Print a deployment file's fingerprint, with which a client can fetch it from any gateway
+    #[command(after_help = "Example:\n  tidewater init fingerprint --deployment deployment.toml")]
+    Fingerprint {
+        #[command(flatten)]
+        deployment: DeploymentFile,
+    },
     /// Check that the deployment is made of these charters, and print its fingerprint
     #[command(after_help = "\
 Example:
@@ -149,6 +155,10 @@ impl Init {
                 let deployment = founding::join(id, charters.collect::<Result<_, _>>()?)?;
                 files::create(&out, &deployment.to_toml())?;
                 show_fingerprint(&deployment, &out, "Send it to every party.", output)
+            }
+            Step::Fingerprint { deployment: file } => {
+                let next = "It changes whenever `operator refresh` changes the file.";
+                show_fingerprint(&file.read()?, &file.path, next, output)
             }
             Step::Check { charters, deployment: file } => {
                 let deployment = file.read()?;

@@ -12,7 +12,7 @@ use crate::failure::{Failure, Outcome};
 use crate::output::{Output, or_dash, table, word};
 use crate::target::Target;
 
-/// Show each ledger's leader and height, and each link's lag and backlog
+/// Show each ledger's leader, height and version, and each link's lag and backlog
 #[derive(clap::Args)]
 #[command(after_help = "\
 It exits with 1 unless every ledger answers, every link is fresh, and no message or history is stuck.
@@ -39,14 +39,16 @@ struct Report {
 impl Status {
     pub async fn run(self, output: Output) -> Outcome {
         let (client, wait) = (self.target.connect()?, Duration::from(self.wait));
-        let history = self.api.check_history(&self.target.deployment, wait);
+        let history = self.api.histories(&self.target.deployment, wait);
         let (mut survey, history) = tokio::join!(client::survey(&client, wait), history);
-        let history_findings = history?;
+        let is_stopped =
+            |id: LedgerId| survey.ledgers.get(id.index()).is_some_and(|it| it.reading.at.is_none());
+        let history_findings = history?.findings(is_stopped);
         survey.healthy &= history_findings.iter().all(|it| it.severity != Severity::Error);
         let ledgers = survey.ledgers.iter().map(ledger_cells);
         let links = survey.links.iter().map(link_cells);
         let mut sections = vec![
-            table(["LEDGER", "LEADER", "TERM", "BLOCK", "HEIGHT", "REPLICAS"], ledgers),
+            table(["LEDGER", "LEADER", "TERM", "BLOCK", "HEIGHT", "REPLICAS", "VERSION"], ledgers),
             table(["LINK", "STATE", "LAG", "BACKLOG TO VENUE", "BACKLOG FROM VENUE"], links),
         ];
         let mut notes: Vec<_> = survey.ledgers.iter().flat_map(notes).collect();
@@ -59,7 +61,8 @@ impl Status {
     }
 }
 
-fn ledger_cells(LedgerSurvey { reading, leader, replicas }: &LedgerSurvey) -> [String; 6] {
+fn ledger_cells(LedgerSurvey { reading, leader, version, replicas }: &LedgerSurvey) -> [String; 7] {
+    let upgraded = replicas.iter().filter(|it| it.supported_version > *version).count();
     let serving = replicas.iter().filter(|replica| trouble(replica, replicas).is_none()).count();
     [
         reading.name.clone(),
@@ -71,6 +74,12 @@ fn ledger_cells(LedgerSurvey { reading, leader, replicas }: &LedgerSurvey) -> [S
             KEYS => format!("{serving} of {KEYS}"),
             0 => "not in the deployment file".to_owned(),
             _ => "not seen through a gateway".to_owned(),
+        },
+        match version {
+            Some(active) if upgraded > 0 => {
+                format!("{active} ({upgraded} of {KEYS} support the next)")
+            }
+            _ => or_dash(*version),
         },
     ]
 }

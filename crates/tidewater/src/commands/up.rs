@@ -155,10 +155,11 @@ impl Up {
         };
         let text = format!(
             "Tidewater is up, with five replicas each of {}.\n\n\
+             Trading page            {url}/trade/\n\
              Dashboard and HTTP API  {url}\n\
              Binary stream           {}\n\
              Deployment file         {path}\n\n\
-             Try it from another terminal in this folder:\n{export}  \
+             Open the trading page, or try it from another terminal in this folder:\n{export}  \
              tidewater keys new\n  \
              tidewater faucet SALT 10000\n  \
              tidewater lock SALT 10000\n  \

@@ -40,7 +40,8 @@ fn quoted(cell: &str) -> impl Iterator<Item = &str> {
 #[test]
 fn every_crate_is_in_its_folder_and_knows_nothing_of_what_the_table_says() {
     let (crates, mut listed, mut folder) = (crates(), BTreeSet::new(), "");
-    for row in PAGE.lines().filter(|line| line.starts_with("| ")) {
+    let section = PAGE.split("\n## ").find(|it| it.starts_with("Crates")).unwrap();
+    for row in section.lines().filter(|line| line.starts_with("| ")) {
         let cells: Vec<_> = row.split('|').map(str::trim).collect();
         let unknown: Vec<_> = match cells[3] {
             "any other crate here" => crates.keys().map(String::as_str).collect(),

@@ -122,6 +122,34 @@ async fn a_lock_says_what_was_returned_and_a_release_what_was_seized() {
 }
 
 #[tokio::test]
+async fn nothing_goes_to_a_mistyped_key_or_address() {
+    let rig = Rig::start().await;
+    let (shell, payee) = (&rig.shell, rig.funded("payee", 1).await);
+    let own = shell.json("keys new").await;
+    assert_eq!(own["address"].as_str().unwrap()[2..66], own["key"]);
+    shell.text("faucet SALT 10").await;
+
+    // It is a point of the curve, and no key generator could make it.
+    let with_first_byte = |byte| {
+        let mut key = payee.key();
+        key.0[0] = byte;
+        key
+    };
+    let typo = (0..).map(with_first_byte).find(|it| !it.is_weak() && it.check_genuine().is_err());
+    for command in ["transfer SALT 1 --to", "faucet SALT 1 --to", "agent --life 1h"] {
+        let said = shell.fails(&format!("{command} {}", typo.unwrap()), 1, "invalid").await;
+        assert!(said.contains("typos"), "{said}");
+    }
+    let address = wire::Address(payee.key()).to_string();
+    let swapped = address.replace(&payee.key().to_string(), own["key"].as_str().unwrap());
+    assert_eq!(shell.run(&format!("transfer SALT 1 --to {swapped}")).await.status.code(), Some(2));
+
+    shell.text(&format!("transfer SALT 10 --to {address}")).await;
+    assert_eq!(free(&payee).await, Amount::whole(11));
+    rig.finish().await;
+}
+
+#[tokio::test]
 async fn a_command_that_ran_and_could_not_print_does_not_say_that_nothing_changed() {
     let rig = Rig::start().await;
     let payee = rig.funded("payee", 1).await;
@@ -164,4 +192,33 @@ async fn liens_are_kept_on_a_collateral_ledger_that_is_not_the_first() {
     }
     assert_eq!(shell.json("extend 2-1 --life 9days").await["remaining"], "15");
     assert_eq!(shell.json("release 2-1 5").await["released"], "5");
+}
+
+#[tokio::test]
+async fn a_trigger_that_the_mark_has_reached_is_not_said_to_wait() {
+    let rig = Rig::start().await;
+    let shell = Shell::for_site(rig.site()).patient();
+    let (maker, _) = rig.margined("maker", 100_000).await;
+    persist(|| maker.place(limit(Side::Sell, 30, 100))).await.unwrap();
+    for command in ["keys new", "faucet salt 1000", "lock SALT 1000 --life 2h"] {
+        shell.text(command).await;
+    }
+    let account = async || shell.json("account").await["account"].take();
+    becomes(json!("980"), async || account().await["margin"]["free"].take()).await;
+
+    let name = "00000000000000000000000000000007";
+    for (command, said) in [
+        ("order buy BTC 1 --stop 90", ": 1 triggered at once"),
+        ("order sell BTC 1 --take-profit 100 --price 101", ": 1 triggered at once"),
+        ("order buy BTC 1 --take-profit 90", ": 1 waiting."),
+        (&format!("order sell BTC 1 --stop 90 --client-id {name}"), ": 1 waiting."),
+        (&format!("amend {name} --trigger 99"), ": 1 waiting."),
+        (&format!("amend {name} --trigger 101"), ": 1 triggered at once"),
+    ] {
+        let text = shell.text(command).await;
+        assert!(text.contains(said), "{command}: {text}");
+    }
+    assert_eq!(shell.json("order buy BTC 1 --stop 90").await["trigger"], "reached");
+    becomes(json!("2"), async || account().await["positions"][0]["size"].clone()).await;
+    rig.finish().await;
 }

@@ -1,5 +1,7 @@
 //! Short drills on real processes. `scripts/drills` runs the long ones.
 
+use std::os::unix::fs::PermissionsExt;
+
 use cluster::{Cluster, Plan, Process};
 use serde_json::{Value, json};
 
@@ -209,4 +211,22 @@ async fn the_leader_of_a_stalled_ledger_can_be_killed() {
     let (status, report) = drill(&shell, "--untimed").await;
     assert_eq!((status, &report["troubles"]), (0, &json!([])), "{report}");
     assert!(report["measured"]["rejoin_max_ms"].is_number(), "{report}");
+}
+
+#[tokio::test]
+async fn the_replicas_and_relays_can_be_those_of_another_program() {
+    let _turn = turn().await;
+    let shell = shell_with("");
+    let (program, calls) = (shell.path().join("other"), shell.path().join("calls"));
+    let script = format!("#!/bin/sh\necho $1 >>'{}'\nexec '{PROGRAM}' \"$@\"", calls.display());
+    std::fs::write(&program, script).unwrap();
+    std::fs::set_permissions(&program, PermissionsExt::from_mode(0o755)).unwrap();
+    let message = shell.fails("drill it.toml --program ./absent", 2, "io").await;
+    assert!(message.contains("./absent"), "{message}");
+
+    let (status, report) = drill(&shell, "--untimed --program ./other").await;
+    assert_eq!((status, &report["measured"]["cancels_served"]), (0, &json!(1.0)), "{report}");
+    let calls = std::fs::read_to_string(calls).unwrap();
+    // Each of ten replicas is founded, and then started.
+    assert_eq!(["replica", "relay"].map(|it| calls.matches(it).count()), [20, 3]);
 }

@@ -32,6 +32,8 @@ pub const SALT: AssetId = AssetId(0);
 pub const BTC: MarketId = MarketId(0);
 pub const RELAY: Process = Process::Relay(0);
 pub const DAY: Span = Span::hours(24);
+/// Each urgent lane of a new rig has carried its ledger's version this often: at first, and in reply.
+pub const VERSION_MESSAGES: u64 = 2;
 /// How long anything may take. It is only ever reached by a test that fails.
 pub const PATIENCE: Duration = Duration::from_secs(90);
 const POLL: Duration = Duration::from_millis(20);
@@ -83,6 +85,21 @@ impl Rig {
             None => (cluster, None),
         };
         cluster.site().replicas().for_each(|it| cluster.set_arguments(it, replica_options));
+        let rig = Self { _added_ledger, ..Self::around(cluster, folder, _turn).await };
+        rig.move_price(Price::whole(100)).await;
+        for ledger in [VENUE, SALTMARSH] {
+            let view = || rig.ledger(ledger).overview();
+            becomes(0, async || view().await.unwrap().value.links[0].backlog()).await;
+        }
+        rig
+    }
+
+    /// Starts the replicas and the relay of a `cluster` that is founded in `folder`. It has no prices yet.
+    pub async fn around(
+        cluster: Cluster,
+        folder: KeptOnFailure,
+        _turn: SemaphorePermit<'static>,
+    ) -> Self {
         cluster.start_core(1).unwrap();
         cluster.ready().await.unwrap();
         let (mark, marks) = watch::channel(None);
@@ -90,9 +107,7 @@ impl Rig {
         let audit = Some(LiveAudit::start(cluster.client()));
         let shell = Shell::for_site(cluster.site());
         let (client, _folder) = (cluster.client(), folder);
-        let rig = Self { client, cluster, shell, mark, audit, _added_ledger, _folder, _turn };
-        rig.move_price(Price::whole(100)).await;
-        rig
+        Self { client, cluster, shell, mark, audit, _added_ledger: None, _folder, _turn }
     }
 
     pub fn site(&self) -> &Site {

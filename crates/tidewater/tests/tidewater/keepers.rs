@@ -163,3 +163,17 @@ async fn a_top_up_is_not_reported_as_an_earlier_one_that_was_still_in_flight() {
     };
     becomes(serde_json::json!("10"), second_of_two).await;
 }
+
+#[tokio::test]
+async fn a_keeper_complains_while_a_lien_is_due_that_it_may_not_renew() {
+    let kept = Kept::start(500, |plan| plan.collateral_ledgers = 2).await;
+    kept.shell.text(&kept.once()).await;
+    kept.shell.text(&format!("faucet FERRO 10 --to {}", kept.owner.key())).await;
+    let lien = kept.owner.lock(AssetId(1), Amount::whole(10), Span::hours(3)).await.unwrap();
+    let said = kept.shell.fails(&kept.once(), 1, "approval_missing").await;
+    assert!(said.contains(&format!("FERRO, and lien {}", lien.id)), "{said}");
+
+    kept.owner.extend(lien.id, Span::hours(72)).await.unwrap();
+    kept.shell.text(&kept.once()).await;
+    kept.rig.finish().await;
+}

@@ -6,7 +6,7 @@ use fixtures::{deployment, key, key_set};
 use history::ProofFile;
 use link::{CheckedProof, Excerpt, Lane, Link};
 use serde_json::{Value, json};
-use wire::stream::{Answer, Call, Request, Response, VERSION};
+use wire::stream::{Answer, Call, Request, Response};
 use wire::*;
 
 use crate::harness::{SALT, SALTMARSH, VENUE};
@@ -52,6 +52,9 @@ fn messages() -> Vec<Message> {
         Message::CountSeizures,
         Message::CountPayouts,
         Message::LowerMinimum { asset, amount },
+        Message::Runs { version: 4 },
+        Message::StatedTopUps { lien, added: amount, epoch: 3 },
+        Message::SeizuresExecuted { seizures: vec![seizure, SeizureId(9)] },
     ]
 }
 
@@ -285,7 +288,7 @@ fn frames(source: &Source) -> Vec<Value> {
         (source.proof(source.checkpoint(0, 1), 0, 1), Cursor { epoch: 0, applied: 1 });
     let call = |id, request| encode(&Call { id, request });
     let answer = |id, response| encode(&Answer { id, response });
-    let hello = Request::Hello { version: VERSION, deployment: deployment(1).id, ledger: VENUE };
+    let hello = Request::Hello { version: 2, deployment: deployment(1).id, ledger: VENUE };
     let welcome =
         Response::Welcome { leader: Some(ReplicaId(4)), now: Stamp(1_800_000_000_000_000) };
     let all = [

@@ -52,21 +52,23 @@ async fn overlapping_runs_apply_each_message_once() {
     let rig = Rig::start().await;
     rig.cluster.kill(RELAY);
     let alice = rig.funded("alice", 150).await;
+    let cursor = |locks| Cursor { epoch: 0, applied: VERSION_MESSAGES + locks };
     let mut runs = vec![];
     for (locks, applied) in [(100, 0), (50, 49)] {
         lock_ones(&alice, locks).await;
         let newest = async || {
-            let from = Cursor { epoch: 0, applied };
+            let from = cursor(applied);
             rig.ledger(SALTMARSH).proofs(VENUE, URGENT_LANE, from).next().await.unwrap()
         };
-        becomes(100 + 50 * runs.len() as u64, async || newest().await.run.end()).await;
+        becomes(cursor(100 + 50 * runs.len() as u64).applied, async || newest().await.run.end())
+            .await;
         runs.push(newest().await);
     }
     for (run, applied, is_news) in
         [(0, 100, true), (1, 150, true), (0, 150, false), (1, 150, false)]
     {
         let answer = rig.client.venue().deliver(runs[run].clone()).await;
-        assert_eq!(answer, Ok(Delivered { cursor: Cursor { epoch: 0, applied }, is_news }));
+        assert_eq!(answer, Ok(Delivered { cursor: cursor(applied), is_news }));
         becomes(Amount::whole(applied), || claimed(&alice)).await;
     }
     rig.finish().await;

@@ -54,6 +54,7 @@ impl Shell {
         let mut command = Command::new(program);
         let binaries = Path::new(PROGRAM).parent().unwrap().display();
         command.env_clear().env("PATH", format!("{binaries}:{}", std::env::var("PATH").unwrap()));
+        command.env("XDG_STATE_HOME", env!("CARGO_TARGET_TMPDIR"));
         command.envs(self.deployment.iter().map(|path| ("TIDEWATER_DEPLOYMENT", path)));
         command.current_dir(self.path()).stdin(Stdio::null()).kill_on_drop(true);
         command

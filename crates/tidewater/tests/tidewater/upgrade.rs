@@ -161,12 +161,12 @@ async fn resume_killed_folder(shell: &Shell, version: Version) -> Up {
             let connection = Connection::open(&host, &replica.into(), deployment.id, ledger).await;
             let connection = connection.unwrap();
             let ask = |after| connection.subscribe(0, &Request::Records { after }, Overflow::Wait);
-            // Version 2 had purged the log up to its last snapshot.
+            // Since version 2, the log is purged up to its last snapshot.
             let after = match ask(0).next().await.unwrap().1 {
                 Response::Refused(Refusal::RecordsGone { oldest }) => oldest,
                 _ => 0,
             };
-            assert!(after == 0 || (seat, version) == (0, Version::V2));
+            assert!(after == 0 || (seat == 0 && version >= Version::V2));
             let mut records = ask(after);
             for (_, expected) in expected.range(after + 1..) {
                 let Some((_, Response::Record(bytes))) = records.next().await else { panic!() };
@@ -212,12 +212,21 @@ async fn a_folder_killed_under_load_replays_exactly_and_stays_sound_across_the_s
 
 #[tokio::test]
 async fn a_folder_killed_under_version_2_keeps_its_history_receipts_and_saved_audit() {
-    let (_turn, shell) = (turn().await, Shell::new());
-    let _addresses = unpack(&shell, "killed-708256d").await;
-    let said = |name: &str| fs::read_to_string(shell.path().join(name)).unwrap();
-    assert_eq!(shell.json("audit saved.audit").await["coverage"]["fills"], json!(638));
+    assert_killed_folder_keeps_its_past("killed-708256d", Version::V2, 638).await;
+}
 
-    let up = resume_killed_folder(&shell, Version::V2).await;
+#[tokio::test]
+async fn a_folder_killed_under_version_3_keeps_its_history_receipts_and_saved_audit() {
+    assert_killed_folder_keeps_its_past("killed-8ab3d3f", Version::V3, 618).await;
+}
+
+async fn assert_killed_folder_keeps_its_past(fixture: &str, version: Version, audited_fills: u64) {
+    let (_turn, shell) = (turn().await, Shell::new());
+    let _addresses = unpack(&shell, fixture).await;
+    let said = |name: &str| fs::read_to_string(shell.path().join(name)).unwrap();
+    assert_eq!(shell.json("audit saved.audit").await["coverage"]["fills"], json!(audited_fills));
+
+    let up = resume_killed_folder(&shell, version).await;
     let (then, now) = (said("ann.statement"), shell.text("statement --key ann.key").await);
     let fills: Vec<_> = then.lines().filter(|line| line.contains(",fill,")).collect();
     assert!(fills.len() == 2 && fills.iter().all(|fill| now.contains(fill)), "{now}");
@@ -248,6 +257,20 @@ async fn a_backup_of_version_2_that_has_lost_its_newest_log_files_is_refused() {
     shell.text("operator backup --ledger tidewater --data tidewater.backup --out accepted").await;
     let short = shell.json(&restore("accepted", "short")).await;
     assert!(short["last"]["number"].as_u64() < whole["last"]["number"].as_u64());
+}
+
+#[tokio::test]
+async fn restore_warns_of_a_backup_that_does_not_name_its_last_block() {
+    let (_turn, shell) = (turn().await, Shell::new());
+    let _addresses = unpack(&shell, "killed-708256d").await;
+    shell.text("operator backup --ledger tidewater --data tidewater.backup --out new").await;
+    for (backup, warns) in [("tidewater.backup", true), ("new", false)] {
+        let restore = format!("operator restore {backup} --ledger tidewater --data {backup}.data");
+        let output = shell.run(&restore).await;
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success(), "{complaint}");
+        assert_eq!(complaint.contains("cannot be shown to be whole"), warns);
+    }
 }
 
 #[tokio::test]

@@ -24,6 +24,14 @@ Item = TypeVar("Item")
 
 LIMIT_DEFAULT = 1_000
 TIMEFRAMES = ("1m", "3m", "5m", "15m", "30m", "1h", "2h", "4h", "6h", "8h", "12h", "1d")
+COMMANDS = (
+    "create_order",
+    "create_orders",
+    "edit_order",
+    "cancel_order",
+    "cancel_all_orders",
+    "cancel_all_orders_after",
+)
 CALLS = (
     "fetch_markets",
     "fetch_ticker",
@@ -33,17 +41,15 @@ CALLS = (
     "fetch_ohlcv",
     "fetch_funding_rate",
     "fetch_funding_rate_history",
+    "fetch_leverage_tiers",
+    "fetch_market_leverage_tiers",
+    "fetch_leverage",
     "fetch_balance",
     "fetch_positions",
     "fetch_position",
     "fetch_trading_fee",
     "fetch_funding_history",
-    "create_order",
-    "create_orders",
-    "edit_order",
-    "cancel_order",
-    "cancel_all_orders",
-    "cancel_all_orders_after",
+    *COMMANDS,
     "fetch_order",
     "fetch_orders",
     "fetch_open_orders",
@@ -65,6 +71,7 @@ _INHERITED = (
     "createTakeProfitOrder",
     "createTriggerOrder",
     "fetchL2OrderBook",
+    "fetchMarkOHLCV",
 )
 
 
@@ -125,7 +132,7 @@ class MarketData(ccxt.Exchange):  # type: ignore[misc]
     @translated
     def fetch_markets(self, params: Json | None = None) -> list[Json]:
         given.refuse(params)
-        listings = self.client.listings()
+        listings = self._connection.listings(self.client, age_max=0)
         markets = (structures.market(it, listings.venue_terms) for it in listings.markets)
         return [self.safe_market_structure(it) for it in markets]
 
@@ -188,20 +195,17 @@ class MarketData(ccxt.Exchange):  # type: ignore[misc]
         limit: int | None = None,
         params: Json | None = None,
     ) -> list[list[Any]]:
-        id, period = self._market_id(symbol), given.period(since, params)
-        read = partial(self.client.candles, id, timeframe, on_gap=self._warn_of)
-        if since is None:
-            return [structures.candle(it) for it in select(read(**period), since, limit)]
-        # An interval with no trade has no candle, so look twice as far each time there are too few.
-        limit, start, until = limit or LIMIT_DEFAULT, period["since"], period["until"]
-        span = limit * self.parse_timeframe(timeframe) * 1_000_000
-        found: list[models.Candle] = []
-        is_last = False
-        while len(found) < limit and not is_last:
-            is_last = start + span >= (until or self.microseconds())
-            found += reversed(list(read(since=start, until=until if is_last else start + span)))
-            start, span = start + span, span * 2
-        return [structures.candle(it) for it in found[:limit]]
+        params = dict(params or {})
+        price, fills = params.pop("price", None), given.flag(params, "fillFromMark")
+        if price not in (None, "mark"):
+            raise ccxt.NotSupported("tidewater has candles of its trades and its marks only")
+        read = partial(self._candles, symbol, timeframe, given.period(since, params), limit)
+        candles = read(mark=price == "mark")
+        if fills and price is None:
+            by_start = {it.start: it for it in read(mark=True) + candles}
+            newest_first = (by_start[it] for it in sorted(by_start, reverse=True))
+            candles = select(newest_first, since, limit or LIMIT_DEFAULT, attrgetter("start"))
+        return [structures.candle(it) for it in candles]
 
     @translated
     def fetch_funding_rate(self, symbol: str, params: Json | None = None) -> Json:
@@ -234,6 +238,46 @@ class MarketData(ccxt.Exchange):  # type: ignore[misc]
             | {"fundingRate": structures.rate_for(it.rate, usual if it.open is None else it.open)}
             for it in select(rates, since, limit)
         ]
+
+    @translated
+    def fetch_leverage_tiers(
+        self, symbols: list[str] | None = None, params: Json | None = None
+    ) -> dict[str, list[Json]]:
+        """Each market has one tier, since its margin does not depend on a position's size."""
+        given.refuse(params)
+        self.load_markets()
+        wanted = {self.symbol(it) for it in symbols or []}
+        tiers = map(structures.leverage_tier, self.client.listings().markets)
+        return {it["symbol"]: [it] for it in tiers if not wanted or it["symbol"] in wanted}
+
+    @translated
+    def fetch_market_leverage_tiers(self, symbol: str, params: Json | None = None) -> list[Json]:
+        given.refuse(params)
+        id = self._market_id(symbol)
+        return [structures.leverage_tier(self.client.listings().markets[id])]
+
+    def fetch_leverage(self, symbol: str, params: Json | None = None) -> Json:
+        [tier] = self.fetch_market_leverage_tiers(symbol, params)
+        sides = dict.fromkeys(("longLeverage", "shortLeverage"), tier["maxLeverage"])
+        return {"info": tier["info"], "symbol": tier["symbol"], "marginMode": "cross", **sides}
+
+    def _candles(
+        self, symbol: str, timeframe: str, period: Json, limit: int | None, mark: bool
+    ) -> list[models.Candle]:
+        id, start, until = self._market_id(symbol), period["since"], period["until"]
+        read = partial(self.client.candles, id, timeframe, mark=mark, on_gap=self._warn_of)
+        if start is None:
+            return select(read(until=until), None, limit)
+        # An interval with no trade has no candle, so look twice as far each time there are too few.
+        limit = limit or LIMIT_DEFAULT
+        span = limit * self.parse_timeframe(timeframe) * 1_000_000
+        found: list[models.Candle] = []
+        is_last = False
+        while len(found) < limit and not is_last:
+            is_last = start + span >= (until or self.microseconds())
+            found += reversed(list(read(since=start, until=until if is_last else start + span)))
+            start, span = start + span, span * 2
+        return found[:limit]
 
     def _market_id(self, symbol: str) -> int:
         """It goes by the name, since a restore can change the id that was loaded."""

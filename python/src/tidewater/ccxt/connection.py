@@ -1,5 +1,6 @@
 """An exchange's client, which follows its settings, since CCXT reads those at every call."""
 
+import time
 from typing import Any
 from weakref import WeakSet
 
@@ -7,9 +8,12 @@ import ccxt
 
 from ..blocking import Client
 from ..keys import SecretKey
+from ..models import Listings
 
 DEADLINE_MS = 10_000
 ORDERS_KEPT = 100_000
+LISTINGS_KEPT_SECONDS = 1.0
+"""How long a market's mark is taken to say whether its tick is waived."""
 _PROXIES = (
     *("proxy", "proxies", "aiohttp_proxy", "proxyUrl", "proxy_url"),
     *("proxyUrlCallback", "proxy_url_callback"),
@@ -27,6 +31,7 @@ class Connection:
         self._open: WeakSet[Client] = WeakSet()
         """One for earlier settings finishes its calls, and closes once nothing refers to it."""
         self._markets: dict[object, int] = {}
+        self._listings: tuple[float, Listings] | None = None
 
     def client_for(self, exchange: Any) -> Client:
         if proxy := next((it for it in _PROXIES if getattr(exchange, it, None)), None):
@@ -42,11 +47,18 @@ class Connection:
         }
         settings, current = (gateways, secret, options), self._current
         if current is None or current[0] != settings:
-            key = SecretKey(bytes.fromhex(secret.strip())) if secret else None
+            key = _key_in(secret) if secret else None
             current = self._current = settings, Client(gateways, key, **options)
             self._open.add(current[1])
             self._markets.clear()
+            self._listings = None
         return current[1]
+
+    def listings(self, client: Client, age_max: float = LISTINGS_KEPT_SECONDS) -> Listings:
+        now, kept = time.monotonic(), self._listings
+        if kept is None or now - kept[0] >= age_max:
+            kept = self._listings = now, client.listings()
+        return kept[1]
 
     def note(self, market: int, *names: object) -> None:
         """Remembers a new order's market by its ids, so that its cancel needs no read first."""
@@ -61,3 +73,10 @@ class Connection:
         clients, self._current = list(self._open), None
         for client in clients:
             client.close()
+
+
+def _key_in(text: str) -> SecretKey:
+    try:
+        return SecretKey(bytes.fromhex(text.removeprefix("\N{BYTE ORDER MARK}")))
+    except ValueError:
+        raise ValueError("privateKey must be the text of a key file: 64 hex digits") from None

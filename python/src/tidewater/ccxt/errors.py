@@ -37,7 +37,7 @@ _CODES = {
 _BY_CODE = {code: kind for kind, codes in _CODES.items() for code in codes}
 
 
-def _kind_of(error: TidewaterError) -> type[Exception]:
+def as_ccxt(error: TidewaterError | ValueError) -> Exception:
     kind: type[Exception]
     match error:
         case Refused(retryable=True) | Unreachable():
@@ -46,9 +46,13 @@ def _kind_of(error: TidewaterError) -> type[Exception]:
             kind = _BY_CODE.get(code, ccxt.ExchangeError)
         case OutcomeUnknown():
             kind = ccxt.RequestTimeout
+        case ValueError():
+            kind = ccxt.BadRequest
         case _:
             kind = ccxt.ExchangeError
-    return kind
+    unified = kind(f"tidewater {error}")
+    unified.__cause__ = error
+    return unified
 
 
 def translated(method: Callable[Arguments, Value]) -> Callable[Arguments, Value]:
@@ -58,12 +62,10 @@ def translated(method: Callable[Arguments, Value]) -> Callable[Arguments, Value]
     def call(*args: Arguments.args, **kwargs: Arguments.kwargs) -> Value:
         try:
             return method(*args, **kwargs)
-        except TidewaterError as error:
+        except (TidewaterError, ValueError) as error:
             if isinstance(error, OutcomeUnknown) and not isinstance(error.__cause__, Closed):
                 # The caller will look for its order, which must not be able to run after that.
                 time.sleep(max(error.runs_until - time.monotonic(), 0))
-            raise _kind_of(error)(f"tidewater {error}") from error
-        except ValueError as error:
-            raise ccxt.BadRequest(f"tidewater {error}") from error
+            raise as_ccxt(error) from error
 
     return call

@@ -2,7 +2,6 @@
 
 import heapq
 import sys
-import time
 from collections.abc import Iterable, Iterator
 from decimal import Decimal
 from itertools import chain
@@ -13,10 +12,11 @@ import ccxt
 
 from .. import events, models, orders
 from ..blocking import Client
+from ..calls import Call
 from ..errors import TidewaterError
 from ..values import Json
 from . import params as given
-from . import structures
+from . import prices, structures
 from .base import LIMIT_DEFAULT, MarketData, select
 from .errors import translated
 
@@ -32,9 +32,7 @@ class Tidewater(MarketData):
     @translated
     def fetch_balance(self, params: Json | None = None) -> Json:
         given.refuse(params)
-        margin = self.client.margin()
-        dollars = {"total": str(margin.equity), "free": str(max(margin.free, Decimal(0)))}
-        balance: Json = self.safe_balance({**structures.info(margin), structures.QUOTE: dollars})
+        balance: Json = self.safe_balance(structures.balance(self.client.margin()))
         return balance
 
     @translated
@@ -51,8 +49,7 @@ class Tidewater(MarketData):
     def fetch_position(self, symbol: str, params: Json | None = None) -> Json:
         """With no position, it has no `side` and 0 `contracts`."""
         held = self.fetch_positions([symbol], params)
-        none = {"symbol": self.market(symbol)["symbol"], "side": None, "contracts": 0.0}
-        return held[0] if held else none
+        return held[0] if held else structures.no_position(self.symbol(symbol))
 
     @translated
     def fetch_trading_fee(self, symbol: str, params: Json | None = None) -> Json:
@@ -77,17 +74,17 @@ class Tidewater(MarketData):
         price: float | None = None,
         params: Json | None = None,
     ) -> Json:
-        called, client = time.monotonic(), self._signer()
+        call, client = self._call(), self._signer()
         instruction = self._placing(symbol, type, side, amount, price, params)
-        return self._placed(instruction, client.order(instruction, called=called))
+        return self._placed(instruction, client.order(instruction, call=call))
 
     @translated
     def create_orders(self, orders: list[Json], params: Json | None = None) -> list[Json]:
         """Up to 100 in one command. One that is refused has the status `rejected`."""
         given.refuse(params)
-        called, client = time.monotonic(), self._signer()
+        call, client = self._call(), self._signer()
         instructions = [self._placing(**order) for order in orders]
-        return list(map(self._placed, instructions, client.trade(*instructions, called=called)))
+        return list(map(self._placed, instructions, client.trade(*instructions, call=call)))
 
     @translated
     def edit_order(
@@ -101,7 +98,7 @@ class Tidewater(MarketData):
         params: Json | None = None,
     ) -> Json:
         """Changes the order in place. `amount` counts what has filled."""
-        called, client, params = time.monotonic(), self._signer(), dict(params or {})
+        call, client, params = self._call(), self._signer(), dict(params or {})
         market, trigger = self._market_id(symbol), params.pop("triggerPrice", None)
         old = client.order_status(**given.order_name(id, params))
         if (old.order.market, old.order.side) != (market, side):
@@ -110,11 +107,11 @@ class Tidewater(MarketData):
             raise ccxt.InvalidOrder("tidewater cannot change an order's type; place a new one")
         instruction = orders.amend(
             old.id,
-            trigger=self._price(symbol, trigger),
+            trigger=None if trigger is None else prices.exact(trigger),
             total=None if amount is None else self.amount_to_precision(symbol, amount),
-            price=self._price(symbol, price),
+            price=self._limit(symbol, side, price),
         )
-        result = client.order(instruction, called=called)
+        result = client.order(instruction, call=call)
         try:
             return self._reported(client.order_status(result.order or old.id))
         except TidewaterError:  # The edit has run, and any error would say that it had not.
@@ -124,14 +121,14 @@ class Tidewater(MarketData):
     def cancel_order(
         self, id: str | None, symbol: str | None = None, params: Json | None = None
     ) -> Json:
-        called, client = time.monotonic(), self._signer()
+        call, client = self._call(), self._signer()
         instruction = orders.cancel(**given.order_name(id, params))
         [(field, name)] = instruction["order"].items()
         if symbol is not None and not self._connection.has_seen(self._market_id(symbol), name):
             for it in client.account().orders:
                 if name in (it.id, it.order.client_id):
                     self._require_market(it.order, symbol)
-        result = client.order(instruction, called=called)
+        result = client.order(instruction, call=call)
         names = {"id" if field == "id" else "clientOrderId": str(name), "symbol": symbol}
         return self._order({**structures.info(result), **names, "status": "canceled"})
 
@@ -141,14 +138,14 @@ class Tidewater(MarketData):
     ) -> list[Json]:
         """The venue says only how many there were, which is `orders` in the one result's `info`."""
         given.refuse(params)
-        called, client = time.monotonic(), self._signer()
-        result = client.order(orders.cancel_all(self._optional_id(symbol)), called=called)
+        call, client = self._call(), self._signer()
+        result = client.order(orders.cancel_all(self._optional_id(symbol)), call=call)
         return [self._order({**structures.info(result), "symbol": symbol, "status": "canceled"})]
 
     @translated
     def cancel_all_orders_after(self, timeout: int | None, params: Json | None = None) -> Json:
         given.refuse(params)
-        self._signer().dead_mans_switch(f"{timeout}ms" if timeout else None)
+        self._signer().dead_mans_switch(f"{timeout}ms" if timeout else None, call=self._call())
         return {}
 
     @translated
@@ -248,8 +245,18 @@ class Tidewater(MarketData):
         self.check_required_credentials()
         return self.client
 
-    def _price(self, symbol: str, price: float | None) -> str | None:
-        return None if price is None else self.price_to_precision(symbol, price)
+    def _call(self) -> Call:
+        return Call()
+
+    def _limit(self, symbol: str, side: models.Side, price: float | None) -> Decimal | None:
+        if price is None:
+            return None
+        limit = prices.exact(price)
+        if not limit % prices.exact(self.market(symbol)["info"]["market"]["tick"]):
+            return limit
+        id = self._market_id(symbol)
+        listed = self._connection.listings(self.client).markets[id]
+        return prices.no_worse(limit, side, prices.step(listed))
 
     def _placing(
         self,
@@ -272,7 +279,7 @@ class Tidewater(MarketData):
                 "slippage": self.number_to_string(left.pop("slippage", 0.01)),
                 **self._trigger(symbol, side, left),
             }
-        limit = self._price(symbol, price) if type == "limit" else None
+        limit = self._limit(symbol, side, price) if type == "limit" else None
         size = self.amount_to_precision(symbol, amount)
         return orders.place(market, side, size, limit, **options)
 
@@ -283,16 +290,16 @@ class Tidewater(MarketData):
             if name in params:
                 if reduce_only is False:
                     raise ccxt.InvalidOrder(f"tidewater's {name} is reduce-only; use triggerPrice")
-                return {kind: self._price(symbol, params.pop(name)), "reduce_only": True}
+                return {kind: prices.exact(params.pop(name)), "reduce_only": True}
         options: Json = {"reduce_only": bool(reduce_only)}
         if name := next((it for it in ("triggerPrice", "stopPrice") if it in params), ""):
-            level = self.price_to_precision(symbol, params.pop(name))
+            level = prices.exact(params.pop(name))
             if params.get("triggerDirection") in ("ascending", "descending"):
                 rises = params.pop("triggerDirection") == "ascending"
             elif name == "stopPrice":
                 rises = side == "buy"
             elif mark := self.client.listings().markets[self._market_id(symbol)].mark:
-                rises = Decimal(level) > mark
+                rises = level > mark
             else:
                 raise ccxt.ArgumentsRequired(
                     f"tidewater needs triggerDirection: {symbol} has no mark"

@@ -11,6 +11,7 @@ import ccxt
 
 from .. import models
 from ..values import Json
+from . import prices
 
 QUOTE = "USD"
 RATE_PERIOD = timedelta(hours=8)
@@ -37,12 +38,16 @@ def rate_for(rate: Decimal, span: timedelta) -> float:
     return float(rate) * (span / RATE_PERIOD)
 
 
+def symbol(market: models.Market) -> str:
+    return f"{market.name}/{QUOTE}:{QUOTE}"
+
+
 def market(listed: models.ListedMarket, terms: models.Terms) -> Json:
-    it = listed.market
+    it, step = listed.market, float(prices.step(listed))
     return {
         **info(listed),
         "id": str(it.id),
-        "symbol": f"{it.name}/{QUOTE}:{QUOTE}",
+        "symbol": symbol(it),
         "base": it.name,
         "baseId": it.name,
         **dict.fromkeys(("quote", "quoteId", "settle", "settleId"), QUOTE),
@@ -54,14 +59,28 @@ def market(listed: models.ListedMarket, terms: models.Terms) -> Json:
         "contractSize": 1.0,
         "taker": float(it.taker_fee),
         "maker": float(it.maker_fee),
-        "precision": {"amount": float(it.lot), "price": float(it.tick)},
+        "precision": {"amount": float(it.lot), "price": step},
         "limits": {
             "leverage": {"min": 1.0, "max": float(1 / it.initial_margin)},
             "amount": {"min": float(it.lot), "max": None},
-            "price": {"min": float(it.tick), "max": None},
+            "price": {"min": step, "max": None},
             "cost": {"min": float(terms.order_value_min), "max": None},
         },
         "marginModes": {"cross": True, "isolated": False},
+    }
+
+
+def leverage_tier(listed: models.ListedMarket) -> Json:
+    """It has no `maxNotional`, since the venue caps a market's open interest and no position."""
+    return {
+        **info(listed.market),
+        "tier": 1,
+        "symbol": symbol(listed.market),
+        "currency": QUOTE,
+        "minNotional": 0.0,
+        "maxNotional": None,
+        "maintenanceMarginRate": float(listed.market.maintenance_margin),
+        "maxLeverage": float(1 / listed.market.initial_margin),
     }
 
 
@@ -175,6 +194,15 @@ def edited_order(old: models.OrderReport, result: models.Result) -> Json:
         "status": status,
         "remaining": str(result.open),
     }
+
+
+def balance(margin: models.Margin) -> Json:
+    dollars = {"total": str(margin.equity), "free": str(max(margin.free, Decimal(0)))}
+    return {**info(margin), QUOTE: dollars}
+
+
+def no_position(symbol: str) -> Json:
+    return {"symbol": symbol, "side": None, "contracts": 0.0}
 
 
 def position(it: models.Position, terms: models.Market) -> Json:

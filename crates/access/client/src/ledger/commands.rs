@@ -37,9 +37,10 @@ fn is_out_of_time(refusal: &Refusal) -> bool {
 
 /// The encoded request that submits a command, and that command again.
 fn encode_submission(mut signed: Box<Signed>) -> (Vec<u8>, Box<Signed>) {
-    let request = Request::submit(*signed);
+    let request = Request::Submit(*signed);
     let encoded = encode(&request);
-    *signed = request.into_command().expect("it was made above");
+    let Request::Submit(command) = request else { unreachable!("it was made above") };
+    *signed = command;
     (encoded, signed)
 }
 
@@ -54,7 +55,7 @@ impl Ledger {
 
     /// Signs and submits `action`. If the ledger's clock turns out to have jumped, so that the
     /// command was out of time and never ran, signs it once more. It never does so on a gateway's
-    /// word, since both commands could then run.
+    /// word, since both commands could then run. A report whose echo was outdated is signed again too.
     pub async fn execute(&self, key: &SecretKey, action: Action) -> Result<Done> {
         self.execute_as_of(Instant::now(), key, action).await
     }
@@ -70,10 +71,13 @@ impl Ledger {
             let signed = self.sign_as_of(called, key, action).await?;
             Ok(self.settle(signed.into(), Holder::ThisCall).await?.outcome?)
         };
+        let is_cured_by_signing = |refusal: &Refusal| match refusal {
+            Refusal::PricesStale => matches!(action, Action::Report { .. }),
+            _ => is_out_of_time(refusal) && !self.uses_gateway(),
+        };
         match run(action.clone()).await {
             Err(Error::Refused(refusal))
-                if is_out_of_time(&refusal)
-                    && !self.uses_gateway()
+                if is_cured_by_signing(&refusal)
                     && Span::from(called.elapsed()) < self.life_of(&action) =>
             {
                 run(action).await
@@ -111,6 +115,9 @@ impl Ledger {
             && (is_out_of_time(refusal) || *refusal == Refusal::OutcomeForgotten)
         {
             self.redialer().clock().doubt();
+        }
+        if signed.command.action.is_report() {
+            self.0.last_seen.follow(answer.as_ref().ok());
         }
         let cause = match answer {
             Ok(Response::Receipt(Receipt { outcome: Err(Refusal::OutcomeForgotten), .. }))
@@ -169,6 +176,18 @@ impl Ledger {
 
     /// The answer that a replica gives in place of a gateway's `refusal`.
     async fn confirm(&self, signed: &Signed, refusal: Refusal) -> Result<Response, Failure> {
+        if refusal == Refusal::Overloaded
+            && self.0.options.resend_when_overloaded
+            && signed.command.action.opens_risk()
+        {
+            return match self.receipt_after_deadline(&signed.command).await {
+                Some(Receipt { outcome: Err(Refusal::DeadlinePassed), .. }) => {
+                    Err(Failure { refusal: Some(refusal), in_doubt: false })
+                }
+                Some(receipt) => Ok(Response::Receipt(receipt)),
+                None => Err(Failure { refusal: Some(refusal), in_doubt: true }),
+            };
+        }
         // No replica can vouch for these: the gateway still has the bytes, and their time is not up.
         if matches!(refusal, Refusal::Overloaded | Refusal::DeadlineTooFar { .. }) {
             return Err(Failure { refusal: Some(refusal), in_doubt: true });
@@ -204,7 +223,12 @@ impl Ledger {
             Some(Refusal::DeadlineTooFar { .. }) => {
                 holder == Holder::ThisCall && !self.uses_gateway()
             }
-            Some(refusal) if !refusal.is_retryable() => others != OtherCopies::MayHaveRun,
+            // The remedy is more signatures on the same command, which still runs only once.
+            Some(Refusal::QuorumShort { .. }) => others != OtherCopies::MayHaveRun,
+            // One gateway may refuse a saved command that another has passed on.
+            Some(refusal) if !refusal.is_retryable() && !self.uses_gateway() => {
+                others != OtherCopies::MayHaveRun
+            }
             _ => others == OtherCopies::None,
         }
     }
@@ -216,18 +240,21 @@ impl Ledger {
         holder: Holder,
     ) -> Result<Response, Failure> {
         let (place, mut refusal) = (self.0.outbox.join(command, request.into()), None);
-        let sending = self.keep_sending(&place, holder, &mut refusal);
+        let sending = self.keep_sending(command, &place, holder, &mut refusal);
         let answer = timeout(self.0.options.patience, sending).await.ok().flatten();
         answer.ok_or_else(|| Failure { refusal, in_doubt: place.leave() })
     }
 
     /// Repeats a command until it is answered or refused for good, and keeps the `last` refusal.
+    /// A shed order is repeated only if there is no other way to learn what an earlier copy did.
     async fn keep_sending(
         &self,
+        command: &Command,
         place: &Place<'_>,
         holder: Holder,
         last: &mut Option<Refusal>,
     ) -> Option<Response> {
+        let insists = self.0.options.resend_when_overloaded && !command.action.opens_risk();
         let (mut backoff, mut is_shed) = (Backoff::default(), false);
         loop {
             let connection = self.connection().await;
@@ -253,8 +280,16 @@ impl Ledger {
             }
             place.refused();
             is_shed = *refusal == Refusal::Overloaded;
-            if !is_shed || !(self.0.options.resend_when_overloaded || place.may_have_run()) {
+            if !is_shed || !(insists || place.may_have_run()) {
                 return None;
+            }
+            match Box::pin(self.await_earlier_copies(command)).await {
+                Some(Receipt { outcome: Err(Refusal::DeadlinePassed), .. }) => {
+                    place.none_ran();
+                    return None;
+                }
+                Some(receipt) => return Some(Response::Receipt(receipt)),
+                None => {}
             }
             Box::pin(self.pause(&mut backoff)).await;
         }

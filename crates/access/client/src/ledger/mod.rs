@@ -3,6 +3,7 @@
 mod commands;
 mod numbers;
 mod outcomes;
+mod reports;
 mod time;
 
 use std::sync::Arc;
@@ -11,7 +12,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use host::Host;
-use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use wire::stream::{Request, Response};
 use wire::*;
@@ -26,7 +26,7 @@ use crate::roster::identities_of;
 use crate::unsent::Unsent;
 use crate::{Connection, Endpoint, Error, Options, Result};
 
-/// The venue ages a price from the block that it lands in, so a report must not wait out an outage.
+/// A report that has waited longer would replace a newer one, and version 3 would take it for new.
 const REPORT_LIFE_MAX: Span = Span::seconds(2);
 
 /// A handle on one ledger. Clones share a connection.
@@ -45,10 +45,9 @@ struct Inner {
     meanings: Arc<Meanings>,
     /// The ledger's names as last read. Commands take this in turn too.
     names: tokio::sync::Mutex<Option<numbers::Reading>>,
+    last_seen: reports::LastSeen,
     outbox: Outbox,
     unsent: Arc<Unsent>,
-    /// The deployment file's, and then what the gateway listed with the last reading of the clock.
-    identities_at_gateway: Mutex<[Key; KEYS]>,
 }
 
 impl Ledger {
@@ -73,9 +72,9 @@ impl Ledger {
             meanings: meanings.clone(),
             names: Default::default(),
             clock_reading: Default::default(),
+            last_seen: Default::default(),
             outbox: Outbox::default(),
             unsent: Arc::default(),
-            identities_at_gateway: identities_of(&info.replicas).into(),
         }))
     }
 
@@ -94,9 +93,9 @@ impl Ledger {
             meanings: self.0.meanings.clone(),
             names: Default::default(),
             clock_reading: Default::default(),
+            last_seen: Default::default(),
             outbox: Outbox::default(),
             unsent: self.0.unsent.clone(),
-            identities_at_gateway: self.identities().into(),
         }))
     }
 
@@ -156,48 +155,62 @@ impl Ledger {
 
     /// A command with a new request id, whose deadline counts from `now` on the ledger's clock.
     pub fn command(&self, signer: Key, action: Action, now: Stamp) -> Command {
-        let Dialer { host, deployment, ledger } = self.redialer().dialer();
-        let (request, deadline) =
-            (RequestId(host.random.bytes()), now.after(self.life_of(&action)));
-        let command =
-            Command { deployment: *deployment, ledger: *ledger, signer, request, deadline, action };
+        let command = self.draft(signer, action, now);
         self.0.unsent.add(&command);
         command
     }
 
+    fn draft(&self, signer: Key, action: Action, now: Stamp) -> Command {
+        let Dialer { host, deployment, ledger } = self.redialer().dialer();
+        let (request, deadline) =
+            (RequestId(host.random.bytes()), now.after(self.life_of(&action)));
+        Command { deployment: *deployment, ledger: *ledger, signer, request, deadline, action }
+    }
+
     fn life_of(&self, action: &Action) -> Span {
         match action {
-            Action::Report { .. } => self.0.options.deadline.min(REPORT_LIFE_MAX),
+            Action::Report { .. } | Action::TimedReport { .. } => {
+                self.0.options.deadline.min(REPORT_LIFE_MAX)
+            }
+            _ if action.opens_risk() => self.0.options.deadline.min(self.0.options.order_deadline),
             _ => self.0.options.deadline,
         }
     }
 
     /// Signs `action` as a new command. Its deadline counts from this call, even if the ledger's
-    /// clock cannot be read until an outage is over.
+    /// clock cannot be read until an outage is over. A report is signed in the form that the venue takes.
     pub async fn sign(&self, key: &SecretKey, action: Action) -> Result<Signed> {
         self.sign_as_of(Instant::now(), key, action).await
     }
 
     async fn sign_as_of(&self, called: Instant, key: &SecretKey, action: Action) -> Result<Signed> {
+        if let Action::Report { .. } = action {
+            return Ok(Box::pin(self.report_as_of(called, key.public(), action)).await?.sign(key));
+        }
         self.check_numbers(&action).await?;
-        let now = self.now().await?;
-        let called_at = Stamp(now.0.saturating_sub(Span::from(called.elapsed()).0));
-        Ok(self.command(key.public(), action, called_at).sign(key))
+        Ok(self.command(key.public(), action, self.stamp_at(called).await?).sign(key))
     }
 
-    /// The identities of the replicas, by the latest news.
+    async fn stamp_at(&self, moment: Instant) -> Result<Stamp> {
+        let now = self.now().await?;
+        Ok(Stamp(now.0.saturating_sub(Span::from(moment.elapsed()).0)))
+    }
+
+    /// The identities of the replicas, by the deployment file and their own latest news.
     pub fn identities(&self) -> [Key; KEYS] {
         match self.redialer().access() {
             Access::Replicas(finder, _) => identities_of(&finder.roster().borrow().holders),
-            Access::Gateway(_) => *self.0.identities_at_gateway.lock(),
+            Access::Gateway(_) => {
+                self.0.direct.as_ref().expect("it was made from one").identities()
+            }
         }
     }
 
     /// Gets an answer to a request that is safe to repeat. For a command, any error but
     /// [`Error::Unknown`] means what it does from [`submit`](Self::submit).
     pub async fn ask(&self, request: &Request) -> Result<Response> {
-        if let Some(signed) = command_in(request) {
-            return Box::pin(self.submit(signed)).await.map(Response::Receipt);
+        if let Request::Submit(signed) = request {
+            return Box::pin(self.submit(signed.clone())).await.map(Response::Receipt);
         }
         let mut refusal = None;
         let trying = self.keep_trying(encode(request).into(), &mut refusal);
@@ -208,13 +221,11 @@ impl Ledger {
     /// Passes on someone else's request, and gives the response that is true for them: whenever a
     /// command may have run, any refusal becomes `Unavailable`, which tells them to resend.
     pub async fn forward(&self, request: &Request) -> Response {
-        match command_in(request) {
-            Some(signed) => Box::pin(self.forward_command(signed))
+        match request {
+            Request::Submit(signed) => Box::pin(self.forward_command(signed.clone()))
                 .await
                 .map_or_else(Response::Refused, Response::Receipt),
-            None => {
-                self.ask(request).await.unwrap_or_else(|it| Response::Refused(it.into_refusal()))
-            }
+            _ => self.ask(request).await.unwrap_or_else(|it| Response::Refused(it.into_refusal())),
         }
     }
 
@@ -308,9 +319,4 @@ impl Ledger {
         let cause = cause.unwrap_or_else(|| self.redialer().trouble());
         Error::Unreachable { ledger: self.0.name.clone(), cause }
     }
-}
-
-fn command_in(request: &Request) -> Option<Signed> {
-    let is_command = matches!(request, Request::Submit(_) | Request::SubmitAuthenticated(..));
-    is_command.then(|| request.clone().into_command())?
 }

@@ -5,12 +5,13 @@
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::timeout;
-use wire::stream::{Request, Response};
+use tokio::time::{sleep, timeout};
+use wire::stream::{Dialect, Request, Response};
 use wire::*;
 
 use super::Ledger;
 use super::time::CONFIRMATION_TIME_MAX;
+use crate::backoff::Backoff;
 use crate::redial::Access;
 use crate::{Error, Result};
 
@@ -21,6 +22,7 @@ pub(super) fn is_harmful_twice(action: &Action) -> bool {
             instructions.iter().any(|it| matches!(it, Instruction::Place { .. }))
         }
         Action::Report { .. }
+        | Action::TimedReport { .. }
         | Action::Extend { .. }
         | Action::Keep { upkeep: Upkeep::Extend { .. }, .. }
         | Action::DeadMansSwitch { .. }
@@ -47,17 +49,42 @@ pub(super) fn leaves_undone(action: &Action, outcome: &Outcome) -> bool {
 /// Whether no leader would take these bytes, which is plain without asking one.
 pub(super) fn is_inadmissible(signed: &Signed) -> bool {
     let action = &signed.command.action;
-    action.check_size().is_err()
-        || matches!(action, Action::Mint { grants, .. } if grants.iter().any(|it| it.to.is_weak()))
+    action.check_size().is_err() || action.check_recipients().is_err()
 }
 
 impl Ledger {
-    /// A command's receipt under a replica's signature, by way of the gateway. It is `None` if the
+    /// A command's receipt under a replica's signature, by way of any gateway. It is `None` if the
     /// command may still run, or no replica says.
     pub(super) async fn signed_receipt(&self, command: &Command) -> Option<Receipt> {
-        let (direct, id) = (self.0.direct.as_ref()?, command.id());
+        let (direct, id) = (self.0.direct.as_ref().unwrap_or(self), command.id());
         let signed = self.signed_outcome(id, &direct.identities()).await.ok()?;
         signed.verified_receipt(&(command.deployment, self.id(), id), &direct.identities())
+    }
+
+    /// The same once its deadline has passed, after which no copy that a gateway kept can run.
+    pub(super) async fn receipt_after_deadline(&self, command: &Command) -> Option<Receipt> {
+        let left = command.deadline.since(self.now().await.ok()?).into();
+        sleep(self.patience().min(left)).await;
+        let asking = async {
+            let mut backoff = Backoff::default();
+            loop {
+                match self.signed_receipt(command).await {
+                    Some(receipt) => return receipt,
+                    None => self.pause(&mut backoff).await,
+                }
+            }
+        };
+        timeout(CONFIRMATION_TIME_MAX, asking).await.ok()
+    }
+
+    /// The same for a shed order that an earlier leader may have logged, if its deadline is near. A
+    /// change of leader in overload leaves thousands of these, whose resends would swamp the new one.
+    /// A gateway does this for its clients.
+    pub(super) async fn await_earlier_copies(&self, command: &Command) -> Option<Receipt> {
+        let left = command.deadline.since(self.redialer().clock().now()?);
+        let is_near = left <= self.0.options.order_deadline;
+        (command.action.opens_risk() && is_near && !self.uses_gateway()).then_some(())?;
+        self.receipt_after_deadline(command).await
     }
 
     /// What became of a command, signed by one of `replicas` if any of them still serves. The
@@ -68,6 +95,25 @@ impl Ledger {
         replicas: &[Key],
     ) -> Result<SignedOutcome> {
         let request = Request::Outcome { command, replicas: replicas.to_vec() };
+        self.ask_for_outcome(request, replicas).await
+    }
+
+    /// The same on behalf of someone who speaks `dialect`, with a receipt that they can read.
+    pub async fn signed_outcome_in(
+        &self,
+        dialect: Dialect,
+        command: CommandId,
+        replicas: &[Key],
+    ) -> Result<SignedOutcome> {
+        let signed = self.signed_outcome(command, replicas).await?;
+        if dialect.can_read(&signed) {
+            return Ok(signed);
+        }
+        // A replica of 0.2.0 lacks this call, but such a receipt shows that they have all upgraded.
+        self.ask_for_outcome(Request::OutcomeForV2 { command }, replicas).await
+    }
+
+    async fn ask_for_outcome(&self, request: Request, replicas: &[Key]) -> Result<SignedOutcome> {
         let Response::Outcome(signed) = self.ask(&request).await? else {
             return Err(Error::Protocol { expected: "a signed outcome" });
         };

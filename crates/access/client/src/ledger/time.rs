@@ -6,7 +6,6 @@ use tokio::time::{Instant, timeout};
 use wire::{QUORUM, Span, Stamp};
 
 use super::Ledger;
-use crate::roster::identities_of;
 use crate::{Error, Result};
 
 /// How long the replicas have to confirm a gateway's word. Some clients cannot reach them at all.
@@ -43,7 +42,6 @@ impl Ledger {
         if clock.is_stale() {
             let overview = self.overview().await?;
             clock.set(overview.at.stamp);
-            *self.0.identities_at_gateway.lock() = identities_of(&overview.value.replicas);
         }
         if clock.now().is_none() {
             self.connection().await;

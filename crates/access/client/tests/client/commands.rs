@@ -114,6 +114,52 @@ async fn a_price_report_does_not_wait_out_an_outage() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_report_is_signed_in_the_form_that_the_venue_takes() {
+    let replicas = Scripted::start().await;
+    let (venue, report) =
+        (replicas.connect(Options::default()), Action::Report { markets: vec![], assets: vec![] });
+    for (active, mark, is_timed) in
+        [(None, None, false), (Some(3), Some(4), false), (Some(4), Some(4), true)]
+    {
+        replicas.script().active_version = active;
+        sleep(500 * MS).await;
+        let Command { request, action, .. } =
+            venue.sign(&trader(), report.clone()).await.unwrap().command;
+        assert_eq!((request.marked_version(), action != report), (mark, is_timed));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_steady_reporter_echoes_its_receipts_and_needs_no_reads() {
+    let replicas = Scripted::start().await;
+    replicas.script().active_version = Some(4);
+    let (venue, mut last) = (replicas.connect(Options::default()), None);
+    for _ in 0..10 {
+        let report = Action::Report { markets: vec![], assets: vec![] };
+        let signed = venue.sign(&trader(), report).await.unwrap();
+        let Action::TimedReport { echo, .. } = signed.command.action else { panic!("{signed:?}") };
+        assert!(last.is_none_or(|it| it == echo.stamp));
+        last = Some(venue.submit(signed).await.unwrap().stamp);
+        replicas.script().active_version = None;
+        sleep(200 * MS).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_report_that_waits_for_its_echo_is_as_old_as_the_call() {
+    let replicas = Scripted::start().await;
+    replicas.script().active_version = Some(4);
+    let (venue, key) = (in_a_long_outage(&replicas).await, trader());
+    let report = Action::Report { markets: vec![], assets: vec![] };
+    let (signed, ()) = tokio::join!(venue.sign(&key, report), async {
+        sleep(15_000 * MS).await;
+        replicas.script().moods = Default::default();
+    });
+    let Action::TimedReport { echo, .. } = signed.unwrap().command.action else { panic!() };
+    assert!(venue.now().await.unwrap().since(echo.stamp) >= Span::seconds(15));
+}
+
+#[tokio::test(start_paused = true)]
 async fn overload_is_waited_out_unless_the_caller_wants_to_hear_of_it() {
     let replicas = Scripted::start().await;
     replicas.script().refusals = vec![Refusal::Overloaded; 5];
@@ -305,10 +351,54 @@ async fn a_shed_order_is_not_resent_behind_its_cancel() {
     let (venue, key) = (replicas.connect(Options::default()), trader());
     let instructions = vec![Instruction::CancelAll { market: None }];
     let cancel = Action::Trade { account: None, instructions };
-    replicas.script().refusals = vec![Refusal::Overloaded];
-    let done = join_all([ACTION, cancel].map(|action| venue.execute(&key, action))).await;
-    assert_eq!(done, [Err(Refusal::Overloaded.into()), Ok(Done::Accepted)]);
-    assert_eq!(replicas.script().copies.len(), 2);
+    for order in [ACTION, bid(true)] {
+        replicas.script().refusals = vec![Refusal::Overloaded];
+        let done = join_all([order, cancel.clone()].map(|it| venue.execute(&key, it))).await;
+        assert_eq!(done, [Err(Refusal::Overloaded.into()), Ok(Done::Accepted)]);
+    }
+    assert_eq!(replicas.script().copies.len(), 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_order_that_opens_risk_has_a_short_deadline_and_is_not_resent_when_shed_but_a_close_is()
+{
+    for (reduce_only, life, copies) in [(false, 3, 1), (true, 20, 2)] {
+        let replicas = Scripted::start().await;
+        let venue = replicas.connect(Options::default());
+        let action = bid(reduce_only);
+        let deadline = venue.command(trader().public(), action.clone(), Stamp(0)).deadline;
+        assert_eq!(deadline.since(Stamp(0)), Span::seconds(life));
+
+        replicas.script().refusals = vec![Refusal::Overloaded];
+        let error = venue.execute(&trader(), action).await.err();
+        assert_eq!(error, (!reduce_only).then(|| Refusal::Overloaded.into()));
+        assert_eq!(replicas.script().copies.len(), copies);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_order_that_a_new_leader_sheds_is_asked_about_after_its_deadline_and_not_resent() {
+    for (old_leader, outcome) in
+        [(Mood::Mute, Ok(Done::Accepted)), (Mood::CutOff, Err(Refusal::Overloaded.into()))]
+    {
+        let (replicas, key) = (Scripted::start().await, trader());
+        replicas.script().moods[0] = old_leader;
+        let venue = replicas.connect(Options::default());
+        let (done, ()) = tokio::join!(venue.execute(&key, bid(false)), async {
+            sleep(50 * MS).await;
+            replicas.script().refusals = vec![Refusal::Overloaded; 2];
+            replicas.kill(0);
+            replicas.elect(1);
+        });
+        assert_eq!((done, replicas.script().refusals.len()), (outcome, 1));
+    }
+}
+
+fn bid(reduce_only: bool) -> Action {
+    let order =
+        NewOrder::new(MarketId(0), Side::Buy, Size(1), OrderKind::Limit { price: Price(1) });
+    let instructions = vec![Instruction::Place { order: NewOrder { reduce_only, ..order } }];
+    Action::Trade { account: None, instructions }
 }
 
 /// A client whose gateway is the replica in seat 4.
@@ -371,4 +461,12 @@ async fn a_gateways_clock_that_is_ahead_is_believed_once_three_replicas_confirm_
         let done = with_gateway(&replicas).venue().execute(&trader(), ACTION).await;
         assert_eq!(done.map_err(|error| error.code()), expected);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_that_speak_only_version_2_still_run_commands() {
+    let ledger = Scripted::start().await;
+    ledger.script().speaks_only_v2 = true;
+    let client = ledger.connect(Options::default());
+    assert_eq!(client.execute(&trader(), ACTION).await, Ok(Done::Accepted));
 }

@@ -39,7 +39,7 @@ pub struct Script {
     pub impostor: Option<(usize, Vec<ReplicaInfo>)>,
     /// The ledger's clock, less the time since the world began.
     pub clock: Span,
-    /// Refusals for the next commands, last first.
+    /// Refusals for the next commands or readers of records, last first.
     pub refusals: Vec<Refusal>,
     /// Every copy of a command that a leader was sent.
     pub copies: Vec<Signed>,
@@ -52,6 +52,8 @@ pub struct Script {
     pub skipped_terms: u64,
     /// The block that a restore kept, and the restore's own, which follows it.
     pub restore: Option<(u64, u64)>,
+    /// Without one, the replicas are of release 0.2.0.
+    pub active_version: Option<u16>,
     pub unacknowledged: Vec<Queued>,
     pub status_questions: usize,
     /// The newest block. Each has one record and one feed update, whose sequence is its number.
@@ -62,6 +64,8 @@ pub struct Script {
     pub record_sender: usize,
     /// The next stream to reach this block leaves it out.
     pub skip: Option<u64>,
+    /// Whether the replicas speak only version 2 of the stream, as those of 0.2.0 do.
+    pub speaks_only_v2: bool,
 }
 
 #[derive(Clone)]
@@ -171,6 +175,12 @@ impl Scripted {
         let (leads, is_cut_off) = (script.leader == Some(seat), script.moods[seat] == Mood::CutOff);
         let lie = script.impostor.clone().filter(|(liar, _)| *liar == seat);
         Some(match request {
+            Request::Hello { version: 3.., .. } if script.speaks_only_v2 => Response::Refused(
+                Refusal::invalid("this server speaks versions 1 to 2 of the stream"),
+            ),
+            Request::Records { .. } if !script.refusals.is_empty() => {
+                Response::Refused(script.refusals.pop()?)
+            }
             Request::Hello { .. } => Response::Welcome { leader: None, now },
             Request::Status => {
                 script.status_questions += 1;
@@ -196,9 +206,16 @@ impl Scripted {
                 })
             }
             _ if is_cut_off => return None,
-            Request::Submit(_) | Request::SubmitAuthenticated(..) if leads => {
-                Some(script.run(request.into_command()?, now))
-                    .filter(|_| script.moods[seat] != Mood::Mute)?
+            Request::Submit(signed) if leads => {
+                Some(script.run(signed, now)).filter(|_| script.moods[seat] != Mood::Mute)?
+            }
+            Request::Outcome { command, .. } => {
+                let late = Receipt { block: 0, stamp: now, outcome: Err(Refusal::DeadlinePassed) };
+                let late = (now > command.deadline).then_some(&late);
+                let receipt = script.receipts.get(&command.request).or(late);
+                let key = fixtures::key("identity", LedgerId::VENUE, seat);
+                let subject = (self.deployment.id, LedgerId::VENUE, command);
+                Response::Outcome(SignedOutcome::new(&subject, now, receipt, &key))
             }
             Request::Query { query: Query::Account { .. }, .. } => {
                 Response::View { at, view: View::Account(Box::default()) }
@@ -206,6 +223,12 @@ impl Scripted {
             Request::Query { query: Query::Unacknowledged { .. }, .. } => {
                 Response::View { at, view: View::Unacknowledged(script.unacknowledged.clone()) }
             }
+            Request::Query { query: Query::Versions, .. } => match script.active_version {
+                Some(active) => {
+                    Response::View { at, view: View::Versions(Versions { active, supported: 4 }) }
+                }
+                None => Response::Refused(Refusal::Malformed { cause: "no such query".into() }),
+            },
             Request::Query { .. } => {
                 let operators = self.deployment.ledgers[0].operators;
                 let view = LedgerView {

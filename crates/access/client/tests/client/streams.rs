@@ -207,3 +207,12 @@ async fn a_resumed_reader_of_records_passes_a_restore_only_from_a_block_that_was
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_of_records_passes_on_a_final_refusal() {
+    let (ledger, refusal) = (Scripted::start().await, Refusal::invalid("upgrade this program"));
+    ledger.script().refusals = vec![refusal.clone()];
+    ledger.script().block = 1;
+    let mut records = ledger.connect(Options::default()).records(0);
+    assert_eq!(records.next().await, Err(refusal.into()));
+}

@@ -35,6 +35,9 @@ pub struct HistoryStatus {
     /// How much older that is than the ledger's newest, or how long ago it was stored if the
     /// gateway cannot hear the ledger.
     pub behind_ms: u64,
+    /// Once it has `ended`: the stamp of the last block stored. The ledger may have run on after it.
+    #[serde(default)]
+    pub complete_until: Option<Stamp>,
     /// Blocks that it has lost.
     pub gaps: Vec<Blocks>,
     /// Why the last try to read or store blocks failed, if it did.
@@ -49,6 +52,8 @@ pub enum HistoryState {
     Behind,
     /// The ledger has later blocks or cannot be heard, and none has been stored for 20 s.
     Stuck,
+    /// The ledger is retired and silent, so nobody can say which block was its last.
+    Ended,
 }
 
 /// When the history of one ledger last moved, or had nothing to wait for.
@@ -152,6 +157,8 @@ async fn publish(keeper: &Keeper, gone: &Mutex<BTreeSet<LedgerId>>) {
                 false => upstream.newest().filter(|_| silence.is_none()),
             };
             let (state, behind) = watch.judge(&stored, newest);
+            let state = if is_gone { HistoryState::Ended } else { state };
+            let complete_until = is_gone.then_some(stored.stamp);
             let (Coverage { through, gaps, .. }, behind) = (stored, Duration::from(behind));
             for (family, value) in [
                 (&inner.metrics.history_through, through),
@@ -163,7 +170,7 @@ async fn publish(keeper: &Keeper, gone: &Mutex<BTreeSet<LedgerId>>) {
             }
             let (name, behind_ms) = (name.to_owned(), behind.as_millis() as u64);
             let error = troubles.lock().get(&ledger).cloned().or(silence.map(|it| it.to_string()));
-            HistoryStatus { ledger, name, state, through, behind_ms, gaps, error }
+            HistoryStatus { ledger, name, state, through, behind_ms, complete_until, gaps, error }
         });
         *inner.history.lock() = Some(statuses.collect());
         sleep(LOOK_EVERY).await;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use client::At;
 use tokio::time::Instant;
 use wire::stream::{Dialect, Response, Resume};
-use wire::{BlockInfo, Event, Refusal, Stamp, View, decode, encode};
+use wire::{BlockInfo, Event, Refusal, Stamp, View};
 
 use crate::limits::{SNAPSHOT_KEPT, UPDATE_BYTES_KEPT, UPDATES_KEPT};
 
@@ -22,29 +22,29 @@ pub struct Step {
     arrived: Instant,
     encoded: Box<[u8]>,
     /// Its other forms, which are made when a reader first needs them.
-    version_1: OnceLock<Box<[u8]>>,
+    version_2: OnceLock<Box<[u8]>>,
     text: OnceLock<Box<str>>,
 }
 
 impl Step {
-    fn new(at: BlockInfo, response: &Response) -> Arc<Self> {
+    fn new(at: BlockInfo, response: Response) -> Arc<Self> {
         Arc::new(Self {
             block: at.number,
             stamp: at.stamp,
             is_snapshot: matches!(response, Response::Snapshot { .. }),
             arrived: Instant::now(),
-            encoded: encode(response).into(),
-            version_1: OnceLock::new(),
+            encoded: Dialect::Current.encode(response).into(),
+            version_2: OnceLock::new(),
             text: OnceLock::new(),
         })
     }
 
     pub(super) fn update(at: BlockInfo, events: Vec<Event>) -> Arc<Self> {
-        Self::new(at, &Response::Update { sequence: 0, at, events })
+        Self::new(at, Response::Update { sequence: 0, at, events })
     }
 
     pub(super) fn snapshot(At { at, value }: At<View>) -> Arc<Self> {
-        Self::new(at, &Response::Snapshot { sequence: 0, at, view: value })
+        Self::new(at, Response::Snapshot { sequence: 0, at, view: value })
     }
 
     /// Where a reader is after this step, which it numbered `sequence`.
@@ -73,18 +73,18 @@ impl Step {
     pub(crate) fn write(&self, sequence: u64, dialect: Dialect, out: &mut Vec<u8>) {
         let encoded = match dialect {
             Dialect::Current => &self.encoded,
-            Dialect::V1 => self.version_1.get_or_init(|| dialect.encode(self.response()).into()),
+            Dialect::V2 => self.version_2.get_or_init(|| dialect.encode(self.response()).into()),
         };
         let start = out.len();
         out.extend_from_slice(encoded);
-        // What version 1 cannot express becomes a refusal, which has another tag and no number.
+        // What version 2 cannot express becomes a refusal, which has another tag and no number.
         if encoded[0] == self.encoded[0] {
             out[start..][SEQUENCE].copy_from_slice(&sequence.to_le_bytes());
         }
     }
 
     fn response(&self) -> Response {
-        decode(&self.encoded).expect("it was encoded here")
+        Response::read(&self.encoded).expect("it was encoded here")
     }
 }
 
@@ -100,6 +100,8 @@ pub(super) struct Log {
     ended: Option<Box<Refusal>>,
     /// What a reader is told in place of waiting, while the ledger cannot be heard.
     silence: Option<Box<Refusal>>,
+    /// Whether it is told so in place of updates too, because they come late.
+    is_late: bool,
 }
 
 /// What a reader should do.
@@ -133,7 +135,9 @@ impl Log {
     /// Its snapshot may be of a restored ledger that this log has yet to hear from. Updates that are
     /// older than the stamp that it has `seen` were then undone.
     pub fn next(&self, after: Option<Resume>, seen: Stamp) -> Result<Next, Refusal> {
-        if let Some(refusal) = &self.ended {
+        if let Some(refusal) =
+            self.ended.as_ref().or(self.silence.as_ref().filter(|_| self.is_late))
+        {
             return Err(Refusal::clone(refusal));
         }
         let next = match after.filter(|after| self.covers(*after)) {
@@ -165,8 +169,19 @@ impl Log {
     /// Notes how far the feed has come, and whether it is silent. Returns whether readers must hear.
     pub fn mark(&mut self, through: Option<Resume>, silence: Option<Refusal>) -> bool {
         let is_news = silence.is_some() != self.silence.is_some();
+        self.is_late &= silence.is_some();
         (self.through, self.silence) = (through, silence.map(Box::new));
         is_news
+    }
+
+    /// Adds a snapshot or an update. One that does not end a `silence` has come late.
+    pub fn add(&mut self, step: Arc<Step>, silence: Option<Refusal>) {
+        if step.is_snapshot {
+            self.restart(step)
+        } else {
+            self.push(step)
+        }
+        (self.is_late, self.silence) = (silence.is_some(), silence.map(Box::new));
     }
 
     /// Puts in the updates `replayed` from the place `from`, if they have `reached` what it holds.
@@ -196,7 +211,6 @@ impl Log {
         self.bytes += update.encoded.len();
         self.trim(now);
         self.updates.push_back(update);
-        self.silence = None;
     }
 
     pub fn end(&mut self, refusal: Refusal) {
@@ -236,7 +250,7 @@ mod tests {
     fn log_of(blocks: &[u64], events: usize) -> Log {
         let mut log = Log::default();
         log.restart(Step::snapshot(At { at: at(10), value: View::Margin(Margin::default()) }));
-        blocks.iter().for_each(|block| log.push(Step::new(at(*block), &update(0, *block, events))));
+        blocks.iter().for_each(|block| log.push(Step::new(at(*block), update(0, *block, events))));
         log
     }
 
@@ -299,7 +313,7 @@ mod tests {
     #[tokio::test]
     async fn a_replay_is_put_in_once_it_has_reached_the_log() {
         let (mut log, place) = (log_of(&[12], 1), |block| Resume::after(0, at(block)));
-        let replayed = [7, 10, 12].map(|block| Step::new(at(block), &update(0, block, 1)));
+        let replayed = [7, 10, 12].map(|block| Step::new(at(block), update(0, block, 1)));
         assert!(!log.extend_back(place(5), &replayed[..1], place(7)));
         assert!(log.extend_back(place(5), &replayed, place(12)));
         let expected = ["snapshot 10", "update 7", "update 10", "update 12", "wait"];
@@ -310,12 +324,10 @@ mod tests {
     async fn a_step_is_written_in_its_readers_dialect_and_with_its_number() {
         let snapshot = |sequence, view| Response::Snapshot { sequence, at: at(3), view };
         let responses = |sequence| {
-            let not_in_version_1 = View::Totals(vec![]);
-            let [margin, totals] = [View::Margin(Margin::default()), not_in_version_1];
-            [update(sequence, 3, 2), snapshot(sequence, margin), snapshot(sequence, totals)]
+            [update(sequence, 3, 2), snapshot(sequence, View::Margin(Margin::default()))]
         };
-        let steps = responses(0).map(|response| Step::new(at(3), &response));
-        for (sequence, dialect) in [(41, Dialect::V1), (42, Dialect::Current), (43, Dialect::V1)] {
+        let steps = responses(0).map(|response| Step::new(at(3), response));
+        for (sequence, dialect) in [(41, Dialect::V2), (42, Dialect::Current), (43, Dialect::V2)] {
             for (step, response) in steps.iter().zip(responses(sequence)) {
                 let mut out = vec![7];
                 step.write(sequence, dialect, &mut out);

@@ -3,7 +3,8 @@
 //! A topic's recent updates are kept once, in a [`Log`], and a [`Subscriber`] is only a place in
 //! it. So a slow reader holds no memory and delays nobody: when its place has been dropped, it gets
 //! a new snapshot. Each subscriber numbers what it is given, so its numbers never have a gap. While
-//! the ledger cannot be heard, readers are refused, so that none takes that silence for no news.
+//! the ledger cannot be heard, or is heard only late, readers are refused, so that none takes what it
+//! has for the present.
 
 mod catch_up;
 mod log;
@@ -32,6 +33,8 @@ use crate::sharing::{Held, Live, Recent};
 
 /// How often a quiet topic looks at its follower's latest mark.
 const PROGRESS_GAP: Duration = Duration::from_secs(1);
+/// What a topic gets later than this does not count as heard. A mark may be two gaps old when it is read.
+const LATENESS_MAX: Duration = Duration::from_secs(3);
 
 /// How long a topic may go unheard. However long `stale_after` is, its readers must reach another
 /// gateway within the 10 s, or 20 paces, that replicas replay.
@@ -177,32 +180,43 @@ impl Upstream {
         let (mut newest, mut heard_at) = (None, Instant::now());
         loop {
             let wait = log.borrow().trim_after().min(PROGRESS_GAP);
-            match timeout(wait, feed.next()).await {
-                Ok(Ok(item)) => {
-                    heard_at = Instant::now();
-                    log.send_modify(|log| match item {
-                        FeedItem::Snapshot { at, view, .. } => {
-                            log.restart(Step::snapshot(At { at, value: view }))
-                        }
-                        FeedItem::Update { at, events, .. } => log.push(Step::update(at, events)),
-                    });
+            let (step, stamp) = match timeout(wait, feed.next()).await {
+                Ok(Ok(FeedItem::Snapshot { at, view, .. })) => {
+                    (Some(Step::snapshot(At { at, value: view })), Some(at.stamp))
+                }
+                Ok(Ok(FeedItem::Update { at, events, .. })) => {
+                    (Some(Step::update(at, events)), Some(at.stamp))
                 }
                 Ok(Err(error)) => return log.send_modify(|log| log.end(error.into_refusal())),
                 Err(_) => {
                     let marked = feed.check_progress();
-                    if newest.is_some() && marked > newest {
-                        heard_at = Instant::now();
-                    }
+                    let is_news = newest.is_some() && marked > newest;
                     newest = newest.max(marked);
-                    let silence =
-                        (heard_at.elapsed() >= self.feed_silence_max).then(|| self.silent());
-                    log.send_if_modified(|log| {
-                        log.trim(Instant::now());
-                        log.mark(feed.position(), silence)
-                    });
+                    (None, marked.filter(|_| is_news))
                 }
+            };
+            let now = Instant::now();
+            if stamp.is_some_and(|stamp| !self.is_late(stamp)) {
+                heard_at = now;
             }
+            let silence = (now - heard_at >= self.feed_silence_max).then(|| self.silent());
+            log.send_if_modified(|log| match step {
+                Some(step) => {
+                    log.add(step, silence);
+                    true
+                }
+                None => {
+                    log.trim(now);
+                    log.mark(feed.position(), silence)
+                }
+            });
         }
+    }
+
+    /// Whether the ledger is known to be well past `stamp`. Its status comes on another connection,
+    /// so it waits behind no feed.
+    fn is_late(&self, stamp: Stamp) -> bool {
+        self.newest().is_some_and(|it| Duration::from(it.stamp.since(stamp)) > LATENESS_MAX)
     }
 
     /// Whether the ledger has got as far as `block`. It may have been there before a restore.

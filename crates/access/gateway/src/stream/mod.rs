@@ -1,6 +1,5 @@
 //! Serves the binary stream. One port serves every ledger: a connection's `Hello` names its own.
 
-mod backlog;
 mod relay_calls;
 mod session;
 mod streams;
@@ -16,7 +15,7 @@ use wire::stream::{Answer, CALL_BYTES_MAX, Call, Dialect, Response};
 use wire::{Refusal, decode, encode};
 
 use crate::limits::GREETING_TIME_MAX;
-use crate::{Gateway, Permit, Upstream};
+use crate::{Gateway, Permit, Submissions, Upstream};
 use session::Session;
 
 /// Serves `listener` for ever, over TLS if there is an `identity` to prove.
@@ -36,7 +35,8 @@ async fn converse(
 ) -> io::Result<()> {
     let greeting = Box::pin(timeout(GREETING_TIME_MAX, greet(&gateway, stream, identity, &permit)));
     let (upstream, dialect, reader, writer) = greeting.await??;
-    Session::new(gateway.0.host.clone(), upstream, dialect, reader, writer, permit).run().await
+    let submissions = Submissions::new(gateway.0.host.clone(), upstream.clone());
+    Session::new(upstream, submissions, dialect, reader, writer, permit).run().await
 }
 
 async fn greet(

@@ -2,43 +2,32 @@
 //!
 //! The limits here work by not reading: a client that asks for too much, reads too slowly or sends
 //! junk is made to wait, and what it has already been promised is still answered. Only a lasting
-//! [`Backlog`] of commands is shed.
+//! backlog of commands is shed.
 
+use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use client::At;
 use futures::future::BoxFuture;
-use futures::stream::{FuturesOrdered, FuturesUnordered};
+use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use host::Host;
 use host::frame::{FrameReader, FrameWriter};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until};
 use wire::stream::{Call, Dialect, Request, Response, Resume};
-use wire::{Receipt, Refusal, Signed, SignedOutcome, Topic, Verified, View, decode};
+use wire::{Refusal, SignedOutcome, Topic, View, decode};
 
-use super::backlog::Backlog;
 use super::relay_calls::{RelayCall, RelayCalls};
 use super::streams::{Item, Streams};
 use crate::limits::*;
 use crate::proofs::Courier;
-use crate::quota::Quota;
 use crate::unsent::Room;
-use crate::{Permit, Upstream};
-
-/// The most signatures that are checked together, and the most such batches at once.
-const BATCH_MAX: usize = 128;
-const BATCHES_MAX: usize = 4;
-
-/// A command's call id and size.
-type Ticket = (u64, usize);
-type Checked = Vec<(Ticket, Result<Verified, Refusal>)>;
+use crate::{Permit, Submissions, Upstream};
 
 /// What has come back for a call.
 enum Answered {
-    Command(Ticket, Result<Receipt, Refusal>),
     /// The view is copied only to be written, so that callers who wait together hold it once.
     Query(u64, Result<Arc<At<View>>, Refusal>),
     Outcome(u64, Result<Box<SignedOutcome>, Refusal>),
@@ -46,7 +35,6 @@ enum Answered {
 }
 
 pub(super) struct Session {
-    host: Host,
     upstream: Arc<Upstream>,
     dialect: Dialect,
     reader: FrameReader,
@@ -54,12 +42,9 @@ pub(super) struct Session {
     permit: Permit,
     /// Held for the large answers in `writer`.
     rooms: Vec<Room>,
-    backlog: Backlog,
+    submissions: Submissions,
     queries: usize,
     relay_calls: RelayCalls,
-    quota: Arc<Quota>,
-    /// A connection's signatures are checked apart from all others', so its bad ones cost only it.
-    checking: FuturesOrdered<BoxFuture<'static, Checked>>,
     calls: FuturesUnordered<BoxFuture<'static, Answered>>,
     streams: Streams,
     stream_permits: Arc<Semaphore>,
@@ -68,28 +53,25 @@ pub(super) struct Session {
 
 impl Session {
     pub fn new(
-        host: Host,
         upstream: Arc<Upstream>,
+        submissions: Submissions,
         dialect: Dialect,
         reader: FrameReader,
         writer: FrameWriter,
         permit: Permit,
     ) -> Self {
-        let (backlog, relay_calls, checking, calls, streams, courier) = Default::default();
+        let (relay_calls, calls, streams, courier) = Default::default();
         let stream_permits = Arc::new(Semaphore::new(CONNECTION_STREAMS_MAX));
         Self {
-            host,
-            quota: Arc::new(upstream.quota()),
+            submissions,
             upstream,
             dialect,
             reader,
             writer,
             permit,
             rooms: vec![],
-            backlog,
             queries: 0,
             relay_calls,
-            checking,
             calls,
             streams,
             stream_permits,
@@ -103,14 +85,18 @@ impl Session {
         let mut arriving = None;
         loop {
             unflushed |= self.writer.queued_bytes() > 0;
-            let waits_until = self.backlog.waits_until();
+            let waits_until = self.submissions.waits_until();
             let (may_read, may_write, unsent) =
                 (self.may_read(), self.may_write(), self.writer.queued_bytes());
             tokio::select! {
                 flushed = self.writer.flush(), if unflushed => {
                     flushed?;
                     self.rooms.clear();
-                    (active, unflushed) = (Instant::now(), false);
+                    unflushed = false;
+                    // The kernel takes writes for a client that has vanished, so pings are better proof.
+                    if !(may_read && self.dialect.has_pings()) {
+                        active = Instant::now();
+                    }
                 }
                 frame = async {
                     self.permit.throttle.restored().await;
@@ -120,7 +106,11 @@ impl Session {
                     active = Instant::now();
                     self.read_ready(frame)?;
                 }
-                Some(checked) = self.checking.next() => self.submit(checked),
+                answers = poll_fn(|context| self.submissions.poll_progress(context)) => {
+                    for (id, receipt) in answers {
+                        self.answer_or_refuse(id, receipt.map(Response::Receipt));
+                    }
+                }
                 Some(answer) = self.calls.next() => self.answer_ready(answer),
                 Some(item) = self.streams.next(), if may_write => self.publish_ready(item),
                 () = async { sleep_until(waits_until.unwrap_or(active)).await }, if waits_until.is_some() => {}
@@ -142,53 +132,37 @@ impl Session {
 
     fn may_read(&self) -> bool {
         self.may_write()
-            && self.checking.len() < BATCHES_MAX
-            && self.backlog.waits_until().is_none()
+            && self.submissions.has_room()
             && self.queries < CONNECTION_QUERIES_MAX
             && self.relay_calls.has_room()
     }
 
     /// Starts every call that has arrived, as far as the limits allow.
     fn read_ready(&mut self, first: Bytes) -> io::Result<()> {
-        let (mut commands, mut next) = (vec![], Some(first));
+        let mut next = Some(first);
         while let Some(frame) = next {
             match decode(&frame) {
-                Ok(Call {
-                    id,
-                    request: request @ (Request::Submit(_) | Request::SubmitAuthenticated(..)),
-                }) => {
-                    let signed = request.into_command().expect("it is a command");
-                    match self.backlog.admit(frame.len(), signed.command.action.reduces_risk()) {
-                        Ok(()) => commands.push(((id, frame.len()), signed)),
-                        Err(refusal) => self.refuse(id, refusal),
-                    }
+                Ok(Call { id, request: Request::Submit(signed) }) => {
+                    let added = self.submissions.add(id, frame.len(), signed);
+                    added.unwrap_or_else(|refusal| self.refuse(id, refusal))
                 }
                 Ok(Call { id, request }) => {
-                    let started = self
-                        .dialect
-                        .check(&request)
-                        .and_then(|()| self.start(id, frame.len(), request));
+                    let started = self.start(id, frame.len(), request);
                     started.unwrap_or_else(|refusal| self.refuse(id, refusal))
                 }
                 Err(refusal) => self.refuse(Call::id_in(&frame), refusal),
             }
-            let more =
-                commands.len() < BATCH_MAX && self.may_read() && !self.permit.throttle.is_spent();
+            let more = self.may_read() && !self.permit.throttle.is_spent();
             next = if more { self.reader.buffered()? } else { None };
         }
         self.send_relay_call();
-        if !commands.is_empty() {
-            let (tickets, commands): (Vec<Ticket>, Vec<Signed>) = commands.into_iter().unzip();
-            let check = move || tickets.into_iter().zip(Verified::check_all(commands)).collect();
-            self.checking.push_back(self.host.compute(check).boxed());
-        }
         Ok(())
     }
 
     fn start(&mut self, id: u64, bytes: usize, request: Request) -> Result<(), Refusal> {
         let upstream = self.upstream.clone();
         match request {
-            Request::Hello { .. } | Request::Submit(_) | Request::SubmitAuthenticated(..) => {
+            Request::Hello { .. } | Request::Submit(_) => {
                 return Err(Refusal::invalid("Hello comes once, and first"));
             }
             Request::Status => self.answer(id, Response::Status(upstream.recent_status()?)),
@@ -199,7 +173,7 @@ impl Session {
             }
             Request::Outcome { command, replicas } => {
                 self.queries += 1;
-                let answer = upstream.signed_outcome(command, replicas);
+                let answer = upstream.signed_outcome(command, replicas, self.dialect);
                 self.calls
                     .push(answer.map(move |it| Answered::Outcome(id, it.map(Box::new))).boxed());
             }
@@ -236,6 +210,8 @@ impl Session {
             Request::Announce(_)
             | Request::Notices { .. }
             | Request::Export { .. }
+            | Request::OutcomeForV2 { .. }
+            | Request::Forward { .. }
             | Request::State
             | Request::Summaries { .. } => {
                 return Err(Refusal::invalid("only a replica answers that"));
@@ -248,14 +224,6 @@ impl Session {
         self.permit.throttle.charge(SUBSCRIPTION_COST);
         let subscriber = self.upstream.subscribe(topic, resume)?;
         self.streams.add_feed(id, subscriber, |(sequence, step)| Item::Step(sequence, step))
-    }
-
-    fn submit(&mut self, checked: Checked) {
-        for ((id, bytes), verified) in checked {
-            let (upstream, quota) = (self.upstream.clone(), self.quota.clone());
-            let receipt = async move { upstream.submit(verified?, bytes, &quota).await };
-            self.calls.push(receipt.map(move |it| Answered::Command((id, bytes), it)).boxed());
-        }
     }
 
     fn stream_permit(&self) -> Result<OwnedSemaphorePermit, Refusal> {
@@ -288,10 +256,6 @@ impl Session {
         let mut next = Some(first);
         while let Some(answered) = next {
             match answered {
-                Answered::Command((id, bytes), receipt) => {
-                    self.backlog.answered(bytes);
-                    self.answer_or_refuse(id, receipt.map(Response::Receipt));
-                }
                 Answered::Query(id, answer) => {
                     self.queries -= 1;
                     match answer.map(Arc::unwrap_or_clone) {

@@ -241,3 +241,23 @@ fn a_last_seizure_is_not_said_to_have_paid_a_debt() {
     assert!(told.summary[0].ends_with("and added $390 to the account's cash."), "{told:?}");
     assert!(told.steps.iter().any(|it| it.what == "Cash raised" && it.result == "390"));
 }
+
+#[test]
+fn a_held_seizure_is_explained_with_what_became_of_its_units() {
+    let (_folder, mut writer) = open();
+    let ([amount, kept, returned], id) = ([76, 16, 60].map(Amount::whole), SeizureId(2));
+    let (value, reason) = (Usd::ZERO, SeizureReason::Held);
+    let seizure = Seizure { id, lien: LIEN, asset: FERRO, amount, value, reason };
+    let mut told_after = |number, event| {
+        writer.store(&[block(number, vec![event])]).unwrap();
+        writer.history().explain(ADA, Incident::Latest).unwrap().unwrap().summary
+    };
+    let told = told_after(1, Event::Seizure { account: ADA, seizure, figures: None });
+    assert_eq!(told[0], "Seizure 2 took 76 FERRO of lien 1-7, to hold for the account.");
+    assert_eq!(told.len(), 2);
+    let told = told_after(
+        2,
+        Event::HeldSettled { account: ADA, seizure: id, asset: FERRO, kept, returned },
+    );
+    assert_eq!(told[2..], ["In block 2, the venue kept 16 FERRO and sent 60 back."]);
+}

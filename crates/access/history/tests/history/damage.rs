@@ -64,13 +64,16 @@ fn a_history_does_not_open_with_a_file_that_lacks_one_of_its_ledgers() {
 
 /// Every row of these tables is looked up by a key that may well be absent.
 #[test]
-fn no_flipped_bit_and_no_lost_row_hides_a_receipt_an_order_a_candle_or_a_fee() {
+fn no_flipped_bit_and_no_lost_row_hides_a_receipt_an_order_a_candle_a_mark_or_a_fee() {
     let (folder, mut writer) = open();
     let [maker, taker, waiting] = [1, 2, 3].map(|id| TestOrder::new(ADA, id, 1));
     let made = maker.rests().and(maker.fills(1)).and(maker.left(0, OrderChange::Filled));
     writer.store(&[made.and(taker.takes(1)).in_block(1), drops(1, &[7, 8])]).unwrap();
     writer.save().unwrap();
-    writer.store(&[waiting.rests().in_block(2), block(3, vec![]), drops(2, &[8])]).unwrap();
+    let markets = vec![MarketPrice { market: MarketId(0), price: Price::whole(101) }];
+    let marked =
+        block(3, vec![Event::Prices { markets, assets: vec![] }, fill(BOB, "0", "0", "0")]);
+    writer.store(&[waiting.rests().in_block(2), marked, block(4, vec![]), drops(2, &[8])]).unwrap();
     let read = |writer: Writer| -> Result<String, Error> {
         let (history, all, page) = (writer.history(), Period::default(), Paging::default());
         let liens = [7, 8].map(|serial| LienId { serial, ..LIEN });
@@ -82,10 +85,11 @@ fn no_flipped_bit_and_no_lost_row_hides_a_receipt_an_order_a_candle_or_a_fee() {
             history.candles(MarketId(0), interval, all, page)
         });
         Ok(format!(
-            "{receipts:?} {:?} {:?} {:?} {}",
+            "{receipts:?} {:?} {:?} {:?} {} {}",
             proofs.collect::<Result<Vec<_>, _>>()?,
             orders.into_iter().collect::<Result<Vec<_>, _>>()?,
             candles.into_iter().collect::<Result<Vec<_>, _>>()?,
+            text(history.statement(BOB, seconds(1, 4), None))?,
             text(history.statement(Key::FUND, seconds(1, 2), None))?
         ))
     };
@@ -103,8 +107,13 @@ fn no_flipped_bit_and_no_lost_row_hides_a_receipt_an_order_a_candle_or_a_fee() {
         let read = Writer::open(copy.path(), &deployment(1)).and_then(read);
         read.inspect(|text| assert_eq!(*text, right, "{change}")).is_err()
     };
-    let keyed =
-        [("heads", "subject"), ("order_names", "bucket"), ("candles", "place"), ("fees", "block")];
+    let keyed = [
+        ("heads", "subject"),
+        ("order_names", "bucket"),
+        ("candles", "place"),
+        ("fees", "block"),
+        ("marks", "block"),
+    ];
     let numbered = ["entries", "order_log", "proofs", "ledgers"].map(|table| (table, "rowid"));
     for (table, key) in keyed.into_iter().chain(numbered) {
         let rows = database.query_row(&format!("SELECT count(*) FROM {table}"), [], |it| it.get(0));

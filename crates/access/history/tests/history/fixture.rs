@@ -175,12 +175,7 @@ impl Activity {
                 action: Action::Trade { account: None, instructions },
             };
             let (signature, cosignatures) = (Signature([0; 64]), vec![]);
-            record.block.commands.push(Signed {
-                command,
-                signature,
-                cosignatures,
-                authenticator: None,
-            });
+            record.block.commands.push(Signed { command, signature, cosignatures });
             let (order, open) = (OrderId(order.id), Size::whole(open));
             let results = vec![InstructionResult::Placed {
                 order,

@@ -11,6 +11,7 @@ mod restores;
 mod statements;
 mod traced;
 mod upgrade;
+mod valuations;
 
 use tempfile::TempDir;
 use tidewater_history::Writer;

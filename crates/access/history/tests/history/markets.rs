@@ -46,6 +46,32 @@ fn candles_join_the_trades_of_any_batches_and_leave_out_quiet_intervals() {
     }
 }
 
+fn mark_of(market: u16, price: u64) -> Event {
+    let markets = vec![MarketPrice { market: MarketId(market), price: Price::whole(price) }];
+    Event::Prices { markets, assets: vec![] }
+}
+
+#[test]
+fn mark_candles_need_no_trade_and_carry_a_mark_that_stands_still() {
+    let (_folder, mut writer) = open();
+    let moves = [(60, 0, 100), (70, 0, 104), (80, 0, 98), (119, 0, 99), (120, 1, 7), (190, 0, 101)];
+    for (number, (second, market, price)) in (1..).zip(moves) {
+        let (ledger, mut record) = block(number, vec![mark_of(market, price)]);
+        record.block.stamp = Stamp(second * 1_000_000);
+        writer.store(&[(ledger, record)]).unwrap();
+    }
+    let read = |interval: &str| {
+        let interval = Interval::new(interval.parse().unwrap()).unwrap();
+        let page = |it| writer.history().mark_candles(MarketId(0), interval, Period::default(), it);
+        let text = |Candle { start, open, high, low, close, volume, .. }| {
+            format!("{}: {open} {high} {low} {close} {volume}", start.0 / 1_000_000)
+        };
+        Vec::from_iter(pages_of(2, page).into_iter().flatten().map(text))
+    };
+    assert_eq!(read("1m"), ["180: 101 101 101 101 0", "120: 99 99 99 99 0", "60: 100 104 98 99 0"]);
+    assert_eq!(read("1d"), ["0: 100 104 98 101 0"]);
+}
+
 #[test]
 fn after_each_restore_candles_are_those_of_the_blocks_that_stand() {
     // A block with one trade in each market, at a price that shows in any candle that counts it.
@@ -55,6 +81,7 @@ fn after_each_restore_candles_are_those_of_the_blocks_that_stand() {
         let (ledger, mut record) =
             maker.takes(1).and(maker.fills(1)).and(elsewhere.fills(2)).in_block(number);
         record.block.stamp = Stamp(second * 1_000_000);
+        record.effects.events.push(mark_of((number % 2) as u16, maker.price));
         (ledger, record)
     };
     let candles = |writer: &Writer| {
@@ -62,7 +89,10 @@ fn after_each_restore_candles_are_those_of_the_blocks_that_stand() {
             let interval = Interval::new(interval.parse().unwrap()).unwrap();
             let page =
                 |it| writer.history().candles(MarketId(market), interval, Period::default(), it);
-            pages_of(1_000, page).concat()
+            let marks = |it| {
+                writer.history().mark_candles(MarketId(market), interval, Period::default(), it)
+            };
+            [pages_of(1_000, page).concat(), pages_of(1_000, marks).concat()].concat()
         };
         [(0, "1m"), (0, "1h"), (1, "1m"), (1, "1h")].map(read)
     };

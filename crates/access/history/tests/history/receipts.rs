@@ -26,7 +26,8 @@ fn receipts(source: u16, destination: u16, message: &Message) -> [ProofFile; 3] 
     source.say(destination.id(), vec![message.clone(); 3]);
     let proof = source.proofs_for(&destination, message.lane()).remove(0);
     [0, 1, 2].map(|position| {
-        let excerpt = Excerpt::cut(&proof, &Frontier::default(), position).unwrap();
+        let excerpt =
+            Excerpt::cut(&proof, &Frontier::default(), proof.run.end() - 3 + position).unwrap();
         ProofFile::new(excerpt, vec![]).unwrap()
     })
 }
@@ -77,7 +78,7 @@ fn the_receipts_of_several_liens_are_one_list() {
 fn equal_locks_have_receipts_with_different_positions() {
     let files = receipts(1, 0, &lock(1, 0));
     assert!(files.iter().all(|file| file.verify(&deployment(2), None).is_ok()));
-    assert_eq!(files.map(|file| file.position()), [0, 1, 2]);
+    assert_eq!(files.each_ref().map(|it| it.position() - files[0].position()), [0, 1, 2]);
 }
 
 #[test]
@@ -92,8 +93,8 @@ fn a_lock_of_an_asset_that_was_listed_later_must_be_of_that_assets_ledger() {
     assert_eq!([1, 2].map(counts), [false, true]);
 }
 
-/// Whether a lock's receipt verifies with what its ledger has kept of a repair under `version`.
-fn verifies_after_a_repair_under(version: Version) -> bool {
+/// A lock's receipt, with what its ledger has kept of a repair under `version`, and that repair's keys.
+fn receipt_after_a_repair_under(version: Version) -> (ProofFile, KeySet) {
     let [mut home, mut venue] = [FERROW, LedgerId::VENUE].map(|id| {
         let mut solo = Solo::<Puppet>::found(&deployment(1), id);
         solo.version = version;
@@ -109,17 +110,25 @@ fn verifies_after_a_repair_under(version: Version) -> bool {
     let excerpt = Excerpt::cut(&proof, &Frontier::default(), last).unwrap();
     let Ok(View::Mandates(operated)) = home.ledger.query(&Query::Mandates) else { panic!() };
     let file = ProofFile::new(excerpt, vec![]).unwrap().with_repair(operated);
-    file.verify(&deployment(1), None).is_ok()
+    let Ok(View::Ledger(view)) = home.ledger.query(&Query::Ledger) else { panic!() };
+    (file, view.links[0].own_keys)
 }
 
 #[test]
 fn a_receipt_verifies_with_the_repair_that_its_ledger_has_kept() {
-    assert!(verifies_after_a_repair_under(Version::CURRENT));
+    let (file, _) = receipt_after_a_repair_under(Version::CURRENT);
+    assert_eq!(file.verify(&deployment(1), None), Ok(()));
 }
 
-/// A known issue: version 2 kept a repair's signatures only in its records.
+/// Version 2 kept a repair's signatures only in its records.
 #[test]
-#[should_panic(expected = "it needs the operators' published keys")]
-fn a_receipt_verifies_although_nothing_has_kept_its_repair() {
-    assert!(verifies_after_a_repair_under(Version::V2), "it needs the operators' published keys");
+fn a_receipt_whose_repair_nothing_has_kept_verifies_only_with_the_published_keys() {
+    let ((file, published), deployment) =
+        (receipt_after_a_repair_under(Version::V2), deployment(1));
+    let founding = deployment.first_keys(FERROW, LedgerId::VENUE).unwrap();
+    let verifies = |keys| file.verify(&deployment, keys).is_ok();
+    assert_eq!(
+        [None, Some((1, founding)), Some((1, published))].map(verifies),
+        [false, false, true]
+    );
 }

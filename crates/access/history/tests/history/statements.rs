@@ -14,6 +14,14 @@ pub fn text(statement: Result<Statement, Error>) -> Result<String, Error> {
     Ok(lines.map(|line| format!("{}\n", line.trim_end_matches(','))).collect())
 }
 
+/// The same without the lines that value positions.
+fn cash_lines(statement: Result<Statement, Error>) -> Result<String, Error> {
+    let is_valuation = |line: &&str| {
+        [",opening_", ",unrealised", ",unpaid_", ",balance"].iter().any(|it| line.contains(it))
+    };
+    Ok(text(statement)?.split_inclusive('\n').filter(|line| !is_valuation(line)).collect())
+}
+
 pub fn statement(writer: &Writer, number: u64, account: Account) -> Result<String, Error> {
     statement_of(ADA, writer, number, account)
 }
@@ -201,7 +209,7 @@ fn a_range_has_the_same_lines_as_that_part_of_the_whole() {
         };
         writer.store(&[block(number, events)]).unwrap();
     }
-    let stated = |period| text(writer.history().statement(ADA, period, None)).unwrap();
+    let stated = |period| cash_lines(writer.history().statement(ADA, period, None)).unwrap();
     let (from, to) = (Some(Stamp(600_000_000)), Some(Stamp(900_000_000)));
     let lines = Vec::from_iter(stated(Period::default()).lines().map(|line| format!("{line}\n")));
     let opening = "1970-01-01T00:10:00.000000Z,599,opening,,,,,,,599,599\n";
@@ -219,7 +227,8 @@ fn outline(writer: &Writer, key: Key, period: Period, cash: Option<&str>) -> Res
         Closing { at, margin, positions, names: history.names().unwrap() }
     });
     let cells = |line: &str| [1, 2, 9, 10].map(|at| line.split(',').nth(at).unwrap()).join(",");
-    Ok(Vec::from_iter(text(history.statement(key, period, closing))?.lines().map(cells)).join(" "))
+    Ok(Vec::from_iter(cash_lines(history.statement(key, period, closing))?.lines().map(cells))
+        .join(" "))
 }
 
 #[test]

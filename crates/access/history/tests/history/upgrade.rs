@@ -142,20 +142,15 @@ fn a_converted_history_lists_the_deleveraged_fills_that_its_release_left_out() {
     }
 }
 
-/// A known issue: earlier formats did not store when a gap began.
+/// Earlier formats did not store when a gap began.
 #[test]
-#[should_panic(expected = "a range before the gap was refused")]
-fn a_converted_history_states_a_range_that_ended_before_its_gap() {
-    let is_stated =
-        |writer: &Writer| match text(writer.history().statement(ADA, seconds(1, 2), None)) {
-            Err(Error::NotRecorded { .. }) => false,
-            other => other.unwrap().contains(",fill,"),
-        };
+fn a_converted_history_counts_a_gap_from_the_last_entry_before_it() {
+    let stated = |writer: &Writer, to| text(writer.history().statement(ADA, seconds(0, to), None));
     // Both histories lack only block 4, and have no entry in blocks 2 and 3.
     let (_folder, mut fresh) = crate::open();
     let [first, last] = ["-1", "-9"].map(|cash| vec![fill(ADA, "0", "1", cash)]);
     fresh.store(&[block(1, first), block(2, vec![]), block(3, vec![]), block(5, last)]).unwrap();
-    assert!(is_stated(&fresh));
+    assert!(stated(&fresh, 2).unwrap().contains(",fill,"));
 
     let folder = empty_of_format_1();
     let old = Connection::open(folder.path().join("history.sqlite")).unwrap();
@@ -163,15 +158,21 @@ fn a_converted_history_states_a_range_that_ended_before_its_gap() {
     add_fills_around_the_gap(&old);
     drop(old);
     let converted = Writer::open(folder.path(), &deployment(1)).unwrap();
-    assert!(is_stated(&converted), "a range before the gap was refused");
+    assert_eq!(stated(&converted, 1).unwrap(), stated(&fresh, 1).unwrap());
+    let Err(Error::NotRecorded { start, end }) = stated(&converted, 2) else { panic!("a guess") };
+    assert_eq!([start, end], [Stamp(1_000_000), Stamp(5_000_000)]);
 }
 
-/// A released history, its deployment, and the trader in it.
 fn of_format_2() -> (tempfile::TempDir, Deployment, Key) {
+    released("708256d")
+}
+
+/// A history that `commit` made, its deployment, and the trader in it.
+pub fn released(commit: &str) -> (tempfile::TempDir, Deployment, Key) {
     let folder = tempfile::tempdir().unwrap();
-    let packed = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/708256d.tar.xz");
+    let packed = format!("{}/tests/fixtures/{commit}.tar.xz", env!("CARGO_MANIFEST_DIR"));
     assert!(
-        Command::new("tar").args(["-xf", packed]).current_dir(&folder).status().unwrap().success()
+        Command::new("tar").args(["-xf", &packed]).current_dir(&folder).status().unwrap().success()
     );
     let trader = std::fs::read_to_string(folder.path().join("account")).unwrap();
     let old = Connection::open(folder.path().join("history.sqlite")).unwrap();
@@ -197,20 +198,19 @@ fn a_client_id_that_was_reused_under_format_2_does_not_go_back() {
     assert_eq!(status(&writer), None);
 }
 
-/// A known issue: format 2 kept no trace of an unfilled order that it had forgotten.
+/// Format 2 kept no trace of an unfilled order that it had forgotten.
 #[test]
-#[should_panic(expected = "the client id names the older order")]
-fn a_client_id_whose_newer_order_format_2_had_forgotten_does_not_go_back() {
+fn a_client_id_whose_newer_order_format_2_had_forgotten_names_the_older_as_partial() {
     let (folder, deployment, trader) = of_format_2();
     // The newer order was cancelled unfilled, so only this log has it.
     let old = Connection::open(folder.path().join("history.sqlite")).unwrap();
     old.execute_batch("DELETE FROM order_log").unwrap();
     drop(old);
     let history = Writer::open(folder.path(), &deployment).unwrap().history();
-    let named = history.order(trader, client_id(3)).unwrap();
-    assert!(named.is_none_or(|it| it.partial), "it does not say that it may be the older");
-    let status = named.map(|it| it.status);
-    assert_ne!(status, Some(OrderStatus::Filled), "the client id names the older order");
+    let named = history.order(trader, client_id(3)).unwrap().unwrap();
+    assert_eq!((named.status, named.partial), (OrderStatus::Filled, true));
+    let by_id = history.order(trader, OrderRef::Id(named.id)).unwrap();
+    assert_eq!(by_id.map(|it| (it.status, it.partial)), Some((OrderStatus::Filled, false)));
 }
 
 #[test]

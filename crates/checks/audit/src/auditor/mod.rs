@@ -18,6 +18,7 @@ use crate::bounds::Knowledge;
 use crate::chain::{Chain, Known};
 use crate::commands::Commands;
 use crate::money::Money;
+use crate::outages::Outages;
 use crate::report::{Findings, require};
 use crate::signatures::Signers;
 use crate::*;
@@ -31,6 +32,7 @@ pub struct Auditor {
     only: Option<LedgerId>,
     /// Absent if some ledger's first records are missing.
     money: Option<Money>,
+    outages: Outages,
     findings: Findings,
     causes: Vec<SeizureCause>,
     is_finishing: bool,
@@ -89,6 +91,7 @@ impl Auditor {
             ledgers: deployment.ledger_ids().map(|id| Followed::new(deployment, id)).collect(),
             only: None,
             money: Some(Money::new(deployment)),
+            outages: Outages::default(),
             findings: Findings::new(deployment.ledgers.iter().map(|it| it.name.clone()).collect()),
             causes: vec![],
             is_finishing: false,
@@ -113,6 +116,11 @@ impl Auditor {
     /// Checks all that this observation makes checkable, and returns the causes of the seizures
     /// that were issued in the blocks that it executed.
     pub fn observe(&mut self, observation: Observation) -> &[SeizureCause] {
+        self.observe_decoded(Decoded(observation, None))
+    }
+
+    /// The same, with less left to do.
+    pub fn observe_decoded(&mut self, Decoded(observation, record): Decoded) -> &[SeizureCause] {
         self.causes.clear();
         let (id, block) = observation.place();
         let is_left_out = self.leaves_out(id);
@@ -128,7 +136,8 @@ impl Auditor {
                 self.findings.count().unchecked += 1
             }
             (Some(ledger), Observation::Record { at, encoded, .. }) => {
-                if let Some(record) = ledger.chain.receive(block, &encoded, at, &mut self.findings)
+                if let Some(record) =
+                    ledger.chain.receive(block, &encoded, record, at, &mut self.findings)
                 {
                     self.enqueue(id, record, at);
                     self.advance();
@@ -261,7 +270,7 @@ impl Auditor {
         }
         let (ledger, out) = (&mut self.ledgers[id.index()], &mut self.findings);
         let accepted = ledger.commands.execute(record, seen, out);
-        ledger.signers.check_commands(&accepted, record.block.stamp, out);
+        ledger.signers.check_commands(&accepted, &record.block, out);
         let mut arrived = vec![];
         if let Some(money) = &mut self.money {
             ledger.signers.check_operations(&accepted, out);
@@ -275,7 +284,10 @@ impl Auditor {
         }
         if id == LedgerId::VENUE {
             self.take_membership(record);
-            self.take_bounds(record)
+            let reporters =
+                self.money.as_ref().map_or(&self.deployment.venue.reporters[..], Money::reporters);
+            let missed = self.outages.follow(record, &accepted, reporters, &mut self.findings);
+            self.take_bounds(record, missed)
         } else {
             self.take_echo(id, record)
         }
@@ -308,7 +320,7 @@ impl Auditor {
         ledger.chain.set_echo(record.number, ledger.echo);
     }
 
-    fn take_bounds(&mut self, record: &Record) {
+    fn take_bounds(&mut self, record: &Record, missed: Option<Span>) {
         let (offered, now) = (self.applied_in_full(record), record.block.stamp);
         for event in &record.effects.events {
             if let Event::Bound { ledger, bound } = event
@@ -330,9 +342,15 @@ impl Auditor {
                 }
             }
             if self.money.is_some() {
-                knowledge.check(chain.ledger(), now, &self.protocol, &mut self.findings);
+                knowledge.check(
+                    chain.ledger(),
+                    now,
+                    missed.unwrap_or_default(),
+                    &self.protocol,
+                    &mut self.findings,
+                );
             }
-            knowledge.leave(record.number);
+            knowledge.leave(record.number, missed.is_none());
         }
     }
 

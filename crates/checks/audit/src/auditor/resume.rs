@@ -13,10 +13,18 @@ use crate::money::Money;
 use crate::{Check, Moment};
 
 /// What [`Auditor::model`] encodes.
-#[derive(BorshDeserialize)]
 pub(crate) struct Model(Vec<Followed>, Money);
 
 impl Model {
+    /// A model that release 0.2.0 saved ends before the held seizures.
+    pub(crate) fn read(bytes: &mut &[u8]) -> io::Result<Self> {
+        let (ledgers, mut money): (_, Money) = BorshDeserialize::deserialize(bytes)?;
+        if !bytes.is_empty() {
+            Vec::deserialize(bytes)?.into_iter().for_each(|it| money.hold(it));
+        }
+        Ok(Self(ledgers, money))
+    }
+
     /// Reads the model that version 1 saved.
     pub(crate) fn read_v1(deployment: &Deployment, bytes: &mut &[u8]) -> io::Result<Self> {
         let mut ledgers = vec![];
@@ -49,7 +57,7 @@ impl Auditor {
             && self.report().partial.is_empty()
             && self.ledgers.iter().all(|ledger| ledger.importing.is_none());
         let money = self.money.as_ref().filter(|_| is_sound)?;
-        Some((&self.ledgers, money))
+        Some((&self.ledgers, money, money.held_seizures()))
     }
 
     /// `deployment` may list ledgers that were added since the model was saved.

@@ -4,6 +4,7 @@
 mod compare;
 mod keepers;
 mod repair;
+mod top_ups;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -36,7 +37,7 @@ pub struct Collateral {
     /// A ledger that was upgraded counts payouts only from the venue's marker on.
     counts_payouts: bool,
     #[borsh(skip)]
-    top_ups: repair::TopUps,
+    top_ups: top_ups::TopUps,
     #[borsh(skip)]
     changed: Changed,
 }
@@ -82,7 +83,7 @@ impl Collateral {
             last_return: Height(0),
             totals: Tally::default(),
             counts_payouts: true,
-            top_ups: repair::TopUps::NotRestored,
+            top_ups: top_ups::TopUps::founded(),
             changed: Changed::default(),
         }
     }
@@ -141,7 +142,7 @@ impl Collateral {
         if is_repaired == Some(true) {
             self.check_statement(repair::statement_in(&block.record.effects.sent), out);
         }
-        self.top_ups.follow(block.record, is_repaired == Some(true));
+        self.top_ups.follow(block.record);
         for (_, message) in &block.arrived {
             self.apply_message(message, out);
         }

@@ -5,52 +5,16 @@ use std::collections::BTreeSet;
 
 use wire::*;
 
+use super::top_ups::TopUps;
 use super::{Collateral, Stock};
+use crate::Check;
 use crate::report::Findings;
-use crate::wide::{Wide, wide};
-use crate::{Check, Map};
+use crate::wide::wide;
 
 /// A statement is the first thing on a repaired lane, and runs to its `StatementEnd`.
 pub fn statement_in(sent: &[Sent]) -> &[Sent] {
     let end = sent.iter().position(|it| matches!(it.message, Message::StatementEnd { .. }));
     &sent[..end.map_or(0, |end| end + 1)]
-}
-
-/// What a statement may say that liens have added since a restore. It is not saved or exported.
-#[derive(Default)]
-pub enum TopUps {
-    #[default]
-    Unknown,
-    NotRestored,
-    SinceRestore(Map<LienId, Wide>),
-}
-
-impl TopUps {
-    pub fn follow(&mut self, record: &Record, has_statement: bool) {
-        for event in &record.effects.events {
-            match (event, &mut *self) {
-                (Event::Restored { .. }, _) => *self = Self::SinceRestore(Map::default()),
-                (
-                    Event::Lien { lien, change: LienChange::ToppedUp, amount },
-                    Self::SinceRestore(sums),
-                ) if record.block.version >= Version::V3 => {
-                    *sums.entry(lien.id).or_default() += wide(*amount);
-                }
-                _ => {}
-            }
-        }
-        if has_statement {
-            *self = Self::NotRestored;
-        }
-    }
-
-    fn allows(&self, lien: LienId, added: Amount) -> bool {
-        match self {
-            Self::Unknown => true,
-            Self::NotRestored => false,
-            Self::SinceRestore(sums) => sums.get(&lien).is_some_and(|sum| wide(added) <= *sum),
-        }
-    }
 }
 
 impl Collateral {
@@ -72,13 +36,19 @@ impl Collateral {
                 message,
                 Message::StatedPool { amount: Amount::ZERO, .. }
                     | Message::SeizureResult { .. }
+                    | Message::SeizuresExecuted { .. }
                     | Message::CountSeizures
+                    | Message::Runs { .. }
             )
         };
         let due = liens.chain(totals).chain(pools).chain([end]).filter(counts);
         let due: BTreeSet<_> = due.map(|message| encode(&message)).collect();
         // It also tells what each lien has added since a restore.
         let is_top_up = |message: &Message| {
+            if let Message::StatedTopUps { lien, added, epoch } = *message {
+                return self.liens.contains_key(&lien)
+                    && self.top_ups.allows_again(lien, added, epoch);
+            }
             let Message::Locked { lien, owner, asset, added, expiry } = *message else {
                 return false;
             };
@@ -103,7 +73,7 @@ impl Collateral {
     /// Takes one answer of the state that was exported after block `at`.
     pub fn import(&mut self, at: BlockInfo, query: Query, view: View) {
         (self.block, self.height, self.last_return) = (at.number, at.height, at.height);
-        self.top_ups = TopUps::Unknown;
+        self.top_ups = TopUps::default();
         match (query, view) {
             (_, View::Supply(supplies)) => {
                 for Supply { asset, minted, free, pool, .. } in supplies {

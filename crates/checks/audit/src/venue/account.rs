@@ -3,6 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
+use super::claim_set::ClaimSet;
+use super::sums::KeptSums;
 use crate::wide::{Wide, ZERO, wide};
 
 /// An exported state does not give the expiry of a lien that has a seizure and no claim.
@@ -11,7 +13,8 @@ pub const UNKNOWN_EXPIRY: Height = Height(u64::MAX);
 pub static EMPTY: Book = Book {
     cash: ZERO,
     holdings: vec![],
-    claims: vec![],
+    sums: None,
+    claims: ClaimSet::EMPTY,
     seizures: vec![],
     changed_in: 0,
     locked_at: Stamp(0),
@@ -20,10 +23,11 @@ pub static EMPTY: Book = Book {
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Book {
     pub cash: Wide,
-    /// By market.
+    /// By market. Only [`Book::change_holding`] may change them.
     pub holdings: Vec<Holding>,
-    /// By lien.
-    pub claims: Vec<Held>,
+    #[borsh(skip)]
+    pub sums: KeptSums,
+    pub claims: ClaimSet,
     /// Unconfirmed seizures, each with its lien's proven expiry.
     pub seizures: Vec<(Seizure, Height)>,
     /// The last block that changed its money.
@@ -61,7 +65,7 @@ impl Holding {
         (size + wide(self.bids)).abs().max((size - wide(self.asks)).abs())
     }
 
-    fn is_empty(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
         self.exposure() == ZERO && self.cost == ZERO && self.funding_basis == ZERO
     }
 }
@@ -106,37 +110,8 @@ impl Book {
         self.positions().next().is_some()
     }
 
-    /// Changes the holding in `market`, which need not exist before or after.
-    pub fn change_holding<T>(
-        &mut self,
-        market: MarketId,
-        change: impl FnOnce(&mut Holding) -> T,
-    ) -> T {
-        let place =
-            self.holdings.binary_search_by_key(&market, |it| it.market).unwrap_or_else(|place| {
-                self.holdings.reserve_exact(1);
-                self.holdings.insert(place, Holding { market, ..Holding::default() });
-                place
-            });
-        let result = change(&mut self.holdings[place]);
-        if self.holdings[place].is_empty() {
-            self.holdings.remove(place);
-        }
-        result
-    }
-
     pub fn claim(&self, lien: LienId) -> Option<Held> {
-        Some(self.claims[self.claims.binary_search_by_key(&lien, |it| it.lien).ok()?])
-    }
-
-    /// Sets a claim, and forgets one of zero.
-    pub fn set_claim(&mut self, claim: Held) {
-        match (self.claims.binary_search_by_key(&claim.lien, |it| it.lien), claim.amount) {
-            (Ok(place), Amount::ZERO) => _ = self.claims.remove(place),
-            (Ok(place), _) => self.claims[place] = claim,
-            (Err(_), Amount::ZERO) => {}
-            (Err(place), _) => self.claims.insert(place, claim),
-        }
+        self.claims.get(lien)
     }
 
     /// How many micro-dollars the venue's rounding, term by term, may differ from the model's.

@@ -94,8 +94,8 @@ impl Venue {
 
     fn settle_funding(&mut self, account: Key, market: MarketId, paid: Wide, out: &mut Findings) {
         self.funding_dust += self.funding_rounding();
-        let world = &self.world;
-        let accrued = self.accounts.entry(account).or_default().change_holding(market, |holding| {
+        let (world, book) = (&self.world, self.accounts.entry(account).or_default());
+        let accrued = book.change_holding(world, market, |holding| {
             let accrued = world.accrued_funding(holding);
             holding.funding_basis -= accrued;
             accrued
@@ -135,7 +135,10 @@ impl Venue {
         let Payout { id, to, asset, amount, .. } = *payout;
         let (value, cut) = (wide(payout.value), wide(payout.cut));
         out.count().payouts += 1;
-        self.patrol.note_payout(asset, self.stocks.of(asset).held());
+        if self.return_held(account, payout) {
+            return;
+        }
+        self.patrol.note_payout(asset, self.own_units(asset));
         let asked = take_first(&mut self.block.payouts, |it| {
             (it.account, it.to, it.asset) == (account, to, asset) && value + cut <= wide(it.value)
         });

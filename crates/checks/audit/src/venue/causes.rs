@@ -17,6 +17,8 @@ const SCENES_MAX: usize = 4_096;
 pub struct SeizureCause {
     pub seizure: SeizureId,
     pub block: u64,
+    /// Which of the account's prices moved the most in that block, if any did.
+    pub price: Option<Priced>,
 }
 
 /// Recent prices and bounds, each with the block that brought them.
@@ -25,8 +27,8 @@ pub struct Past {
     scenes: VecDeque<(u64, Scene)>,
     /// Accounts cannot be valued as they were before this block.
     since: u64,
-    /// The last cause found: its account, the block that found it, and the block that it names.
-    found: Option<(Key, u64, u64)>,
+    /// The last cause found: its account, the block that found it, and the cause itself.
+    found: Option<(Key, u64, SeizureCause)>,
 }
 
 impl Past {
@@ -35,6 +37,12 @@ impl Past {
             self.scenes.pop_front();
         }
         self.scenes.push_back((block, scene.clone()));
+    }
+
+    /// The scene with which `block` began.
+    fn before(&self, block: u64) -> Option<&Scene> {
+        let earlier = self.scenes.partition_point(|(since, _)| *since < block);
+        Some(&self.scenes[earlier.checked_sub(1)?].1)
     }
 
     pub fn start_afresh(&mut self, block: u64) {
@@ -49,12 +57,34 @@ impl Venue {
             return;
         }
         let now = self.now.number;
-        let block = match self.past.found {
-            Some((last, found_in, block)) if (last, found_in) == (account, now) => block,
-            _ => self.first_due(account),
+        let cause = match self.past.found {
+            Some((last, found_in, cause)) if (last, found_in) == (account, now) => {
+                SeizureCause { seizure: seizure.id, ..cause }
+            }
+            _ => {
+                let block = self.first_due(account);
+                SeizureCause {
+                    seizure: seizure.id,
+                    block,
+                    price: self.largest_move(account, block),
+                }
+            }
         };
-        self.past.found = Some((account, now, block));
-        self.block.causes.push(SeizureCause { seizure: seizure.id, block });
+        self.past.found = Some((account, now, cause));
+        self.block.causes.push(cause);
+    }
+
+    fn largest_move(&self, account: Key, block: u64) -> Option<Priced> {
+        let (before, after) =
+            (self.past.before(block)?, self.past.before(block.saturating_add(1))?);
+        let change = |priced| {
+            let [old, new] = [before, after].map(|scene| match priced {
+                Priced::Market { market } => scene.mark(market).wide(),
+                Priced::Asset { asset } => scene.price(asset).wide(),
+            });
+            (old != new).then(|| ((new - old).abs() * Rate::ONE.wide() / old.max(new), priced))
+        };
+        self.book(account).prices().filter_map(change).max().map(|(_, priced)| priced)
     }
 
     /// The start of the unbroken run of blocks in which the account, as it is now, both owed and

@@ -57,7 +57,7 @@ impl Venue {
             self.note_lock_in_doubt(account, claim.asset);
         }
         let book = self.accounts.entry(account).or_default();
-        book.set_claim(claim.into());
+        book.claims.set(claim.into());
         self.stocks.of_mut(claim.asset).claimed +=
             wide(claim.amount) - before.map_or(Wide(0), |it| wide(it.amount));
         if change != ClaimChange::Stage {

@@ -10,7 +10,7 @@ use super::Venue;
 use super::account::Book;
 use super::links::Lean;
 use super::margin::Scene;
-use super::prices::{Named, priced};
+use super::prices::Named;
 use crate::report::{Findings, require};
 
 /// A price this many times above or below a recent one is suspect.
@@ -83,8 +83,8 @@ impl Doubts {
         self.declared.extend(doubt.map(|doubt| (of, (doubt, since))));
     }
 
-    pub fn note_reports(&mut self, markets: &[MarketPrice], assets: &[AssetPrice]) {
-        for (of, price) in priced(markets, assets) {
+    pub fn note_reports(&mut self, prices: &[(Priced, Price)]) {
+        for &(of, price) in prices {
             self.reported.entry(of).and_modify(|it| *it = (it.0.min(price), it.1.max(price)));
         }
     }
@@ -123,6 +123,11 @@ impl Doubts {
 
 impl Venue {
     pub(super) fn declare_doubt(&mut self, of: Priced, doubt: Option<Doubt>) {
+        if matches!(doubt, None | Some(Doubt::Suspect { .. }))
+            && self.doubts.final_price(of).is_none()
+        {
+            self.note_a_price();
+        }
         if self.doubts.of(of).is_none() {
             self.doubts.began.insert(of, self.now.stamp);
         }

@@ -1,6 +1,9 @@
 //! What is locked while its price is in doubt counts once, at the reported price if that is lower.
 //! It backs no new risk, pays only what no other claim could, and has the reported price in
-//! solvency too. An exported state does not say which units those are, so any of the owner's may be.
+//! solvency too. From version 4 it gives no solvency while that price is old. An exported state does
+//! not say which units those are, so any of the owner's may be.
+
+use std::collections::BTreeMap;
 
 use wire::*;
 
@@ -12,7 +15,75 @@ use crate::Map;
 use crate::report::{Findings, require};
 use crate::wide::{Wide, ZERO, wide};
 
+#[derive(Default)]
+pub struct Falls {
+    /// The stamp of the first block that this audit followed. It knows of no lock before that.
+    followed_from: Option<Stamp>,
+    /// Each price that the last block left out of doubt has been agreed on since this stamp.
+    oldest_price: Stamp,
+    /// The assets whose prices an outage has made old, and until when each is surely awaited.
+    awaited_until: BTreeMap<AssetId, Stamp>,
+}
+
 impl Venue {
+    /// Ends a block.
+    pub(super) fn note_oldest_price(&mut self) {
+        let now = self.now.stamp;
+        self.falls.followed_from.get_or_insert(now);
+        self.falls.oldest_price = Stamp(now.0.saturating_sub(self.world.terms.price_age_max.0));
+    }
+
+    /// Must be called before the model takes a doubt. From version 4, what was locked since the last
+    /// report may count as added once a doubt begins.
+    pub(super) fn note_doubt_for_falls(&mut self, of: Priced, doubt: Option<Doubt>) {
+        let Priced::Asset { asset } = of else { return };
+        self.falls.awaited_until.remove(&asset);
+        if !self.is_v4() || doubt.is_none() || self.doubts.of(of).is_some() {
+            return;
+        }
+        let Falls { followed_from, oldest_price, .. } = self.falls;
+        let saw_all = followed_from.is_some_and(|first| first <= oldest_price);
+        for (account, book) in &mut self.accounts {
+            if (book.locked_at >= oldest_price || !saw_all)
+                && book.claims.iter().any(|it| it.asset == asset)
+            {
+                book.locked_at = self.now.stamp;
+                self.doubts.held_before.insert((asset, *account), None);
+            }
+        }
+        if self.block.follows_outage && doubt == Some(Doubt::Old) {
+            let wait = self.world.terms.price_age_max.min(self.outage_wait());
+            self.falls.awaited_until.insert(asset, self.now.stamp.after(wait));
+        }
+    }
+
+    /// Whether an account has a position in an open market, and is surely bankrupt without the value
+    /// that its added units have lost.
+    pub(super) fn rests_on_added_units(&self, account: Key) -> bool {
+        let book = self.book(account);
+        let is_open = |market| !self.is_in_doubt(Priced::Market { market }, Lean::Maybe);
+        self.is_v4()
+            && self.has_price_in_doubt(book)
+            && book.positions().any(|it| is_open(it.market))
+            && self.solvency(account).1 < -book.rounding() * Wide(2)
+    }
+
+    /// A sweep waits for the price of an account's added units, while an outage has left that awaited.
+    pub(super) fn require_no_awaited_units(&self, account: Key, out: &mut Findings) {
+        let added = self.added_units(account, Lean::Surely, |it| self.world.now().is_live(it));
+        for (asset, units) in added {
+            let is_awaited =
+                self.falls.awaited_until.get(&asset).is_some_and(|until| self.now.stamp < *until)
+                    && !self.reports.is_fresh(Priced::Asset { asset }, &self.world.terms);
+            require!(
+                out,
+                units == Amount::ZERO || !is_awaited,
+                FalseBreach,
+                "{account} was closed as bankrupt while the price of asset {asset} was awaited"
+            );
+        }
+    }
+
     /// Must be called before a lock adds to an account's claims.
     pub(super) fn note_lock_in_doubt(&mut self, account: Key, asset: AssetId) {
         if self.is_v3() && self.doubts.was_seen_to_begin(Priced::Asset { asset }) {
@@ -56,6 +127,12 @@ impl Venue {
         })
     }
 
+    /// Whether an account surely has units that it added during a doubt, and that would fetch something.
+    pub(super) fn has_added_units(&self, account: Key) -> bool {
+        let mut added = self.added_units(account, Lean::Surely, |it| self.world.now().is_live(it));
+        added.any(|(asset, units)| self.world.fetches(asset, units) > self.book(account).rounding())
+    }
+
     /// The least solvency that an account may have without the units that it added during a doubt.
     fn solvency_before_adding(&self, account: Key) -> Wide {
         let now = self.world.now();
@@ -67,13 +144,21 @@ impl Venue {
     /// The least and the most solvency that an account may have.
     pub(super) fn solvency(&self, account: Key) -> (Wide, Wide) {
         let (now, book) = (self.world.now(), self.book(account));
-        let reported_fetch =
-            |(asset, units)| self.after_fall(book, asset, self.world.fetches(asset, units));
+        let is_unpriced =
+            |asset| self.is_v4() && self.doubts.of(Priced::Asset { asset }) == Some(Doubt::Old);
+        let reported_fetch = |(asset, units)| match is_unpriced(asset) {
+            true => ZERO,
+            false => self.after_fall(book, asset, self.world.fetches(asset, units)),
+        };
         let least_fallen = |(asset, units)| match self.doubts.of(Priced::Asset { asset }) {
             Some(Doubt::Suspect { reported }) if reported < self.world.scene.price(asset) => {
                 let (fetches, price) =
                     (self.world.fetches(asset, units), self.world.scene.price(asset));
                 fetches - fetches.share(wide(reported), wide(price))
+            }
+            // A pause can keep a price old although it is being reported.
+            _ if is_unpriced(asset) && self.sweep.pause.is_none() => {
+                self.world.fetches(asset, units)
             }
             _ => ZERO,
         };

@@ -52,6 +52,11 @@ impl Fees {
         periods.for_each(|traded| traded.least = ZERO);
     }
 
+    /// Brings an account's volume into the cache.
+    pub fn fetch(&self, account: &Key) {
+        std::hint::black_box(self.traded[0].get(account).map(|it| it.most));
+    }
+
     fn count(&mut self, account: Key, notional: Wide) {
         let traded = self.traded[0].entry(account).or_default();
         traded.least += notional;

@@ -6,7 +6,6 @@ use wire::*;
 use super::Venue;
 use super::account::{Book, EMPTY, Held};
 use super::cash::Asked;
-use super::limits::Stock;
 use super::margin::Scene;
 use crate::report::{Findings, require};
 use crate::wide::{ONE, Wide, ZERO, wide};
@@ -15,7 +14,7 @@ use crate::wide::{ONE, Wide, ZERO, wide};
 const MICROS_PER_ACCOUNT: u64 = 50;
 
 pub struct Valuation {
-    /// The pool and the seizures in flight.
+    /// The pool and the seizures in flight, without what is held for owners.
     pub held: Wide,
     /// The sum of the traders' positive balances.
     pub gains: Wide,
@@ -40,7 +39,7 @@ impl Valuation {
 impl Venue {
     /// The fund's value if every debt could be paid, which needs no look at the accounts.
     pub(super) fn fund_ceiling(&self) -> Wide {
-        let worth = |(asset, stock): (_, &Stock)| stock.held().times(self.world.scene.price(asset));
+        let worth = |(asset, _)| self.own_units(asset).times(self.world.scene.price(asset));
         let (held, fund): (Wide, _) = (self.stocks.iter().map(worth).sum(), self.book(Key::FUND));
         let balance = self.world.now().standing(fund).balance() + self.most_beyond_marks(fund);
         balance + held - self.booked + self.funding_dust
@@ -61,6 +60,9 @@ impl Venue {
         };
         let pools = self.stocks.iter().map(|(asset, it)| worth(asset, Amount(it.pool.0 as u64)));
         let (mut held, mut owed, mut gains): (Wide, _, _) = (pools.sum(), ZERO, ZERO);
+        for (asset, _) in self.stocks.iter() {
+            held -= worth(asset, Amount(self.held.total(asset).0 as u64));
+        }
         for (account, book) in &self.accounts {
             held += book.seizures.iter().map(|(it, _)| worth(it.asset, it.amount)).sum();
             if *account != Key::FUND {

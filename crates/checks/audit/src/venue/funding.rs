@@ -143,13 +143,14 @@ impl Venue {
         let before = if self.block.settles { interval } else { self.longest_interval };
         self.longest_interval = interval.max(before);
         let longest = self.longest_interval.0 * 2 + self.world.protocol.stale_after.0;
-        // A settlement waits for an asset that it could seize.
+        // A settlement waits for the last grace to end, and for an asset that it could seize.
         let is_priced = |of| {
             matches!(of, Priced::Asset { asset } if self.world.scene.price(asset) > Price::ZERO)
                 && self.doubts.of(of).is_none()
         };
-        let waits =
-            self.sweep.pause.is_some() || self.is_v3() && !self.world.priced().any(is_priced);
+        let waits = self.sweep.pause.is_some()
+            || self.is_in_any_grace()
+            || self.is_v3() && !self.world.priced().any(is_priced);
         for market in self.world.markets() {
             let priced = Priced::Market { market };
             let is_open = self.world.scene.mark(market) > Price::ZERO

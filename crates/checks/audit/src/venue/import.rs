@@ -53,6 +53,7 @@ impl Venue {
             }
             (_, View::Listings(listings)) => self.import_listings(listings),
             (_, View::Risk(risk)) => self.import_risk(&risk),
+            (_, View::HeldSeizures(page)) => page.into_iter().for_each(|it| self.hold(it)),
             (_, View::Totals(page)) => page.into_iter().for_each(|it| self.repairs.totals.set(it)),
             (Query::Statement { ledger, .. }, View::Statement(page)) => {
                 let booked = page
@@ -72,7 +73,7 @@ impl Venue {
         self.add_up();
         self.orders.forget_turns();
         self.lapses.graces_unknown = true;
-        (self.interruptions, self.requests) = Default::default();
+        (self.interruptions, self.requests, self.breaches) = Default::default();
         self.premiums = Premiums::default();
         self.past.start_afresh(self.now.number);
         self.doubts.reports_unknown_until = self.now.stamp.after(self.world.terms.price_age_max);
@@ -130,16 +131,15 @@ impl Venue {
     }
 
     fn import_account(&mut self, account: Key, said: Account) {
-        let book = self.book_mut(account);
-        book.cash = wide(said.margin.cash);
+        let book = self.accounts.entry(account).or_default();
+        (book.cash, book.changed_in) = (wide(said.margin.cash), self.now.number);
         for Position { market, size, cost, funding, .. } in said.positions {
-            book.change_holding(market, |it| {
+            book.change_holding(&self.world, market, |it| {
                 (it.size, it.cost, it.funding_basis) = (size, wide(cost), wide(funding))
             });
         }
         book.claims =
             said.claims.iter().filter(|it| it.amount > Amount::ZERO).map(Held::from).collect();
-        book.claims.sort_by_key(|claim| claim.lien);
         for seizure in said.seizures {
             let claim = said.claims.iter().find(|claim| claim.lien == seizure.lien);
             self.book_mut(account)

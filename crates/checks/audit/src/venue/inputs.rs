@@ -4,6 +4,7 @@
 use wire::*;
 
 use super::cash::Asked;
+use super::prices::priced;
 use super::requests::Request;
 use super::{Premiums, Venue, Verdict};
 use crate::Check;
@@ -19,6 +20,10 @@ impl Venue {
     pub(super) fn open(&mut self, block: &Executed, out: &mut Findings) -> Span {
         let Record { number, term, block: Block { stamp, height, .. }, .. } = *block.record;
         let passed = if self.now.number == 0 { Span(0) } else { stamp.since(self.now.stamp) };
+        if self.now.number == 0 {
+            let ledgers = (1..block.bounds.len() as u16).map(LedgerId);
+            self.repairs.applied_epochs = ledgers.map(|ledger| (ledger, 0)).collect();
+        }
         self.follow_interruptions(block.record, passed);
         self.now = BlockInfo { number, term, stamp, height };
         self.unused.follow(&self.world.scene.bounds);
@@ -29,6 +34,7 @@ impl Venue {
         }
         self.take_version(&block.record.block);
         self.pass_time(passed, out);
+        self.follow_top_ups();
         self.block.unaccrued = Some(passed);
         let paying = block.record.effects.events.iter().filter_map(|event| match event {
             Event::Funding { market, .. } => Some(*market),
@@ -46,14 +52,41 @@ impl Venue {
                 None => self.expect_message(*source, message, out),
             }
         }
+        self.discard_frozen_statements(block.record, out);
         for (signed, done) in &block.accepted {
             self.expect_command(&signed.command, done, out);
         }
         passed
     }
 
+    /// A statement gets no verdict if a proof freezes its link in the same block. The claims are then
+    /// not the ledger's liens, so from version 4 no height may count as proven.
+    fn discard_frozen_statements(&mut self, record: &Record, out: &mut Findings) {
+        if self.block.after_statement.is_empty() {
+            return;
+        }
+        for event in &record.effects.events {
+            if let Event::Frozen { peer, cause: FreezeCause::Peer | FreezeCause::Contradiction } =
+                *event
+                && self.block.after_statement.remove(&peer).is_some()
+            {
+                let proven = self.world.scene.bound(peer).proven;
+                require!(
+                    out,
+                    proven == Height(0) || self.version < Version::V4,
+                    BoundUnproven,
+                    "{}'s statement was not applied, and its height {proven} counts as proven",
+                    out.name(peer)
+                );
+            }
+        }
+    }
+
     fn take_version(&mut self, block: &Block) {
         let was_v1 = self.is_v1();
+        if self.version < Version::V4 && block.version >= Version::V4 {
+            self.orders.forget_resting_stops();
+        }
         self.version = block.version;
         self.block.has_room = self.is_v1() || block.allowance >= ALLOWANCE_MIN;
         if was_v1 != self.is_v1() {
@@ -129,9 +162,12 @@ impl Venue {
                 value,
                 cut_max,
             }),
-            Action::Report { markets, assets } => {
-                self.reports.take(signer, markets, assets);
-                self.doubts.note_reports(markets, assets);
+            Action::Report { markets, assets } if self.version < Version::V4 => {
+                self.take_report(signer, priced(markets, assets).collect(), self.now.stamp)
+            }
+            Action::TimedReport { markets, assets, echo, .. } if self.version >= Version::V4 => {
+                let taken = self.check_report(signer, priced(markets, assets), *echo, done, out);
+                self.take_report(signer, taken, echo.stamp)
             }
             Action::Operate { operation } | Action::Propose { operation, .. } => {
                 if let Operation::DrawFund { asset, value, to } = **operation {
@@ -165,6 +201,9 @@ impl Venue {
         self.doubts.operate(operation);
         self.stocks.operate(operation);
         self.fees.operate(operation);
+        if *operation == Operation::EndGrace {
+            self.stop_awaiting_top_ups();
+        }
         if let Operation::SetMarketStatus { market, status } = *operation {
             match status {
                 MarketStatus::ReduceOnly => self.reduce_only.insert(market),

@@ -239,10 +239,7 @@ impl Venue {
     /// The credit of an account's lapsed claims that a grace excuses.
     fn excused_credit(&self, book: &Book, lean: Lean) -> Wide {
         let now = self.world.now();
-        let lapsed = book.claims.iter().filter(|it| {
-            now.stage(it.lien, it.expiry) == Stage::Lapsed
-                && self.is_excused(it.lien, it.expiry, lean)
-        });
+        let lapsed = now.lapsed_claims(book).filter(|it| self.is_excused(it.lien, it.expiry, lean));
         lapsed.map(|claim| now.after_haircut(claim.asset, claim.amount)).sum()
     }
 
@@ -259,8 +256,12 @@ impl Venue {
             return true;
         }
         if self.is_v3() {
-            let waits = self.is_in_any_grace() && self.follows_outage(Lean::Surely);
-            let depth = || self.outlook_with(book, Lean::Surely, |_, _| true).sure_depth();
+            let waits = self.awaits_top_ups(Lean::Surely);
+            // From version 4, every lapsed claim counts only in a grace just after an outage.
+            let counts_all =
+                !self.is_v4() || self.follows_outage(Lean::Surely) && self.is_in_any_grace();
+            let counted = |lien, expiry| counts_all || self.is_excused(lien, expiry, Lean::Surely);
+            let depth = || self.outlook_with(book, Lean::Surely, counted).sure_depth();
             return self.outlook(book, Lean::Surely).sure_lack() > -book.rounding()
                 && (!waits || depth() > -book.rounding());
         }
@@ -309,10 +310,9 @@ impl Venue {
     /// A lapse that a dark link may have caused pays no fee.
     fn check_lapse_fee(&self, account: Key, fill: &Fill, out: &mut Findings) {
         let now = self.world.now();
-        let lapsed = self.book(account).claims.iter().filter(|it| {
-            now.stage(it.lien, it.expiry) == Stage::Lapsed
-                && now.after_haircut(it.asset, it.amount) > Wide(2)
-        });
+        let lapsed = now
+            .lapsed_claims(self.book(account))
+            .filter(|it| now.after_haircut(it.asset, it.amount) > Wide(2));
         let is_free = lapsed.map(|it| self.is_dark(it.lien.ledger, Lean::Surely)).min();
         require!(
             out,

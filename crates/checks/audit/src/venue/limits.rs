@@ -148,8 +148,8 @@ impl Venue {
             bucket.refill(now);
             bucket
         });
-        let most =
-            (stock.pool / POOL_PARTS + Wide(1)).max(least).max(old.map_or(ZERO, |it| it.size));
+        let own = stock.pool - self.held.pooled(asset);
+        let most = (own / POOL_PARTS + Wide(1)).max(least).max(old.map_or(ZERO, |it| it.size));
         require!(
             out,
             size <= most,
@@ -164,12 +164,12 @@ impl Venue {
         let (Payout { id, asset, amount, .. }, is_v1) = (*payout, self.is_v1());
         let least = self.is_v3().then(|| self.units_for(asset, BUCKET_VALUE_MIN));
         let (stock, units) = (self.stocks.of_mut(asset), wide(amount));
+        let own = stock.pool - self.held.pooled(asset);
         require!(
             out,
-            units <= stock.pool,
+            units <= own,
             UnbackedPayout,
-            "payout {id} takes {amount} of asset {asset}, and the proven pool is {}",
-            stock.pool
+            "payout {id} takes {amount} of asset {asset}, and the proven pool is {own}"
         );
         stock.add_to_pool(-units, -units, self.now.stamp);
         let left = stock.bucket.map_or(-units, |bucket| bucket.tokens);

@@ -28,10 +28,17 @@ pub struct Interruptions {
     /// For how long the audit has followed the venue.
     followed: Span,
     since_outage: Option<Span>,
+    /// The version of the first block after that outage.
+    outage_version: Option<Version>,
+    /// Whether no price has counted since the last outage, and for how long one has.
+    lacks_prices: bool,
+    priced_for: Span,
     /// For how much longer prices may be awaited, since the reporters were changed.
     prices_left: Span,
     /// What is surely left of the wait that follows an outage.
     wait_left: Span,
+    /// Whether every link has been back since the last outage, or the operators have ended its grace.
+    top_ups_arrived: bool,
     /// For how much longer each link is awaited whenever it is not fresh.
     awaited: BTreeMap<LedgerId, Span>,
     /// For how long each link that is stale has been dark. It may be more than this.
@@ -71,6 +78,11 @@ impl Venue {
             true => Some(Span(0)),
             false => it.since_outage.map(|since| Span(since.0 + passed.0)),
         };
+        if was_down {
+            (it.outage_version, it.top_ups_arrived) = (Some(record.block.version), false);
+            it.lacks_prices = true;
+        }
+        it.priced_for = Span(if it.lacks_prices { 0 } else { it.priced_for.0 + passed.0 });
         let used = if is_interrupted { passed.0.min(stale_after.0 / 4) } else { passed.0 };
         let was_awaited = Vec::from_iter(it.awaited.keys().copied());
         it.awaited.values_mut().for_each(|left| left.0 = left.0.saturating_sub(used));
@@ -125,6 +137,31 @@ impl Venue {
         match lean {
             Lean::Surely => wait_left > Span(0),
             Lean::Maybe => since_outage.unwrap_or(followed) < self.outage_wait(),
+        }
+    }
+
+    /// Must be called once the model has the block's bounds.
+    pub(super) fn follow_top_ups(&mut self) {
+        let mut bounds = self.world.scene.bounds.iter().skip(1);
+        if bounds.all(|it| it.fresh || it.is_retired()) {
+            self.stop_awaiting_top_ups();
+        }
+    }
+
+    pub(super) fn stop_awaiting_top_ups(&mut self) {
+        self.interruptions.top_ups_arrived = true;
+    }
+
+    /// Whether liquidations wait for top-ups that were made during an outage.
+    pub(super) fn awaits_top_ups(&self, lean: Lean) -> bool {
+        let it = &self.interruptions;
+        match (it.outage_version.unwrap_or(self.version) >= Version::V4, lean) {
+            (false, Lean::Surely) => self.follows_outage(lean) && self.is_in_any_grace(),
+            (false, Lean::Maybe) if self.version < Version::V4 => {
+                self.follows_outage(lean) && self.may_be_in_grace()
+            }
+            (true, Lean::Surely) if it.since_outage.is_none() => false,
+            _ => self.follows_outage(Lean::Maybe) && !it.top_ups_arrived,
         }
     }
 
@@ -190,11 +227,25 @@ impl Venue {
         !self.world.scene.bound(ledger).fresh && !self.is_awaited(ledger, lean.opposite())
     }
 
+    pub(super) fn note_a_price(&mut self) {
+        self.interruptions.lacks_prices = false;
+    }
+
+    /// Whether the reporters may have timed an outage only moments ago, and `ledger` has yet to answer.
+    fn may_await_other_clocks(&self, ledger: LedgerId) -> bool {
+        self.version >= Version::V4
+            && self.interruptions.priced_for < self.outage_wait()
+            && self.world.scene.bound(ledger).upper.is_some_and(Height::is_unmeasured)
+    }
+
     /// Whether a grace excuses a lapsed claim, or a seizure, on a lien with this expiry.
     pub(super) fn is_excused(&self, lien: LienId, expiry: Height, lean: Lean) -> bool {
         let may_have_expired = self.world.scene.may_have_expired(lien, expiry);
         (self.is_in_grace(lien.ledger) || lean == Lean::Maybe && self.lapses.graces_unknown)
-            && (!may_have_expired || !self.is_v3() || self.follows_outage(lean))
+            && (!may_have_expired
+                || !self.is_v3()
+                || self.follows_outage(lean)
+                || lean == Lean::Maybe && self.may_await_other_clocks(lien.ledger))
     }
 
     /// Whether a claim's lien may have only half a seizure window left.

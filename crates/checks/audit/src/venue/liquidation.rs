@@ -114,6 +114,7 @@ impl Venue {
             self.block.in_breach = self.check_cause(account, fill.kind, out);
             self.block.price_rounding = price_rounding(self.book(account));
             self.patrol.note_close(account);
+            self.check_deferred_debt(account, out);
             self.require_no_wait("a forced close", out);
         }
         if !self.is_v1() {

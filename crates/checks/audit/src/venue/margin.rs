@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
 use super::account::{Book, Held, Holding};
+use super::sums::Sums;
 use crate::Map;
 use crate::wide::{ONE, Wide, ZERO, wide};
 
@@ -30,9 +31,11 @@ struct Listed {
 /// Prices and bounds at one block. A price that is not known is zero.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Scene {
-    pub marks: Vec<Price>,
+    marks: Vec<Price>,
     pub prices: Vec<Price>,
     pub bounds: Vec<Bound>,
+    #[borsh(skip)]
+    revision: u64,
 }
 
 /// An account's cash and positions, valued.
@@ -109,7 +112,13 @@ impl World {
         }
     }
 
+    /// Rises whenever a holding's value may change: with a mark, a market's terms, or funding.
+    pub fn revision(&self) -> u64 {
+        self.scene.revision
+    }
+
     fn list(&mut self, market: &Market) {
+        self.scene.revision += 1;
         let listed = slot(&mut self.markets, market.id.index());
         let funding_index = listed.as_ref().map_or(ZERO, |listed| listed.funding_index);
         *listed = Some(Listed { terms: market.clone(), funding_index });
@@ -141,6 +150,7 @@ impl World {
     }
 
     pub fn add_funding(&mut self, market: MarketId, per_contract: Wide) {
+        self.scene.revision += 1;
         if let Some(Some(listed)) = self.markets.get_mut(market.index()) {
             listed.funding_index += per_contract;
         }
@@ -148,6 +158,7 @@ impl World {
 
     /// Converts the indexes of a state that version 1 saved, which were for each lot.
     pub fn refine_funding(&mut self) {
+        self.scene.revision += 1;
         for listed in self.markets.iter_mut().flatten() {
             listed.funding_index = for_each_contract(listed.funding_index, listed.terms.lot);
         }
@@ -218,6 +229,7 @@ impl Scene {
     }
 
     pub fn price_mut(&mut self, priced: Priced) -> &mut Price {
+        self.revision += 1;
         match priced {
             Priced::Market { market } => slot(&mut self.marks, market.index()),
             Priced::Asset { asset } => slot(&mut self.prices, asset.index()),
@@ -253,7 +265,11 @@ impl Valuer<'_> {
     }
 
     pub fn has_lapsed_claim(self, book: &Book) -> bool {
-        book.claims.iter().any(|claim| self.stage(claim.lien, claim.expiry) == Stage::Lapsed)
+        self.lapsed_claims(book).next().is_some()
+    }
+
+    pub fn lapsed_claims(self, book: &Book) -> impl Iterator<Item = &Held> {
+        book.claims.expiring(move |claim| self.stage(claim.lien, claim.expiry) == Stage::Lapsed)
     }
 
     pub fn counts(self, lien: LienId, expiry: Height, counting: Counting) -> bool {
@@ -274,22 +290,34 @@ impl Valuer<'_> {
         if counts { self.after_haircut(claim.asset, claim.amount) } else { ZERO }
     }
 
-    pub fn standing(self, book: &Book) -> Standing {
-        // The sums are kept unrounded, and scaled back once at the end.
-        let [mut value, mut notional, mut cost, mut funding] = [ZERO; 4];
-        let [mut maintenance, mut initial, mut with_orders] = [ZERO; 3];
-        for holding in &book.holdings {
-            let Some(Listed { terms, .. }) = self.world.listed(holding.market) else { continue };
-            let mark = wide(self.scene.mark(holding.market));
-            let worth = wide(holding.size) * mark;
-            value += worth;
-            notional += worth.abs();
-            cost += holding.cost;
-            funding += self.world.accrued_funding(holding);
-            maintenance += worth.abs() * wide(terms.maintenance_margin);
-            initial += worth.abs() * wide(terms.initial_margin);
-            with_orders += holding.exposure() * mark * wide(terms.initial_margin);
+    pub fn sums(self, book: &Book) -> Sums {
+        let is_present = std::ptr::eq(self.scene, &self.world.scene);
+        book.kept_sums(self.world).filter(|_| is_present).unwrap_or_else(|| {
+            let terms = book.holdings.iter().map(|holding| self.term(holding));
+            terms.fold(Sums::default(), |sums, term| sums.combine(term, std::ops::Add::add))
+        })
+    }
+
+    /// What one holding adds to its account's sums.
+    #[inline]
+    pub fn term(self, holding: &Holding) -> Sums {
+        let Some(terms) = self.world.market(holding.market) else { return Sums::default() };
+        let mark = wide(self.scene.mark(holding.market));
+        let value = wide(holding.size) * mark;
+        Sums {
+            value,
+            notional: value.abs(),
+            cost: holding.cost,
+            funding: self.world.accrued_funding(holding),
+            maintenance: value.abs() * wide(terms.maintenance_margin),
+            initial: value.abs() * wide(terms.initial_margin),
+            with_orders: holding.exposure() * mark * wide(terms.initial_margin),
         }
+    }
+
+    pub fn standing(self, book: &Book) -> Standing {
+        let Sums { value, notional, cost, funding, maintenance, initial, with_orders } =
+            self.sums(book);
         Standing {
             cash: book.cash,
             unrealised: value / ONE - cost,

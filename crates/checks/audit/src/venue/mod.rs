@@ -5,13 +5,16 @@ mod account;
 mod agents;
 mod cash;
 mod causes;
+mod claim_set;
 mod claims;
+mod deferral;
 mod doubts;
 mod falls;
 mod fees;
 mod figures;
 mod fund;
 mod funding;
+mod held;
 mod import;
 mod inputs;
 mod lapses;
@@ -27,6 +30,8 @@ mod prices;
 mod repair;
 mod requests;
 mod seizures;
+mod stops;
+mod sums;
 mod sweep;
 mod trading;
 mod unused;
@@ -45,9 +50,12 @@ use self::agents::Agents;
 use self::cash::Asked;
 use self::causes::Past;
 pub use self::causes::SeizureCause;
+use self::deferral::Breaches;
 use self::doubts::Doubts;
+use self::falls::Falls;
 use self::fees::Fees;
 use self::funding::Premiums;
+use self::held::HeldSeizures;
 use self::lapses::{Lapses, Watch};
 use self::limits::Limits;
 use self::links::Interruptions;
@@ -116,6 +124,13 @@ pub struct Venue {
     #[borsh(skip)]
     unused: Unused,
     #[borsh(skip)]
+    falls: Falls,
+    #[borsh(skip)]
+    breaches: Breaches,
+    /// A saved state has these after the rest of the model.
+    #[borsh(skip)]
+    held: HeldSeizures,
+    #[borsh(skip)]
     patrol: Patrol,
     #[borsh(skip)]
     block: Open,
@@ -146,6 +161,8 @@ struct Open {
     /// The liens that owners chose to pay from, in order, and the most that each was to pay.
     payments: Vec<(Key, LienId, Option<Usd>)>,
     payouts: Vec<Asked>,
+    /// The held units that must be sent back to their owners.
+    returns: Vec<(Key, AssetId, Amount)>,
     /// A seizure whose claim has not been cut yet.
     seizing: Option<(Key, Seizure)>,
     /// The fills that the last trade still needs.
@@ -231,6 +248,9 @@ impl Venue {
             interruptions: Interruptions::founded(),
             requests: Requests::founded(),
             unused: Unused::default(),
+            falls: Falls::default(),
+            breaches: Breaches::founded(),
+            held: HeldSeizures::default(),
             patrol: Patrol::default(),
             block: Open::default(),
         }
@@ -256,6 +276,8 @@ impl Venue {
         }
         self.accrue(out);
         self.watch_lapses(out);
+        self.watch_held(out);
+        self.note_oldest_price();
         self.clear_covered_lapses(block);
         if !self.is_v1() {
             self.watch_deficit(out);
@@ -290,6 +312,10 @@ impl Venue {
         self.version >= Version::V3
     }
 
+    fn is_v4(&self) -> bool {
+        self.version >= Version::V4
+    }
+
     pub fn unconfirmed(&self, id: SeizureId) -> Option<Seizure> {
         let book = self.accounts.get(self.seized_from.get(&id)?)?;
         book.seizures.iter().map(|(seizure, _)| *seizure).find(|seizure| seizure.id == id)
@@ -308,8 +334,17 @@ impl Venue {
         });
         let books: Vec<_> = accounts.filter_map(|account| self.accounts.get(account)).collect();
         for book in books {
-            book.holdings.iter().for_each(|holding| _ = black_box(holding.size));
-            black_box(book.claims.first().map(|claim| claim.amount));
+            if book.kept_sums(&self.world).is_none() {
+                book.holdings.iter().for_each(|holding| _ = black_box(holding.size));
+            }
+            black_box(book.claims.iter().next().map(|claim| claim.amount));
+        }
+        for event in events {
+            match event {
+                Event::Order { order, .. } => self.orders.fetch(order.id),
+                Event::Fill { account, .. } => self.fees.fetch(account),
+                _ => {}
+            }
         }
     }
 
@@ -332,8 +367,13 @@ impl Venue {
                 self.change_claim(account, claim, change, amount, out)
             }
             Event::Seizure { account, seizure, ref figures } => {
-                self.check_figures(account, figures.as_deref(), out);
-                self.issue_seizure(account, seizure, out)
+                if seizure.reason != SeizureReason::Held {
+                    self.check_figures(account, figures.as_deref(), out);
+                }
+                self.issue_seizure(account, seizure, later, out)
+            }
+            Event::HeldSettled { account, seizure, asset, kept, returned } => {
+                self.settle_held((account, seizure, asset), kept, returned, out)
             }
             Event::SeizureSettled { account, seizure, executed } => {
                 self.settle_seizure(account, seizure, executed, out)
@@ -357,11 +397,17 @@ impl Venue {
                 }
             }
             Event::Settlement { finished: false } => {
+                self.breaches.forget_quiet_accounts(self.now.stamp);
                 self.start_period();
                 self.block.settles = true;
             }
-            Event::OrdersVoided { account, market, .. } => self.void_orders(account, market),
-            Event::Doubt { of, doubt } => self.declare_doubt(of, doubt),
+            Event::OrdersVoided { account, market, change } => {
+                self.void_orders(account, market, change)
+            }
+            Event::Doubt { of, doubt } => {
+                self.note_doubt_for_falls(of, doubt);
+                self.declare_doubt(of, doubt)
+            }
             Event::Paused { pause } => self.change_pause(pause),
             Event::Bankruptcy { account, ref anchors, .. } => {
                 self.check_bankruptcy(account, anchors, out)
@@ -385,6 +431,7 @@ impl Venue {
             }
             Event::Breach { account, ref figures } => {
                 self.check_figures(account, figures.as_deref(), out);
+                self.breaches.note_breach(account, self.now.stamp);
                 self.check_breach(account, out)
             }
             Event::Payout { account, ref payout } => self.pay_out(account, payout, out),

@@ -1,6 +1,6 @@
 //! The open orders, rebuilt from their events, and the queue on each side of each market.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
@@ -15,6 +15,7 @@ type Place = (u64, u64);
 const MARKS_KEPT: usize = 4_096;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
+#[borsh(init = index_exits)]
 pub struct Orders {
     open: Map<OrderId, Open>,
     /// For each market, the bids and then the asks.
@@ -22,8 +23,8 @@ pub struct Orders {
     turns: u64,
     /// An exported state does not say which of its orders came first. They have turns up to this.
     untimed: u64,
-    /// For an account in one market or in all, the turn up to which its orders are void.
-    voided: Map<(Key, Option<MarketId>), u64>,
+    /// The turn up to which an account's orders in a scope are void.
+    voided: Map<(Key, Scope), u64>,
     pub untold: Untold,
     /// Each market's earlier marks, with the last turn that was given while each held.
     #[borsh(skip)]
@@ -31,6 +32,25 @@ pub struct Orders {
     /// The turns that were given before the audit began to keep those.
     #[borsh(skip)]
     unmarked: Option<u64>,
+    /// The reduce-only orders, until their position ends.
+    #[borsh(skip)]
+    exits: BTreeSet<Exit>,
+    /// How often orders have been made void.
+    #[borsh(skip)]
+    voidings: u64,
+    /// For each queue: the order that was last found first and not void, and that count then.
+    #[borsh(skip)]
+    heads: Vec<[Option<(OrderId, u64)>; 2]>,
+}
+
+type Exit = (Key, MarketId, Side, OrderId);
+
+/// Which of an account's orders are cancelled together.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Scope {
+    All,
+    Market(MarketId),
+    AllButProtective,
 }
 
 /// An order on the book, or held for its trigger.
@@ -46,7 +66,7 @@ pub struct Open {
     turn: u64,
     /// It has been cancelled, and is waiting to be removed.
     pub void: bool,
-    /// Its trigger has been reached, and it is still trying to fill.
+    /// Its trigger has been reached, and it is still trying to fill or rests on the book.
     pub fired: bool,
 }
 
@@ -86,6 +106,15 @@ impl Open {
         }
     }
 
+    /// Whether it is a reduce-only stop or take-profit.
+    pub fn is_protective(&self) -> bool {
+        self.reduce_only && (self.trigger.is_some() || self.fired)
+    }
+
+    fn exit(&self, id: OrderId) -> Option<Exit> {
+        self.reduce_only.then_some((self.account, self.market, self.side, id))
+    }
+
     /// What it could add to a position, and so reserves margin for.
     fn reserved(&self) -> Option<(Side, Size)> {
         (!self.reduce_only && !self.void && self.resting_at().is_some())
@@ -97,13 +126,15 @@ impl Open {
     }
 }
 
-fn marked(voided: &Map<(Key, Option<MarketId>), u64>, order: Open) -> Open {
+fn marked(voided: &Map<(Key, Scope), u64>, order: Open) -> Open {
     let covers =
-        |market| voided.get(&(order.account, market)).is_some_and(|last| order.turn <= *last);
-    Open {
-        void: order.void || !voided.is_empty() && (covers(None) || covers(Some(order.market))),
-        ..order
-    }
+        |scope| voided.get(&(order.account, scope)).is_some_and(|last| order.turn <= *last);
+    let is_covered = || {
+        covers(Scope::All)
+            || covers(Scope::Market(order.market))
+            || !order.is_protective() && covers(Scope::AllButProtective)
+    };
+    Open { void: order.void || !voided.is_empty() && is_covered(), ..order }
 }
 
 impl Orders {
@@ -111,9 +142,34 @@ impl Orders {
         self.open.get(&id).map(|order| marked(&self.voided, *order))
     }
 
-    /// Cancels an account's orders, in one market or in all, without removing them.
-    pub fn void(&mut self, account: Key, market: Option<MarketId>) {
-        self.voided.insert((account, market), self.turns);
+    /// Brings an order into the cache.
+    pub fn fetch(&self, id: OrderId) {
+        std::hint::black_box(self.open.get(&id).copied());
+    }
+
+    fn index_exits(&mut self) {
+        self.exits = self.open.iter().filter_map(|(id, order)| order.exit(*id)).collect();
+    }
+
+    /// Cancels an account's reduce-only orders on one side of a market, without removing them.
+    pub fn void_exits(&mut self, account: Key, market: MarketId, side: Side) {
+        let [first, last] = [0, u64::MAX].map(|id| (account, market, side, OrderId(id)));
+        while let Some(&exit @ (.., id)) = self.exits.range(first..=last).next() {
+            self.exits.remove(&exit);
+            self.voidings += 1;
+            self.open.entry(id).and_modify(|order| order.void = true);
+        }
+    }
+
+    /// Before version 4, a stop that had come to rest was an order like any other.
+    pub fn forget_resting_stops(&mut self) {
+        self.open.values_mut().for_each(|order| order.fired &= order.trigger.is_some());
+    }
+
+    /// Cancels some of an account's orders without removing them.
+    pub fn void(&mut self, account: Key, scope: Scope) {
+        self.voided.insert((account, scope), self.turns);
+        self.voidings += 1;
         // Marking the orders themselves takes a look at all of them, so it is done seldom.
         if self.voided.len() > self.open.len() / 8 {
             let voided = std::mem::take(&mut self.voided);
@@ -160,7 +216,11 @@ impl Orders {
     }
 
     pub fn best_open_price(&mut self, market: MarketId, side: Side) -> Option<Price> {
-        let ((best, _), _) = self.first_open(market, side, None)?;
+        let (&(mut best, _), &(mut id)) = self.queue(market, side)?.first_key_value()?;
+        if slot(&mut self.heads, market.index())[side as usize] != Some((id, self.voidings)) {
+            ((best, _), id) = self.first_open(market, side, None)?;
+            self.heads[market.index()][side as usize] = Some((id, self.voidings));
+        }
         Some(Price(rank(side, best)))
     }
 
@@ -230,6 +290,7 @@ impl Orders {
         {
             (new.turn, new.void) = (old.turn, old.void);
         }
+        new.void |= reduce_only && old.is_some_and(|old| old.void);
         new.fired |= old.is_some_and(|old| old.fired);
         let new = is_open.then_some(new);
         let [from, to] = [old, new].map(|it| it.and_then(|it| it.place()));
@@ -238,6 +299,8 @@ impl Orders {
             from.map(|place| queue.remove(&place));
             to.map(|place| queue.insert(place, id));
         }
+        old.and_then(|it| it.exit(id)).map(|exit| self.exits.remove(&exit));
+        self.exits.extend(new.and_then(|it| it.exit(id)));
         self.open.extend(new.map(|new| (id, new)));
         [old, new].map(|it| it.and_then(|it| it.reserved()))
     }

@@ -22,6 +22,8 @@ const BUSY_STEPS: u32 = 4;
 const IDLE_BLOCKS_MAX: u64 = 10;
 const IDLE_TIME_MAX: Span = Span::seconds(1);
 const ACCOUNTS_SEARCHED: u64 = 32;
+/// From version 4, a small debt may wait this long for a close, and then until the next pace.
+const DEFERRAL_MAX: Span = Span::millis(500);
 
 #[derive(Default)]
 pub struct Patrol {
@@ -88,7 +90,10 @@ impl Venue {
                 it.blocks += 1;
                 it.time.0 += passed.min(self.world.protocol.pace).0;
             }
-            let overdue = it.blocks >= blocks_max && it.time >= IDLE_TIME_MAX;
+            let may_be_deferred = self.is_v4()
+                && matches!(it.duty, Duty::SeizeInBreach)
+                && it.time.0 <= DEFERRAL_MAX.0 + self.world.protocol.pace.0;
+            let overdue = it.blocks >= blocks_max && it.time >= IDLE_TIME_MAX && !may_be_deferred;
             if overdue {
                 self.report_missed(it, out);
             }
@@ -167,7 +172,11 @@ impl Venue {
         let can_pay = || owes() && book.claims.iter().any(|claim| self.is_seizable(claim));
         match duty {
             Duty::SeizeInBreach if self.is_v3() => {
-                outlook.sure_lack() > book.rounding() && can_pay() && !self.waits_for_prices(book)
+                // The first test is implied by the second, and stops at the claim that gives enough.
+                now.is_in_breach(book, -book.rounding())
+                    && outlook.sure_lack() > book.rounding()
+                    && can_pay()
+                    && !self.waits_for_prices(book)
             }
             Duty::SeizeInBreach => now.is_in_breach(book, -book.rounding()) && can_pay(),
             // The round runs before the block's stops and commands, which may have made the debt.
@@ -175,12 +184,12 @@ impl Venue {
             Duty::SeizeForPool(asset, wanted) => {
                 let backs =
                     |it: &Held| it.asset == asset && now.credit(it, Counting::Backing) > ZERO;
-                self.stocks.of(asset).held() < wanted
+                self.own_units(asset) < wanted
                     && !self.is_in_doubt(Priced::Asset { asset }, Lean::Maybe)
                     && owes()
                     && book.claims.iter().any(backs)
             }
-            Duty::Close => self.can_be_closed(book),
+            Duty::Close => self.can_be_closed(book) || self.rests_on_added_units(account),
             Duty::SeizeBeforeExpiry => {
                 // What was locked after a fall pays only a shortfall.
                 let is_old =
@@ -189,7 +198,7 @@ impl Venue {
                     && (self.ending_claims(book).any(is_old)
                         || self.solvency(account).1 < -book.rounding())
             }
-            Duty::Back => self.is_v3() && self.is_unbacked(book, &outlook),
+            Duty::Back => self.is_v3() && book.has_positions() && self.is_unbacked(book),
         }
     }
 
@@ -201,9 +210,8 @@ impl Venue {
 
     /// The claims that must now pay for what is unsure, and surely can.
     fn ending_claims<'a>(&'a self, book: &'a Book) -> impl Iterator<Item = &'a Held> {
-        book.claims.iter().filter(|it| {
+        book.claims.expiring(|it| self.is_ending(it)).filter(|it| {
             self.is_v3()
-                && self.is_ending(it)
                 && self.world.now().heights_left(it) > 0
                 && self.world.fetches(it.asset, it.amount) > ZERO
                 && !self.waits_for_prices(book)
@@ -231,10 +239,10 @@ impl Venue {
 
     /// Whether positions have outlived their collateral, or are about to. In an open market they
     /// must then be closed, and in any other the lien that they rest on must pay for them first.
-    fn is_unbacked(&self, book: &Book, outlook: &Outlook) -> bool {
+    fn is_unbacked(&self, book: &Book) -> bool {
         let now = self.world.now();
         if book.claims.iter().all(|it| now.credit(it, Counting::Credit) == ZERO)
-            && self.must_close_now(book, outlook)
+            && self.must_close_now(book, &self.outlook(book, Lean::Maybe))
         {
             return true;
         }
@@ -248,18 +256,16 @@ impl Venue {
         // A claim in doubt pays no margin unless it was used, which the audit can never be sure of.
         let must_pay =
             |it: &Held| !self.is_in_doubt(Priced::Asset { asset: it.asset }, Lean::Maybe);
-        book.has_positions()
-            && self.ending_claims(book).any(must_pay)
+        self.ending_claims(book).any(must_pay)
             && !self.follows_outage(Lean::Maybe)
-            && lasting() + book.rounding() < outlook.standing.deep_margin()
+            && lasting() + book.rounding() < now.standing(book).deep_margin()
     }
 
     /// Whether an account is surely too far in breach to wait, and has a position in an open market.
     fn must_close_now(&self, book: &Book, outlook: &Outlook) -> bool {
         let is_open = |market| !self.is_in_doubt(Priced::Market { market }, Lean::Maybe);
         let waits = || {
-            self.may_be_in_grace()
-                && self.follows_outage(Lean::Maybe)
+            self.awaits_top_ups(Lean::Maybe)
                 && self.outlook_with(book, Lean::Maybe, |_, _| true).sure_depth() <= book.rounding()
         };
         outlook.sure_depth() > book.rounding()
@@ -273,7 +279,8 @@ impl Venue {
         if !book.has_positions() || !now.is_in_breach(book, -book.rounding()) {
             return false;
         }
-        if self.is_v3() && (self.may_be_in_grace() || !self.is_freshly_priced(book)) {
+        let may_wait = self.may_be_in_grace() || self.awaits_top_ups(Lean::Maybe);
+        if self.is_v3() && (may_wait || !self.is_freshly_priced(book)) {
             return self.must_close_now(book, &self.outlook(book, Lean::Maybe));
         }
         if self.may_be_in_grace() {

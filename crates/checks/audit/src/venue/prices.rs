@@ -1,6 +1,6 @@
 //! Prices: each is a median of its reporters', and nothing is decided on one that is too old.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -21,6 +21,15 @@ struct Quote {
     price: Price,
     /// The lowest and highest that it was during the block that last changed it.
     range: (Price, Price),
+    /// How old it was at `stamp`, at the least. It is not saved.
+    #[borsh(skip)]
+    age: Span,
+}
+
+impl Quote {
+    fn age_at(&self, now: Stamp) -> Span {
+        Span(now.since(self.stamp).0.saturating_add(self.age.0))
+    }
 }
 
 /// The reports that the venue has accepted.
@@ -35,16 +44,17 @@ impl Reports {
         self.now = now;
     }
 
-    pub fn take(&mut self, reporter: Key, markets: &[MarketPrice], assets: &[AssetPrice]) {
-        for (priced, price) in priced(markets, assets) {
+    fn take(&mut self, reporter: Key, prices: &[(Priced, Price)], age: Span) {
+        for &(priced, price) in prices {
             let (quotes, stamp) = (self.quotes.entry(priced).or_default(), self.now);
             match quotes.iter_mut().find(|quote| quote.reporter == reporter) {
-                None => quotes.push(Quote { reporter, stamp, price, range: (price, price) }),
+                None => quotes.push(Quote { reporter, stamp, price, range: (price, price), age }),
                 Some(quote) => {
                     let (low, high) =
                         if quote.stamp == stamp { quote.range } else { (quote.price, quote.price) };
-                    *quote =
-                        Quote { reporter, stamp, price, range: (low.min(price), high.max(price)) };
+                    let (range, age) =
+                        ((low.min(price), high.max(price)), age.min(quote.age_at(stamp)));
+                    *quote = Quote { reporter, stamp, price, range, age };
                 }
             }
         }
@@ -55,7 +65,7 @@ impl Reports {
     fn recent(&self, priced: Priced, terms: &VenueTerms) -> impl Iterator<Item = (Price, Price)> {
         let quotes = self.quotes.get(&priced).into_iter().flatten();
         let counts = |quote: &&Quote| {
-            self.now.since(quote.stamp) <= terms.price_age_max
+            quote.age_at(self.now) <= terms.price_age_max
                 && terms.reporters.contains(&quote.reporter)
         };
         let range = |quote: &Quote| {
@@ -103,6 +113,55 @@ fn is_close(low: Price, high: Price) -> bool {
 }
 
 impl Venue {
+    /// Checks a timed report that was accepted, and returns the prices in it that count.
+    pub(super) fn check_report(
+        &self,
+        reporter: Key,
+        prices: impl Iterator<Item = (Priced, Price)>,
+        echo: Echo,
+        done: &Done,
+        out: &mut Findings,
+    ) -> Vec<(Priced, Price)> {
+        let is_past = echo.term <= self.now.term && echo.stamp <= self.now.stamp;
+        require!(out, is_past, BadPrice, "a report that echoes a later block was accepted");
+        let age = self.now.stamp.since(echo.stamp);
+        let is_recent = age <= self.world.terms.price_age_max;
+        require!(out, is_recent, BadPrice, "a report that was {age} old was accepted");
+
+        let listed = BTreeSet::from_iter(self.world.priced());
+        let (good, bad): (Vec<_>, Vec<_>) = prices.partition(|(of, price)| {
+            listed.contains(of) && *price > Price::ZERO && *price <= Price::MAX
+        });
+        let skipped = if let Done::PartlyReported { skipped } = done { &skipped[..] } else { &[] };
+        let mut overtaken = BTreeMap::<Priced, i32>::new();
+        skipped.iter().for_each(|of| *overtaken.entry(*of).or_default() += 1);
+        bad.iter().for_each(|(of, _)| *overtaken.entry(*of).or_default() -= 1);
+        overtaken.retain(|_, count| *count != 0);
+        for (&of, &count) in &overtaken {
+            let mut quotes = self.reports.quotes.get(&of).into_iter().flatten();
+            let is_right = count > 0
+                && (self.lacks_reports()
+                    || quotes.any(|it| it.reporter == reporter && it.stamp > echo.stamp));
+            require!(
+                out,
+                is_right,
+                BadPrice,
+                "a report on {} was wrongly skipped or taken",
+                Named(of)
+            );
+        }
+        good.into_iter().filter(|(of, _)| !overtaken.contains_key(of)).collect()
+    }
+
+    pub fn reporters(&self) -> &[Key] {
+        &self.world.terms.reporters
+    }
+
+    pub(super) fn take_report(&mut self, reporter: Key, prices: Vec<(Priced, Price)>, seen: Stamp) {
+        self.reports.take(reporter, &prices, self.now.stamp.since(seen));
+        self.doubts.note_reports(&prices);
+    }
+
     pub(super) fn move_prices(
         &mut self,
         markets: &[MarketPrice],
@@ -131,6 +190,19 @@ impl Venue {
             }
         }
         self.past.remember(self.now.number, &self.world.scene);
+    }
+
+    /// Whether the venue has had time to read that every reporter puts an asset below its price.
+    pub(super) fn is_known_to_be_cheaper(&self, asset: AssetId) -> bool {
+        let (of, terms) = (Priced::Asset { asset }, &self.world.terms);
+        let is_lower = |it: &&Quote| {
+            it.price < self.world.scene.price(asset)
+                && self.now.stamp.since(it.stamp) >= self.world.protocol.pace
+                && it.age_at(self.now.stamp) <= terms.price_age_max
+                && terms.reporters.contains(&it.reporter)
+        };
+        let lower = self.reports.quotes.get(&of).into_iter().flatten().filter(is_lower);
+        self.doubts.of(of).is_none() && lower.count() == terms.reporters.len()
     }
 
     pub(super) fn lacks_reports(&self) -> bool {

@@ -8,6 +8,7 @@ use wire::*;
 
 use super::Venue;
 use super::account::Held;
+use super::links::Lean;
 use crate::report::{Findings, require};
 use crate::totals::Tally;
 use crate::wide::{Wide, ZERO, wide};
@@ -20,6 +21,9 @@ pub struct Repairs {
     pub uncounted: Vec<LedgerId>,
     /// The statements that are arriving. One that began before an exported state is not here.
     statements: BTreeMap<LedgerId, Stated>,
+    /// The epoch of each link's last applied statement, where that is known. A saved audit does not keep it.
+    #[borsh(skip)]
+    pub applied_epochs: BTreeMap<LedgerId, u32>,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -33,6 +37,9 @@ pub struct Stated {
     /// What each lien has added since its ledger was restored. A saved audit does not keep it.
     #[borsh(skip)]
     unheard: Option<Map<LienId, Amount>>,
+    /// The epoch of its repair. That is not saved either.
+    #[borsh(skip)]
+    epoch: Option<u32>,
 }
 
 /// A difference without its cash: its account, asset and subject, as booked and as stated.
@@ -42,7 +49,9 @@ impl Repairs {
     pub fn operate(&mut self, operation: &Operation) {
         if let Operation::RepairLink { repair } = operation {
             let (cash_max, unheard) = (repair.cash_max, Some(Map::default()));
-            self.statements.insert(repair.peer, Stated { cash_max, unheard, ..Stated::default() });
+            let epoch = Some(repair.epoch);
+            self.statements
+                .insert(repair.peer, Stated { cash_max, unheard, epoch, ..Stated::default() });
         }
     }
 
@@ -61,6 +70,16 @@ impl Repairs {
             }
             Message::Locked { lien, added, .. } => {
                 stated.unheard.iter_mut().for_each(|it| _ = it.insert(lien, added))
+            }
+            Message::StatedTopUps { lien, added, epoch } => {
+                match (self.applied_epochs.get(&source), &mut stated.unheard) {
+                    (Some(applied), _) if epoch <= *applied => {}
+                    (Some(_), Some(unheard)) => {
+                        let sum = unheard.entry(lien).or_default();
+                        sum.0 = sum.0.saturating_add(added.0);
+                    }
+                    _ => stated.unheard = None,
+                }
             }
             Message::StatedTotals { totals } => stated.totals.set(totals),
             Message::StatedPool { asset, amount } => _ = stated.pools.insert(asset, amount),
@@ -96,6 +115,14 @@ impl Venue {
         }
         differences.iter().for_each(|it| self.check_correction(ledger, it, out));
         let behind = self.block.after_statement.remove(&ledger).unwrap_or_default();
+        // A venue of version 3 remembers no epoch.
+        match stated.as_ref().and_then(|it| it.epoch).filter(|_| self.version >= Version::V4) {
+            Some(epoch) if statement.applied => {
+                _ = self.repairs.applied_epochs.insert(ledger, epoch)
+            }
+            Some(_) => {}
+            None => _ = self.repairs.applied_epochs.remove(&ledger),
+        }
         if !statement.applied {
             return;
         }
@@ -135,7 +162,10 @@ impl Venue {
             out,
             stated.end == Some(height)
                 && wide(cash_moved) == moved
-                && applied == (cash_moved <= stated.cash_max && self.can_value(ledger, said)),
+                && [Lean::Surely, Lean::Maybe].into_iter().any(|lean| {
+                    let is_valued = self.can_value(ledger, said) && !self.has_fallen(said, lean);
+                    applied == (cash_moved <= stated.cash_max && is_valued)
+                }),
             WrongRepair,
             "{statement:?} ended at {:?}, moves ${moved}, and may move ${}",
             stated.end,
@@ -180,6 +210,20 @@ impl Venue {
         let is_valued =
             |it: &Difference| matches!(it.subject, Subject::Claim { .. }) || has_price(it.asset);
         self.version < Version::V3 || said.iter().all(is_valued)
+    }
+
+    /// From version 4, units that may be held are not turned into cash while their fall is unconfirmed.
+    fn has_fallen(&self, said: &[Difference], lean: Lean) -> bool {
+        let may_be_held = |it: &&Difference| match it.subject {
+            Subject::Claim { .. } => false,
+            Subject::Seized if it.stated > it.booked => true,
+            _ => self.held.pooled(it.asset) > ZERO,
+        };
+        self.is_v4()
+            && said.iter().filter(may_be_held).any(|&Difference { asset, .. }| match lean {
+                Lean::Surely => self.reported_fall(asset).is_some(),
+                Lean::Maybe => self.lowest_reported(asset) < self.world.scene.price(asset),
+            })
     }
 
     /// If the statement agrees, what is unpaid is sent again, and so is no difference.
@@ -245,16 +289,21 @@ impl Venue {
         found
     }
 
-    /// A difference moves its account's cash by what it is worth at the last price.
+    /// A difference moves its account's cash by what it is worth at the last price. From version 4,
+    /// that may be a lower one which a pause has kept out of force.
     fn check_correction(&self, ledger: LedgerId, difference: &Difference, out: &mut Findings) {
         let Difference { account, asset, subject, booked, stated, cash } = *difference;
-        let worth = excess(booked, stated).times(self.world.scene.price(asset));
-        let due = match subject {
+        let units = match subject {
             Subject::Claim { .. } => ZERO,
             _ if !self.world.is_home(asset, ledger) => ZERO,
-            Subject::Seized | Subject::Pool => worth,
-            Subject::Paid => -worth,
+            Subject::Seized | Subject::Pool => excess(booked, stated),
+            Subject::Paid => -excess(booked, stated),
         };
+        let price = self.world.scene.price(asset);
+        let may_be_lower = self.is_v4() && self.sweep.pause.is_some();
+        let lowest = if may_be_lower { self.lowest_reported(asset) } else { price };
+        let [one, other] = [price, lowest].map(|price| units.times(price));
+        let due = wide(cash).clamp(one.min(other), one.max(other));
         require!(
             out,
             wide(cash).is_near(due, 1) && (subject != Subject::Pool || account == Key::FUND),

@@ -11,7 +11,13 @@ use crate::report::{Findings, require};
 use crate::wide::{Wide, ZERO, wide};
 
 impl Venue {
-    pub(super) fn issue_seizure(&mut self, account: Key, seizure: Seizure, out: &mut Findings) {
+    pub(super) fn issue_seizure(
+        &mut self,
+        account: Key,
+        seizure: Seizure,
+        later: &[Event],
+        out: &mut Findings,
+    ) {
         let Seizure { id, lien, asset, .. } = seizure;
         out.count().seizures += 1;
         require!(
@@ -28,24 +34,34 @@ impl Venue {
                 format_args!("{account} has no claim for {seizure:?}"),
             );
         };
-        self.check_amount_seized(account, &claim, &seizure, out);
-        self.check_added_seized(account, &seizure, out);
-        self.check_lien_seized(account, &claim, seizure.reason, out);
+        self.seized_from.insert(id, account);
+        if seizure.reason == SeizureReason::Held {
+            self.hold(self.check_held_seizure(account, &claim, &seizure, out));
+        } else {
+            let owed = self.seizable_debt(account, &claim, &seizure);
+            self.check_amount_seized(account, owed, &seizure, out);
+            self.check_seizure_in_fall(account, (&claim, &seizure), owed, later, out);
+            self.check_added_seized(account, &seizure, out);
+            self.check_lien_seized(account, &claim, seizure.reason, out);
+        }
         self.check_reason(account, &seizure, out);
         self.note_cause(account, &seizure);
+        self.breaches.note_seizure(account, &seizure, self.now.stamp);
         self.patrol.steps += 1;
         self.stocks.of_mut(asset).seizing += wide(seizure.amount);
         if let Some((_, Seizure { id, .. })) = self.block.seizing.replace((account, seizure)) {
             out.violate(Check::WrongClaim, format_args!("seizure {id} cut no claim"));
         }
-        self.seized_from.insert(id, account);
         self.book_mut(account).seizures.push((seizure, claim.expiry));
         self.expect_cash(account, wide(seizure.value));
     }
 
     /// Whether a seizure may be the last before its lien expires, which pays for what is unsure.
     fn may_be_last(&self, claim: &Held, reason: SeizureReason) -> bool {
-        self.is_v3() && reason == SeizureReason::Lapse && self.is_ending(claim)
+        self.is_v3()
+            && reason == SeizureReason::Lapse
+            && self.is_ending(claim)
+            && self.sweep.pause.is_none()
     }
 
     /// Whether a last seizure may pay for positions too. Something must be holding up their close,
@@ -112,16 +128,9 @@ impl Venue {
             .sum()
     }
 
-    fn check_amount_seized(
-        &self,
-        account: Key,
-        claim: &Held,
-        seizure: &Seizure,
-        out: &mut Findings,
-    ) {
+    fn check_amount_seized(&self, account: Key, owed: Wide, seizure: &Seizure, out: &mut Findings) {
         let Seizure { id, lien, asset, amount, value, .. } = *seizure;
         let book = self.book(account);
-        let owed = self.seizable_debt(account, claim, seizure);
         let fetches = |amount| match seizure.reason {
             SeizureReason::PoolShort if !self.is_v1() => self.world.scene.worth(asset, amount),
             _ => self.world.fetches(asset, amount),
@@ -147,7 +156,7 @@ impl Venue {
     fn check_reason(&mut self, account: Key, seizure: &Seizure, out: &mut Findings) {
         let Seizure { id, lien, asset, amount, value, reason } = *seizure;
         let dust = self.world.scene.worth(asset, Amount(1)) + self.book(account).rounding();
-        self.require_running("a seizure", out);
+        self.check_seizure_in_pause(account, seizure, out);
         match reason {
             SeizureReason::Release if !self.may_have_missed_request() => {
                 let limit = self.block.seizure_limits.entry(account).or_insert(-dust);
@@ -172,7 +181,7 @@ impl Venue {
                 );
             }
             SeizureReason::PoolShort if !self.is_v1() => {
-                let held = self.stocks.of(asset).held() + wide(amount);
+                let held = self.own_units(asset) + wide(amount);
                 let wanted = self.wanted.get(&asset).copied().unwrap_or(held);
                 require!(
                     out,
@@ -316,6 +325,7 @@ impl Venue {
             "seizure {id} was settled as executed: {executed}, and the proof says {proven:?}"
         );
         self.seized_from.remove(&id);
+        self.confirm_held(id, executed);
         self.stocks.of_mut(seizure.asset).seizing -= wide(seizure.amount);
         let issued =
             take_first(&mut self.book_mut(account).seizures, |(issued, _)| *issued == seizure);
@@ -327,7 +337,8 @@ impl Venue {
         );
         let (stock, units) = (self.stocks.of_mut(seizure.asset), wide(seizure.amount));
         if executed {
-            stock.add_to_pool(units, units, self.now.stamp);
+            let tokens = if seizure.reason == SeizureReason::Held { ZERO } else { units };
+            stock.add_to_pool(units, tokens, self.now.stamp);
         } else {
             // A repair that reverses a seizure also restates what its lien holds.
             if verdict.is_some_and(|it| it.counts) {

@@ -1,5 +1,5 @@
 //! Sweeps and pauses: a bankrupt account closes where its solvency ran out between the old marks
-//! and the new, and nothing else moves until all of them have.
+//! and the new, and nothing else moves until all of them have. From version 4, debts are seized meanwhile.
 
 use std::collections::BTreeMap;
 
@@ -23,6 +23,9 @@ pub struct Sweep {
     pub write_down_began: Option<Stamp>,
     /// Whether it was under way in an exported state, which gives neither starts nor anchors.
     pub imported: bool,
+    /// When the pause began, if the audit saw that.
+    #[borsh(skip)]
+    began: Option<Stamp>,
 }
 
 impl Sweep {
@@ -64,7 +67,20 @@ impl Venue {
         if pause == Some(Pause::WriteDown) {
             self.sweep.write_down_began.get_or_insert(self.now.stamp);
         }
-        self.sweep.pause = pause;
+        (self.sweep.pause, self.sweep.began) = (pause, pause.and(Some(self.now.stamp)));
+    }
+
+    /// A sweep lets a breach or a lapse be paid for, but not with units that were locked at a price
+    /// which the venue knew to be out of date.
+    pub(super) fn check_seizure_in_pause(&self, account: Key, it: &Seizure, out: &mut Findings) {
+        let is_for_debt = matches!(it.reason, SeizureReason::Breach | SeizureReason::Lapse);
+        if !(self.is_v4() && self.sweep.pause == Some(Pause::Sweep) && is_for_debt) {
+            return self.require_running("a seizure", out);
+        }
+        let has_locked = self.sweep.began.is_some_and(|began| self.book(account).locked_at > began);
+        if self.has_added_units(account) || has_locked && self.is_known_to_be_cheaper(it.asset) {
+            self.require_running("a seizure at an outdated price", out);
+        }
     }
 
     pub(super) fn require_running(&self, what: &str, out: &mut Findings) {
@@ -143,6 +159,7 @@ impl Venue {
     }
 
     fn check_ran_out(&self, account: Key, anchors: &[Anchor], out: &mut Findings) {
+        self.require_no_awaited_units(account, out);
         let book = self.book(account);
         let ((least, most), rounding) = (self.solvency(account), book.rounding() * Wide(2));
         require!(out, least < rounding, FalseBreach, "{account} is not bankrupt: it has ${least}");

@@ -7,6 +7,7 @@ use super::links::Lean;
 use super::liquidation::is_near_mark;
 use super::margin::{Counting, Standing};
 use super::matching::reduces;
+use super::orders::Scope;
 use crate::Check;
 use crate::report::{Findings, require};
 use crate::wide::{ONE, Wide, ZERO, wide};
@@ -35,6 +36,7 @@ impl Venue {
         out: &mut Findings,
     ) {
         self.check_order(open, out);
+        self.check_stop(open, change, out);
         let is_any_dark = || self.world.scene.ledgers().any(|it| self.is_dark(it, Lean::Maybe));
         if change == OrderChange::LinkStale
             && self.orders.get(open.id).is_some()
@@ -70,7 +72,8 @@ impl Venue {
         change: OrderChange,
     ) -> bool {
         let [before, now] = self.orders.set(account, open, change);
-        self.accounts.entry(account).or_default().change_holding(open.order.market, |holding| {
+        let book = self.accounts.entry(account).or_default();
+        book.change_holding(&self.world, open.order.market, |holding| {
             let exposure = holding.exposure();
             for (order, sign) in [(before, -1), (now, 1)] {
                 let Some((side, size)) = order else { continue };
@@ -81,12 +84,26 @@ impl Venue {
         })
     }
 
-    pub(super) fn void_orders(&mut self, account: Key, market: Option<MarketId>) {
-        self.orders.void(account, market);
+    pub(super) fn void_orders(
+        &mut self,
+        account: Key,
+        market: Option<MarketId>,
+        change: OrderChange,
+    ) {
+        let scope = match (market, change) {
+            (Some(market), _) => Scope::Market(market),
+            (None, OrderChange::DeadMansSwitch) if self.ties_stops_to_positions() => {
+                Scope::AllButProtective
+            }
+            (None, _) => Scope::All,
+        };
+        self.orders.void(account, scope);
         let book = self.accounts.entry(account).or_default();
         let markets: Vec<_> = book.holdings.iter().map(|holding| holding.market).collect();
         for id in markets.into_iter().filter(|id| market.is_none_or(|market| market == *id)) {
-            book.change_holding(id, |holding| (holding.bids, holding.asks) = Default::default());
+            book.change_holding(&self.world, id, |holding| {
+                (holding.bids, holding.asks) = Default::default()
+            });
         }
         self.forget_if_empty(account);
     }
@@ -137,6 +154,7 @@ impl Venue {
         }
         let before = self.book_fill(account, fill, out);
         let after = wide(fill.position);
+        self.end_exits(account, fill.market, before, after);
         if after.abs() > before.abs() || after * before < ZERO {
             let imposed = forced || matches!(fill.kind, FillKind::Deleverage | FillKind::Delisting);
             require!(
@@ -215,7 +233,7 @@ impl Venue {
         let (world, book) = (&self.world, self.accounts.entry(account).or_default());
         book.changed_in = self.now.number;
         let mut dust = ZERO;
-        let (before, cost) = book.change_holding(market, |holding| {
+        let (before, cost) = book.change_holding(world, market, |holding| {
             let before = (wide(holding.size), holding.cost);
             // Less than a micro-dollar of funding is dropped at a fill, with no event.
             let accrued = world.accrued_funding(holding);

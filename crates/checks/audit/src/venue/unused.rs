@@ -6,7 +6,7 @@
 use wire::*;
 
 use super::Venue;
-use super::account::{Book, Held};
+use super::account::Held;
 use super::links::Lean;
 use super::margin::{Counting, slot};
 use crate::Map;
@@ -50,10 +50,10 @@ impl Unused {
     }
 }
 
-/// The units of each asset in the claims that are `wanted`.
-fn units_in(book: &Book, wanted: impl Fn(&Held) -> bool) -> Map<AssetId, Wide> {
+/// The units of each asset in some claims.
+fn units_in<'a>(claims: impl Iterator<Item = &'a Held>) -> Map<AssetId, Wide> {
     let mut units = Map::<AssetId, Wide>::default();
-    for claim in book.claims.iter().filter(|it| wanted(it)) {
+    for claim in claims {
         *units.entry(claim.asset).or_default() += wide(claim.amount);
     }
     units
@@ -82,32 +82,28 @@ impl Venue {
         earlier.fold(self.world.now().after_haircut(asset, amount), Wide::max)
     }
 
-    fn has_lapsed(&self, claim: &Held) -> bool {
-        self.world.now().stage(claim.lien, claim.expiry) == Stage::Lapsed
-    }
-
-    /// The most credit that an account had used, of its claims that are `wanted`.
-    fn used_credit(&self, account: Key, wanted: impl Fn(&Held) -> bool) -> Wide {
+    /// The most credit that an account had used, of some of its claims.
+    fn used_credit<'a>(&self, account: Key, claims: impl Iterator<Item = &'a Held>) -> Wide {
         let credit = |(asset, units): (AssetId, Wide)| {
             let used = (units - self.unused.of(account, asset)).max(ZERO);
             self.lapsed_credit(asset, Amount(used.0 as u64))
         };
-        units_in(self.book(account), wanted).into_iter().map(credit).sum()
+        units_in(claims).into_iter().map(credit).sum()
     }
 
     /// Whether an account has a lapsed claim, and has lost by its lapses something that it may have
     /// used: credit, or the cash from a seizure that may be late.
     pub(super) fn has_used_lapse(&self, account: Key) -> bool {
         let (book, now) = (self.book(account), self.world.now());
-        self.used_credit(account, |it| self.has_lapsed(it)) > ZERO
+        self.used_credit(account, now.lapsed_claims(book)) > ZERO
             || now.has_lapsed_claim(book) && now.doubtful_cash(book, Counting::Credit) > ZERO
     }
 
     /// The most margin that an account's lapses may still free.
     pub(super) fn margin_to_free(&self, account: Key) -> Wide {
-        let counts =
-            |it: &Held| self.has_lapsed(it) && !self.is_excused(it.lien, it.expiry, Lean::Surely);
-        self.lapses.carried(account) + self.used_credit(account, counts)
+        let lapsed = self.world.now().lapsed_claims(self.book(account));
+        let counted = lapsed.filter(|it| !self.is_excused(it.lien, it.expiry, Lean::Surely));
+        self.lapses.carried(account) + self.used_credit(account, counted)
     }
 
     /// Once used credit may have lapsed, the account's other claims may have stood in for it. This
@@ -121,8 +117,8 @@ impl Venue {
             let highest = self.unused.highest.get(it.lien.ledger.index());
             highest.is_some_and(|highest| highest.until(it.expiry) <= window)
         };
-        if self.lapses.carried(account) > ZERO || self.used_credit(account, may_have_lapsed) > ZERO
-        {
+        let lapsed = self.book(account).claims.expiring(may_have_lapsed);
+        if self.lapses.carried(account).max(self.used_credit(account, lapsed)) > ZERO {
             self.unused.units.remove(&account);
         }
     }
@@ -144,7 +140,8 @@ impl Venue {
     pub(super) fn seize_used_first(&mut self, account: Key, asset: AssetId) {
         let unused = self.unused.of(account, asset);
         if unused > ZERO {
-            let left = units_in(self.book(account), |it| it.asset == asset).into_values().sum();
+            let claims = self.book(account).claims.iter().filter(|it| it.asset == asset);
+            let left = claims.map(|it| wide(it.amount)).sum();
             self.unused.set(account, asset, unused.min(left));
         }
     }
@@ -154,16 +151,14 @@ impl Venue {
         self.lapses.forget_freed(account);
         self.let_unused_stand_in(account);
         let Some(unused) = self.unused.units.remove(&account) else { return };
-        let gives_none = |it: &Held| {
-            self.has_lapsed(it) || self.world.now().after_haircut(it.asset, MANY) == ZERO
-        };
-        let creditless = units_in(self.book(account), gives_none);
         for (asset, units) in unused {
-            self.unused.set(
-                account,
-                asset,
-                creditless.get(&asset).map_or(ZERO, |it| units.min(*it)),
-            );
+            let (book, now) = (self.book(account), self.world.now());
+            let creditless = match now.after_haircut(asset, MANY) {
+                ZERO => units_in(book.claims.iter()),
+                _ => units_in(now.lapsed_claims(book)),
+            };
+            let left = creditless.get(&asset).map_or(ZERO, |it| units.min(*it));
+            self.unused.set(account, asset, left);
         }
     }
 }

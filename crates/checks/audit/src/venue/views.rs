@@ -78,6 +78,17 @@ impl Venue {
     fn check_fund(&self, said: &Risk, out: &mut Findings) {
         let Risk { fund_value, deficit, .. } = *said;
         let (whole, fresh) = (self.value_fund(|_| true), self.value_fund_on_fresh_links());
+        // A sweep values positions at its anchors, which the audit knows only within bounds.
+        if said.pause == Some(Pause::Sweep) {
+            let most = self.fund_ceiling() + whole.rounding;
+            require!(
+                out,
+                wide(fund_value) <= most,
+                WrongView,
+                "the fund is shown as worth ${fund_value}, and is worth at most ${most}"
+            );
+            return;
+        }
         let right = wide(fund_value).is_near(whole.value, whole.rounding.0);
         require!(
             out,

@@ -21,8 +21,12 @@ fn first_lock(tape: &mut Tape) -> &mut Record {
     tape.record_with(FIRST, |event| matches!(event, Event::Lien { .. }))
 }
 
+/// The first block that receives more than a peer's version.
 fn first_delivery(tape: &mut Tape, ledger: LedgerId) -> &mut Record {
-    tape.of(ledger).find(|record| !record.effects.deliveries.is_empty()).unwrap()
+    let counts = |proof: &Proof| {
+        proof.run.messages.iter().any(|it| !matches!(it.message(), Ok(Message::Runs { .. })))
+    };
+    tape.of(ledger).find(|record| record.block.proofs.iter().any(counts)).unwrap()
 }
 
 fn reading(tape: &mut Tape, query: Query) -> &mut Reading {
@@ -126,6 +130,19 @@ fn a_bad_signature_outside_the_sample_is_found_when_all_are_checked() {
     let found = Vec::from_iter(auditor.finish().violations.into_iter().map(|it| it.to_string()));
     assert_eq!(found.len(), 1);
     assert!(found[0].ends_with(&format!("{} did not sign request {request}", payer.public())));
+}
+
+#[test]
+fn a_forged_trade_is_found_although_two_replicas_attested_it_and_they_are_named() {
+    let liars = [1, 4].map(fixtures::founder);
+    let found = caught(Check::Unauthorised, |tape| {
+        let block = &mut tape.record_with(VENUE, is_trade).block;
+        block.commands[0].signature.0[0] ^= 1;
+        block.attested = vec![fixtures::attest(&block.commands[..1], liars.clone())];
+    });
+    let [first, second] = liars.map(|(it, _)| it.identity);
+    let blame = format!("which replica 1 ({first}) and replica 4 ({second}) attested");
+    assert!(found.detail.ends_with(&blame), "{found}");
 }
 
 #[test]

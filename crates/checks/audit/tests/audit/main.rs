@@ -1,8 +1,10 @@
 //! The audit against the real ledgers: honest histories are clean, and each doctored one is caught.
 
 mod backing;
+mod crashes;
 mod doctored;
 mod extremes;
+mod falls;
 mod false_alarms;
 mod honest;
 mod membership;
@@ -10,7 +12,9 @@ mod minimums;
 mod proposals;
 mod random;
 mod repairs;
+mod reports;
 mod saved;
+mod stops;
 mod story;
 mod tape;
 mod treasury;

@@ -256,6 +256,21 @@ fn audit_chaos(seed: u64, mut chaos: Chaos) -> Result<Coverage, String> {
     Ok(whole.coverage)
 }
 
+/// The `first` ledgers activate version 4 long before the `rest`. Gives what happened in between.
+fn audit_mixed(seed: u64, first: &[LedgerId], rest: &[LedgerId]) -> Result<Coverage, String> {
+    let mut chaos = Chaos::found(seed, Version::V3);
+    let mut activate_and_run = |ledgers: &[LedgerId], steps| {
+        for ledger in ledgers {
+            chaos.world.upgrade(*ledger);
+            chaos.world.operate(*ledger, Operation::Activate { version: Version::V4 }).unwrap();
+        }
+        (0..steps).for_each(|_| chaos.step());
+        chaos.world.tape.audit()
+    };
+    let (mixed, whole) = (activate_and_run(first, STEPS), activate_and_run(rest, STEPS / 4));
+    require_clean(seed, &whole, "its founding").map(|()| mixed.coverage)
+}
+
 /// Ledgers are restored or suspended, and their links repaired, while trading goes on.
 fn audit_disasters(seed: u64) -> Result<Coverage, String> {
     let mut chaos = Chaos::found(seed, Version::CURRENT);
@@ -316,6 +331,16 @@ fn random_histories_are_clean_with_fee_tiers() {
 #[test]
 fn random_histories_are_clean_through_restores_and_repairs() {
     audit_seeds(audit_disasters);
+}
+
+#[test]
+fn random_histories_are_clean_while_only_the_venue_runs_version_4() {
+    audit_seeds(|seed| audit_mixed(seed, &[VENUE], &[FIRST, SECOND]));
+}
+
+#[test]
+fn random_histories_are_clean_while_only_the_collateral_ledgers_run_version_4() {
+    audit_seeds(|seed| audit_mixed(seed, &[FIRST, SECOND], &[VENUE]));
 }
 
 /// `AUDIT_SEEDS=500` runs more.

@@ -302,3 +302,105 @@ fn a_restore_may_keep_a_block_that_the_lost_history_had_overwritten() {
     let cut: Vec<_> = differences(&report).iter().map(|it| (it.booked, it.stated)).collect();
     assert_eq!(cut, [(Amount::whole(70), Amount::whole(30))]);
 }
+
+/// The venue gets a whole statement, and then the ledger's freeze, in one block.
+fn with_a_statement_and_a_freeze(version: Version) -> World {
+    let mut world = World::found_with(version, |_| ());
+    world.lock(&trader("owner"), DOLLARS, 1_000, Span::hours(1));
+    world.pass(2);
+    world.relayed[0] = (true, false);
+    world.repair(FIRST, NO_LIMIT);
+    world.lock(&trader("owner"), DOLLARS, 100, Span::hours(1));
+    world.fund(DOLLARS, 100);
+    let statement = world.collateral[0].proofs_for(&world.venue, URGENT_LANE);
+    world.operate(FIRST, Operation::SuspendLink { peer: VENUE }).unwrap();
+    world.pass(1);
+    let freeze = world.collateral[0].proofs_for(&world.venue, URGENT_LANE);
+    world.commit_at_venue([statement, freeze].concat(), vec![]);
+    assert_eq!(world.tape.of(VENUE).next_back().unwrap().effects.deliveries.len(), 1);
+    world
+}
+
+#[test]
+fn a_statement_needs_no_verdict_if_its_link_freezes_in_the_same_block() {
+    for version in [Version::V3, Version::V4] {
+        let mut world = with_a_statement_and_a_freeze(version);
+        world.relayed[0] = (true, true);
+        world.repair(FIRST, NO_LIMIT);
+        let report = world.tape.audit();
+        // The deposit was behind the discarded statement, so only the next one tells of it.
+        let listed = Vec::from_iter(differences(&report).iter().map(|it| (it.subject, it.cash)));
+        assert_eq!((listed, report.violations), (vec![(Subject::Pool, Usd::whole(100))], vec![]));
+    }
+}
+
+#[test]
+fn a_height_that_only_an_unapplied_statement_proves_is_caught() {
+    let mut world = with_a_statement_and_a_freeze(Version::V4);
+    let bound = world.venue.link(FIRST).bound(world.venue.ledger.last());
+    let declared = Event::Bound { ledger: FIRST, bound: Bound { proven: Height(1), ..bound } };
+    let events = &mut world.tape.of(VENUE).next_back().unwrap().effects.events;
+    events.retain(|it| !matches!(it, Event::Bound { ledger: FIRST, .. }));
+    events.push(declared);
+    let report = world.tape.audit();
+    assert!(report.violations.iter().any(|it| it.detail.ends_with("counts as proven")), "{report}");
+}
+
+/// A top-up of 500 is lost, and others make up for it. The collateral ledger hears nothing of its
+/// first statement, which may have `arrived`, and the link is repaired again.
+fn repaired_twice(versions: [Version; 2], arrived: bool) -> World {
+    let (mut world, owner) = (World::unstarted(versions[0], |_| ()), trader("owner"));
+    world.collateral[0].version = versions[1];
+    world.pass(3);
+    let lien = world.lock(&owner, DOLLARS, 1_000, Span::hours(1));
+    world.mint(DOLLARS, &owner, 700);
+    let top_up = |whole| Action::TopUp { lien, amount: Amount::whole(whole), life: None };
+    let backup = world.back_up(FIRST);
+    world.run(FIRST, &owner, top_up(500)).unwrap();
+    world.pass(3);
+    world.restore(&backup);
+    world.run(FIRST, &owner, top_up(500)).unwrap();
+    world.relayed[0] = (true, false);
+    world.repair(FIRST, NO_LIMIT);
+    world.run(FIRST, &owner, top_up(200)).unwrap();
+    world.relayed[0] = (false, arrived);
+    world.pass(2);
+    world.relayed[0] = (true, true);
+    world.repair(FIRST, NO_LIMIT);
+    world
+}
+
+#[test]
+fn a_hidden_top_up_is_one_loss_however_often_the_link_is_repaired() {
+    let (old, new) = (Version::V3, Version::V4);
+    for versions in [[new, new], [old, new], [new, old]] {
+        for arrived in [true, false] {
+            for report in reports(&repaired_twice(versions, arrived)) {
+                let lost =
+                    Vec::from_iter(differences(&report).iter().map(|it| it.booked - it.stated));
+                let listed = (arrived || versions == [new, new]).then_some(Amount::whole(500));
+                assert_eq!((lost, report.violations), (Vec::from_iter(listed), vec![]));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_second_repair_that_omits_or_invents_a_top_up_is_caught() {
+    let world = repaired_twice([Version::V4; 2], false);
+    let is_caught =
+        |tape: Tape, words| tape.audit().violations.iter().any(|it| it.detail.contains(words));
+
+    let (mut tape, is_listed) =
+        (world.tape.clone(), |it: &Event| matches!(it, Event::Difference { .. }));
+    tape.record_with(VENUE, is_listed).effects.events.retain(|it| !is_listed(it));
+    assert!(is_caught(tape, "went from 1500 to 1000, and is not listed"));
+
+    let mut tape = world.tape.clone();
+    for sent in tape.of(FIRST).flat_map(|record| &mut record.effects.sent) {
+        if let Message::StatedTopUps { added, .. } = &mut sent.message {
+            *added += Amount(1);
+        }
+    }
+    assert!(is_caught(tape, "its statement has StatedTopUps"));
+}

@@ -70,7 +70,7 @@ fn state_after(tape: &Tape, count: usize) -> Option<Vec<u8>> {
     saved::state(&auditor, &tape.deployment).unwrap()
 }
 
-fn resume_after(tape: &Tape, count: usize) -> tidewater_audit::Report {
+pub fn resume_after(tape: &Tape, count: usize) -> tidewater_audit::Report {
     let state = state_after(tape, count).unwrap();
     let mut auditor = saved::resume(&state[..], &tape.deployment).unwrap();
     let mut rest = tape.clone();

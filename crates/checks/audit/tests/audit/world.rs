@@ -240,7 +240,17 @@ impl World {
         }
     }
 
-    fn report(&self) -> Action {
+    /// The venue's first block after an outage, of which its stamps count three seconds and miss the rest.
+    pub fn power_cut(&mut self, downtime: Downtime, missed: Span) {
+        let counted = Span::seconds(3);
+        self.moment.0 += counted.0 + missed.0;
+        self.venue.now.stamp = self.venue.now.stamp.after(counted);
+        self.venue.now.term += 1;
+        let block = Block { downtime, ..self.venue.block(vec![], vec![]) };
+        commit(&mut self.venue, block, &mut self.moment, &mut self.tape);
+    }
+
+    pub fn report(&self) -> Action {
         let markets =
             (0..).zip(self.marks).map(|(id, price)| MarketPrice { market: MarketId(id), price });
         let assets = [(DOLLARS, Price::whole(1)), (COINS, self.coin_price)];

@@ -11,7 +11,7 @@ const BOTH: [Version; 2] = [Version::V1, Version::CURRENT];
 
 /// Requires that the history is clean as it is, and that `check` finds what `doctor` does to it.
 #[track_caller]
-fn catches(world: &World, check: Check, ending: &str, doctor: impl FnOnce(&mut Tape)) {
+pub fn catches(world: &World, check: Check, ending: &str, doctor: impl FnOnce(&mut Tape)) {
     let mut tape = world.tape.clone();
     assert_eq!(tape.audit().violations, []);
     doctor(&mut tape);

@@ -22,6 +22,8 @@ pub struct Backing {
     relied_on: BTreeSet<LienId>,
     /// What each owner who has locked an asset during a doubt held before, and has yet to pay with.
     before_fall: BTreeMap<(Key, AssetId), Amount>,
+    /// The accounts that the present sweep has found bankrupt. It may close one in a later block.
+    swept: BTreeSet<Key>,
 }
 
 /// What the judge knows beyond the books.
@@ -32,9 +34,19 @@ pub struct Scene<'a> {
     /// The latest report of each price.
     pub reports: &'a BTreeMap<Priced, (Stamp, Price)>,
     pub graces: &'a BTreeSet<LedgerId>,
+    pub now: Stamp,
     pub since_outage: Span,
     /// Whether the block is a pace after the last, and may do the usual amount of work.
     pub has_room: bool,
+}
+
+impl Scene<'_> {
+    /// Whether an asset's last report is so old that its feed may have died.
+    pub fn is_overdue(&self, asset: AssetId) -> bool {
+        let age_max = self.change.before.listings.terms.price_age_max;
+        let report = self.reports.get(&Priced::Asset { asset });
+        report.is_none_or(|(at, _)| self.now.since(*at).0 > age_max.0 / 4)
+    }
 }
 
 type Verdict = Result<(), String>;
@@ -85,6 +97,16 @@ fn is_live(claim: &Claim) -> bool {
     matches!(claim.stage, Stage::Backing | Stage::Expiring)
 }
 
+/// The venue may not know how long it was off until it has prices, and until then credit buys nothing.
+fn credit_ends_before_its_lien(scene: &Scene, key: Key, account: &Account) -> Verdict {
+    let is_priced = |it: &&Claim| {
+        scene.change.after.doubt(Priced::Asset { asset: it.asset }) != Some(Doubt::Old)
+    };
+    let is_gone = |it: &&Claim| is_live(it) && scene.heights[&it.lien.ledger] >= it.expiry;
+    let found = account.claims.iter().filter(is_priced).find(is_gone);
+    require(found.is_none(), || format!("credit after expiry: {key} has {found:?}"))
+}
+
 /// The cash from seizures that a link which is down has yet to confirm.
 fn unconfirmed(books: &Books, account: &Account) -> f64 {
     let seizures = account.seizures.iter().filter(|it| books.is_down(it.lien.ledger));
@@ -98,13 +120,15 @@ impl Backing {
             missed: BTreeMap::new(),
             relied_on: BTreeSet::new(),
             before_fall: BTreeMap::new(),
+            swept: BTreeSet::new(),
         }
     }
 
     pub fn judge(&mut self, scene: &Scene, key: Key, counts: &mut Counts) -> Verdict {
         let account = &scene.change.after.accounts[&key];
         let exposure = Exposure::of(scene.change.after, account);
-        self.follow_falls(scene.change, key);
+        self.follow_falls(scene, key);
+        credit_ends_before_its_lien(scene, key, account)?;
         self.positions_have_collateral(scene, key, account, &exposure)?;
         self.liens_pay_before_they_expire(scene, key, account, &exposure)?;
         // Its own trades come after the venue's work, so the books would not show what that saw.
@@ -114,32 +138,56 @@ impl Backing {
             collateral_leaves_only_if_spare(scene, key, account, &exposure)?;
             self.seizures_are_needed(scene, key, account, &exposure, counts)?;
         }
-        nothing_is_lost_to_an_election(scene, key)
+        nothing_is_lost_to_an_election(scene, key, self.follow_sweep(scene.change, key))
     }
 
-    fn follow_falls(&mut self, change: &Change, key: Key) {
-        let in_doubt = |asset| change.after.doubt(Priced::Asset { asset }).is_some();
+    /// Returns whether a sweep may close this account in this block.
+    fn follow_sweep(&mut self, change: &Change, key: Key) -> bool {
+        let is_swept = self.swept.remove(&key)
+            || change.has(|it| matches!(it, Event::Bankruptcy { account, .. } if *account == key));
+        if is_swept && change.after.risk.pause == Some(Pause::Sweep) {
+            self.swept.insert(key);
+        }
+        is_swept
+    }
+
+    fn follow_falls(&mut self, scene: &Scene, key: Key) {
+        let change = scene.change;
+        let in_doubt = |asset| {
+            change.after.doubt(Priced::Asset { asset }).is_some() || scene.is_overdue(asset)
+        };
         self.before_fall.retain(|(_, asset), _| in_doubt(*asset));
         for (claim, why, amount) in change.claims(key).filter(|it| in_doubt(it.0.asset)) {
             let entry = self.before_fall.entry((key, claim.asset));
             if why == ClaimChange::Locked && amount > Amount::ZERO {
                 let before = change.before.accounts.get(&key);
                 entry.or_insert(before.map_or(Amount::ZERO, |it| holding(it, claim.asset)));
-            } else if why == ClaimChange::Seized {
-                entry.and_modify(|held| *held -= amount.min(*held));
             }
+        }
+        for (seizure, _) in change.seizures(key).filter(|it| it.0.reason != SeizureReason::Held) {
+            let entry = self.before_fall.entry((key, seizure.asset));
+            entry.and_modify(|held| *held -= seizure.amount.min(*held));
         }
     }
 
-    /// What an account owes beyond all that it did not lock after a fall.
-    fn shortfall(&self, books: &Books, key: Key, account: &Account) -> f64 {
-        let added = self.before_fall.iter().filter(|((owner, _), _)| *owner == key).map(
-            |(&(_, asset), held)| {
-                let units = holding(account, asset);
-                books.fetch(asset, units - units.min(*held))
-            },
-        );
-        added.sum::<f64>() - books.solvency(account)
+    fn held_before_fall(&self, books: &Books, key: Key, asset: AssetId) -> Option<Amount> {
+        books.doubt(Priced::Asset { asset }).and(self.before_fall.get(&(key, asset)).copied())
+    }
+
+    /// What an account owes beyond all that it did not lock after a fall, and beyond the last
+    /// reported worth of what it did lock in other assets than `payer`.
+    fn shortfall(&self, scene: &Scene, key: Key, account: &Account, payer: AssetId) -> f64 {
+        let books = scene.change.after;
+        let lost = |asset| {
+            let units = holding(account, asset);
+            let added = units - units.min(self.held_before_fall(books, key, asset)?);
+            let reported = real(scene.reports.get(&Priced::Asset { asset })?.1.wide());
+            let share = reported / books.price(asset);
+            let kept = if asset == payer || share == 1.0 { 0.0 } else { share.min(1.0) };
+            Some(books.fetch(asset, added) * (1.0 - kept))
+        };
+        let lost = books.listings.assets.iter().filter_map(|it| lost(it.asset.id));
+        lost.sum::<f64>() - books.solvency(account)
     }
 
     /// Fails once the venue has let too many chances pass while `is_due`.
@@ -193,7 +241,8 @@ impl Backing {
                 && books.fetch(it.asset, it.amount) > CENT
         };
         let ending = Vec::from_iter(account.claims.iter().filter(is_ending));
-        let is_added = |it: &&Claim| self.before_fall.get(&(key, it.asset)) == Some(&Amount::ZERO);
+        let is_added =
+            |it: &&Claim| self.held_before_fall(books, key, it.asset) == Some(Amount::ZERO);
         // What was locked during a doubt does not stand in for a seizure that may yet land.
         let can_arrive = ending.iter().any(|it| books.bound(it.lien.ledger).fresh && !is_added(it));
         let debt = if can_arrive { unconfirmed(books, account) } else { 0.0 } - exposure.balance;
@@ -204,7 +253,8 @@ impl Backing {
         });
         let debt = debt - first.map(|it| books.fetch(it.asset, it.amount)).sum::<f64>();
         let debt = if ending.iter().all(is_added) {
-            debt.min(self.shortfall(books, key, account))
+            let shortfalls = ending.iter().map(|it| self.shortfall(scene, key, account, it.asset));
+            debt.min(shortfalls.fold(0.0, f64::max))
         } else {
             debt
         };
@@ -237,21 +287,21 @@ impl Backing {
         exposure: &Exposure,
         counts: &mut Counts,
     ) -> Verdict {
-        let Change { after: books, events, .. } = scene.change;
-        let last = events.iter().rev().find_map(|event| match event {
-            Event::Seizure { account, seizure, figures } if *account == key => {
-                Some((seizure, real(figures.as_ref()?.balance().0)))
-            }
-            _ => None,
-        });
+        let (books, seizures) = (scene.change.after, scene.change.seizures(key));
+        let last =
+            seizures.filter_map(|(it, figures)| Some((it, real(figures?.balance().0)))).last();
         let Some((seizure, before)) = last.filter(|it| it.0.reason != SeizureReason::Chosen) else {
             return Ok(());
         };
         let spare = before + real(seizure.value.0) - books.worth(seizure.asset, Amount(1)) - CENT;
         let claim = scene.change.claims(key).map(|it| it.0).find(|it| it.lien == seizure.lien);
         let is_ending = books.heights_left(claim.unwrap()) <= self.protocol.window() / 2;
-        // The positions that were closed after it were still there.
-        let closed = scene.change.fills(key).map(|it| real(it.notional.0.abs())).sum::<f64>();
+        // The positions that were closed after it were still there, and their gains unrealised.
+        let closed = scene
+            .change
+            .fills(key)
+            .map(|it| real(it.notional.0.abs() + it.realised.0.max(0)))
+            .sum::<f64>();
         let unsure = if is_ending {
             *counts.entry("seizures before an expiry").or_default() += 1;
             let is_stuck = books.has_doubt(account)
@@ -335,13 +385,11 @@ fn collateral_leaves_only_if_spare(
 
 /// While every link is either fresh or waiting for its first echo of a term, the wait alone cancels
 /// no order and closes no solvent account.
-fn nothing_is_lost_to_an_election(scene: &Scene, key: Key) -> Verdict {
+fn nothing_is_lost_to_an_election(scene: &Scene, key: Key, is_swept: bool) -> Verdict {
     let Change { before, after: books, events } = scene.change;
     if !books.is_any_awaited() || books.links.iter().any(|it| books.is_down(it.peer)) {
         return Ok(());
     }
-    let is_swept =
-        scene.change.has(|it| matches!(it, Event::Bankruptcy { account, .. } if *account == key));
     let is_harm = |event: &&Event| match event {
         // An order that has just been placed or amended stops at an awaited one, and goes no further.
         Event::Order { account, order, change: OrderChange::LinkStale } if *account == key => {

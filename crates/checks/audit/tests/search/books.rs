@@ -14,6 +14,7 @@ pub struct Books {
     pub risk: Risk,
     pub listings: Listings,
     pub links: Vec<LinkView>,
+    pub held: Vec<HeldSeizure>,
     /// Views say neither of these, so the judge works them out. A link is awaited for this much
     /// longer whenever it is not fresh.
     pub awaited: BTreeMap<LedgerId, Span>,
@@ -42,7 +43,22 @@ impl Books {
         let accounts = traders.iter().map(|key| (*key, account(*key))).collect();
         let (links, awaited, awaitable) = (overview.links, BTreeMap::new(), BTreeMap::new());
         let fund = account(Key::FUND);
-        Self { accounts, fund, risk: *risk, listings, links, awaited, awaitable, in_grace: false }
+        // The founding state is of version 3, which refuses this.
+        let held = match venue.ledger.query(&Query::HeldSeizures { after: None }) {
+            Ok(View::HeldSeizures(held)) => held,
+            _ => vec![],
+        };
+        Self {
+            accounts,
+            fund,
+            risk: *risk,
+            listings,
+            links,
+            held,
+            awaited,
+            awaitable,
+            in_grace: false,
+        }
     }
 
     pub fn bound(&self, ledger: LedgerId) -> Bound {
@@ -155,11 +171,14 @@ impl Books {
 
     /// What the pools and the seizures in flight are worth.
     pub fn pooled(&self) -> f64 {
-        self.risk
-            .assets
-            .iter()
-            .map(|it| self.worth(it.asset, it.pool + it.seizures_in_flight))
-            .sum()
+        self.risk.assets.iter().map(|it| self.worth(it.asset, self.own_units(it))).sum()
+    }
+
+    /// The units in a pool and on their way to it, without those that are held for their owners.
+    pub fn own_units(&self, risk: &AssetRisk) -> Amount {
+        let held = self.held.iter();
+        risk.pool + risk.seizures_in_flight
+            - held.filter(|it| it.asset == risk.asset).map(|it| it.amount).sum()
     }
 
     /// What the venue would have left if it collected all that it can, and paid every trader.

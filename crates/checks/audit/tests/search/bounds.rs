@@ -9,6 +9,7 @@ use wire::*;
 use crate::Counts;
 use crate::backing::{Backing, Scene};
 use crate::books::{Books, holding, real};
+use crate::true_prices::TruePrices;
 use crate::world::PACE;
 
 /// More than rounding can explain, in dollars.
@@ -30,6 +31,7 @@ pub struct Bounds {
     pub books: Books,
     pub fault: Option<String>,
     pub counts: Counts,
+    pub true_prices: TruePrices,
     backing: Backing,
     protocol: Protocol,
     block: u64,
@@ -47,6 +49,8 @@ pub struct Bounds {
     heights: BTreeMap<LedgerId, Height>,
     graces: BTreeSet<LedgerId>,
     came_back: Stamp,
+    /// When the reporter was first heard after the last power cut.
+    timed_at: Option<Stamp>,
     free_until: Stamp,
     /// When the venue last had no deficit that it had to write down.
     sound_at: Stamp,
@@ -126,6 +130,22 @@ impl Change<'_> {
         })
     }
 
+    /// The fees of an account's own orders if it was in breach, less every rebate in the block.
+    pub fn fees_in_breach(&self, key: Key) -> f64 {
+        let margin = self.before.accounts.get(&key).map(|it| &it.margin);
+        if margin.is_none_or(|it| it.equity >= it.maintenance) {
+            return 0.0;
+        }
+        let kept = self.sum(|event| match event {
+            Event::Fill { account, fill } => {
+                let is_own = *account == key && fill.kind == FillKind::Order;
+                (is_own || fill.fee < Usd::ZERO).then(|| real(fill.fee.0))
+            }
+            _ => None,
+        });
+        kept.max(0.0)
+    }
+
     pub fn claims(&self, key: Key) -> impl Iterator<Item = (&Claim, ClaimChange, Amount)> {
         self.events.iter().filter_map(move |event| match event {
             Event::Claim { account, claim, change, amount } if *account == key => {
@@ -135,8 +155,17 @@ impl Change<'_> {
         })
     }
 
+    pub fn seizures(&self, key: Key) -> impl Iterator<Item = (&Seizure, Option<&Figures>)> {
+        self.events.iter().filter_map(move |event| match event {
+            Event::Seizure { account, seizure, figures } if *account == key => {
+                Some((seizure, figures.as_deref()))
+            }
+            _ => None,
+        })
+    }
+
     /// The cash that write-downs and late seizures took from an account.
-    fn taken_back(&self, key: Key) -> f64 {
+    pub fn taken_back(&self, key: Key) -> f64 {
         self.sum(|event| match event {
             Event::Cash {
                 account,
@@ -170,6 +199,7 @@ impl Bounds {
             books,
             fault,
             counts,
+            true_prices: TruePrices::default(),
             backing: Backing::new(protocol),
             protocol,
             block,
@@ -184,6 +214,7 @@ impl Bounds {
             heights,
             graces,
             came_back,
+            timed_at: Some(Stamp(0)),
             free_until,
             sound_at,
         }
@@ -192,6 +223,7 @@ impl Bounds {
     pub fn note_home_block(&mut self, ledger: LedgerId, record: &Record) {
         self.heights.insert(ledger, record.block.height);
         for event in &record.effects.events {
+            self.true_prices.note_home_event(event);
             if let Event::Pool { asset, amount } = event {
                 self.assets.entry(*asset).or_default().real = *amount;
             }
@@ -213,6 +245,9 @@ impl Bounds {
             self.came_back = record.block.stamp;
             self.sound_at = record.block.stamp;
         }
+        if record.block.downtime != Downtime::Measured {
+            self.timed_at = None;
+        }
         (self.block, self.now) = (record.number, record.block.stamp);
         let accounts = std::mem::take(&mut self.books.accounts);
         let before = Books { accounts, ..self.books.clone() };
@@ -233,7 +268,7 @@ impl Bounds {
             self.only_lost_collateral_leaves_debt(&change, key, old, account);
             self.closes_are_in_proportion(&change, key, old, account);
             self.traders.entry(key).or_default().note_use(&change, key, account);
-            self.margin_is_backed(&change, key, has_room);
+            self.margin_is_backed(&change, key, old, has_room);
             self.holders_can_double(&change, key, account);
             if !record.block.proofs.is_empty() {
                 self.home_releases_keep_their_limits(&change, key);
@@ -243,16 +278,18 @@ impl Bounds {
         self.books = Books { in_grace: !self.graces.is_empty(), ..after };
     }
 
-    fn margin_is_backed(&mut self, change: &Change, key: Key, has_room: bool) {
+    fn margin_is_backed(&mut self, change: &Change, key: Key, old: &Account, has_room: bool) {
         let scene = Scene {
             change,
+            now: self.now,
             heights: &self.heights,
             reports: &self.reports,
             graces: &self.graces,
-            since_outage: self.now.since(self.came_back),
+            since_outage: self.now.since(self.came_back.max(self.timed_at.unwrap_or_default())),
             has_room,
         };
-        let verdict = self.backing.judge(&scene, key, &mut self.counts);
+        let verdict = (self.true_prices.judge(&scene, key, old))
+            .and_then(|()| self.backing.judge(&scene, key, &mut self.counts));
         require!(self, verdict.is_ok(), "{}", verdict.unwrap_err());
     }
 
@@ -267,12 +304,16 @@ impl Bounds {
             match (&signed.command.action, signed.command.action.operation()) {
                 (&Action::Payout { asset, value, .. }, _)
                 | (_, Some(&Operation::DrawFund { asset, value, .. })) => want(asset, value),
-                (Action::Report { markets, assets }, _) => {
+                (Action::TimedReport { markets, assets, echo, .. }, _)
+                    if receipt.outcome.is_ok() =>
+                {
+                    self.timed_at.get_or_insert(self.now);
                     let markets =
                         markets.iter().map(|it| (Priced::Market { market: it.market }, it.price));
                     let assets =
                         assets.iter().map(|it| (Priced::Asset { asset: it.asset }, it.price));
-                    self.reports.extend(markets.chain(assets).map(|(of, it)| (of, (self.now, it))));
+                    self.reports
+                        .extend(markets.chain(assets).map(|(of, it)| (of, (echo.stamp, it))));
                 }
                 (Action::Trade { instructions, .. }, _) => {
                     for instruction in instructions {
@@ -332,6 +373,13 @@ impl Bounds {
                 seizure: Seizure { reason: SeizureReason::PoolShort, .. }, ..
             } => "calls",
             Event::Seizure { .. } => "seizures",
+            Event::HeldSettled { kept: Amount::ZERO, .. } => "held units returned",
+            Event::HeldSettled { .. } => "held units kept",
+            Event::SeizureSettled {
+                seizure: Seizure { reason: SeizureReason::Held, .. },
+                executed: false,
+                ..
+            } => "late seizures of held units",
             Event::SeizureSettled { executed: false, .. } => "late seizures",
             Event::Claim { change: ClaimChange::WrittenOff, .. } => "write-offs",
             Event::Claim { change: ClaimChange::Released, .. } => "releases",
@@ -375,9 +423,8 @@ impl Bounds {
                     kind: FillKind::Order | FillKind::Liquidation | FillKind::Lapse,
                     ..
                 } => (Priced::Market { market }, books.mark(market)),
-                Event::Payout { payout: Payout { asset, .. }, .. } => {
-                    (Priced::Asset { asset }, books.price(asset))
-                }
+                Event::Payout { payout: Payout { asset, .. }, .. }
+                | Event::HeldSettled { asset, .. } => (Priced::Asset { asset }, books.price(asset)),
                 Event::Seizure { seizure: Seizure { asset, lien, .. }, account, .. }
                     if !change
                         .claims(account)
@@ -515,6 +562,15 @@ impl Bounds {
         let (mut called, mut left, mut paid) = (0.0, 0.0, false);
         for event in change.events {
             match *event {
+                Event::HeldSettled { asset: of, kept, .. } if of == asset => {
+                    pool.flows.push((self.now, -real(kept.wide())));
+                }
+                // Held units come and go outside the limits.
+                Event::Payout { payout: Payout { value: Usd::ZERO, .. }, .. }
+                | Event::SeizureSettled {
+                    seizure: Seizure { reason: SeizureReason::Held, .. },
+                    ..
+                } => {}
                 Event::Payout { payout, .. } if payout.asset == asset => {
                     pool.flows.push((self.now, real(payout.amount.wide())));
                     paid = true;
@@ -547,7 +603,7 @@ impl Bounds {
         };
         let burst: f64 = pool.flows.iter().filter(is_recent).map(|it| it.1).sum();
         let (peak, wanted, is_real) = (pool.peak, pool.wanted, risk.pool <= pool.real);
-        let covered = real((old.pool + old.seizures_in_flight).wide()) - left + called;
+        let covered = real(change.before.own_units(old).wide()) - left + called;
         require!(self, is_real, "unreal pool: {risk:?}");
         require!(self, !paid || burst <= 0.27 * peak, "outflow: {burst} of {peak} in a minute");
         let is_needed = called == 0.0 || covered <= wanted + CENT;
@@ -555,6 +611,7 @@ impl Bounds {
     }
 
     /// However marks jump, only a loss of collateral adds to what is owed beyond an account's claims.
+    /// An account in breach may also close for a fee that it cannot pay, which leaves the fund as it was.
     fn only_lost_collateral_leaves_debt(
         &mut self,
         change: &Change,
@@ -569,7 +626,7 @@ impl Bounds {
         let expired = change.claims(key).filter(|it| it.1 == ClaimChange::WrittenOff);
         let expired: f64 = expired.map(|(it, _, amount)| after.fetch(it.asset, amount)).sum();
         let trader = self.traders.entry(key).or_default();
-        trader.excused += fallen + expired + change.taken_back(key);
+        trader.excused += fallen + expired + change.taken_back(key) + change.fees_in_breach(key);
         if after.risk.pause.is_none() {
             let shortfall = after.shortfall(new);
             let excused = std::mem::replace(&mut trader.excused, shortfall);
@@ -707,6 +764,8 @@ impl Bounds {
     pub fn require_recovered(&mut self) {
         let books = &self.books;
         require!(self, books.risk.pause.is_none(), "endless pause: {:?}", books.risk.pause);
+        let verdict = self.true_prices.require_all_returned(books);
+        require!(self, verdict.is_ok(), "{}", verdict.unwrap_err());
         let is_open = |it: &Position| books.listings.markets[it.market.index()].fresh;
         for (key, account) in &books.accounts {
             let is_closed =

@@ -12,7 +12,10 @@ use crate::Counts;
 use crate::books::real;
 use crate::world::{PACE, World};
 
+mod collapses;
+mod crashes;
 mod faults;
+mod power_cuts;
 
 pub const STEPS: u64 = 40;
 const TRADERS_MAX: usize = 32;
@@ -89,6 +92,54 @@ pub const FAULTS: Mix = Mix {
     diligence: [0.0, 0.1, 0.3],
 };
 
+/// Collateral that collapses with its feed dead or alive, and reports that are wrong.
+pub const COLLAPSES: Mix = Mix {
+    name: "a_stale_price",
+    kinds: steps![
+        exploit_a_fall 6, misreport 3, fall_in_an_outage 2, take_both_sides 3, fall_in_silence 2,
+        fall_in_view 2, flap 4, add_cheap_units 6, take_home 4, open 2, open_briefly 3, quote 2,
+        leave 2, shift 2, withdraw 5, jump 3, drift 3, age 3, confirm 2, halt 1, terms 1, link 2,
+        outage 2, election 1, renew 1, draw 1, allowance 1
+    ],
+    themes: &[
+        ("", ""),
+        ("", "link outage election halt terms allowance"),
+        ("flap fall_in_silence", "link halt"),
+        ("misreport open_briefly halt", "link outage"),
+        ("fall_in_an_outage outage link", "halt terms"),
+    ],
+    diligence: [0.0, 0.15, 0.5],
+};
+
+/// Power cuts in which the venue's clocks lose time, among other faults and collapses.
+pub const POWER_CUTS: Mix = Mix {
+    name: "clocks_that_go_back",
+    kinds: steps![
+        power_cut 10, brief_power_cut 3, hold_up_report 2, open 3, open_briefly 10, quote 2, leave 3,
+        withdraw 5, jump 2, drift 4, age 3, silence 3, link 4, outage 2, election 2, renew 2, top_up 2,
+        lock_late 1, release_at_home 1, exploit_a_fall 2, fall_in_silence 2, add_cheap_units 2, take_home 2
+    ],
+    themes: &[
+        ("", ""),
+        ("link silence", "exploit_a_fall fall_in_silence add_cheap_units take_home"),
+        ("renew withdraw", "exploit_a_fall fall_in_silence add_cheap_units take_home silence"),
+        ("fall_in_silence add_cheap_units take_home", ""),
+    ],
+    diligence: [0.0, 0.15, 0.5],
+};
+
+/// Runs of breaches and slides of over a half, with falling collateral and dark links.
+pub const CRASHES: Mix = Mix {
+    name: "a_crash",
+    kinds: steps![
+        grind 3, plunge 1, dip 1, misreport_in_steps 1, open 4, hedge 3, quote 4, stop 3, leave 3,
+        withdraw 6, jump 2, drift 4, top_up 3, add_cheap_units 2, take_home 3, confirm 2, link 2,
+        terms 1, halt 1, outage 1, allowance 1
+    ],
+    themes: &[("", ""), ("", "link terms halt outage allowance")],
+    diligence: [0.1, 0.3, 0.6],
+};
+
 pub struct History {
     world: World,
     rng: ChaCha8Rng,
@@ -120,6 +171,20 @@ impl History {
         }
         history.recover();
         history.world.fault().map_or(Ok(history.world.bounds.counts), Err)
+    }
+
+    /// What the fund and the winners gain, in dollars, from one step of `mix` and the recovery after it.
+    pub fn funds_result(mix: &Mix, step: &str, seed: u64, verbose: bool) -> f64 {
+        let (.., take) = mix.kinds.iter().find(|it| it.0 == step).expect("a step of this mix");
+        let mut history = Self::found(seed, verbose);
+        let before = history.world.books().risk.fund_value;
+        history.world.allowance = Block::ALLOWANCE_USUAL;
+        take(&mut history);
+        history.recover();
+        assert_eq!(history.world.fault(), None, "{step} {seed}");
+        let books = history.world.books();
+        let written_down: Usd = books.accounts.values().map(|it| it.written_down).sum();
+        real((books.risk.fund_value - written_down - before).0)
     }
 
     fn found(seed: u64, verbose: bool) -> Self {
@@ -170,6 +235,7 @@ impl History {
         self.mend();
         self.world.allowance = Block::ALLOWANCE_USUAL;
         self.world.pass(4);
+        self.world.pass_promptly(2);
         self.world.bounds.require_recovered();
     }
 

@@ -7,12 +7,13 @@ mod backing;
 mod books;
 mod bounds;
 mod history;
+mod true_prices;
 mod world;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use history::{ATTACKS, FAULTS, History, Mix, STEPS};
+use history::{ATTACKS, COLLAPSES, CRASHES, FAULTS, History, Mix, POWER_CUTS, STEPS};
 
 const THREADS_MAX: usize = 8;
 
@@ -60,6 +61,42 @@ fn margin_is_backed_through_faults_that_overlap() {
         "graces",
     ];
     search(&FAULTS, 140, &wanted);
+}
+
+#[test]
+fn a_stale_price_costs_the_fund_nothing_and_a_wrong_one_costs_no_owner() {
+    let wanted = ["held units kept", "held units returned", "bankruptcies", "pauses", "graces"];
+    search(&COLLAPSES, 30, &wanted);
+}
+
+#[test]
+fn clocks_that_go_back_hide_no_expiry_and_end_no_long_lien() {
+    search(&POWER_CUTS, 24, &["seizures before an expiry", "lapse closes", "graces"]);
+}
+
+#[test]
+fn the_histories_that_once_failed_pass() {
+    for seed in [1778, 2098] {
+        let result = run(&POWER_CUTS, seed, &Vec::from_iter(0..STEPS), false);
+        assert_eq!(result.err(), None, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_crash_stays_within_the_bounds() {
+    search(&CRASHES, 12, &["liquidations on the book", "bankruptcies", "takeovers", "payouts"]);
+}
+
+#[test]
+#[ignore = "it prints the fund's result in each crash, for comparing two builds"]
+fn funds_results() {
+    let (only, histories) = (setting("SEARCH_SEED"), setting("SEARCH_HISTORIES").unwrap_or(100));
+    for step in ["grind", "plunge", "dip", "misreport_in_steps"] {
+        for seed in only.map_or(0..histories, |seed| seed..seed + 1) {
+            let result = History::funds_result(&CRASHES, step, seed, only.is_some());
+            println!("{step} {seed} {result:.2}");
+        }
+    }
 }
 
 /// Requires that no history fails, and that each of the `wanted` things happens in one.

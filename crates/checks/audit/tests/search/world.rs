@@ -25,6 +25,10 @@ pub struct World {
     pub allowance: u32,
     pub bounds: Bounds,
     reporter: SecretKey,
+    /// All the time that the venue's stamps have missed, and the reporter's clock has not.
+    missed: Span,
+    /// What the venue's next block says of the time before it.
+    downtime: Downtime,
     paces: u64,
     recorder: Recorder,
 }
@@ -69,6 +73,8 @@ impl World {
             feeds: markets.chain(assets).zip(prices).map(|(of, it)| (of, it, false)).collect(),
             allowance: Block::ALLOWANCE_USUAL,
             reporter: key("reporter", VENUE, 0),
+            missed: Span(0),
+            downtime: Downtime::Measured,
             paces: 0,
             recorder: Recorder { auditor: Auditor::new(deployment), moment: Moment(0), verbose },
         }
@@ -90,7 +96,7 @@ impl World {
                     proofs.extend(self.relay_from(index));
                 }
             }
-            let report = self.report().map(|it| self.venue.sign(&self.reporter, it));
+            let report = self.sign_report();
             self.commit_at_venue(proofs, report.into_iter().collect());
         }
     }
@@ -118,6 +124,35 @@ impl World {
                     self.commit_at_home(index, vec![], vec![]);
                 }
             }
+        }
+    }
+
+    /// The venue's machines are off for `paces`, and its stamps miss `missed` of those.
+    pub fn cut_power(&mut self, paces: u64, missed: u64, downtime: Downtime) {
+        self.pass_without_venue(paces);
+        self.venue.now.stamp.0 -= missed * PACE.0;
+        self.missed.0 += missed * PACE.0;
+        self.venue.now.term += 1;
+        self.downtime = downtime;
+        self.commit_at_venue(vec![], vec![]);
+    }
+
+    pub fn sign_report(&mut self) -> Option<Signed> {
+        let now = self.venue.now;
+        let report =
+            self.report()?.timed_for(Version::CURRENT, now.echo(), now.stamp.after(self.missed));
+        Some(self.venue.sign(&self.reporter, report))
+    }
+
+    /// Delivers a report that was held up, with a deadline that has yet to pass.
+    pub fn deliver_too_late(&mut self, report: Signed) {
+        let report = self.venue.sign(&self.reporter, report.command.action);
+        let command = report.command.id();
+        self.commit_at_venue(vec![], vec![report]);
+        let answer = self.venue.ledger.query(&Query::Outcome { command });
+        if !matches!(&answer, Ok(View::Outcome(Some(it))) if it.outcome == Err(Refusal::PricesStale))
+        {
+            self.bounds.fault.get_or_insert(format!("old report: {answer:?}"));
         }
     }
 
@@ -187,7 +222,8 @@ impl World {
     }
 
     fn commit_at_venue(&mut self, proofs: Vec<Proof>, commands: Vec<Signed>) {
-        let block = Block { allowance: self.allowance, ..self.venue.block(proofs, commands) };
+        let (allowance, downtime) = (self.allowance, std::mem::take(&mut self.downtime));
+        let block = Block { allowance, downtime, ..self.venue.block(proofs, commands) };
         let (record, checkpoints) = self.recorder.commit(&mut self.venue, block);
         for unsigned in checkpoints {
             let index = unsigned.checkpoint.destination.index() - 1;
@@ -197,6 +233,7 @@ impl World {
             self.homes[sent.destination.index() - 1].has_mail = true;
         }
         let keys = Vec::from_iter(self.traders.iter().map(SecretKey::public));
+        self.bounds.true_prices.follow(self.feeds.iter().map(|it| (it.0, it.1)));
         self.bounds.judge(&record, Books::read(&self.venue, &keys));
     }
 

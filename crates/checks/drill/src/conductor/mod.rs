@@ -1,5 +1,7 @@
 //! The conductor: takes a drill from an empty folder, or a running cluster, to its report.
 
+mod auditing;
+mod commits;
 mod disks;
 mod listing;
 mod observer;
@@ -17,7 +19,7 @@ use cluster::Site;
 use host::Host;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
-use wire::{Key, Span};
+use wire::{Key, Span, Stamp};
 
 use self::observer::Observer;
 use self::oracle::Oracle;
@@ -83,7 +85,7 @@ pub async fn conduct(source: &Source, setup: &Setup) -> Result<Report> {
     let (host, (words, heard)) = (Host::real(), mpsc::unbounded_channel());
     let client = Client::new(host.clone(), site.deployment().clone());
     listing::check_fit(scenario, &site, &client).await?;
-    let observer = &Observer::start(&host, &client);
+    let observer = &Observer::start(&host, &client)?;
     let caller = Caller::new(Some(host.clock.clone()), words.clone());
     let cues = match &setup.senders {
         Senders::Here { threads, reach } => {
@@ -235,7 +237,8 @@ impl Conductor<'_> {
             ));
         }
         let start = Instant::now() + after;
-        self.observer.watch.lock().begin(start, self.scenario.duration);
+        let start_stamp = Stamp(Host::real().clock.wall_micros()).after(after.into());
+        self.observer.watch.lock().begin(start, start_stamp, self.scenario.duration);
         self.troupe.cue(|_| Cue::Start { after: after.into() });
         Ok(start)
     }
@@ -263,10 +266,14 @@ impl Conductor<'_> {
 
     /// Waits for seizures and backlogs to land, and for the venue to finish liquidating.
     async fn let_land(&self) {
+        // A debt may wait for half a second, so the last prices bring seizures after the end.
+        let last_seizures = Duration::from_secs(1);
+        sleep(last_seizures).await;
         let (mut left, mut changed) = (None, Instant::now());
         while changed.elapsed() < LANDING_QUIET {
             let Ok(()) = self.observer.reach_now(&self.client).await else { return };
-            let outstanding = self.observer.watch.lock().outstanding(self.findings.end);
+            let outstanding =
+                self.observer.watch.lock().outstanding(self.findings.end + last_seizures);
             if outstanding == 0 {
                 return;
             }
@@ -306,6 +313,7 @@ impl Conductor<'_> {
         self.findings.unread = unread;
         let watch = self.observer.watch.lock();
         self.findings.seen = watch.seen(&self.findings.staged.hindrances, self.findings.end);
+        self.findings.tally.traces.complete(&watch.claims);
         self.findings.liquidated = watch.liquidated();
         Report::new(self.scenario, self.setup.untimed, self.findings, audit)
     }

@@ -1,15 +1,15 @@
 //! Reads every ledger's records from its founding on, for the figures and for the audit.
 //!
-//! Records are timed as they arrive and audited on a thread of their own, so an audit that falls
-//! behind costs memory and never changes a figure.
+//! Commits are timed apart from their records, which are audited on threads of their own. So a
+//! reader or an audit that falls behind never changes a figure.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use audit::{Auditor, Moment, Observation, Reading, SeizureCause};
+use audit::{Auditor, Moment, Observation, Reading};
 use client::{At, Client, Ledger};
 use futures::future::try_join_all;
-use host::{Host, Worker};
+use host::Host;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -17,6 +17,8 @@ use tokio::time::{Instant, timeout};
 use wire::stream::Consistency;
 use wire::{Key, LedgerId, Query, Refusal};
 
+use super::auditing::{Auditing, Desk};
+use super::commits::Commits;
 use crate::measure::Watch;
 use crate::{Error, Result};
 
@@ -24,8 +26,6 @@ use crate::{Error, Result};
 const READER_QUIET: Duration = Duration::from_secs(60);
 /// How long a drill that was cut short waits for its last records.
 const HASTY: Duration = Duration::from_secs(10);
-/// No figure waits for the audit, so on a full machine it takes a tenth of a core that it shares.
-const AUDIT_NICENESS: i32 = 10;
 
 pub struct Observer {
     host: Host,
@@ -36,52 +36,11 @@ pub struct Observer {
     _readers: JoinSet<()>,
 }
 
-/// The audit's thread.
-#[derive(Clone)]
-pub struct Auditing(Worker<Desk>);
-
-struct Desk {
-    auditor: Option<Auditor>,
-    causes: Vec<SeizureCause>,
-    /// While the last questions are asked: the records that wait for their answers.
-    held: Option<Vec<Observation>>,
-}
-
-impl Auditing {
-    pub fn observe(&self, observations: Vec<Observation>) {
-        self.0.submit(move |desk| observations.into_iter().for_each(|it| desk.observe(it)));
-    }
-}
-
-impl Desk {
-    fn observe(&mut self, observation: Observation) {
-        match (&mut self.held, &mut self.auditor) {
-            (Some(held), _) if matches!(observation, Observation::Record { .. }) => {
-                held.push(observation)
-            }
-            (_, Some(auditor)) => self.causes.extend(auditor.observe(observation)),
-            _ => {}
-        }
-    }
-
-    fn so_far(&mut self) -> audit::Report {
-        self.auditor.take().map(|it| it.report().clone()).unwrap_or_default()
-    }
-
-    fn finish(&mut self) -> audit::Report {
-        self.held.take().into_iter().flatten().for_each(|record| self.observe(record));
-        self.auditor.take().map(Auditor::finish).unwrap_or_default()
-    }
-}
-
 impl Observer {
-    pub fn start(host: &Host, client: &Client) -> Self {
+    pub fn start(host: &Host, client: &Client) -> Result<Self> {
+        let commits = Commits::follow(host.clone(), client.deployment().clone())?;
         let watch = Arc::<Mutex<Watch>>::default();
-        let auditor = Some(Auditor::new(client.deployment()));
-        let desk = Desk { auditor, causes: vec![], held: None };
-        let auditing = Auditing(host.worker("audit", desk));
-        // On Linux this is the thread's own. Without it the thread is only less polite.
-        auditing.0.submit(|_| _ = rustix::process::nice(AUDIT_NICENESS));
+        let auditing = Auditing::start(Auditor::new(client.deployment()))?;
         let (mut read, mut readers) = (vec![], JoinSet::new());
         for ledger in client.ledgers() {
             let (progress, reached) = watch::channel(Ok(0));
@@ -89,12 +48,13 @@ impl Observer {
             readers.spawn(follow(
                 host.clone(),
                 ledger.clone(),
+                commits.clone(),
                 watch.clone(),
                 auditing.clone(),
                 progress,
             ));
         }
-        Self { host: host.clone(), watch, auditing, read, _readers: readers }
+        Ok(Self { host: host.clone(), watch, auditing, read, _readers: readers })
     }
 
     /// Waits until every block that has been committed by now has been read.
@@ -107,14 +67,14 @@ impl Observer {
     /// The same, and until they have been audited.
     pub async fn catch_up(&self, client: &Client) -> Result<()> {
         self.reach_now(client).await?;
-        self.auditing.0.run(|_| ()).await;
+        self.auditing.run(|_| ()).await;
         Ok(())
     }
 
     /// Compares each ledger's totals with the model's and ends the audit. The second value says
     /// why, if the records could not be read to their end.
     pub async fn finish(&self, client: &Client, patient: bool) -> (audit::Report, Option<String>) {
-        self.auditing.0.run(|desk| desk.held = Some(vec![])).await;
+        self.auditing.run(Desk::hold_records).await;
         let last = async {
             try_join_all(client.ledgers().iter().map(|ledger| self.question(ledger))).await?;
             self.reach_now(client).await
@@ -124,13 +84,13 @@ impl Observer {
             if patient { last.await } else { timeout(HASTY, last).await.unwrap_or_else(silent) };
         self.watch.lock().end();
         let report = match read {
-            Ok(()) => self.auditing.0.run(Desk::finish).await,
+            Ok(()) => self.auditing.run(Desk::finish).await,
             // Receipts whose records were never read are not known to be lost.
-            Err(_) => self.auditing.0.run(Desk::so_far).await,
+            Err(_) => self.auditing.run(Desk::so_far).await,
         };
-        let causes = self.auditing.0.run(|desk| std::mem::take(&mut desk.causes)).await;
+        let causes = self.auditing.run(|desk| std::mem::take(&mut desk.causes)).await;
         let mut watch = self.watch.lock();
-        causes.iter().for_each(|cause| watch.caused(cause.seizure, cause.block));
+        causes.into_iter().for_each(|cause| watch.causes.traced(cause));
         (report, read.err().map(|why| why.to_string()))
     }
 
@@ -165,6 +125,7 @@ impl Observer {
 async fn follow(
     host: Host,
     ledger: Ledger,
+    commits: Commits,
     watch: Arc<Mutex<Watch>>,
     auditing: Auditing,
     progress: watch::Sender<Result<u64, String>>,
@@ -173,8 +134,9 @@ async fn follow(
     let failure = loop {
         match records.next_with_bytes().await {
             Ok((record, encoded)) => {
-                let (arrived, at) = (Instant::now(), Moment(host.clock.boot_micros()));
-                watch.lock().record(ledger.id(), arrived, &record);
+                let committed = commits.time_of(ledger.id(), record.number, Instant::now());
+                let at = Moment(host.clock.boot_micros());
+                watch.lock().record(ledger.id(), committed, &record);
                 auditing.observe(vec![Observation::Record { ledger: ledger.id(), at, encoded }]);
                 progress.send_modify(|read| *read = Ok(record.number));
             }

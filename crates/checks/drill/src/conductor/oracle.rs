@@ -156,7 +156,7 @@ impl Prices {
             let (venue, caller, watch) = (venue.clone(), caller.clone(), watch.clone());
             tokio::spawn(async move {
                 let receipt = caller.submit(&venue, venue.sign(&reporter, action).await?).await?;
-                time.inspect(|due| watch.lock().reported(receipt.block, *due));
+                time.inspect(|due| watch.lock().causes.reported(receipt.block, *due));
                 Ok::<_, client::Error>(())
             });
         }

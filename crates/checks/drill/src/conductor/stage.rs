@@ -18,7 +18,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 use wire::{KEYS, LedgerId, QUORUM, ReplicaId, ReplicaStatus, Role, Span};
 
-use super::wiring::{InForce, Wiring, absent};
+use super::wiring::{InForce, Wiring, absent, paused};
 use super::{Ground, disks};
 use crate::measure::{NEVER, UsageMeter};
 use crate::report::Staged;
@@ -33,6 +33,8 @@ const STATUS_WITHIN: Duration = Duration::from_millis(150);
 /// How long a restarted replica is waited for, once no event is in force.
 const REJOIN_WITHIN: Duration = Duration::from_secs(120);
 const POLL: Duration = Duration::from_millis(100);
+/// Linux's default for a quota of processor time.
+const QUOTA_PERIOD: Duration = Duration::from_millis(100);
 
 pub struct Stage {
     scenario: Scenario,
@@ -188,6 +190,13 @@ impl Stage {
             _ => None,
         };
         let swapped = self.swap_disks(place, disk, &victims, copies).await;
+        if let Happening::Replicas { outage: Outage::SlowProcessor { percent }, .. } = event.what {
+            _ = tokio::time::timeout_at(
+                start + event.until,
+                self.throttle(wiring, &victims, percent),
+            )
+            .await;
+        }
         sleep_until(start + event.until).await;
         self.change(wiring, start, |all| drop(all.remove(&place))).await?;
         swapped?;
@@ -201,6 +210,22 @@ impl Stage {
             staged.rejoin_max = staged.rejoin_max.max(Some(restarted.elapsed()));
         }
         Ok(())
+    }
+
+    /// Lets `victims` run for only a part of each period, as a container's quota does.
+    async fn throttle(&self, wiring: &Wiring, victims: &[Process], percent: u32) {
+        loop {
+            victims.iter().for_each(|it| wiring.cluster.pause(*it));
+            sleep(QUOTA_PERIOD * (100 - percent) / 100).await;
+            let all = self.in_force.lock().await;
+            let held = paused(&Vec::from_iter(all.values().cloned()));
+            victims
+                .iter()
+                .filter(|it| !held.contains(it))
+                .for_each(|it| wiring.cluster.resume(*it));
+            drop(all);
+            sleep(QUOTA_PERIOD * percent / 100).await;
+        }
     }
 
     async fn change(

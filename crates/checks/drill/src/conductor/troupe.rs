@@ -7,7 +7,8 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 
-use super::observer::{Auditing, Observer};
+use super::auditing::Auditing;
+use super::observer::Observer;
 use crate::cue::{Cue, Cues, Word, Words};
 use crate::measure::Tally;
 use crate::scenario::Scenario;
@@ -15,7 +16,8 @@ use crate::sender::{self, Post};
 use crate::{Error, Result};
 
 /// What one thread does with room to spare: commands in a second, and traders to load.
-const COMMANDS_PER_S: f64 = 10_000.0;
+/// Each thread costs a fifth of a core in wake-ups, and one is full at about 25,000 on a slow host.
+const COMMANDS_PER_S: f64 = 16_000.0;
 const TRADERS: u64 = 30_000;
 
 pub struct Troupe {

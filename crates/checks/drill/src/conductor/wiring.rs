@@ -4,6 +4,7 @@
 //! every process is then brought to the state that all those in force add up to.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU64;
 use std::path::Path;
 
 use cluster::{Cluster, Plan, Process};
@@ -67,7 +68,7 @@ impl Wiring {
     pub fn apply(&self, in_force: &[InForce]) -> Result<()> {
         self.set_conditions(in_force);
         let dead = victims(in_force, |outage| matches!(outage, Outage::Kill(_)));
-        let paused = victims(in_force, |outage| matches!(outage, Outage::Pause | Outage::Stall));
+        let paused = paused(in_force);
         self.cluster.kill_all(dead.iter().copied());
         let started = self.cluster.started();
         for replica in self.cluster.site().replicas().filter(|it| !dead.contains(it)) {
@@ -123,6 +124,16 @@ impl Wiring {
                     conditions.clock_step_micros =
                         conditions.clock_step_micros.saturating_add(*micros);
                 }
+                Happening::Replicas { outage: Outage::SlowLink { bits_per_second }, .. }
+                    if inside =>
+                {
+                    let caps = conditions.slowness.uplink.into_iter();
+                    conditions.slowness.uplink =
+                        caps.chain(NonZeroU64::new(*bits_per_second)).min();
+                }
+                Happening::Replicas { outage: Outage::SlowDisk { sync }, .. } if inside => {
+                    conditions.slowness.sync = conditions.slowness.sync.max((*sync).into());
+                }
                 _ => {}
             }
         }
@@ -139,7 +150,12 @@ impl Wiring {
 
 /// The replicas that are killed, paused or cut off.
 pub fn absent(in_force: &[InForce]) -> BTreeSet<Process> {
-    victims(in_force, |outage| !matches!(outage, Outage::ClockStep { .. }))
+    use Outage::*;
+    victims(in_force, |outage| matches!(outage, Stall | Kill(_) | Pause | Partition))
+}
+
+pub fn paused(in_force: &[InForce]) -> BTreeSet<Process> {
+    victims(in_force, |outage| matches!(outage, Outage::Pause | Outage::Stall))
 }
 
 fn victims(in_force: &[InForce], of: impl Fn(Outage) -> bool) -> BTreeSet<Process> {

@@ -26,7 +26,8 @@ pub struct Lane {
 struct Batch {
     positions: Range<u64>,
     at: Duration,
-    backlog: bool,
+    /// How many proofs each counts as: none in a staged backlog, and several for joined results.
+    weight: u64,
 }
 
 /// Messages that left and landed together. `landed` is [`NEVER`] if they did not.
@@ -34,17 +35,17 @@ struct Crossing {
     count: u64,
     left: Duration,
     landed: Duration,
-    backlog: bool,
+    weight: u64,
 }
 
 impl Lane {
-    pub fn sent(&mut self, position: u64, at: Duration, backlog: bool) {
+    pub fn sent(&mut self, position: u64, at: Duration, weight: u64) {
         let joins = |last: &&mut Batch| {
-            (last.positions.end, last.at, last.backlog) == (position, at, backlog)
+            (last.positions.end, last.at, last.weight) == (position, at, weight)
         };
         match self.sent.last_mut().filter(joins) {
             Some(last) => last.positions.end += 1,
-            None => self.sent.push(Batch { positions: position..position + 1, at, backlog }),
+            None => self.sent.push(Batch { positions: position..position + 1, at, weight }),
         }
     }
 
@@ -76,10 +77,10 @@ impl Lane {
         end: Duration,
         into: &mut Latencies,
     ) {
-        for it in self.crossings().filter(|it| !it.backlog && it.left <= end) {
+        for it in self.crossings().filter(|it| it.weight > 0 && it.left <= end) {
             let next = hindered.iter().find(|span| span.end > it.left).map_or(NEVER, |it| it.start);
             if next > it.left {
-                into.add(between(it.left, it.landed.min(next)), it.count);
+                into.add(between(it.left, it.landed.min(next)), it.count * it.weight);
             }
         }
     }
@@ -111,7 +112,7 @@ impl Lane {
     }
 
     fn crossings(&self) -> impl Iterator<Item = Crossing> {
-        self.sent.iter().flat_map(|Batch { positions, at, backlog }| {
+        self.sent.iter().flat_map(|Batch { positions, at, weight }| {
             let mut from = positions.start;
             let first = self.applied.partition_point(|(size, _)| *size <= from);
             let landings = self.applied[first..].iter().chain([&(u64::MAX, NEVER)]);
@@ -122,7 +123,7 @@ impl Lane {
                     count,
                     left: *at,
                     landed: *landed,
-                    backlog: *backlog,
+                    weight: *weight,
                 })
             })
         })
@@ -147,7 +148,7 @@ mod tests {
         let mut lane = Lane::default();
         [(0, 1), (1, 5), (2, 5), (3, 11)]
             .into_iter()
-            .for_each(|(at, time)| lane.sent(at, s(time), false));
+            .for_each(|(at, time)| lane.sent(at, s(time), 1));
         [(1, 2), (2, 11), (4, 13)].into_iter().for_each(|(size, time)| lane.applied(size, s(time)));
         (lane, std::iter::once(s(4)..s(10)).collect())
     }

@@ -1,5 +1,6 @@
 //! What a drill measures: what traders saw, and what the ledgers' records show.
 
+mod causes;
 mod lanes;
 mod latencies;
 mod tally;
@@ -10,6 +11,6 @@ mod watch;
 pub use lanes::{Hindrances, Link};
 pub use latencies::{Latencies, NEVER};
 pub use tally::{Count, SLOT, Tally, Wait, slot_of};
-pub use traces::{AtHome, STAGES, Sighting, Trace, Traces};
+pub use traces::{AtHome, Claimed, STAGES, Sighting, Trace, Traces};
 pub use usage::{Usage, UsageMeter};
 pub use watch::{Seen, Watch};

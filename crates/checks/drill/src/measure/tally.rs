@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use strum::EnumCount;
 
 use super::{Latencies, Trace, Traces};
 
@@ -23,7 +24,7 @@ pub enum Wait {
 }
 
 /// The things that are counted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount)]
 pub enum Count {
     OrdersDue,
     OrdersAnswered,
@@ -41,13 +42,17 @@ pub enum Count {
     MarketOrdersServed,
     /// Lien operations that were refused for good.
     LienOpsRefused,
+    MarketOrdersShed,
+    /// Commands that hold nothing but cancels, and those of them that were answered on their merits.
+    CancelCommands,
+    CancelCommandsServed,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Tally {
-    counts: BTreeMap<Count, u64>,
+    counts: [u64; Count::COUNT],
     waits: BTreeMap<(Wait, u32), Latencies>,
-    traces: Traces,
+    pub traces: Traces,
     /// The milliseconds in which some order was answered.
     answered: BTreeSet<u32>,
     /// How often each refusal or error was met, by its code.
@@ -56,7 +61,7 @@ pub struct Tally {
 
 impl Tally {
     pub fn count(&mut self, what: Count, times: u64) {
-        *self.counts.entry(what).or_default() += times;
+        self.counts[what as usize] += times;
     }
 
     pub fn waited(&mut self, what: Wait, due: Duration, wait: Duration, times: u64) {
@@ -79,7 +84,7 @@ impl Tally {
     }
 
     pub fn merge(&mut self, other: &Tally) {
-        other.counts.iter().for_each(|(what, times)| self.count(*what, *times));
+        self.counts.iter_mut().zip(other.counts).for_each(|(count, more)| *count += more);
         other.waits.iter().for_each(|(key, it)| self.waits.entry(*key).or_default().merge(it));
         self.traces.merge(&other.traces);
         self.answered.extend(&other.answered);
@@ -87,11 +92,7 @@ impl Tally {
     }
 
     pub fn get(&self, what: Count) -> u64 {
-        self.counts.get(&what).copied().unwrap_or(0)
-    }
-
-    pub fn traces(&self) -> &Traces {
-        &self.traces
+        self.counts[what as usize]
     }
 
     pub fn refusals(&self) -> &BTreeMap<String, u64> {

@@ -7,25 +7,25 @@ use foldhash::{HashMap, HashSet};
 use tokio::time::Instant;
 use wire::*;
 
+use super::causes::Causes;
 use super::lanes::{Lane, between};
-use super::{Hindrances, Latencies, Link, NEVER, slot_of};
+use super::{Claimed, Hindrances, Latencies, Link, NEVER, slot_of};
 
 /// Reads every record, and measures from the start on.
 #[derive(Default)]
 pub struct Watch {
     start: Option<Instant>,
+    /// The same moment on the wall clock.
+    start_stamp: Stamp,
     duration: Duration,
     lanes: BTreeMap<(Link, u8), Lane>,
     /// What lanes held before they started anew.
     former_lanes: Vec<((Link, u8), Lane)>,
     backlog_owners: HashSet<Key>,
     backlog_liens: HashSet<LienId>,
-    /// When each of the venue's blocks arrived, and whether it moved prices.
-    blocks: Vec<(u64, Duration, bool)>,
-    /// When the last price report in each block was due.
-    reports: BTreeMap<u64, Duration>,
-    /// For each seizure in a breach or at a lapse, the block that brought that about.
-    causes: HashMap<SeizureId, u64>,
+    pub causes: Causes,
+    /// Each amount that the venue claimed, and when the block that did so was cut.
+    pub claims: Vec<(Claimed, Span)>,
     /// When each seizure was executed, or `NEVER` if it came too late.
     executed: HashMap<SeizureId, Duration>,
     liquidated: HashSet<Key>,
@@ -55,8 +55,8 @@ pub struct Seen {
 }
 
 impl Watch {
-    pub fn begin(&mut self, start: Instant, duration: Duration) {
-        (self.start, self.duration) = (Some(start), duration);
+    pub fn begin(&mut self, start: Instant, start_stamp: Stamp, duration: Duration) {
+        (self.start, self.start_stamp, self.duration) = (Some(start), start_stamp, duration);
     }
 
     /// Takes in no more records, so that every figure is of records that the audit has read.
@@ -70,40 +70,34 @@ impl Watch {
         self.backlog_owners.extend(owners);
     }
 
-    /// A price report that was due at `due` went into `block`.
-    pub fn reported(&mut self, block: u64, due: Duration) {
-        self.reports.entry(block).and_modify(|last| *last = due.max(*last)).or_insert(due);
-    }
-
-    /// The audit's model found that the account behind `seizure` was in breach from `block` on.
-    pub fn caused(&mut self, seizure: SeizureId, block: u64) {
-        self.causes.entry(seizure).and_modify(|known| *known = block.min(*known));
-    }
-
-    pub fn record(&mut self, ledger: LedgerId, arrived: Instant, record: &Record) {
-        let Some(at) = self.start.and_then(|start| arrived.checked_duration_since(start)) else {
+    pub fn record(&mut self, ledger: LedgerId, committed: Instant, record: &Record) {
+        let Some(at) = self.start.and_then(|start| committed.checked_duration_since(start)) else {
             return;
         };
         if ledger == LedgerId::VENUE {
-            self.blocks.push((record.number, at, false));
+            self.causes.block(record.number, at, &record.effects.events);
             self.venue_events(record, at);
         }
         for Sent { destination, position, message } in &record.effects.sent {
-            let backlog = match message {
-                Message::Locked { owner, .. } => self.backlog_owners.contains(owner),
-                Message::Drop { lien, .. } => self.backlog_liens.contains(lien),
+            let weight = match message {
+                Message::Locked { owner, .. } => u64::from(!self.backlog_owners.contains(owner)),
+                Message::Drop { lien, .. } => u64::from(!self.backlog_liens.contains(lien)),
                 Message::SeizureResult { seizure, executed } => {
                     self.executed.insert(*seizure, if *executed { at } else { NEVER });
-                    false
+                    1
                 }
-                _ => false,
+                Message::SeizuresExecuted { seizures } => {
+                    self.executed.extend(seizures.iter().map(|seizure| (*seizure, at)));
+                    seizures.len() as u64
+                }
+                _ => 1,
             };
             let name = ((ledger, *destination), message.lane());
             let lane = self.lanes.entry(name).or_default();
             if lane.is_restarted_by(*position) {
                 self.former_lanes.push((name, std::mem::take(lane)));
             }
-            lane.sent(*position, at, backlog);
+            lane.sent(*position, at, weight);
         }
         let proofs =
             record.effects.deliveries.iter().map(|it| record.block.proofs.get(it.proof as usize));
@@ -123,16 +117,14 @@ impl Watch {
                 Event::Fill { account, fill } if fill.kind != FillKind::Order && !fill.maker => {
                     self.liquidate(*account, at);
                 }
-                Event::Seizure { seizure, .. } => {
-                    if let SeizureReason::Breach | SeizureReason::Lapse = seizure.reason {
-                        self.causes.insert(seizure.id, record.number);
-                    }
-                }
                 Event::Claim { account, claim, .. } if self.backlog_owners.contains(account) => {
                     self.backlog_liens.insert(claim.lien);
                 }
+                Event::Claim { claim, change: ClaimChange::Locked, amount, .. } => {
+                    let cut = record.block.stamp.since(self.start_stamp);
+                    self.claims.push(((claim.lien, *amount), cut));
+                }
                 Event::Prices { markets, assets } => {
-                    self.blocks.last_mut().expect("it was just added").2 = true;
                     let slot = self.seen.prices.entry(slot_of(at)).or_default();
                     slot.0.extend(markets.iter().map(|it| (it.market, it.price)));
                     slot.1.extend(assets.iter().map(|it| (it.asset, it.price)));
@@ -179,21 +171,12 @@ impl Watch {
             }
         }
         seen.seizures = seen.seizures_by_slot.values().sum();
-        for (seizure, block) in &self.causes {
-            let cause = self.time_of_cause(*block);
-            let executed = self.executed.get(seizure).copied();
+        for (seizure, cause) in self.causes.times() {
+            let executed = self.executed.get(&seizure).copied();
             if let Some(executed) = executed.or((cause <= end).then_some(NEVER)) {
                 seen.seizure_times.add(between(cause, executed), 1);
             }
         }
         seen
-    }
-
-    /// When a block's price was due to be reported, or else when the block was committed.
-    fn time_of_cause(&self, block: u64) -> Duration {
-        let place = self.blocks.partition_point(|(number, ..)| *number < block);
-        let Some(&(_, arrived, priced)) = self.blocks.get(place) else { return self.duration };
-        let report = self.reports.range(..=block).next_back().filter(|_| priced);
-        report.map_or(arrived, |(_, due)| arrived.min(*due))
     }
 }

@@ -3,6 +3,11 @@
 //! A stale link or price rightly puts off new risk. So in a drill that met one, the shares are of
 //! the operations that were not put off, and each stale refusal excuses one at most. Staleness also
 //! empties the books, so the limits fall with the square of the share that is left.
+//!
+//! A scenario that expects much to be shed is judged on the rest, by the full limits. So is a run whose
+//! venue was down until a link went stale, since orders have short deadlines and rightly expire meanwhile.
+
+use wire::Refusal;
 
 use super::{share, text};
 use crate::measure::Count::*;
@@ -13,26 +18,38 @@ const FILLED_MIN: f64 = 0.5;
 /// If fewer than this were judged on their merits, their share is too much a matter of chance.
 const JUDGED_MIN: u64 = 200;
 
-pub fn troubles(tally: &Tally, had_stale_link: bool) -> Vec<String> {
+/// `outage` is the share of the run that the venue's longest staged outage took.
+pub fn troubles(
+    tally: &Tally,
+    had_stale_link: bool,
+    outage: f64,
+    served_min: Option<f64>,
+) -> Vec<String> {
+    let expects_shedding = served_min.is_some_and(|least| least < ACCEPTED_MIN);
     let codes = ["link_stale", "prices_stale", "price_in_doubt"];
     let stale: u64 = codes.iter().filter_map(|it| tally.refusals().get(*it)).sum();
     let met_stale = had_stale_link || stale > 0;
-    let sum = |counts: &[Count]| counts.iter().map(|it| tally.get(*it)).sum();
-    let shortfall = |what: &str, least: f64, [part, all, judged]: [u64; 3]| {
+    let sum = |counts: &[Count]| counts.iter().map(|it| tally.get(*it)).sum::<u64>();
+    let shortfall = |what: &str, least: f64, [part, all, judged]: [u64; 3], shed: u64| {
+        let all = if expects_shedding { all.saturating_sub(shed) } else { all };
         let judged = judged.max(all.saturating_sub(stale));
         let (reached, least) = (share(part, judged)?, least * share(judged, all)?.powi(2));
         let aside = if met_stale { ", leaving out what was put off" } else { "" };
         (reached < least && (!met_stale || judged >= JUDGED_MIN))
             .then(|| format!("only {} of {what}{aside}", text::percent(Some(reached))))
     };
+    let due_in_outage = if had_stale_link { outage * tally.get(OrdersDue) as f64 } else { 0.0 };
+    let expired = tally.refusals().get(Refusal::DeadlinePassed.code()).copied().unwrap_or(0);
     let accepted = [
         sum(&[OrdersAccepted, LienOpsAccepted]),
-        sum(&[OrdersDue, LienOpsDue]),
+        sum(&[OrdersDue, LienOpsDue]).saturating_sub(expired.min(due_in_outage as u64)),
         sum(&[OrdersServed, LienOpsAccepted, LienOpsRefused]),
     ];
     let filled = [MarketOrdersFilled, MarketOrders, MarketOrdersServed].map(|it| tally.get(it));
-    let accepted = shortfall("the traffic was accepted", ACCEPTED_MIN, accepted);
-    accepted.into_iter().chain(shortfall("market orders filled", FILLED_MIN, filled)).collect()
+    let shed = tally.refusals().get(Refusal::Overloaded.code()).copied().unwrap_or(0);
+    let accepted = shortfall("the traffic was accepted", ACCEPTED_MIN, accepted, shed);
+    let filled = shortfall("market orders filled", FILLED_MIN, filled, tally.get(MarketOrdersShed));
+    accepted.into_iter().chain(filled).collect()
 }
 
 #[cfg(test)]
@@ -50,7 +67,7 @@ mod tests {
             counts.into_iter().for_each(|it| tally.count(it, times));
         }
         (0..stale).for_each(|_| tally.refused("link_stale", 1));
-        troubles(&tally, false).len()
+        troubles(&tally, false, 0.0, None).len()
     }
 
     #[test]
@@ -68,8 +85,34 @@ mod tests {
             [OrdersServed, OrdersAccepted].into_iter().for_each(|it| tally.count(it, 150));
             tally.refused("overloaded", 400);
             tally.refused("link_stale", stale);
-            assert_eq!(troubles(&tally, true).len(), 1);
+            assert_eq!(troubles(&tally, true, 0.0, None).len(), 1);
         }
+    }
+
+    #[test]
+    fn what_was_shed_is_left_out_only_where_the_scenario_expects_shedding() {
+        let troubles_with = |filled, served_min| {
+            let mut tally = Tally::default();
+            [OrdersDue, MarketOrders].into_iter().for_each(|it| tally.count(it, 1_000));
+            [OrdersServed, MarketOrdersServed].into_iter().for_each(|it| tally.count(it, 300));
+            [OrdersAccepted, MarketOrdersFilled].into_iter().for_each(|it| tally.count(it, filled));
+            tally.count(MarketOrdersShed, 700);
+            tally.refused("overloaded", 700);
+            troubles(&tally, false, 0.0, served_min).len()
+        };
+        assert_eq!([None, Some(0.75), Some(0.2)].map(|it| troubles_with(300, it)), [2, 2, 0]);
+        assert_eq!([225, 224, 149].map(|filled| troubles_with(filled, Some(0.2))), [0, 1, 2]);
+    }
+
+    #[test]
+    fn expired_orders_are_left_out_only_as_far_as_a_long_outage_explains_them() {
+        let mut tally = Tally::default();
+        tally.count(OrdersDue, 1_000);
+        [OrdersServed, OrdersAccepted].into_iter().for_each(|it| tally.count(it, 600));
+        tally.refused("deadline_passed", 400);
+        let runs = [(true, 0.4), (true, 0.1), (true, 0.0), (false, 0.4)];
+        let found = runs.map(|(stale, outage)| troubles(&tally, stale, outage, None).len());
+        assert_eq!(found, [0, 1, 1, 1]);
     }
 
     #[test]

@@ -13,7 +13,7 @@ use serde::Serialize;
 
 use crate::cue::Board;
 use crate::measure::{Count, Hindrances, NEVER, STAGES, Seen, Tally, Usage, Wait};
-use crate::scenario::{Scenario, Timing};
+use crate::scenario::{Happening, Outage, Scenario, Timing};
 
 pub(crate) use progress::Progress;
 
@@ -89,6 +89,8 @@ pub struct Measured {
     pub drain_max_ms: Option<f64>,
     pub outage_max_ms: Option<f64>,
     pub served: Option<f64>,
+    /// The share of the commands with nothing but cancels that were answered on their merits.
+    pub cancels_served: Option<f64>,
     pub accepted: Option<f64>,
     pub liquidated: u64,
     pub seizures: u64,
@@ -208,7 +210,11 @@ impl Report {
         if !self.untimed && self.measured.sending_p99_ms > Some(millis(LATE)) {
             troubles.push("the senders fell behind; give them more cores, or use --scale".into());
         }
-        troubles.extend(acceptance::troubles(tally, seen.stale));
+        let staged = millis(longest_staged_outage(&self.scenario));
+        let outage =
+            self.measured.outage_max_ms.unwrap_or(0.0).min(staged) / millis(self.scenario.duration);
+        let served_min = self.scenario.expect.served_min;
+        troubles.extend(acceptance::troubles(tally, seen.stale, outage, served_min));
         troubles
     }
 }
@@ -251,6 +257,10 @@ fn measure(scenario: &Scenario, findings: &Findings) -> Measured {
         drain_max_ms: seen.drain_max.map(millis),
         outage_max_ms: outage(scenario, tally).map(millis),
         served: share(tally.get(Count::OrdersServed), tally.get(Count::OrdersDue)),
+        cancels_served: share(
+            tally.get(Count::CancelCommandsServed),
+            tally.get(Count::CancelCommands),
+        ),
         accepted: share(
             both(Count::OrdersAccepted, Count::LienOpsAccepted),
             both(Count::OrdersDue, Count::LienOpsDue),
@@ -277,7 +287,7 @@ fn measure(scenario: &Scenario, findings: &Findings) -> Measured {
 }
 
 fn lock_stages(tally: &Tally) -> Vec<LockStage> {
-    let [all, slowest] = [1.0, 0.01].map(|share| tally.traces().slowest(share).into_iter());
+    let [all, slowest] = [1.0, 0.01].map(|share| tally.traces.slowest(share).into_iter());
     let means = all.flatten().map(millis).zip(slowest.flatten().map(millis));
     let stage = |((stage, _), (all_ms, slowest_ms))| LockStage { stage, all_ms, slowest_ms };
     STAGES.into_iter().zip(means).map(stage).collect()
@@ -289,6 +299,20 @@ fn outage(scenario: &Scenario, tally: &Tally) -> Option<Duration> {
     let busy = stretches.split(|it| it.traffic.orders_per_s == 0.0);
     let gaps = busy.filter_map(|run| Some(tally.longest_gap(run.first()?.from, run.last()?.until)));
     gaps.max().filter(|_| tally.get(Count::OrdersDue) > 0)
+}
+
+/// The longest that one event takes any of the venue's replicas away.
+fn longest_staged_outage(scenario: &Scenario) -> Duration {
+    use Outage::{Kill, Partition, Pause, Stall};
+    let lengths = scenario.events.iter().filter_map(|event| match event.what {
+        Happening::Replicas {
+            ledger: wire::LedgerId::VENUE,
+            outage: Stall | Kill(_) | Pause | Partition,
+            ..
+        } => Some(event.until - event.at),
+        _ => None,
+    });
+    lengths.max().unwrap_or_default()
 }
 
 fn share(part: u64, whole: u64) -> Option<f64> {

@@ -38,6 +38,7 @@ impl Report {
             Timing::VARIANTS.iter().map(|timing| (timing.key(), time(measured.time(*timing))));
         let others = [
             ("served", percent(measured.served)),
+            ("cancels_served", percent(measured.cancels_served)),
             ("accepted", percent(measured.accepted)),
             ("liquidated", measured.liquidated.to_string()),
             ("seizures", measured.seizures.to_string()),

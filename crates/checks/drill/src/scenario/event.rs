@@ -83,6 +83,16 @@ pub enum Outage {
     ClockStep {
         micros: i64,
     },
+    SlowLink {
+        bits_per_second: u64,
+    },
+    SlowDisk {
+        sync: Duration,
+    },
+    /// They run for this much of the time.
+    SlowProcessor {
+        percent: u32,
+    },
 }
 
 /// What a killed replica comes back with.
@@ -109,6 +119,9 @@ enum Kind {
     Pause,
     Partition,
     ClockStep,
+    SlowLink,
+    SlowDisk,
+    SlowProcessor,
 }
 
 #[derive(Clone, Copy, PartialEq, Deserialize)]
@@ -225,8 +238,20 @@ impl Reader<'_, '_> {
             Kind::Partition => self.on_replicas(Outage::Partition)?,
             Kind::ClockStep => {
                 let by = self.table.get_as("by", signed_micros)?;
-                let step = self.on_replicas(Outage::ClockStep { micros: by.unwrap_or(0) })?;
-                self.table.required("by", by).map(|_| step)?
+                self.set_by("by", by.map(|micros| Outage::ClockStep { micros }))?
+            }
+            Kind::SlowLink => {
+                let cap = self.table.number("mbit_s", 0.001..=1e6)?;
+                let slow = |it: f64| Outage::SlowLink { bits_per_second: (it * 1e6) as u64 };
+                self.set_by("mbit_s", cap.map(slow))?
+            }
+            Kind::SlowDisk => {
+                let sync = self.table.get_as("sync", positive_duration)?;
+                self.set_by("sync", sync.map(|sync| Outage::SlowDisk { sync }))?
+            }
+            Kind::SlowProcessor => {
+                let percent = self.table.number("percent", 1..=99)?;
+                self.set_by("percent", percent.map(|percent| Outage::SlowProcessor { percent }))?
             }
         })
     }
@@ -247,6 +272,12 @@ impl Reader<'_, '_> {
             Span::from(least)
         );
         self.table.check("expiring_in", life.is_none_or(|life| life > least), cause).map(|()| life)
+    }
+
+    /// An `outage` that needs `key`. The other keys are read first, so that none passes for unknown.
+    fn set_by(&mut self, key: &str, outage: Option<Outage>) -> Result<Happening> {
+        let happening = self.on_replicas(outage.unwrap_or(Outage::Pause))?;
+        self.table.required(key, outage).map(|_| happening)
     }
 
     fn on_replicas(&mut self, outage: Outage) -> Result<Happening> {

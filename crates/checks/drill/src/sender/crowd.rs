@@ -36,6 +36,22 @@ pub struct Crowd {
 }
 
 impl Crowd {
+    pub fn new(traders: Vec<Trader>, quotes: Quotes, ledgers: usize, random: SmallRng) -> Self {
+        Self {
+            traders,
+            busyness: Popularity::new(vec![1.0]),
+            markets: Popularity::new(vec![1.0]),
+            spread: Spread::default(),
+            quotes,
+            heights: vec![Height(0); ledgers],
+            random,
+            now: Duration::ZERO,
+            cut: Duration::ZERO,
+            fresh_links: 0,
+            tally: Tally::default(),
+        }
+    }
+
     pub fn moment(&self) -> Now {
         Now { time: self.now, cut: self.cut, fresh_links: self.fresh_links }
     }
@@ -50,7 +66,7 @@ impl Crowd {
         }
     }
 
-    pub fn standing(&self, trader: usize) -> Standing {
+    pub fn standing(&mut self, trader: usize) -> Standing {
         self.traders[trader].standing(&self.quotes)
     }
 
@@ -80,7 +96,7 @@ impl Crowd {
     /// Takes in the snapshot that starts one of a trader's feeds, or that replaces lost updates.
     pub fn snapshot(&mut self, orders: &mut Orders, trader: usize, ledger: LedgerId, view: &View) {
         match view {
-            View::Listings(listings) => self.quotes = Quotes::new(listings),
+            View::Listings(listings) => self.quotes.reset(listings),
             View::Ledger(venue) => {
                 for link in &venue.links {
                     self.set_fresh(link.peer, link.bound.is_some_and(|bound| bound.fresh));
@@ -91,7 +107,7 @@ impl Crowd {
                 orders.reset(self, trader, &account.orders);
                 let now = self.moment();
                 let own = &mut self.traders[trader];
-                own.reset(account);
+                own.reset(&self.quotes, account);
                 for claim in &account.claims {
                     own.own_lien(claim.lien, claim.asset);
                 }
@@ -128,10 +144,10 @@ impl Crowd {
             Event::Bound { ledger, bound } => self.set_fresh(*ledger, bound.fresh),
             Event::Order { order, .. } => {
                 if let Some(id) = &order.order.client_id {
-                    orders.shrink(self, id, order.order.size);
+                    orders.shrink(self, id.into(), order.order.size);
                 }
             }
-            Event::Fill { fill, .. } => own.filled(fill),
+            Event::Fill { fill, .. } => own.filled(&self.quotes, fill),
             Event::Cash { cash, .. } => own.set_cash(*cash),
             Event::Claim { claim, change, amount, .. } => {
                 let added = if *change == ClaimChange::Locked { *amount } else { Amount::ZERO };

@@ -247,10 +247,9 @@ impl<'a> Loader<'a> {
             let instructions = positions.iter().map(order).collect();
             (LedgerId::VENUE, &keys[trader], Action::Trade { account: None, instructions })
         });
-        let filled = |it: &&InstructionResult| matches!(it, InstructionResult::Placed { open, .. } if open.0 == 0);
-        let unfilled = batches().zip(self.all("trade", jobs, |it| matches!(it, Refusal::OrderTooSmall { .. })).await?).filter(|((_, sent), (_, done))| {
-            !matches!(done, Done::Traded { results } if results.iter().filter(filled).count() == sent.len())
-        });
+        let done =
+            self.all("trade", jobs, |it| matches!(it, Refusal::OrderTooSmall { .. })).await?;
+        let unfilled = batches().zip(done).filter(|((_, sent), (_, done))| !is_filled(sent, done));
         Ok(unfilled.map(|((trader, _), _)| trader).collect())
     }
 
@@ -287,6 +286,16 @@ impl<'a> Loader<'a> {
     }
 }
 
+/// Whether every order filled in full. One that met its limit of makers has nothing open either.
+fn is_filled(sent: &[(MarketId, Size)], done: &Done) -> bool {
+    let Done::Traded { results } = done else { return false };
+    let filled = results.iter().map(|result| match result {
+        InstructionResult::Placed { filled, .. } => filled.0,
+        _ => 0,
+    });
+    filled.eq(sent.iter().map(|(_, size)| size.0.abs()))
+}
+
 /// Waits until the venue has applied all that a collateral ledger has sent so far.
 pub async fn proven(ledger: &Ledger) -> Result<()> {
     let lane = async || Ok::<_, client::Error>(ledger.overview().await?.value.links[0].outbound[0]);
@@ -301,4 +310,19 @@ pub async fn proven(ledger: &Ledger) -> Result<()> {
         sleep(POLL).await;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_order_that_stopped_at_its_limit_of_makers_is_followed_up() {
+        let is_filled_by = |filled| {
+            let (order, notional, open) = Default::default();
+            let results = vec![InstructionResult::Placed { order, filled, notional, open }];
+            is_filled(&[(MarketId(0), Size(-20))], &Done::Traded { results })
+        };
+        assert_eq!([Size(10), Size(20)].map(is_filled_by), [false, true]);
+    }
 }

@@ -1,12 +1,12 @@
 //! A sender: one thread that loads its share of the population and then sends its traffic.
 //!
-//! It uses only the public client, signs every command, and knows only what its traders' own
-//! receipts and feeds tell it. Senders share nothing, so any number can run on any machines.
+//! It uses only the public client with its default options, signs every command, and knows only what
+//! its traders' own receipts and feeds tell it. Senders share nothing, so any number can run on any machines.
 
-mod alarm;
 mod crowd;
 mod liens;
 mod loading;
+mod open_orders;
 mod orders;
 mod own_lien;
 mod pace;
@@ -80,8 +80,8 @@ async fn run(post: &Post, caller: &Caller, mut cues: mpsc::UnboundedReceiver<Cue
     let scenario = part.source.read()?;
     let seed = scenario.seed.wrapping_mul(1_000_003).wrapping_add(part.number);
     let mut random = SmallRng::seed_from_u64(seed);
-    let client = |options| post.client(&part, options);
-    let mut loader = Loader::new(&scenario, &part, &post.site, client(Options::default()), caller)?;
+    let client = || post.client(&part);
+    let mut loader = Loader::new(&scenario, &part, &post.site, client(), caller)?;
 
     let ranks = ranks::own_ranks(&scenario, &part);
     let traders = Planner::new(&scenario, &part, &mut random).traders(&ranks);
@@ -138,11 +138,9 @@ async fn prepare(
 }
 
 impl Post {
-    fn client(&self, part: &Part, options: Options) -> Client {
+    fn client(&self, part: &Part) -> Client {
         let gateway = self.reach.gateways.iter().cycle().nth(part.number as usize).cloned();
-        // A drill runs its own gateways, and steps its ledgers' clocks on purpose.
-        let options =
-            Options { gateway, trusts_gateway: true, clock_skew_max: Span(u64::MAX), ..options };
+        let options = Options { gateway, ..Options::default() };
         Client::with_options(self.host.clone(), self.site.deployment().clone(), options)
     }
 }

@@ -3,7 +3,6 @@
 //! Limit orders rest near the mark and are cancelled oldest first. Takers grow when the books
 //! are fuller than at the start and shrink when they are emptier, which keeps them level.
 
-use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
@@ -12,6 +11,7 @@ use rand::RngExt;
 use wire::*;
 
 use super::crowd::Crowd;
+use super::open_orders::{Handle, OpenOrders};
 use super::pace::Mix;
 use super::plan::CREDIT_MEAN;
 use super::trader::{Exposure, Quote, Standing};
@@ -34,6 +34,8 @@ const LEANS_AT: f64 = 0.6;
 const DRY_FOR: Duration = Duration::from_millis(250);
 /// Liquidations may go on emptying it, so for this long they come only for orders that they know of.
 const WARY_FOR: Duration = Duration::from_secs(5);
+/// How long after one of its orders was shed a trader expects the same of the next.
+const SHED_FOR: Duration = Duration::from_secs(2);
 
 /// One sender's orders.
 #[derive(Default)]
@@ -41,26 +43,11 @@ pub struct Orders {
     pub mix: Mix,
     /// How many orders should be resting.
     pub level: usize,
-    open: HashMap<u64, Order>,
-    /// The orders that were seen to rest, oldest first. Some may be gone.
-    by_age: VecDeque<u64>,
-    resting: usize,
-    numbered: u64,
-    /// How many of the resting orders a taker on each side could meet.
-    facing: HashMap<(MarketId, Side), usize>,
-    /// When a taker on each side last met none.
+    open: OpenOrders,
+    /// When a taker on each side last met no order.
     found_dry: HashMap<(MarketId, Side), Duration>,
     /// How much of each trader's position the reduce-only orders on their way would close.
     reducing: HashMap<(usize, MarketId), Size>,
-}
-
-struct Order {
-    trader: usize,
-    market: MarketId,
-    side: Side,
-    left: Size,
-    /// False while it, or its cancel, is on the way.
-    rests: bool,
 }
 
 impl Orders {
@@ -74,7 +61,8 @@ impl Orders {
         let mut batch = |crowd: &mut Crowd, trader: usize| {
             let mut standing = None;
             let next = std::iter::from_fn(|| self.next(crowd, trader, &mut standing));
-            let instructions: Vec<_> = next.take(count).collect();
+            let mut instructions = Vec::with_capacity(count);
+            instructions.extend(next.take(count));
             (!instructions.is_empty()).then_some((trader, instructions))
         };
         eldest.and_then(|trader| batch(crowd, trader)).or_else(|| crowd.find(batch))
@@ -83,7 +71,8 @@ impl Orders {
     /// A limit order for the books that traffic starts with.
     pub fn opening(&mut self, crowd: &mut Crowd) -> Option<(usize, Instruction)> {
         crowd.find(|crowd, trader| {
-            Some((trader, self.limit(crowd, trader, &mut crowd.standing(trader))?))
+            let mut standing = crowd.standing(trader);
+            Some((trader, self.limit(crowd, trader, &mut standing)?))
         })
     }
 
@@ -121,23 +110,20 @@ impl Orders {
         let distance = if overfull { -DISTANCE.end } else { crowd.random.random_range(DISTANCE) };
         let price =
             on_tick(terms, mark * (1.0 + if side == Side::Buy { -distance } else { distance }));
-        self.numbered += 1;
-        self.open.insert(self.numbered, Order { trader, market, side, left: size, rests: false });
-        crowd.traders[trader].rest(market, side, size);
-        crowd.traders[trader].orders.push_back(self.numbered);
+        let handle = self.open.add(trader, market, side, size);
+        crowd.traders[trader].rest(&crowd.quotes, market, side, size);
+        crowd.traders[trader].orders.push_back(handle);
         let order = NewOrder::new(market, side, size, OrderKind::Limit { price });
-        Some(Instruction::Place {
-            order: NewOrder { client_id: Some(name(self.numbered)), ..order },
-        })
+        Some(Instruction::Place { order: NewOrder { client_id: Some(handle.into()), ..order } })
     }
 
     fn cancel(&mut self, crowd: &mut Crowd, trader: usize) -> Option<Instruction> {
         let own = &mut crowd.traders[trader].orders;
-        while own.pop_front_if(|number| !self.open.contains_key(number)).is_some() {}
+        while own.pop_front_if(|it| self.open.rests(*it).is_none()).is_some() {}
         let spared = self.fullness() > 0.5;
-        let number = own.pop_front_if(|number| spared && self.open[number].rests)?;
-        self.set_rests(number, false);
-        Some(Instruction::Cancel { order: OrderRef::ClientId(name(number)) })
+        let handle = own.pop_front_if(|it| spared && self.open.rests(*it) == Some(true))?;
+        self.open.set_rests(handle, false);
+        Some(Instruction::Cancel { order: OrderRef::ClientId(handle.into()) })
     }
 
     fn market(
@@ -157,8 +143,8 @@ impl Orders {
         standing: &Standing,
     ) -> Option<Instruction> {
         let exposures = &crowd.traders[trader].exposures;
-        let popular = Some(crowd.markets.draw(&mut crowd.random))
-            .and_then(|market| exposures.iter().find(|it| it.market.index() == market));
+        let popular = MarketId(crowd.markets.draw(&mut crowd.random) as u16);
+        let popular = crowd.traders[trader].exposure(popular);
         let any = exposures.get(crowd.random.random_range(0..exposures.len().max(1)));
         let unclosed = |held: &Exposure| {
             let reducing = self.reducing.get(&(trader, held.market)).copied();
@@ -176,7 +162,7 @@ impl Orders {
     }
 
     fn taker(&self, market: MarketId, side: Side, size: Size, now: Duration) -> Option<NewOrder> {
-        let is_quoted = self.facing.get(&(market, side)).is_some_and(|orders| *orders > 0);
+        let is_quoted = self.open.any_rests(market, side.opposite());
         let away = if is_quoted { DRY_FOR } else { WARY_FOR };
         let dry = self.found_dry.get(&(market, side)).is_some_and(|found| now < *found + away);
         (!dry).then(|| NewOrder::new(market, side, size, OrderKind::Market { slippage: SLIPPAGE }))
@@ -187,15 +173,12 @@ impl Orders {
     }
 
     fn fullness(&self) -> f64 {
-        self.resting as f64 / self.level.max(1) as f64
+        self.open.resting() as f64 / self.level.max(1) as f64
     }
 
     /// The owner of the oldest resting order, if orders can be spared.
     fn eldest(&mut self) -> Option<usize> {
-        let rests = |number: &u64| self.open.get(number).is_some_and(|order| order.rests);
-        while self.by_age.pop_front_if(|number| !rests(number)).is_some() {}
-        let eldest = self.by_age.front().filter(|_| self.fullness() > 0.5)?;
-        Some(self.open[eldest].trader)
+        self.open.eldest_owner().filter(|_| self.fullness() > 0.5)
     }
 
     /// Counts a command's answer, and learns from it.
@@ -212,9 +195,11 @@ impl Orders {
             Ok(_) | Err(client::Error::Refused(_)) => crowd.now.saturating_sub(due),
             Err(_) => NEVER,
         };
-        for instruction in sent {
-            let is_cancel = matches!(instruction, Instruction::Cancel { .. });
-            crowd.tally.waited(if is_cancel { Wait::Cancel } else { Wait::Order }, due, wait, 1);
+        let cancels = sent.iter().filter(|it| is_cancel(it)).count() as u64;
+        for (what, times) in [(Wait::Cancel, cancels), (Wait::Order, count - cancels)] {
+            if times > 0 {
+                crowd.tally.waited(what, due, wait, times);
+            }
         }
         let results = match result {
             Ok(Ok(Done::Traded { results })) => results.as_slice(),
@@ -228,6 +213,17 @@ impl Orders {
             Ok(Ok(_)) => {}
             Ok(Err(refusal)) => crowd.tally.refused(refusal.code(), count),
             Err(error) => crowd.tally.refused(error.code(), count),
+        }
+        if cancels == count {
+            let served = !results.is_empty() && results.iter().all(is_served);
+            crowd.tally.count(Count::CancelCommands, 1);
+            crowd.tally.count(Count::CancelCommandsServed, served.into());
+        } else if let Ok(Err(Refusal::Overloaded))
+        | Err(client::Error::Refused(Refusal::Overloaded)) = result
+        {
+            let market_orders = sent.iter().filter(|it| is_market_order(it)).count();
+            crowd.tally.count(Count::MarketOrdersShed, market_orders as u64);
+            crowd.traders[trader].shed_until = crowd.now + SHED_FOR;
         }
         for (place, instruction) in sent.iter().enumerate() {
             count_result(crowd, instruction, results.get(place));
@@ -253,19 +249,21 @@ impl Orders {
         match (sent, result) {
             (Instruction::Place { order: NewOrder { client_id: Some(id), .. } }, _) => match result
             {
-                Some(Placed { open, .. }) if *open > Size::ZERO => self.set_rests(number(id), true),
-                _ => self.shrink(crowd, id, Size::ZERO),
+                Some(Placed { open, .. }) if *open > Size::ZERO => {
+                    self.open.set_rests(id.into(), true)
+                }
+                _ => self.shrink(crowd, id.into(), Size::ZERO),
             },
             (Instruction::Place { order }, Some(Refused { refusal: Refusal::NoLiquidity })) => {
                 self.found_dry.insert((order.market, order.side), crowd.now);
             }
             (Instruction::Cancel { order: OrderRef::ClientId(id) }, Some(_)) => {
-                self.shrink(crowd, id, Size::ZERO);
+                self.shrink(crowd, id.into(), Size::ZERO);
             }
             (Instruction::Cancel { order: OrderRef::ClientId(id) }, None) => {
-                if let Some(order) = self.open.get(&number(id)) {
-                    crowd.traders[order.trader].orders.push_front(number(id));
-                    self.set_rests(number(id), true);
+                if let Some(order) = self.open.get_mut(id.into()) {
+                    crowd.traders[order.trader].orders.push_front(id.into());
+                    self.open.set_rests(id.into(), true);
                 }
             }
             _ => {}
@@ -273,13 +271,12 @@ impl Orders {
     }
 
     /// Notes that only `left` of an order is still open.
-    pub fn shrink(&mut self, crowd: &mut Crowd, id: &ClientOrderId, left: Size) {
-        let Some(order) = self.open.get_mut(&number(id)) else { return };
+    pub fn shrink(&mut self, crowd: &mut Crowd, handle: Handle, left: Size) {
+        let Some(order) = self.open.get_mut(handle).filter(|it| it.left != left) else { return };
         let change = left - std::mem::replace(&mut order.left, left);
-        crowd.traders[order.trader].rest(order.market, order.side, change);
+        crowd.traders[order.trader].rest(&crowd.quotes, order.market, order.side, change);
         if left == Size::ZERO {
-            self.set_rests(number(id), false);
-            self.open.remove(&number(id));
+            self.open.remove(handle);
         }
     }
 
@@ -287,23 +284,24 @@ impl Orders {
     pub fn reset(&mut self, crowd: &mut Crowd, trader: usize, shown: &[OpenOrder]) {
         let left: HashMap<_, _> =
             shown.iter().map(|it| (it.order.client_id, it.order.size)).collect();
-        for number in crowd.traders[trader].orders.clone() {
-            if self.open.get(&number).is_some_and(|order| order.rests) {
-                let left = left.get(&Some(name(number))).copied().unwrap_or_default();
-                self.shrink(crowd, &name(number), left);
+        for handle in crowd.traders[trader].orders.clone() {
+            if self.open.rests(handle) == Some(true) {
+                let left = left.get(&Some(handle.into())).copied().unwrap_or_default();
+                self.shrink(crowd, handle, left);
             }
         }
     }
+}
 
-    fn set_rests(&mut self, number: u64, rests: bool) {
-        let Some(order) = self.open.get_mut(&number) else { return };
-        let facing = self.facing.entry((order.market, order.side.opposite())).or_default();
-        for count in [&mut self.resting, facing] {
-            *count = *count + usize::from(rests) - usize::from(order.rests);
-        }
-        order.rests = rests;
-        self.by_age.extend(rests.then_some(number));
-    }
+/// The commands in which a trader sends a batch. Its cancels go apart while its orders are being shed.
+pub fn commands(
+    crowd: &Crowd,
+    trader: usize,
+    mut batch: Vec<Instruction>,
+) -> impl Iterator<Item = Vec<Instruction>> + use<> {
+    let is_shed = crowd.now < crowd.traders[trader].shed_until;
+    let apart = batch.extract_if(.., |it| is_shed && is_cancel(it)).collect();
+    [apart, batch].into_iter().filter(|it| !it.is_empty())
 }
 
 /// An order of about `worth` dollars that the trader has the margin for.
@@ -316,7 +314,7 @@ fn afford(
     let market = crowd.market_for(trader);
     let Quote { terms, mark } = &crowd.quotes.markets[market.index()];
     let worth = worth * crowd.random.random_range(0.5..1.5);
-    let held = crowd.traders[trader].exposure(market);
+    let held = crowd.traders[trader].exposure(market).copied().unwrap_or_default();
     let unclosed = Size(held.size.0.abs()) - held.resting[closing(held.size) as usize];
     let leans = (LEANS_AT * standing.backing..0.97 * standing.backing).contains(&standing.used);
     if leans && plain(unclosed.wide()) * mark > WORTH_MIN {
@@ -331,21 +329,15 @@ fn afford(
 
 fn count_result(crowd: &mut Crowd, sent: &Instruction, result: Option<&InstructionResult>) {
     let tally = &mut crowd.tally;
-    let (is_served, is_accepted) = match result {
-        Some(InstructionResult::Refused { refusal }) => {
-            tally.refused(refusal.code(), 1);
-            // Whatever says "try again" was not judged on its merits.
-            (!refusal.is_retryable(), false)
-        }
-        Some(_) => (true, true),
-        None => (false, false),
-    };
+    let mut is_accepted = result.is_some();
+    if let Some(InstructionResult::Refused { refusal }) = result {
+        tally.refused(refusal.code(), 1);
+        is_accepted = false;
+    }
+    let is_served = result.is_some_and(is_served);
     tally.count(Count::OrdersServed, is_served.into());
     tally.count(Count::OrdersAccepted, is_accepted.into());
-    if let Instruction::Place { order } = sent
-        && matches!(order.kind, OrderKind::Market { .. })
-        && !order.reduce_only
-    {
+    if is_market_order(sent) {
         let filled =
             matches!(result, Some(InstructionResult::Placed { filled, .. }) if filled.0 > 0);
         tally.count(Count::MarketOrders, 1);
@@ -354,14 +346,54 @@ fn count_result(crowd: &mut Crowd, sent: &Instruction, result: Option<&Instructi
     }
 }
 
+/// Whatever says "try again" was not judged on its merits.
+fn is_served(result: &InstructionResult) -> bool {
+    !matches!(result, InstructionResult::Refused { refusal } if refusal.is_retryable())
+}
+
+fn is_cancel(instruction: &Instruction) -> bool {
+    matches!(instruction, Instruction::Cancel { .. })
+}
+
+fn is_market_order(instruction: &Instruction) -> bool {
+    matches!(instruction, Instruction::Place { order }
+        if matches!(order.kind, OrderKind::Market { .. }) && !order.reduce_only)
+}
+
 fn closing(position: Size) -> Side {
     if position > Size::ZERO { Side::Sell } else { Side::Buy }
 }
 
-fn name(number: u64) -> ClientOrderId {
-    ClientOrderId(u128::from(number).to_le_bytes())
-}
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
 
-fn number(name: &ClientOrderId) -> u64 {
-    u128::from_le_bytes(name.0) as u64
+    use super::super::trader::Trader;
+    use super::*;
+
+    #[test]
+    fn a_trader_that_is_shed_sends_its_cancels_apart() {
+        let traders = [1, 2].map(|seed| Trader::new(SecretKey::from_seed([seed; 32]), 0));
+        let random = SeedableRng::seed_from_u64(1);
+        let crowd = &mut Crowd::new(traders.into(), Default::default(), 1, random);
+        let kind = OrderKind::Market { slippage: SLIPPAGE };
+        let batch = [
+            Instruction::Place { order: NewOrder::new(MarketId(0), Side::Buy, Size(1), kind) },
+            Instruction::Cancel { order: OrderRef::ClientId(Handle::default().into()) },
+        ];
+        let sent = |crowd: &Crowd, trader| Vec::from_iter(commands(crowd, trader, batch.to_vec()));
+        let (mut orders, shed) = (Orders::default(), Err(Refusal::Overloaded.into()));
+        orders.answered(crowd, 0, &batch, Duration::ZERO, &shed);
+        assert_eq!(sent(crowd, 0), [&batch[1..], &batch[..1]]);
+        assert_eq!(sent(crowd, 1), [&batch]);
+        crowd.now += SHED_FOR;
+        assert_eq!(sent(crowd, 0), [&batch]);
+
+        let results = vec![InstructionResult::Refused { refusal: Refusal::UnknownOrder }];
+        for answer in [shed, Ok(Ok(Done::Traded { results }))] {
+            orders.answered(crowd, 0, &batch[1..], Duration::ZERO, &answer);
+        }
+        let counts = [Count::CancelCommands, Count::CancelCommandsServed, Count::MarketOrdersShed];
+        assert_eq!(counts.map(|it| crowd.tally.get(it)), [2, 1, 1]);
+    }
 }

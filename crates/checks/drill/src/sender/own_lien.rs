@@ -114,10 +114,14 @@ impl OwnLien {
     ) {
         self.lien.get_or_insert(lien);
         match self.early.iter().position(|it| it.added == added && it.claim.seen >= home.due) {
-            Some(place) => match self.early.remove(place) {
-                Early { claim, usable: Some(at), .. } => tally.credited(Trace { home, claim }, at),
-                Early { claim, .. } => self.unusable.push(Trace { home, claim }),
-            },
+            Some(place) => {
+                let Early { claim, usable, .. } = self.early.remove(place);
+                let trace = Trace { home, claim, in_snapshot: None };
+                match usable {
+                    Some(at) => tally.credited(trace, at),
+                    None => self.unusable.push(trace),
+                }
+            }
             None => self.credits.push(Credit { added, total: lien.locked, home }),
         }
         self.settle_by_snapshot(now, tally);
@@ -131,7 +135,7 @@ impl OwnLien {
     pub fn claimed(&mut self, claim: &Claim, added: Amount, now: Now, tally: &mut Tally) {
         (self.claim, self.backs) = (claim.amount, backs(claim));
         match self.credits.iter().find(|it| it.added == added).map(|it| it.total) {
-            Some(total) => self.arrive(now, |credit| credit.total <= total),
+            Some(total) => self.arrive(now, false, |credit| credit.total <= total),
             None if added > Amount::ZERO => {
                 self.early.push(Early { added, claim: now.sighting(), usable: None })
             }
@@ -205,13 +209,17 @@ impl OwnLien {
     fn settle_by_snapshot(&mut self, now: Now, tally: &mut Tally) {
         let gone = self.lien.map_or(Amount::ZERO, |lien| lien.seized + lien.dropped);
         let (credited, seen) = (self.claim + gone, self.snapshot_seen);
-        self.arrive(now, |credit| credit.home.due < seen && credit.total <= credited);
+        self.arrive(now, true, |credit| credit.home.due < seen && credit.total <= credited);
         self.end_usable(now, tally);
     }
 
-    fn arrive(&mut self, now: Now, is_claimed: impl Fn(&Credit) -> bool) {
+    fn arrive(&mut self, now: Now, by_snapshot: bool, is_claimed: impl Fn(&Credit) -> bool) {
         let claimed = self.credits.extract_if(.., |it| is_claimed(it));
-        self.unusable.extend(claimed.map(|it| Trace { home: it.home, claim: now.sighting() }));
+        self.unusable.extend(claimed.map(|it| Trace {
+            home: it.home,
+            claim: now.sighting(),
+            in_snapshot: by_snapshot.then_some((self.id, it.added)),
+        }));
     }
 }
 

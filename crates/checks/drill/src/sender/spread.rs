@@ -56,11 +56,11 @@ mod tests {
             spread.count(traders, Duration::from_secs(seconds));
             spread.allow(&traders[0], MarketId(9), &mut SmallRng::seed_from_u64(1)).0
         };
-        traders[0].rest(MarketId(1), Side::Buy, Size(1));
-        traders[0].rest(MarketId(2), Side::Buy, Size(1));
+        traders[0].rest(&Default::default(), MarketId(1), Side::Buy, Size(1));
+        traders[0].rest(&Default::default(), MarketId(2), Side::Buy, Size(1));
         assert_eq!(asking_for_9(&traders, 299), 9);
         assert!(matches!(asking_for_9(&traders, 300), 1 | 2));
-        traders[0].rest(MarketId(2), Side::Buy, Size(-1));
+        traders[0].rest(&Default::default(), MarketId(2), Side::Buy, Size(-1));
         assert_eq!(asking_for_9(&traders, 301), 9);
     }
 }

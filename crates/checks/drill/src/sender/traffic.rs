@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use client::FeedItem;
+use faults::Alarm;
 use rand::rngs::SmallRng;
 use tokio::time::{Instant, timeout};
-use wire::{Action, Amount, AssetId, Height, LedgerId, Stamp};
+use wire::{Action, Amount, AssetId, LedgerId, Stamp};
 
-use super::alarm::Alarm;
 use super::crowd::Crowd;
 use super::liens::{Liens, PASSING_MAX};
 use super::loading::Loaded;
-use super::orders::Orders;
+use super::orders::{Orders, commands};
 use super::pace::{Metronome, Mix, Popularity, zipf};
 use super::trader::{Quotes, Trader};
 use super::wires::{Input, Wires};
@@ -111,19 +111,8 @@ impl<'a> Traffic<'a> {
             (account.key.public(), homes)
         };
         let snapshots = wires.follow(&accounts.iter().map(homes).collect::<Vec<_>>()).await?;
-        let crowd = Crowd {
-            traders: accounts.into_iter().map(|it| Trader::new(it.key, PASSING_MAX)).collect(),
-            busyness: Popularity::new(vec![1.0]),
-            markets: Popularity::new(vec![1.0]),
-            spread: Default::default(),
-            quotes: Quotes::new(&part.board.listings),
-            heights: vec![Height(0); wires.ledgers()],
-            random,
-            now: Duration::ZERO,
-            cut: Duration::ZERO,
-            fresh_links: 0,
-            tally: Tally::default(),
-        };
+        let traders = accounts.into_iter().map(|it| Trader::new(it.key, PASSING_MAX)).collect();
+        let crowd = Crowd::new(traders, Quotes::new(&part.board.listings), wires.ledgers(), random);
         let (orders, liens, start) = (Orders::default(), Liens::new(scenario), Instant::now());
         let mut traffic = Self {
             scenario,
@@ -250,7 +239,10 @@ impl<'a> Traffic<'a> {
             && let Some((trader, instructions)) = self.orders.compose(&mut self.crowd, count)
         {
             count -= instructions.len();
-            self.send(trader, LedgerId::VENUE, Action::Trade { account: None, instructions }, due);
+            for instructions in commands(&self.crowd, trader, instructions) {
+                let action = Action::Trade { account: None, instructions };
+                self.send(trader, LedgerId::VENUE, action, due);
+            }
         }
         if count > 0 {
             self.crowd.tally.count(Count::Unsent, count as u64);

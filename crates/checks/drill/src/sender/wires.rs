@@ -3,16 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::{Client, FeedItem, Feeds, Ledger, Options};
+use client::{Client, FeedItem, Feeds, Ledger};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
-use wire::{Action, Key, LedgerId, Receipt, SecretKey, Span, Topic};
+use wire::{Action, Key, LedgerId, Receipt, SecretKey, Topic};
 
 use crate::caller::Caller;
 
-/// Collateral is worth waiting for, so it gets nearly the longest deadline there is.
-const LIEN_DEADLINE: Span = Span::seconds(45);
-const LIEN_PATIENCE: Duration = Duration::from_secs(60);
 /// How many traders' own connections are being opened at once.
 const OPENING_MAX: usize = 64;
 /// The first tag of the feeds that all traders share.
@@ -44,7 +41,7 @@ pub struct Wires {
     /// Calls that have no answer yet.
     pub in_flight: usize,
     queue: mpsc::UnboundedSender<Input>,
-    /// By ledger. Traffic takes being shed for an answer, so that it is counted.
+    /// By ledger.
     ledgers: Vec<Ledger>,
     /// For backlogs, which must not hold up traffic.
     bulk: Client,
@@ -53,13 +50,10 @@ pub struct Wires {
 }
 
 impl Wires {
-    pub fn new(client: impl Fn(Options) -> Client, connection_each: bool, caller: &Caller) -> Self {
-        let orders = Options { resend_when_overloaded: false, ..Options::default() };
-        let liens = Options { deadline: LIEN_DEADLINE, patience: LIEN_PATIENCE, ..orders.clone() };
-        let mut ledgers = client(liens).ledgers().to_vec();
-        ledgers[LedgerId::VENUE.index()] = client(orders).venue().clone();
+    pub fn new(client: impl Fn() -> Client, connection_each: bool, caller: &Caller) -> Self {
+        let ledgers = client().ledgers().to_vec();
         let (queue, inputs) = mpsc::unbounded_channel();
-        let (bulk, own) = (client(Options::default()), connection_each.then(Vec::new));
+        let (bulk, own) = (client(), connection_each.then(Vec::new));
         Self { caller: caller.clone(), inputs, in_flight: 0, queue, ledgers, bulk, own }
     }
 

@@ -95,7 +95,7 @@ fn our_drills_use_every_event_and_every_hostile_relay() {
     kinds.sort();
     kinds.dedup();
     let all = "backlog breach clock_step kill partition pause price_move relay_lag relay_stop \
-               relay_throttle stall traffic";
+               relay_throttle slow_disk slow_link slow_processor stall traffic";
     assert_eq!(kinds.join(" "), all);
     assert!(scenarios.iter().any(|it| it.hostile_relays == faults::Hostility::ALL));
 }

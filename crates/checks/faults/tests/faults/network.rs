@@ -1,4 +1,4 @@
-//! Distance, partitions and clock steps.
+//! Distance, partitions, slow uplinks and clock steps.
 
 use std::io;
 use std::sync::Arc;
@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use host::simulated::World;
 use host::{Host, Listener, Net, Stream};
-use tidewater_faults::{Conditions, Switch};
+use tidewater_faults::{Conditions, Slowness, Switch};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
 use wire::Span;
@@ -52,6 +52,23 @@ async fn a_round_trip_takes_the_time_that_was_added() {
     assert_eq!(began.elapsed(), Duration::from_millis(40));
 }
 
+#[tokio::test]
+async fn a_short_round_trip_is_not_rounded_up_to_milliseconds() {
+    let (_switch, host) = near_an_echo(Conditions { rtt: Span(200), ..Default::default() });
+    let mut stream = host.net.connect(ECHO).await.unwrap();
+    // A busy machine may delay many, but a timer that rounds delays all.
+    for _ in 0..2_000 {
+        let began = Instant::now();
+        echo(&mut stream).await;
+        match began.elapsed().as_micros() {
+            ..200 => panic!("it came back early"),
+            200..1_000 => return,
+            _ => {}
+        }
+    }
+    panic!("each took a millisecond or more");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_partition_holds_what_is_on_its_way_and_loses_nothing() {
     let (switch, host) = near_an_echo(Conditions::default());
@@ -73,4 +90,28 @@ async fn a_clock_step_moves_the_wall_clock_and_not_the_boot_clock() {
     let (wall, boot) = read();
     switch.set(Conditions { clock_step_micros: -5_000_000, ..Default::default() });
     assert_eq!(read(), (wall - 5_000_000, boot));
+}
+
+#[tokio::test(start_paused = true)]
+async fn connections_share_a_limited_uplink() {
+    let slowness = Slowness { uplink: 800_000.try_into().ok(), ..Slowness::default() };
+    let (_switch, host) = near_an_echo(Conditions { slowness, ..Default::default() });
+    let send = async || {
+        let (mut from, mut to) = tokio::io::split(host.net.connect(ECHO).await.unwrap());
+        let (began, mut echoed) = (Instant::now(), vec![0; 50_000]);
+        tokio::try_join!(to.write_all(&[7; 50_000]), from.read_exact(&mut echoed)).unwrap();
+        began.elapsed().as_millis()
+    };
+    let (first, second) = tokio::join!(send(), send());
+    assert!((990..=1_010).contains(&first.max(second)), "{first} {second}");
+}
+
+#[test]
+fn a_frame_of_conditions_may_end_without_slowness() {
+    let plain = [0; 8 + 4 + 8 + 4 + 1];
+    assert_eq!(wire::decode(&plain), Ok(Conditions::default()));
+    assert_eq!(wire::encode(&Conditions::default()), plain);
+    let slowness = Slowness { sync: Span::millis(9), ..Slowness::default() };
+    let slow = Conditions { slowness, ..Conditions::default() };
+    assert_eq!(wire::decode(&wire::encode(&slow)), Ok(slow));
 }

@@ -1,5 +1,6 @@
 //! Everyone outside the replicas. They use only the public client, as anybody could.
 
+mod activators;
 mod examiner;
 mod impostor;
 mod latecomer;
@@ -21,6 +22,7 @@ use host::{Host, Random};
 use parking_lot::Mutex;
 use wire::{Deployment, Price};
 
+pub(crate) use activators::activators;
 pub(crate) use examiner::examiner;
 pub(crate) use impostor::impostor;
 pub(crate) use latecomer::latecomer;

@@ -16,7 +16,7 @@ const REPLACEMENT_PATIENCE: Duration = Duration::from_secs(3);
 
 pub(crate) async fn office(host: Host, stage: Stage) {
     let user = User::new(host.clone(), stage);
-    tokio::join!(operate(&user), replace_replicas(&host, &user));
+    tokio::join!(operate(&user), replace_replicas(&host, &user), confirm_replicas(&user));
 }
 
 async fn operate(user: &User) {
@@ -46,6 +46,26 @@ async fn replace_replicas(host: &Host, user: &User) {
             user.begin(replace(host.clone(), user.stage.clone(), seat, successor));
         }
         dawdle(&user.random, 100).await;
+    }
+}
+
+/// Lets the venue's replicas attest again, some time after each restore.
+async fn confirm_replicas(user: &User) {
+    let mut confirmed = None;
+    while user.stage.is_open() {
+        if let Ok(client::At { value: view, .. }) = user.ledger(LedgerId::VENUE).overview().await
+            && view.restores.last() != confirmed.as_ref()
+            && user.stage.is_open()
+        {
+            confirmed = view.restores.last().copied();
+            let identities = KeySet(std::array::from_fn(|seat| view.replicas[seat].identity));
+            user.begin(send(
+                user.clone(),
+                LedgerId::VENUE,
+                Operation::ConfirmReplicas { identities },
+            ));
+        }
+        dawdle(&user.random, 3_000).await;
     }
 }
 

@@ -73,6 +73,10 @@ async fn plan(user: &User, home: LedgerId, attempt: usize) -> Option<Vec<(Ledger
             user.stage.logbook.fail(format_args!("the link with ledger{home} froze: {freeze:?}"));
         }
     }
+    // A restored venue takes no price while it waits for this link, so the link is suspended first.
+    if links[0].frozen.as_ref().is_some_and(|freeze| freeze.cause == FreezeCause::PastLimit) {
+        send(user.clone(), LedgerId::VENUE, Operation::SuspendLink { peer: home }).await;
+    }
     if links.iter().all(|link| link.frozen.is_none() && link.lane_epoch == links[0].lane_epoch) {
         return None;
     }

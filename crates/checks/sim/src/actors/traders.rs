@@ -15,6 +15,8 @@ const TRADERS_PER_MACHINE: usize = 3;
 const CALLS_IN_FLIGHT_MAX: usize = 6;
 /// So few that amendments and cancels often name an open order.
 const CLIENT_IDS: u64 = 4;
+/// Enough at once for the leader to have them attested.
+const BURST_TRADES: usize = 30;
 
 pub(crate) async fn traders(host: host::Host, stage: Stage, machine: usize) {
     let user = User::new(host, stage);
@@ -102,12 +104,24 @@ impl Trader {
                 (asset.ledger, Action::ApproveKeeper { asset: asset.id, terms })
             }
             (54..58, Some(lien)) => return self.keep(asset, lien, amount).await,
+            (58..62, _) => {
+                (LedgerId::VENUE, Action::Trade { account: None, instructions: self.bracket() })
+            }
+            (62, _) => return self.burst().await,
             _ => {
                 let instructions = (0..random.range(1..6)).map(|_| self.instruction()).collect();
                 (LedgerId::VENUE, Action::Trade { account: None, instructions })
             }
         };
         self.user.act(ledger, &self.key, action).await;
+    }
+
+    async fn burst(&self) {
+        let trades = (0..BURST_TRADES).map(|_| {
+            let trade = Action::Trade { account: None, instructions: vec![self.instruction()] };
+            self.user.act(LedgerId::VENUE, &self.key, trade)
+        });
+        futures::future::join_all(trades).await;
     }
 
     async fn lock(&self, asset: &Asset) {
@@ -152,6 +166,34 @@ impl Trader {
         let window = self.user.stage.deployment.protocol.seizure_window.0;
         let windows_max = *self.user.random.pick(&[3, 3, 20]);
         Span(self.user.random.range(window * 3 / 2..window * windows_max))
+    }
+
+    /// An entry with a stop-limit and a take-profit, so near the mark that one soon ends the other.
+    fn bracket(&self) -> Vec<Instruction> {
+        let random = &self.user.random;
+        let market = random.pick(&self.user.stage.deployment.markets);
+        let mark = self.user.stage.marks.lock()[market.id.index()];
+        let (side, sign) = *random.pick(&[(Side::Buy, 1), (Side::Sell, -1)]);
+        let at_gain = |thousandths: i64| {
+            let share = 1_000_u64.saturating_add_signed(sign * thousandths);
+            Price(mark.0 * share / 1_000 / market.tick.0 * market.tick.0)
+        };
+        let size = Size::whole(random.range(1..16) as i64);
+        let entry = NewOrder::new(market.id, side, size, OrderKind::Limit { price: at_gain(10) });
+        let exit = |trigger, kind| NewOrder {
+            side: side.opposite(),
+            kind,
+            reduce_only: true,
+            trigger: Some(trigger),
+            ..entry
+        };
+        let stop =
+            exit(Trigger::Stop { mark: at_gain(-5) }, OrderKind::Limit { price: at_gain(-10) });
+        let take_profit = exit(
+            Trigger::TakeProfit { mark: at_gain(5) },
+            OrderKind::Market { slippage: Rate(30_000) },
+        );
+        [entry, stop, take_profit].map(|order| Instruction::Place { order }).to_vec()
     }
 
     fn instruction(&self) -> Instruction {

@@ -6,6 +6,7 @@
 
 mod proofs;
 mod rig;
+mod shedding;
 mod watch;
 
 use std::time::Duration;
@@ -64,7 +65,10 @@ fn batches(
 async fn rest(rig: &Rig, hundreds: usize, instruction: Instruction) {
     let makers = keys("maker", 4);
     rig.fund(&makers, PLENTY).await;
-    rig.prepare(batches(&makers, hundreds, instruction)).await;
+    // More at once would be shed.
+    for sent in (0..hundreds).step_by(800) {
+        rig.prepare(batches(&makers, (hundreds - sent).min(800), instruction)).await;
+    }
 }
 
 async fn go_short(rig: &Rig, traders: &[SecretKey], size: i64) {
@@ -75,28 +79,28 @@ async fn go_short(rig: &Rig, traders: &[SecretKey], size: i64) {
 }
 
 #[test]
-fn floods_of_the_largest_batches_of_orders_and_of_cancels_get_half_each() {
+fn floods_of_the_largest_batches_of_cancels_and_of_orders_share_four_to_one() {
     simulate(async |rig, traders| {
         rig.flood(batches(&traders[..4], 400, LOW_BID)).await;
-        rig.flood(batches(&traders[4..], 400, CANCEL_ALL)).await;
+        rig.flood(batches(&traders[4..], 640, CANCEL_ALL)).await;
         let watched = watch(rig, 700).await;
-        watched.require_shares(100..700, [0, 0, 45, 45]);
+        watched.require_shares(100..700, [0, 0, 72, 18]);
         watched.require_blocks(100..700, 6);
         watched.require_waits(WAIT_MAX);
     });
 }
 
 #[test]
-fn reducing_orders_that_each_meet_ten_makers_leave_other_orders_their_half() {
+fn reducing_orders_that_each_meet_ten_makers_leave_other_orders_their_third() {
     simulate(async |rig, traders| {
         go_short(rig, &traders[..4], 30_000).await;
         rest(rig, 600, DUST).await;
         rig.flood(each(&traders[..4], 600, trade(10, taking(Buy, 10, true)))).await;
         rig.flood(batches(&traders[4..], 500, LOW_BID)).await;
         let watched = watch(rig, 900).await;
-        watched.require_shares(500..900, [0, 0, 45, 45]);
+        watched.require_shares(500..900, [0, 0, 60, 30]);
         watched.require_blocks(300..900, 6);
-        watched.require_waits(120);
+        watched.require_waits(140);
     });
 }
 
@@ -133,7 +137,7 @@ fn sweeps_by_many_accounts_among_cheap_orders_do_not_pile_up() {
         rig.flood(each(traders, 1_000, trade(20, taking(Sell, 1, false)))).await;
         let watched = watch(rig, 1_000).await;
         watched.require_blocks(0..1_000, 50);
-        watched.require_waits(250);
+        watched.require_waits(100);
     });
 }
 
@@ -245,12 +249,12 @@ fn every_class_keeps_its_share_in_a_crash_with_stops_a_backlog_settlement_and_fl
         let crowd = keys("crowd", 2_000);
         rig.fund(&crowd[..1_000], 110).await;
         rig.fund(&crowd[1_000..], 250).await;
-        go_short(rig, &crowd, 10).await;
+        go_short(rig, &[&crowd, &traders[..4]].concat(), 10).await;
         let trigger = Some(Trigger::Stop { mark: Price::whole(105) });
         rest(rig, 200, Instruction::Place { order: NewOrder { trigger, ..limit(Buy, 1, 50) } })
             .await;
         rig.stop_relay();
-        rig.lock(traders, 20_000, 1, DAY).await;
+        rig.lock(traders, 24_000, 1, DAY).await;
         rig.flood(batches(&traders[..4], 300, taking(Sell, 1, true))).await;
         rig.flood(batches(&traders[4..], 300, LOW_BID)).await;
         rig.start_relay();
@@ -263,7 +267,7 @@ fn every_class_keeps_its_share_in_a_crash_with_stops_a_backlog_settlement_and_fl
         assert!(watched.count(deleveraged) >= 1_000);
         assert!(watched.count(|it| matches!(it, Event::Settlement { .. })) > 0);
         // A backlog comes in runs of 10 ms, which are not split, so a window may hold one too few.
-        watched.require_shares(200..800, [20, 16, 24, 24]);
+        watched.require_shares(200..800, [20, 19, 25, 12]);
         watched.require_blocks(200..1_000, 6 + 10);
         watched.require_waits(100);
     });

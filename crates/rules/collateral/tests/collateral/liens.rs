@@ -41,7 +41,7 @@ fn a_key_handover_counts_the_messages_of_its_own_block() {
     ];
     home.commit(vec![], commands);
     let handover = &home.link(LedgerId::VENUE).outbox().unsigned_handovers()[0];
-    assert_eq!(handover.checkpoint.lanes[0].size, 1);
+    assert_eq!(handover.checkpoint.lanes[0].size, 2, "the version, and the funding");
 }
 
 #[test]
@@ -169,7 +169,8 @@ fn a_refused_command_changes_nothing_and_leaves_nothing_provable() {
 #[test]
 fn a_backlog_stops_locks_and_releases_but_not_top_ups_extensions_or_replies() {
     let mut deployment = deployment(1);
-    deployment.protocol.backlog_max = 2;
+    // The ledger's version waits too.
+    deployment.protocol.backlog_max = 3;
     let mut world = World::of(&deployment);
     let [lien, _] = [1, 2].map(|_| world.lock(100, HOUR));
     assert_eq!(

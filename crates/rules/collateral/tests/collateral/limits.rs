@@ -184,7 +184,8 @@ fn small_changes_cannot_grow_a_backlog_and_a_rescue_still_passes() {
     let (alice, lien, other) = (world.alice.clone(), world.lock(100, HOUR), world.lock(100, HOUR));
     let top_up = |lien, amount| Action::TopUp { lien, amount, life: None };
     let dust = || std::iter::repeat_n(top_up(lien, Amount(1)), 1_000);
-    assert_eq!(accepted(&mut world, &alice, dust()), 98 + 32);
+    // Besides the locks, the message with the ledger's version waits, here and at the end.
+    assert_eq!(accepted(&mut world, &alice, dust()), 97 + 32);
     let extend = |seconds| Action::Extend { lien, life: Span::seconds(seconds) };
     assert_eq!(code(world.ask(extend(7_199))), "backlogged");
 
@@ -196,7 +197,7 @@ fn small_changes_cannot_grow_a_backlog_and_a_rescue_still_passes() {
     world.home.relay_to(&mut world.venue);
     world.venue.wait(Span::millis(100));
     world.prove([]);
-    assert_eq!(accepted(&mut world, &alice, dust()), 100 + 32);
+    assert_eq!(accepted(&mut world, &alice, dust()), 99 + 32);
 }
 
 #[test]

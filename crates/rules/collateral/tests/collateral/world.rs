@@ -80,9 +80,9 @@ impl World {
 }
 
 pub fn results(effects: &Effects) -> Vec<bool> {
-    let result = |sent: &Sent| match sent.message {
+    let result = |message| match message {
         Message::SeizureResult { executed, .. } => Some(executed),
         _ => None,
     };
-    effects.sent.iter().filter_map(result).collect()
+    effects.sent.iter().flat_map(|it| it.message.clone().split()).filter_map(result).collect()
 }

@@ -15,7 +15,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use table::{Listed, Map};
-use wire::{BlockInfo, Change, CommandId, Hash, Receipt, Refusal, Span, Stamp, Verified, Version};
+use wire::{
+    BlockInfo, Change, CommandId, Hash, LedgerId, Receipt, Refusal, Span, Stamp, Verified, Version,
+};
 
 use self::index::Index;
 
@@ -23,6 +25,8 @@ use self::index::Index;
 const STEP: Span = Span::seconds(1);
 /// How many steps of running time a result outlives its deadline by.
 const STEPS_KEPT: usize = 5;
+/// The same at the venue. An order with the default deadline of 3 s is thus known for 25 s.
+const VENUE_STEPS_KEPT: usize = 22;
 /// How many more results a block may forget than it has commands, so that none pauses for long.
 const FORGET_PER_BLOCK: usize = 256;
 
@@ -90,7 +94,7 @@ impl Receipts {
     }
 
     /// Moves on to a block of `commands` commands, and forgets some of what is old enough.
-    pub fn advance(&mut self, now: Stamp, commands: usize) {
+    pub fn advance(&mut self, now: Stamp, commands: usize, ledger: LedgerId, version: Version) {
         if self.lacks_index() {
             self.index_pages();
         }
@@ -100,7 +104,8 @@ impl Receipts {
         if self.steps.back().is_some_and(|last| now.since(*last) >= STEP) {
             self.steps.push_back(now);
         }
-        if self.steps.len() > STEPS_KEPT + 1 {
+        let is_longer = ledger == LedgerId::VENUE && version.has(Change::VenueKeepsResultsLonger);
+        if self.steps.len() > 1 + if is_longer { VENUE_STEPS_KEPT } else { STEPS_KEPT } {
             self.steps.pop_front();
         }
         let (oldest, mut forgotten) = (step_of(self.steps[0]), 0);

@@ -9,6 +9,7 @@ fn ages(solo: &Solo<Puppet>, peer: LedgerId) -> Vec<Option<Span>> {
 #[test]
 fn each_lane_knows_the_age_of_its_oldest_undelivered_message() {
     let (mut venue, mut home) = pair();
+    (0..3).for_each(|_| round_trip(&mut venue, &mut home));
     let drop = || Message::Drop { lien: LienId { ledger: HOME, serial: 1 }, amount: Amount(1) };
     venue.say(HOME, [drop()]);
     let first = venue.proofs_for(&home, ORDINARY_LANE);
@@ -19,6 +20,7 @@ fn each_lane_knows_the_age_of_its_oldest_undelivered_message() {
     restart(&mut venue);
     assert_eq!(ages(&venue, HOME), [0, 30].map(|it| Some(Span::seconds(it))));
 
+    home.wait(Span::seconds(30));
     home.commit([first, venue.proofs_for(&home, URGENT_LANE)].concat(), vec![]);
     home.relay_to(&mut venue);
     assert_eq!(ages(&venue, HOME), [None, Some(Span::seconds(20))]);
@@ -70,7 +72,8 @@ fn waiting(home: &Solo<Puppet>) -> Vec<u64> {
 #[test]
 fn an_owners_locks_are_found_as_a_backlog_grows_differs_between_copies_and_drains() {
     let (mut venue, mut home) = pair();
-    home.say(VENUE, (0..5_000).map(lock));
+    // Position 0 has the ledger's version.
+    home.say(VENUE, (1..5_000).map(lock));
     let mut expected = Vec::from_iter((7..5_000).step_by(256));
     assert_eq!(waiting(&home), expected);
     let mut copy = home.clone();

@@ -77,7 +77,8 @@ fn a_cut_saves_only_the_new_part_of_a_backlog_and_the_chain_holds_it_all() {
     venue.commit(vec![], vec![]);
     venue.relay_to(&mut home);
     let backlog = home.link(crate::VENUE).outbox().backlog();
-    assert_eq!(backlog, 40_003 - 5 * 1_024);
+    // The ledger has also named its version twice.
+    assert_eq!(backlog, 40_005 - 5 * 1_024);
     cuts.push(home.ledger.cut(&mut recorder));
     assert_eq!(load(&cuts), Ok((saved(&home.ledger), 5)));
 }
@@ -124,4 +125,23 @@ fn blank_rows_that_the_rules_count_change_the_hash() {
         Ledger::<Counting<ROWS>>::load_parts(vec![&cut[..]]).unwrap().1.hash()
     }
     assert_ne!(hash::<1>(), hash::<2>());
+}
+
+#[test]
+fn a_chain_loads_though_a_table_was_replaced_with_a_shorter_one() {
+    use table::{Changes, Part, RowHashes, Table};
+
+    let mut hashes = RowHashes::default();
+    let saved = [vec![1u64; 100], vec![2; 3]].map(|rows| {
+        let mut table: Table<u64> = decode(&encode(&rows)).unwrap();
+        let (mut changes, contents) = Changes::begin(vec![Listed::stored(&mut table)], Part::WHOLE);
+        let (batch, mut bytes) = (changes.step(vec![Listed::stored(&mut table)], 1_000), vec![]);
+        batch.store(&mut hashes, &mut bytes).unwrap();
+        (contents, bytes)
+    });
+    let (mut table, mut readers) = (Table::<u64>::default(), saved.each_ref().map(|it| &it.1[..]));
+    let chain = saved.iter().map(|it| &it.0).zip(&mut readers).collect();
+    let loaded = table::load(vec![Listed::stored(&mut table)], chain).unwrap();
+    assert_eq!(Vec::from_iter(table.iter().copied()), [2; 3]);
+    assert_eq!(loaded.digest([0; 32]), hashes.digest([0; 32]));
 }

@@ -9,7 +9,7 @@ fn version_1_signs_and_logs_the_bytes_that_it_always_did() {
     let lock = Action::Lock { asset: AssetId(0), amount: Amount::whole(5), life: Span::hours(2) };
     let signed = home.sign(&SecretKey::from_phrase("alice"), lock);
     home.submit(signed.clone()).unwrap();
-    home.say(VENUE, notes(0..3));
+    home.say(VENUE, results(0..3));
     let proofs = home.proofs_for(&venue, 0);
     round_trip(&mut venue, &mut home);
     let checkpoint = proofs[0].certificate.checkpoint.signing_bytes();
@@ -23,6 +23,7 @@ fn version_1_signs_and_logs_the_bytes_that_it_always_did() {
         handovers: vec![],
         proofs,
         commands: vec![signed.clone()],
+        attested: vec![],
     };
 
     assert_eq!(decode(&encode(&block)).as_ref(), Ok(&block));
@@ -47,11 +48,11 @@ fn a_block_or_a_checkpoint_of_a_later_version_is_refused_by_name() {
     let mut checkpoint = encode(&home.certificates[0].checkpoint);
     assert_eq!(
         (&block[..10], &checkpoint[16..20]),
-        (&b"\xff\xff\xff\xff\xff\xff\xff\xff\x03\0"[..], &b"\xff\xff\x02\0"[..])
+        (&b"\xff\xff\xff\xff\xff\xff\xff\xff\x04\0"[..], &b"\xff\xff\x02\0"[..])
     );
-    (block[8], checkpoint[18]) = (4, 3);
+    (block[8], checkpoint[18]) = (5, 3);
     let refusal = decode::<Block>(&block).unwrap_err().to_string();
-    assert!(refusal.ends_with("version 4 of the rules needs a newer Tidewater"));
+    assert!(refusal.ends_with("version 5 of the rules needs a newer Tidewater"));
     let refusal = decode::<Checkpoint>(&checkpoint).unwrap_err().to_string();
     assert!(refusal.ends_with("a checkpoint past version 2 needs a newer Tidewater"));
 }
@@ -65,10 +66,10 @@ fn either_end_of_a_link_goes_from_version_2_to_3_alone_and_the_link_stays_fresh(
 
         (venue.version, home.version) = versions;
         venue.wait(Span::seconds(3));
-        home.say(VENUE, notes(0..3));
+        home.say(VENUE, results(0..3));
         round_trip(&mut venue, &mut home);
         assert!(bound(&venue).fresh);
-        assert_eq!((venue.received(), home.received()), (&notes(0..3)[..], &[][..]));
+        assert_eq!((venue.received(), home.received()), (&results(0..3)[..], &[][..]));
         let mut certificates = venue.certificates.iter().chain(&home.certificates);
         assert!(certificates.all(|it| it.checkpoint.version == Version::V2));
     }
@@ -84,12 +85,18 @@ fn a_link_with_one_end_upgraded_is_stale_and_loses_nothing() {
     venue.version = Version::CURRENT;
     venue.wait(Span::seconds(3));
     venue.commit(vec![], vec![]);
-    home.say(VENUE, notes(0..3));
+    home.say(VENUE, results(0..3));
     assert_refused(&venue, HOME, &home.proofs_for(&venue, 0)[0], ProofFault::OldVersion);
     assert!(!bound(&venue).fresh);
 
     home.version = Version::CURRENT;
     round_trip(&mut venue, &mut home);
     assert!(bound(&venue).fresh);
-    assert_eq!(venue.received()[..3], notes(0..3));
+    assert_eq!(venue.received()[..3], results(0..3));
+}
+
+fn results(numbers: std::ops::Range<u64>) -> Vec<Message> {
+    numbers
+        .map(|number| Message::SeizureResult { seizure: SeizureId(number), executed: true })
+        .collect()
 }

@@ -1,5 +1,6 @@
 //! Two ledgers and the link between them, with real keys and proofs on a fake clock.
 
+mod attestations;
 mod backlogs;
 mod bound;
 mod cuts;
@@ -9,6 +10,7 @@ mod proofs;
 mod proposals;
 mod resends;
 mod rewinds;
+mod versions;
 
 use fixtures::{Puppet, Solo, deployment};
 use link::CheckedProof;
@@ -23,10 +25,10 @@ fn pair() -> (Solo<Puppet>, Solo<Puppet>) {
     (Solo::found(&deployment, VENUE), Solo::found(&deployment, HOME))
 }
 
-/// Messages that can be told apart, for the lane to the venue or the urgent lane from it.
+/// Messages that can be told apart and are never joined, for the lane to the venue or the urgent lane from it.
 fn notes(numbers: std::ops::Range<u64>) -> Vec<Message> {
     numbers
-        .map(|number| Message::SeizureResult { seizure: SeizureId(number), executed: true })
+        .map(|number| Message::SeizureResult { seizure: SeizureId(number), executed: false })
         .collect()
 }
 

@@ -52,7 +52,7 @@ fn only_what_is_new_enters_the_log_counting_what_is_proposed() {
     let log: Vec<_> =
         [&first, &first, &second, &second, &first].into_iter().filter_map(&mut offer).collect();
     let runs: Vec<_> = log.iter().map(|proof| (proof.run.start, proof.run.end())).collect();
-    assert_eq!(runs, [(0, 5), (5, 8)]);
+    assert_eq!(runs, [(0, 6), (6, 9)]);
     venue.commit(log, vec![]);
     assert_eq!(venue.received(), notes(0..8));
 }
@@ -124,7 +124,7 @@ fn a_sender_prunes_only_what_the_peer_has_applied() {
     home.relay_to(&mut venue);
     home.say(VENUE, notes(5..7));
     venue.relay_to(&mut home);
-    assert_eq!(home.link(VENUE).outbox().backlog(), 2);
+    assert_eq!(home.link(VENUE).outbox().backlog(), 3, "two notes, and its version in reply");
     home.relay_to(&mut venue);
     assert_eq!(venue.received(), notes(0..7));
 }
@@ -236,7 +236,8 @@ fn every_message_of_a_run_can_be_cut_out_and_checked_offline() {
 
     for position in 5..21 {
         let mut excerpt = Excerpt::cut(&proof, &before, position).unwrap();
-        assert_eq!(excerpt.message.message().as_ref(), Ok(&notes(0..45)[position as usize]));
+        // Position 0 has the ledger's version.
+        assert_eq!(excerpt.message.message().as_ref(), Ok(&notes(0..45)[position as usize - 1]));
         assert_eq!(verify(&excerpt, outbox.handovers()), Ok(()));
         assert_eq!(verify(&excerpt, &[]), Err(ProofFault::WrongEpoch));
         excerpt.message = Payload::of(&notes(99..100)[0]);

@@ -42,6 +42,23 @@ fn shuffled_requests_all_land_and_resends_get_the_first_receipt() {
 }
 
 #[test]
+fn the_venue_knows_the_outcome_of_a_command_with_a_short_deadline_for_25_seconds() {
+    let (mut venue, _) = pair();
+    run_for(&mut venue, 30);
+    let deadline = venue.now.stamp.after(Span::seconds(3));
+    let [ran, lost] = [1, 2].map(|amount| {
+        Command { deadline, ..venue.sign(&alice(), deposit(amount)).command }.sign(&alice())
+    });
+    let outcome = venue.submit(ran.clone());
+
+    run_for(&mut venue, 25);
+    assert_eq!(venue.submit(ran.clone()), outcome);
+    assert_eq!(venue.submit(lost), Err(Refusal::DeadlinePassed));
+    run_for(&mut venue, 6);
+    assert_eq!(venue.submit(ran), Err(Refusal::OutcomeForgotten));
+}
+
+#[test]
 fn after_a_stall_a_client_still_learns_whether_its_command_ran() {
     let (_, mut home) = pair();
     run_for(&mut home, 10);

@@ -5,11 +5,11 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{Amount, AssetId, Change, SeizureReason, Usd};
+use wire::{Amount, AssetId, SeizureReason};
 
 use super::seizure::Plan;
-use crate::Venue;
 use crate::budget::Budget;
+use crate::scopes::Custody;
 use crate::state::account::AccountId;
 use crate::state::collections::Sorted;
 
@@ -34,16 +34,15 @@ impl Calls {
     }
 }
 
-impl Venue {
+impl Custody<'_> {
     /// Continues the call that has got least far, so that calls for several assets take turns.
     pub(crate) fn continue_calls(&mut self, context: &mut Context, budget: &mut Budget) {
-        let first = self.calls.0.iter().min_by_key(|(_, call)| call.next);
+        let first = self.treasury.calls.0.iter().min_by_key(|(_, call)| call.next);
         let Some((&asset, &(mut call))) = first else { return };
         while !budget.is_spent() {
-            let listed = &self.listings[asset];
-            let coming = listed.pool + listed.in_flight;
-            if coming >= call.wanted || call.next.0 >= self.accounts.len() {
-                self.calls.0.remove(&asset);
+            let coming = self.treasury[asset].own_units();
+            if coming >= call.wanted || call.next.0 >= self.traders.accounts.len() {
+                self.treasury.calls.0.remove(&asset);
                 return;
             }
             self.call_from(context, call.next, asset, call.wanted - coming, budget);
@@ -53,7 +52,7 @@ impl Venue {
                 call.next.0 += 1;
             }
         }
-        self.calls.0.insert(asset, call);
+        self.treasury.calls.0.insert(asset, call);
     }
 
     /// Seizes up to `missing` toward what an account owes, from its claims that back new risk.
@@ -65,23 +64,22 @@ impl Venue {
         mut missing: Amount,
         budget: &mut Budget,
     ) {
-        let backs = self.accounts[id].holding(asset).is_some_and(|it| self.backs_new_risk(it));
-        if !backs || self.listings[asset].pricing.in_doubt() {
+        let backs = self.traders.accounts[id]
+            .holding(asset)
+            .is_some_and(|it| self.account(id).backs_new_risk(it));
+        if !backs || self.shared.listings[asset].pricing.in_doubt() {
             return;
         }
-        let standing = self.current_standing(id);
-        if standing.exposure.unpriced > Usd::ZERO && !self.version.has(Change::SureDebt) {
-            return;
-        }
-        let upper = self.links.bound(self.listings[asset].terms.ledger).upper;
-        let [backing, ..] = self.links.thresholds(upper);
+        let standing = self.account_mut(id).current_standing();
+        let upper = self.shared.links.bound(self.shared.listings[asset].terms.ledger).upper;
+        let [backing, ..] = self.shared.links.thresholds(upper);
         let mut plan = Plan::new(standing.sure_debt(), SeizureReason::PoolShort);
-        for (place, claimed) in self.claims.of(id, asset, backing..) {
+        for (place, claimed) in self.traders.claims.of(id, asset, backing..) {
             if plan.is_complete() || missing == Amount::ZERO || !budget.step() {
                 break;
             }
-            missing -= self.add_to_plan(&mut plan, place, claimed.min(missing));
+            missing -= self.account(id).add_to_plan(&mut plan, place, claimed.min(missing));
         }
-        self.issue_seizures(context, id, &plan);
+        self.issue_seizures(context, id, &mut plan);
     }
 }

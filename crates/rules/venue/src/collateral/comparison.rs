@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 
 use ledger::count_between;
 use wire::{
-    Amount, AssetId, Change, Difference, Height, Key, LedgerId, LienId, Seizure, Subject, Usd,
+    Amount, AssetId, Difference, Height, Key, LedgerId, LienId, Rate, Seizure, Subject, Usd,
 };
 
 use super::statement::Stated;
 use super::supply::CAP_MAX;
-use crate::Venue;
+use crate::math::worth_floor;
+use crate::scopes::Custody;
 use crate::state::claims::Place;
+use crate::state::held::Held;
 use crate::state::listings::AssetState;
 
 /// What applying a statement would do.
@@ -45,7 +47,7 @@ pub(super) struct Cut {
     pub expiry: Height,
 }
 
-impl Venue {
+impl Custody<'_> {
     pub(super) fn compare(&self, ledger: LedgerId, stated: &Stated, height: Height) -> Comparison {
         let mut comparison = Comparison {
             agreed: true,
@@ -68,17 +70,16 @@ impl Venue {
             let is_listed = self.asset_of(ledger, difference.asset).is_some();
             comparison.agreed &= difference.subject == Subject::Paid && *units > 0 && is_listed;
         }
-        let assets = self.listings.assets.iter().filter(|it| it.terms.ledger == ledger);
+        let assets = self.shared.listings.assets.iter().filter(|it| it.terms.ledger == ledger);
         let pools = Vec::from_iter(assets.map(|asset| {
             let pool = stated.pools.get(&asset.terms.id).copied().unwrap_or_default();
             (asset, pool, owed.get(&asset.terms.id).copied().unwrap_or_default())
         }));
-        comparison.agreed &=
-            pools.iter().all(|(asset, pool, owed)| pool.wide() >= asset.pool.wide() + owed);
+        comparison.agreed &= pools.iter().all(|(asset, pool, owed)| {
+            pool.wide() >= self.treasury[asset.terms.id].pool.wide() + owed
+        });
 
-        if self.version.has(Change::RepairMovesClaims) {
-            self.plan_moves(ledger, stated, &of_totals, &mut comparison);
-        }
+        self.plan_moves(ledger, stated, &of_totals, &mut comparison);
         for (difference, units) in of_totals {
             match comparison.agreed {
                 true => {
@@ -90,25 +91,24 @@ impl Venue {
         for (asset, pool, owed) in pools {
             self.compare_pool(asset, stated, (pool, owed), &mut comparison);
         }
-        if self.version.has(Change::RepairNeedsPrices) {
-            let has_price = |asset| {
-                self.asset_of(ledger, asset).and_then(|it| it.pricing.known_price()).is_some()
-            };
-            let is_valued = |it: &Difference| {
-                matches!(it.subject, Subject::Claim { .. }) || has_price(it.asset)
-            };
-            comparison.is_valued = comparison.differences.iter().all(is_valued);
-        }
+        let is_valued = |it: &Difference| {
+            matches!(it.subject, Subject::Claim { .. })
+                || self
+                    .asset_of(ledger, it.asset)
+                    .is_some_and(|asset| can_be_valued(it, asset, &self.treasury[it.asset].held))
+        };
+        comparison.is_valued = comparison.differences.iter().all(is_valued);
         comparison
     }
 
     /// A claim with its seizures in flight.
     pub(super) fn counted_on(&self, place: Place) -> Amount {
-        self.claims.amount(&place) + self.claims.seizures_on(place).map(|it| it.amount).sum()
+        self.traders.claims.amount(&place)
+            + self.traders.claims.seizures_on(place).map(|it| it.amount).sum()
     }
 
     fn asset_of(&self, ledger: LedgerId, asset: AssetId) -> Option<&AssetState> {
-        self.listings.asset(asset).ok().filter(|it| it.terms.ledger == ledger)
+        self.shared.listings.asset(asset).ok().filter(|it| it.terms.ledger == ledger)
     }
 
     fn compare_claims(
@@ -119,28 +119,27 @@ impl Venue {
         comparison: &mut Comparison,
     ) {
         let all = (Height(0), 0)..(Height(u64::MAX), u64::MAX);
-        for (_, serial) in self.claims.calendar.between(ledger, all) {
+        for (_, serial) in self.traders.claims.calendar.between(ledger, all) {
             let id = LienId { ledger, serial };
-            let place = self.claims.place(id).expect("every lien with an expiry has a place");
-            let (account, asset) = (self.accounts[place.account].key, place.asset);
-            comparison.in_flight.extend(self.claims.seizures_on(place));
+            let place =
+                self.traders.claims.place(id).expect("every lien with an expiry has a place");
+            let (account, asset) = (self.traders.accounts[place.account].key, place.asset);
+            comparison.in_flight.extend(self.traders.claims.seizures_on(place));
             let lien = stated.liens.get(&serial);
             let lien = lien.filter(|it| (it.owner, it.asset) == (account, asset));
             // A stated lien is live, even if this venue has forgotten the extension that kept it so.
             if place.expiry <= height && lien.is_none() {
-                comparison.expired.push((place, self.claims.amount(&place)));
+                comparison.expired.push((place, self.traders.claims.amount(&place)));
                 continue;
             }
             let remaining = lien.map_or(Amount::ZERO, |it| it.remaining);
             let lasts = lien.is_some_and(|it| it.expiry >= place.expiry);
-            let booked = self.claims.amount(&place);
+            let booked = self.traders.claims.amount(&place);
             let unheard = stated.unheard.get(&serial).copied().unwrap_or_default();
             let (counted, heard) = (self.counted_on(place), remaining - remaining.min(unheard));
             comparison.agreed &= lasts && counted <= heard;
 
-            // Version 2 cut a claim whole if its lien expired earlier, and then admitted it anew.
-            let moves = self.version.has(Change::RepairMovesClaims) && lien.is_some();
-            let kept = if lasts || moves { booked.min(remaining) } else { Amount::ZERO };
+            let kept = if lien.is_some() { booked.min(remaining) } else { Amount::ZERO };
             let expiry = match lien {
                 Some(lien) if kept > Amount::ZERO => lien.expiry.min(place.expiry),
                 _ => place.expiry,
@@ -151,11 +150,11 @@ impl Venue {
             let (subject, cash) = (Subject::Claim { lien: id }, Usd::ZERO);
             let lost = Difference { account, asset, subject, booked, stated: remaining, cash };
             let is_shorter = !lasts && booked > Amount::ZERO;
-            if remaining < booked || is_shorter && self.version.has(Change::RepairListsAll) {
+            if remaining < booked || is_shorter {
                 comparison.differences.push(lost);
-            } else if counted > heard && self.version.has(Change::RepairListsTopUps) {
+            } else if counted > heard {
                 // A seizure in flight that has run is missing from the lien, and shows in the totals.
-                let totals = &self.repairs.find(ledger).expect("a linked ledger").totals;
+                let totals = &self.treasury.repairs.find(ledger).expect("a linked ledger").totals;
                 let [own, theirs] =
                     [totals, &stated.totals].map(|it| it.get(account, asset).seized);
                 if booked > heard || own == theirs {
@@ -178,10 +177,10 @@ impl Venue {
         of_totals: &[(Difference, i128)],
         comparison: &mut Comparison,
     ) {
-        let owner_at = |place: Place| (self.accounts[place.account].key, place.asset);
+        let owner_at = |place: Place| (self.traders.accounts[place.account].key, place.asset);
         let (mut reversed, mut freed) = (BTreeMap::new(), BTreeMap::new());
         for seizure in comparison.in_flight.iter().filter(|_| !comparison.agreed) {
-            let place = self.claims.place(seizure.lien).expect("a seized lien has a place");
+            let place = self.traders.claims.place(seizure.lien).expect("a seized lien has a place");
             *reversed.entry(owner_at(place)).or_insert(0) += seizure.amount.wide();
         }
         freed.clone_from(&reversed);
@@ -194,7 +193,7 @@ impl Venue {
         }
         // A ledger can have forgotten only seizures that ran, and they must not overflow a sum.
         let mut headroom =
-            Vec::from_iter(self.listings.assets.iter().map(|it| CAP_MAX.wide() - it.held()));
+            Vec::from_iter(self.treasury.assets.iter().map(|it| CAP_MAX.wide() - it.held()));
         for (it, units) in of_totals.iter().filter(|(it, _)| it.subject == Subject::Seized) {
             let Some(headroom) = headroom.get_mut(it.asset.index()) else { continue };
             let forgotten = (-units).min(it.booked.wide()).min((*headroom).max(0));
@@ -205,11 +204,11 @@ impl Venue {
         from_claims.iter_mut().for_each(|(owner, units)| *units = freed[owner].min(*units));
         for (id, lien) in self.in_order_of_admission(ledger, stated) {
             let owner = (lien.owner, lien.asset);
-            let place = self.claims.place(id);
+            let place = self.traders.claims.place(id);
             let Some(left) = freed.get_mut(&owner) else { continue };
             let claimed = place.map_or(Amount::ZERO, |place| match comparison.agreed {
                 true => self.counted_on(place),
-                false => self.claims.amount(&place),
+                false => self.traders.claims.amount(&place),
             });
             let moved = clamp((lien.remaining.wide() - claimed.wide()).min(*left));
             let is_theirs = place.is_none_or(|place| owner_at(place) == owner);
@@ -232,13 +231,10 @@ impl Venue {
 
     /// Each total that differs, with the units that its owner is owed for that.
     fn compare_totals(&self, ledger: LedgerId, stated: &Stated) -> Vec<(Difference, i128)> {
-        let own = &self.repairs.find(ledger).expect("a linked ledger").totals;
+        let own = &self.treasury.repairs.find(ledger).expect("a linked ledger").totals;
         let mut differences = vec![];
         for (own, theirs) in own.differences(&stated.totals) {
             let listed = self.asset_of(ledger, own.asset);
-            if listed.is_none() && !self.version.has(Change::RepairNeedsPrices) {
-                continue;
-            }
             for (subject, booked, stated, units) in [
                 (
                     Subject::Seized,
@@ -265,11 +261,11 @@ impl Venue {
         (pool, owed): (Amount, i128),
         comparison: &mut Comparison,
     ) {
-        let id = asset.terms.id;
-        let booked = asset.pool.wide() + owed;
+        let (id, totals) = (asset.terms.id, &self.treasury[asset.terms.id]);
+        let booked = totals.pool.wide() + owed;
         // Deposits that wait for a higher cap go on waiting, and are the first to be missed.
         let uncapped =
-            pool.wide().min(booked).max(pool.wide() - asset.supply.deposits_waiting.wide());
+            pool.wide().min(booked).max(pool.wide() - totals.supply.deposits_waiting.wide());
         let cuts = comparison.cuts.iter().filter(|it| it.place.asset == id);
         let cut: Amount = cuts.map(|it| it.amount).sum();
         let is_of_asset = |serial: &u64| stated.liens.get(serial).is_some_and(|it| it.asset == id);
@@ -279,13 +275,13 @@ impl Venue {
         let moved = (moved - expired.map(|it| it.1.wide()).sum::<i128>()).max(0);
         let (resent, freed) = match comparison.agreed {
             true => (clamp(owed), Amount::ZERO),
-            false => (Amount::ZERO, cut + asset.in_flight),
+            false => (Amount::ZERO, cut + totals.in_flight),
         };
-        let most = asset.pool.wide() + asset.room().wide() + freed.wide() + resent.wide();
+        let most = totals.pool.wide() + totals.room().wide() + freed.wide() + resent.wide();
         let counted = clamp(uncapped.min(most - moved));
         comparison.pools.push((id, counted - resent, pool - counted));
         // The owners may have been paid more than the venue knew of, and no figure can be negative.
-        let lift = if self.version.has(Change::RepairListsAll) { (-booked).max(0) } else { 0 };
+        let lift = (-booked).max(0);
         comparison.differences.extend((counted.wide() != booked).then(|| Difference {
             account: Key::FUND,
             asset: id,
@@ -297,9 +293,19 @@ impl Venue {
     }
 }
 
-/// What `units`, which may be negative, are worth at the last price.
+/// A difference that may include held units has no value until their fall is confirmed or withdrawn.
+fn can_be_valued(difference: &Difference, asset: &AssetState, held: &Held) -> bool {
+    let is_forgotten =
+        difference.subject == Subject::Seized && difference.stated > difference.booked;
+    let may_be_held = is_forgotten || held.has_pooled();
+    asset.pricing.known_price().is_some() && !(may_be_held && asset.has_fallen())
+}
+
+/// What `units`, which may be negative, are worth. A restored venue still has its backup's price in
+/// force, so a lower one that it has accepted since comes first.
 fn value_of(asset: &AssetState, units: i128) -> Usd {
-    Usd(asset.worth(clamp(units.abs())).0 * units.signum())
+    let worth = worth_floor(clamp(units.abs()), asset.pricing.accepted_low(), Rate::ZERO);
+    Usd(worth.0 * units.signum())
 }
 
 fn clamp(units: i128) -> Amount {

@@ -9,8 +9,10 @@ use wire::{
 };
 
 use crate::change::Changing;
+use crate::parts::Treasury;
+use crate::scopes::Custody;
 use crate::state::claims::Place;
-use crate::{ACCOUNT_CLAIMS_MAX, CLAIM_VALUE_MIN, Venue};
+use crate::{ACCOUNT_CLAIMS_MAX, CLAIM_VALUE_MIN};
 
 /// What a lien holds beyond its claim.
 #[derive(Clone, Copy)]
@@ -21,12 +23,9 @@ pub(super) struct Addition {
     pub moved: Amount,
 }
 
-impl Venue {
-    /// Applies any message but a request for a release, which runs later in the block.
+impl Custody<'_> {
+    /// Applies a message that is no part of a repair. A request for a release runs later in the block.
     pub(crate) fn receive(&mut self, context: &mut Context, source: LedgerId, message: &Message) {
-        if self.collect_statement(context, source, message) {
-            return;
-        }
         match *message {
             Message::Locked { lien, owner, asset, added, expiry } if lien.ledger == source => {
                 let addition = Addition { added, moved: Amount::ZERO };
@@ -49,11 +48,11 @@ impl Venue {
         addition: Addition,
         expiry: Height,
     ) {
-        let listed = self.listings.asset(asset).ok();
+        let listed = self.shared.listings.asset(asset).ok();
         let foreign = listed.is_some_and(|it| it.terms.ledger != lien.ledger);
-        let (known, LienId { ledger, serial }) = (self.claims.place(lien), lien);
-        let mismatched =
-            known.is_some_and(|it| it.asset != asset || self.accounts[it.account].key != owner);
+        let (known, LienId { ledger, serial }) = (self.traders.claims.place(lien), lien);
+        let mismatched = known
+            .is_some_and(|it| it.asset != asset || self.traders.accounts[it.account].key != owner);
         // Such a lien would outlast even its ledger's retirement.
         let is_endless = expiry == Height::NEVER;
         if foreign
@@ -64,48 +63,51 @@ impl Venue {
         {
             return;
         }
-        let account = known.map_or_else(|| self.accounts.open(owner), |known| known.account);
-        self.change(account, |venue, owner| {
+        let account =
+            known.map_or_else(|| self.traders.accounts.open(owner), |known| known.account);
+        self.change(account, |owner, treasury| {
+            owner.note_lock_in_sweep();
             let place = match known {
-                Some(known) => venue.move_claim(owner, known, expiry.max(known.expiry)),
+                Some(known) => owner.move_claim(treasury, known, expiry.max(known.expiry)),
                 None => Place { account, asset, expiry, ledger, serial },
             };
-            venue.admit_claim(context, owner, place, addition);
+            owner.admit_claim(context, treasury, place, addition);
         });
     }
+}
 
+impl Changing<'_> {
     /// Adds to a claim as much of `added` as can be kept, and drops the rest back to its owner.
     fn admit_claim(
         &mut self,
         context: &mut Context,
-        owner: &Changing,
+        treasury: &mut Treasury,
         place: Place,
         Addition { added, moved }: Addition,
     ) {
-        let Place { account: id, asset, .. } = place;
-        let (account, lien) = (self.accounts[id].key, place.lien());
-        let resets_reserve = added > Amount::ZERO && self.listings.asset(asset).is_ok();
+        let (account, asset, lien) = (self.account.key, place.asset, place.lien());
+        let resets_reserve = added > Amount::ZERO && self.shared.listings.asset(asset).is_ok();
         if resets_reserve {
-            self.free_reserve(id, asset);
+            self.free_reserve(treasury, asset);
         }
         let claimed = self.claims.get(&place);
-        let (amount, cause) = self.admissible(place, claimed.is_none(), added, moved);
+        let (amount, cause) = self.admissible(treasury, place, claimed.is_none(), added, moved);
         let total = claimed.map_or(Amount::ZERO, |it| it.amount) + amount;
-        let claim = self.claim_view(place, total);
+        let claim = self.shared.claim_view(place, total);
         if amount > moved {
             self.note_lock_after_fall(place, moved);
         }
         if amount > Amount::ZERO {
-            self.note_early_lock(place, amount);
+            treasury[asset].note_early_lock(lien, amount);
         }
         if total > Amount::ZERO || added == Amount::ZERO {
-            self.replace_claim(owner, place, claimed, total);
+            self.replace_claim(treasury, place, claimed, total);
             self.add_unused(place, amount - moved.min(amount));
-            self.ageing.admit(&place);
+            self.queues.ageing.admit(&place);
             context.emit(Event::Claim { account, claim, change: ClaimChange::Locked, amount });
         }
         if resets_reserve {
-            self.set_reserve(id, asset, self.listings[asset].room());
+            self.set_reserve(treasury, asset, treasury[asset].room());
         }
         if amount < added {
             let amount = added - amount;
@@ -117,12 +119,13 @@ impl Venue {
     /// How much of `added` can be kept, and why any more cannot.
     fn admissible(
         &self,
+        treasury: &Treasury,
         place: Place,
         is_new: bool,
         added: Amount,
         moved: Amount,
     ) -> (Amount, ReturnCause) {
-        let Ok(asset) = self.listings.asset(place.asset) else {
+        let Ok(asset) = self.shared.listings.asset(place.asset) else {
             return (Amount::ZERO, ReturnCause::UnlistedAsset);
         };
         let is_dust = |amount| {
@@ -130,8 +133,8 @@ impl Venue {
                 asset.pricing.known_price().is_some() && asset.worth(amount) < CLAIM_VALUE_MIN;
             is_new && is_small && moved == Amount::ZERO
         };
-        let fitting = added.min(self.room_for_lock(place).max(moved));
-        if is_new && self.accounts[place.account].claims >= ACCOUNT_CLAIMS_MAX {
+        let fitting = added.min(treasury[place.asset].room_for_lock(place.lien()).max(moved));
+        if is_new && self.account.claims >= ACCOUNT_CLAIMS_MAX {
             (Amount::ZERO, ReturnCause::TooManyClaims)
         } else if !is_dust(fitting) {
             (fitting, ReturnCause::SupplyCap)
@@ -143,22 +146,28 @@ impl Venue {
     }
 
     /// Moves a lien's claim and seizures to `expiry`, and returns their place.
-    pub(super) fn move_claim(&mut self, owner: &Changing, old: Place, expiry: Height) -> Place {
+    pub(super) fn move_claim(
+        &mut self,
+        treasury: &mut Treasury,
+        old: Place,
+        expiry: Height,
+    ) -> Place {
         if expiry == old.expiry {
             return old;
         }
         let (new, amount) = (Place { expiry, ..old }, self.claims.amount(&old));
         let seizures: Vec<_> = self.claims.seizures_on(old).collect();
-        let reserve = self.free_reserve(old.account, old.asset);
+        let reserve = self.free_reserve(treasury, old.asset);
         let unused = self.take_unused(old, amount);
-        self.remove_seizures(owner, old, &seizures);
-        self.replace_claim(owner, old, self.claims.get(&old), Amount::ZERO);
-        self.replace_claim(owner, new, None, amount);
+        self.remove_seizures(treasury, old, &seizures);
+        let claimed = self.claims.get(&old);
+        self.replace_claim(treasury, old, claimed, Amount::ZERO);
+        self.replace_claim(treasury, new, None, amount);
         self.claims.remember(new);
-        self.add_seizures(owner, new, &seizures);
-        self.set_reserve(new.account, new.asset, reserve);
+        self.add_seizures(treasury, new, &seizures);
+        self.set_reserve(treasury, new.asset, reserve);
         self.add_unused(new, unused);
-        self.ageing.admit(&new);
+        self.queues.ageing.admit(&new);
         new
     }
 }

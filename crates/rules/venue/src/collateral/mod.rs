@@ -1,18 +1,20 @@
 //! Liens as the venue sees them: `inbox` makes `claims` of them within each asset's `supply` cap,
 //! `stages` ages them, and `seizure` and `release` end them. Owners may pay their `debts` first.
 //! `payout` is the way out for gains, and `calls` supplies it. A repair's `statement` goes through
-//! a `comparison`, and `restate` applies it. `falls` values what is locked at a price in doubt.
+//! a `comparison`, and `restate` applies it. `falls` values what is locked at a price in doubt,
+//! and `held` seizes while a reported fall is unconfirmed.
 
 pub(crate) mod calls;
 mod claims;
 mod comparison;
 mod debts;
 mod falls;
+mod held;
 pub(crate) mod inbox;
 mod minimums;
 pub(crate) mod payout;
 pub(crate) mod release;
-mod requests;
+pub(crate) mod requests;
 mod restate;
 pub(crate) mod seizure;
 pub(crate) mod stages;

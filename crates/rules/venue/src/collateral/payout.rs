@@ -2,29 +2,38 @@
 
 use ledger::Context;
 use wire::{
-    Amount, AssetId, CashReason, Change, Done, Event, Key, Message, Outcome, Payout, PayoutId,
-    Rate, Refusal, Span, Usd,
+    Amount, AssetId, CashReason, Done, Event, Key, Message, Outcome, Payout, PayoutId, Rate,
+    Refusal, Span, Usd,
 };
 
 use super::release::check_backlog;
-use crate::change::Changing;
+use crate::CLAIM_VALUE_MIN;
 use crate::loss::fund::Reckoned;
+use crate::margin::Staged;
 use crate::math::amount_floor;
+use crate::parts::{Shared, Treasury};
+use crate::scopes::Custody;
 use crate::state::account::{AccountId, FUND};
-use crate::{CLAIM_VALUE_MIN, Venue};
 
-impl Venue {
-    pub(crate) fn refill_outflows(&mut self, context: &mut Context, elapsed: Span) {
-        for asset in &mut self.listings.assets {
+impl Treasury {
+    pub(crate) fn refill_outflows(
+        &mut self,
+        context: &mut Context,
+        shared: &Shared,
+        elapsed: Span,
+    ) {
+        for (asset, totals) in shared.listings.assets.iter().zip(&mut self.assets) {
             if let Some(price) = asset.pricing.known_price()
-                && asset.outflow.refill(self.now, elapsed, asset.pool, price)
+                && totals.outflow.refill(shared.now, elapsed, totals.own_pool(), price)
             {
-                let (asset, size) = (asset.terms.id, asset.outflow.size);
-                context.emit(Event::OutflowLimit { asset, size });
+                context
+                    .emit(Event::OutflowLimit { asset: asset.terms.id, size: totals.outflow.size });
             }
         }
     }
+}
 
+impl Custody<'_> {
     pub(crate) fn pay_out(
         &mut self,
         context: &mut Context,
@@ -38,28 +47,27 @@ impl Venue {
         }
         let fund = self.check_payable(context, asset, value)?;
         let no_cash = Refusal::CashShort { needed: value, available: Usd::ZERO };
-        let id = self.accounts.find(owner).filter(|id| *id != FUND).ok_or(no_cash)?;
-        self.check_withdrawal(id, value)?;
+        let id = self.traders.accounts.find(owner).filter(|id| *id != FUND).ok_or(no_cash)?;
+        self.traders.staged(self.shared, id).check_withdrawal(self.treasury, value)?;
         Refusal::unless(
-            value >= CLAIM_VALUE_MIN.min(self.accounts[id].cash),
+            value >= CLAIM_VALUE_MIN.min(self.traders.accounts[id].cash),
             format_args!(
                 "a payout must be at least ${CLAIM_VALUE_MIN}, or all of the account's cash"
             ),
         )?;
-        let (cut, share) = (fund.share().cut_ceil(), self.cash_share());
+        let (cut, share) = (fund.share().cut_ceil(), self.treasury.cash_share());
         if cut > cut_max {
             return Err(Refusal::CutTooLarge { cut });
         }
         if share.cut_ceil() > cut_max {
-            return Err(self.doubt_in_fund());
+            return Err(self.treasury.doubt_in_fund(self.shared));
         }
-        let payout = self.plan_payout(*owner, asset, share.of(value))?;
-        for position in Vec::from_iter(self.accounts[id].positions().nets()) {
-            self.pay_funding(context, id, position.market);
+        let paid = share.of(value);
+        let payout = self.plan_payout(*owner, asset, paid)?;
+        for position in Vec::from_iter(self.traders.accounts[id].positions().nets()) {
+            self.account_mut(id).pay_funding(context, position.market);
         }
-        self.use_credit(id);
-        let paid =
-            if self.version.has(Change::ExactPayments) { share.of(value) } else { payout.value };
+        self.account_mut(id).use_credit();
         Ok(self.issue_payout(context, id, Payout { cut: value - paid, ..payout }))
     }
 
@@ -72,17 +80,14 @@ impl Venue {
         to: Key,
     ) -> Result<Payout, Refusal> {
         Refusal::unless(!to.is_weak(), "nobody, or everybody, can sign for that key")?;
-        let owed = self.write_downs.total();
+        let owed = self.treasury.write_downs.total();
         Refusal::unless(
             owed == Usd::ZERO,
             format_args!("the fund must first repay the ${owed} that it wrote down"),
         )?;
         let fund = self.check_payable(context, asset, value)?;
-        let mut available = fund.drawable();
-        if self.version.has(Change::WorstDeficit) {
-            self.require_priced_fund(&fund)?;
-            available -= self.awaiting_write_off();
-        }
+        self.require_priced_fund(&fund)?;
+        let available = fund.drawable() - self.awaiting_write_off();
         if value > available {
             return Err(Refusal::CashShort { needed: value, available });
         }
@@ -96,64 +101,51 @@ impl Venue {
         asset: AssetId,
         value: Usd,
     ) -> Result<Reckoned, Refusal> {
-        let listed = self.listings.asset(asset)?;
+        let listed = self.shared.listings.asset(asset)?;
         let ledger = listed.terms.ledger;
         if value <= Usd::ZERO {
             return Err(Refusal::out_of_range("value"));
         }
-        self.require_running()?;
+        self.shared.require_running()?;
         listed.pricing.require_usable(&listed.terms.name)?;
         let fund = self.reckon();
         // A cut cannot be undone, so a price in doubt may add only a little to it.
-        let adds_little = fund.doubt_adds_little() && !self.fund.survey.is_blind();
-        if !(adds_little && self.version.has(Change::WorstDeficit)) {
+        let adds_little = fund.doubt_adds_little() && !self.treasury.fund.survey.is_blind();
+        if !adds_little {
             self.require_priced_fund(&fund)?;
         }
         check_backlog(context, ledger)?;
-        if !self.links.bound(ledger).fresh {
+        if !self.shared.links[ledger].is_fresh() {
             return Err(Refusal::LinkStale { ledger });
         }
-        if self.awaiting_write_off() > fund.drawable() {
+        if self.awaiting_write_off() > fund.drawable()
+            || self.treasury.has_held_units_to_settle(self.shared)
+        {
             return Err(Refusal::Backlogged);
         }
         // Nobody is cut by a deficit that is only the worst case.
         if fund.deficit() > Usd::ZERO {
-            self.links.require_none_awaited()?;
+            self.shared.permits().require_none_awaited()?;
         }
-        let guessed = self.fund.survey.is_blind() && fund.deficit() > Usd::ZERO;
-        match self.links.first_stale() {
+        let guessed = self.treasury.fund.survey.is_blind() && fund.deficit() > Usd::ZERO;
+        match self.shared.links.first_stale() {
             Some(ledger) if guessed => Err(Refusal::LinkStale { ledger }),
             _ => Ok(fund),
         }
     }
 
-    fn check_withdrawal(&mut self, id: AccountId, value: Usd) -> Result<(), Refusal> {
-        let standing = self.current_standing(id);
-        let account = &self.accounts[id];
-        let (cash, engaged) = (standing.exposure.net_cash(account.cash), account.is_engaged());
-        let available =
-            self.backing(&account.key, &account.holdings, cash, engaged).cash.max(Usd::ZERO);
-        if value > available {
-            let waits = value <= available + standing.exposure.at_risk;
-            let doubt = self.doubt_in(account).filter(|_| waits);
-            return Err(doubt.unwrap_or(Refusal::CashShort { needed: value, available }));
-        }
-        let after = self.backing(&account.key, &account.holdings, cash - value, engaged);
-        self.cover(account, &after, self.withdrawal_margin(id, &standing.exposure)).map(drop)
-    }
-
     /// As much of `asset` as `value` buys. If the pool is short, debts are called in early.
     fn plan_payout(&mut self, to: Key, asset: AssetId, value: Usd) -> Result<Payout, Refusal> {
-        let listed = &mut self.listings[asset];
+        let (listed, totals) = (&self.shared.listings[asset], &mut self.treasury[asset]);
         let amount = amount_floor(value, listed.pricing.price);
-        let available = listed.pool;
-        let may_leave = listed.outflow.available(listed.pool, listed.pricing.price, self.version);
-        let is_held_back = amount.min(listed.pool) > may_leave;
+        let available = totals.own_pool();
+        let may_leave = totals.outflow.available(available, listed.pricing.price);
+        let is_held_back = amount.min(available) > may_leave;
         if is_held_back {
-            listed.outflow.note_refusal();
+            totals.outflow.note_refusal();
         }
         if amount > available || available == Amount::ZERO {
-            self.calls.call_in(asset, amount.max(Amount(1)));
+            self.treasury.calls.call_in(asset, amount.max(Amount(1)));
             return Err(Refusal::PoolShort { available });
         }
         if is_held_back {
@@ -163,7 +155,7 @@ impl Venue {
             amount > Amount::ZERO,
             "the payout is worth less than a millionth of a unit",
         )?;
-        let id = PayoutId(self.counts.last_payout + 1);
+        let id = PayoutId(self.treasury.counts.last_payout + 1);
         Ok(Payout { id, to, asset, amount, value: listed.worth(amount), cut: Usd::ZERO })
     }
 
@@ -173,26 +165,51 @@ impl Venue {
         from: AccountId,
         payout: Payout,
     ) -> Done {
-        let Payout { id, to, asset, amount, value, cut } = payout;
-        let listed = &mut self.listings[asset];
-        listed.pool -= amount;
-        listed.outflow.take(amount, self.now, self.version);
-        context.send(listed.terms.ledger, Message::Payout { payout: id, to, asset, amount });
-        if self.version.has(Change::ShrinkingOutflow) {
-            listed.outflow.shrink(listed.pool, listed.pricing.price);
-        }
-        self.repairs.count_payout(listed.terms.ledger, to, asset, amount);
-        self.counts.last_payout += 1;
-        self.fund.booked -= value;
-        context.emit(Event::Payout { account: self.accounts[from].key, payout });
-        self.change(from, |venue, from| {
-            venue.move_cash(context, from, -value, CashReason::Payout { payout: id });
-            if cut > Usd::ZERO {
-                venue.move_cash(context, from, -cut, CashReason::PayoutCut { payout: id });
-                venue.move_cash(context, Changing::FUND, cut, CashReason::PayoutCut { payout: id });
-            }
-        });
+        self.send_payout(context, from, payout);
+        let (listed, totals) =
+            (&self.shared.listings[payout.asset], &mut self.treasury[payout.asset]);
+        totals.outflow.take(payout.amount, self.shared.now);
+        totals.outflow.shrink(totals.own_pool(), listed.pricing.price);
         self.reckon();
         Done::Payout { payout }
+    }
+
+    /// Takes a payout's units from the pool, and its value from an account's cash.
+    pub(super) fn send_payout(&mut self, context: &mut Context, from: AccountId, payout: Payout) {
+        let Payout { id, to, asset, amount, value, cut } = payout;
+        let (listed, totals) = (&self.shared.listings[asset], &mut self.treasury[asset]);
+        totals.pool -= amount;
+        context.send(listed.terms.ledger, Message::Payout { payout: id, to, asset, amount });
+        self.treasury.repairs.count_payout(listed.terms.ledger, to, asset, amount);
+        self.treasury.counts.last_payout += 1;
+        self.treasury.fund.booked -= value;
+        context.emit(Event::Payout { account: self.traders.accounts[from].key, payout });
+        let for_cut = CashReason::PayoutCut { payout: id };
+        self.account_mut(from).change(|owner| {
+            owner.move_cash(context, -value, CashReason::Payout { payout: id });
+            if cut > Usd::ZERO {
+                owner.move_cash(context, -cut, for_cut);
+            }
+        });
+        if cut > Usd::ZERO {
+            self.move_cash(context, FUND, cut, for_cut);
+        }
+    }
+}
+
+impl Staged<'_> {
+    fn check_withdrawal(&self, treasury: &Treasury, value: Usd) -> Result<(), Refusal> {
+        let standing = self.last_standing();
+        let (cash, engaged) =
+            (standing.exposure.net_cash(self.account.cash), self.account.is_engaged());
+        let available =
+            self.backing(treasury, &self.account.holdings, cash, engaged).cash.max(Usd::ZERO);
+        if value > available {
+            let waits = value <= available + standing.exposure.at_risk;
+            let doubt = self.first_doubt().filter(|_| waits);
+            return Err(doubt.unwrap_or(Refusal::CashShort { needed: value, available }));
+        }
+        let after = self.backing(treasury, &self.account.holdings, cash - value, engaged);
+        self.cover(treasury, &after, self.withdrawal_margin(&standing.exposure)).map(drop)
     }
 }

@@ -3,18 +3,20 @@
 
 use ledger::Context;
 use wire::{
-    Amount, Change, ClaimChange, Done, Key, LedgerId, LienId, Outcome, Rate, Refusal,
-    SeizureReason, Usd,
+    Amount, ClaimChange, Done, Key, LedgerId, LienId, Outcome, Rate, Refusal, SeizureReason, Usd,
 };
 
+use super::seizure::Plan;
+use crate::CLAIM_VALUE_MIN;
 use crate::math::{amount_ceil, share_ceil};
+use crate::parts::{Shared, Treasury};
+use crate::scopes::{AccountRef, Custody};
 use crate::state::account::AccountId;
 use crate::state::claims::Place;
 use crate::state::holding::{Holding, Tally};
 use crate::state::links::Phase;
 use crate::state::stake::Exposure;
 use crate::trading::deposits::order_deposit;
-use crate::{CLAIM_VALUE_MIN, Venue};
 
 /// The most claims that one release seizes from first.
 const SEIZURES_MAX: u32 = 64;
@@ -29,7 +31,7 @@ pub(crate) struct Release {
     pub seize_max: Option<Usd>,
 }
 
-impl Venue {
+impl Custody<'_> {
     pub(crate) fn release(
         &mut self,
         context: &mut Context,
@@ -40,50 +42,92 @@ impl Venue {
         if wanted == Some(Amount::ZERO) {
             return Err(Refusal::out_of_range("amount"));
         }
-        let (place, mut left) = self.owned_claim(context, owner, lien)?;
-        self.require_running()?;
+        let claim @ (place, _) = self.owned_claim(context, owner, lien)?;
+        self.shared.require_running()?;
         let id = place.account;
-        let standing = self.current_standing(id);
-        let engaged = self.accounts[id].is_engaged();
-        let owed = self.seizable_debt(&standing);
+        let standing = self.account_mut(id).current_standing();
+        let owed = standing.sure_debt();
         check_limit(owed, seize_max)?;
-        if standing.exposure.net_cash(self.accounts[id].cash) > Usd::ZERO {
+        if standing.exposure.net_cash(self.traders.accounts[id].cash) > Usd::ZERO {
             self.reckon();
         }
 
-        // Judge a copy of the holdings, as the seizures would leave them.
-        let plan = self.on_demand(id, |venue, budget| {
-            let is_cut = budget.left() < SEIZURES_MAX as usize;
-            let plan = budget.lend(SEIZURES_MAX, |budget| {
-                venue.plan_seizures(id, owed, SeizureReason::Release, budget)
+        let mut plan = self.plan_for_release(id, owed)?;
+        check_limit(plan.seizures.iter().map(|(_, it)| it.value).sum(), seize_max)?;
+        let account = self.account(id);
+        account.check_owners_plan(&plan)?;
+        let amount = account.releasable(self.treasury, &standing.exposure, &plan, claim, wanted)?;
+
+        self.issue_seizures(context, id, &mut plan);
+        if amount > Amount::ZERO {
+            self.change(id, |owner, treasury| {
+                owner.cut_claim(context, treasury, place, amount, ClaimChange::Released)
             });
-            if is_cut && budget.is_spent() { Err(Refusal::Overloaded) } else { Ok(plan) }
-        })?;
-        if self.version.has(Change::ExactPayments) {
-            check_limit(plan.seizures.iter().map(|(_, it)| it.value).sum(), seize_max)?;
         }
-        self.check_unconfirmed(&plan)?;
-        let mut holdings = self.accounts[id].holdings.clone();
-        let mut cash = standing.exposure.net_cash(self.accounts[id].cash);
+        self.account_mut(id).use_credit();
+        let seizures = plan.seizures.iter().map(|(_, seizure)| *seizure).collect();
+        Ok(Done::Released { lien, amount, seizures })
+    }
+
+    /// The seizures that must come first, unless the block has no room for them.
+    fn plan_for_release(&mut self, id: AccountId, owed: Usd) -> Result<Plan, Refusal> {
+        let mut budget = self.allowance.budget_for(id);
+        let is_cut = budget.left() < SEIZURES_MAX as usize;
+        let plan = budget.lend(SEIZURES_MAX, |budget| {
+            self.account(id).plan_seizures(owed, SeizureReason::Release, budget)
+        });
+        self.allowance.charge_account(id, &budget);
+        if is_cut && budget.is_spent() { Err(Refusal::Overloaded) } else { Ok(plan) }
+    }
+
+    /// The claim that `owner` is asking about, if its link can take a message.
+    pub(super) fn owned_claim(
+        &self,
+        context: &Context,
+        owner: &Key,
+        lien: LienId,
+    ) -> Result<(Place, Amount), Refusal> {
+        let owned = self
+            .traders
+            .claims
+            .place(lien)
+            .filter(|it| self.traders.accounts[it.account].key == *owner);
+        let claim = owned.and_then(|place| Some((place, self.traders.claims.get(&place)?.amount)));
+        let claim = claim.ok_or(Refusal::UnknownLien { lien })?;
+        if self.shared.links.bound(lien.ledger).upper.is_none() {
+            return Err(Refusal::LinkStale { ledger: lien.ledger });
+        }
+        check_backlog(context, lien.ledger).map(|()| claim)
+    }
+}
+
+impl AccountRef<'_> {
+    /// How much of a claim can go after `plan`. It judges a copy of the holdings, as that would leave them.
+    fn releasable(
+        &self,
+        treasury: &Treasury,
+        exposure: &Exposure,
+        plan: &Plan,
+        (place, mut left): (Place, Amount),
+        wanted: Option<Amount>,
+    ) -> Result<Amount, Refusal> {
+        let mut holdings = self.account.holdings.clone();
+        let mut cash = exposure.net_cash(self.account.cash);
         for (from, seizure) in &plan.seizures {
-            self.retally(
-                &mut holdings,
-                *from,
-                Tally::seizure(seizure),
-                Tally::claim(seizure.amount),
-            );
+            let (added, removed) = (Tally::seizure(seizure), Tally::claim(seizure.amount));
+            self.shared.retally(&mut holdings, *from, added, removed);
             cash += seizure.value;
             if *from == place {
                 left -= seizure.amount;
             }
         }
-        let required = self.withdrawal_margin(id, &standing.exposure);
+        let (required, engaged) = (self.withdrawal_margin(exposure), self.account.is_engaged());
         let amount = match wanted {
             Some(wanted) => wanted.min(left),
             None => {
-                let backing = self.backing(owner, &holdings, cash, engaged);
-                let spare = self.cover(&self.accounts[id], &backing, required)?;
-                if !engaged && backing.cash < cash.min(Usd::ZERO) && self.expects_results(id) {
+                let backing = self.backing(treasury, &holdings, cash, engaged);
+                let spare = self.cover(treasury, &backing, required)?;
+                if !engaged && backing.cash < cash.min(Usd::ZERO) && self.expects_results() {
                     // A seizure that may be late is unconfirmed, so what is spare is not known yet.
                     return Err(Refusal::Backlogged);
                 }
@@ -91,27 +135,43 @@ impl Venue {
                 self.spare_amount(&holdings, place, spare).max(Amount(1)).min(left)
             }
         };
-        self.retally(&mut holdings, place, Tally::default(), Tally::claim(amount));
-        self.cover(&self.accounts[id], &self.backing(owner, &holdings, cash, engaged), required)?;
-        let amount = self.without_dust(place, wanted, amount, left)?;
-
-        self.issue_seizures(context, id, &plan);
-        if amount > Amount::ZERO {
-            self.change(id, |venue, owner| {
-                venue.cut_claim(context, owner, place, amount, ClaimChange::Released)
-            });
-        }
-        self.use_credit(id);
-        let seizures = plan.seizures.iter().map(|(_, seizure)| *seizure).collect();
-        Ok(Done::Released { lien, amount, seizures })
+        self.shared.retally(&mut holdings, place, Tally::default(), Tally::claim(amount));
+        self.cover(treasury, &self.backing(treasury, &holdings, cash, engaged), required)?;
+        self.shared.without_dust(place, wanted, amount, left)
     }
 
     /// Whether a seizure has been sent whose result should be here in a moment.
-    fn expects_results(&self, id: AccountId) -> bool {
-        let is_near = |it: &Holding| it.seized_value() > Usd::ZERO && !self.is_dark(it);
-        !self.version.has(Change::TrueCauses) || self.accounts[id].holdings.iter().any(is_near)
+    fn expects_results(&self) -> bool {
+        let is_near = |it: &Holding| it.seized_value() > Usd::ZERO && !self.link(it).is_dark();
+        self.account.holdings.iter().any(is_near)
     }
 
+    /// What a release or a payout must leave covered.
+    pub(super) fn withdrawal_margin(&self, exposure: &Exposure) -> Usd {
+        let share = share_ceil(exposure.notional, self.shared.terms.withdrawal_margin);
+        exposure.required().max(share).max(order_deposit(self.account.open_orders))
+    }
+
+    /// The most of the asset at `place` that can go at a cost of at most `spare` in credit.
+    fn spare_amount(&self, holdings: &[Holding], place: Place, spare: Usd) -> Amount {
+        let phase =
+            self.shared.links.phase(place.expiry, self.shared.links.bound(place.ledger).upper);
+        let holding = holdings.iter().find(|it| it.asset == place.asset && self.backs_new_risk(it));
+        let Some(holding) = holding.filter(|_| phase == Phase::Backing) else {
+            return Amount(u64::MAX);
+        };
+        let (asset, total) = (&self.shared.listings[place.asset], holding[Phase::Backing].claimed);
+        let counted = self.vouched_for(asset, total);
+        match asset.credit_low(counted) - spare {
+            kept if kept > Usd::ZERO => {
+                total - amount_ceil(kept, asset.pricing.low(), asset.haircut())
+            }
+            _ => total,
+        }
+    }
+}
+
+impl Shared {
     /// Cuts `amount` so that what is left of `claimed` is nothing, or enough to be worth keeping.
     /// Asking for a part that is worth less than that is refused.
     pub(super) fn without_dust(
@@ -129,45 +189,6 @@ impl Venue {
             Ok(amount.min(claimed - minimum))
         } else {
             Err(Refusal::BelowMinimum { minimum })
-        }
-    }
-
-    /// The claim that `owner` is asking about, if its link can take a message.
-    pub(super) fn owned_claim(
-        &self,
-        context: &Context,
-        owner: &Key,
-        lien: LienId,
-    ) -> Result<(Place, Amount), Refusal> {
-        let owned = self.claims.place(lien).filter(|it| self.accounts[it.account].key == *owner);
-        let claim = owned.and_then(|place| Some((place, self.claims.get(&place)?.amount)));
-        let claim = claim.ok_or(Refusal::UnknownLien { lien })?;
-        if self.links.bound(lien.ledger).upper.is_none() {
-            return Err(Refusal::LinkStale { ledger: lien.ledger });
-        }
-        check_backlog(context, lien.ledger).map(|()| claim)
-    }
-
-    /// What a release or a payout must leave covered.
-    pub(super) fn withdrawal_margin(&self, id: AccountId, exposure: &Exposure) -> Usd {
-        let share = share_ceil(exposure.notional, self.terms.withdrawal_margin);
-        exposure.required().max(share).max(order_deposit(self.accounts[id].open_orders))
-    }
-
-    /// The most of the asset at `place` that can go at a cost of at most `spare` in credit.
-    fn spare_amount(&self, holdings: &[Holding], place: Place, spare: Usd) -> Amount {
-        let phase = self.links.phase(place.expiry, self.links.bound(place.ledger).upper);
-        let holding = holdings.iter().find(|it| it.asset == place.asset && self.backs_new_risk(it));
-        let Some(holding) = holding.filter(|_| phase == Phase::Backing) else {
-            return Amount(u64::MAX);
-        };
-        let (asset, total) = (&self.listings[place.asset], holding[Phase::Backing].claimed);
-        let counted = asset.held_before_fall(&self.accounts[place.account].key, total);
-        match asset.credit_low(counted) - spare {
-            kept if kept > Usd::ZERO => {
-                total - amount_ceil(kept, asset.pricing.low(), asset.haircut())
-            }
-            _ => total,
         }
     }
 }

@@ -1,19 +1,46 @@
 //! Releases that were asked for on a collateral ledger. One that may be past its deadline is
 //! refused. The rest run with the block's commands, after its losses, or once nothing is awaited.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{Height, LedgerId, Message, Refusal};
+use wire::{Amount, Height, Key, LedgerId, LienId, Message, Refusal, Usd};
 
 use super::release::Release;
-use crate::Venue;
-use crate::state::awaited::HomeRelease;
+use crate::parts::{Shared, Traders, Treasury};
+use crate::scopes::{AccountRef, Custody};
+use crate::state::collections::Sorted;
+use crate::state::links::Links;
 
 /// With more than this waiting, the oldest are judged without what is awaited.
 const WAITING_MAX: usize = 10_000;
 /// How many of those that have waited run in one block.
 const RESUMED_MAX: usize = 256;
 
-impl Venue {
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct HomeRelease {
+    owner: Key,
+    lien: LienId,
+    amount: Option<Amount>,
+    seize_max: Option<Usd>,
+    deadline: Option<Height>,
+}
+
+/// Those that wait, by their turn.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct HomeReleases(Sorted<u64, HomeRelease>);
+
+impl HomeReleases {
+    fn push(&mut self, release: HomeRelease) {
+        let next = self.0.get_max().map_or(0, |(last, _)| last + 1);
+        self.0.insert(next, release);
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (u64, HomeRelease)> {
+        self.0.iter().map(|(turn, release)| (*turn, *release))
+    }
+}
+
+impl Custody<'_> {
     pub(crate) fn run_home_releases(
         &mut self,
         context: &mut Context,
@@ -21,93 +48,96 @@ impl Venue {
         rechecked: bool,
     ) {
         self.refuse_late_home_releases(context);
+        let is_due = |it: &Self| it.treasury.has_home_releases_due(it.shared, it.traders);
         for _ in 0..RESUMED_MAX {
-            if self.has_home_releases_due() {
-                self.resume_home_release(context);
-                self.allowance.take_first(1);
+            if !is_due(self) {
+                break;
             }
+            self.resume_oldest(context);
+            self.allowance.take_first(1);
         }
-        if rechecked && !self.links.any_awaited() && !self.has_home_releases_due() {
+        if rechecked && self.shared.permits().release && !is_due(self) {
             self.overtake_waiting_releases(context);
         }
         for request in inbox.iter().filter_map(|(source, message)| request_in(*source, message)) {
-            let upper = self.links.upper_on_arrival(request.lien.ledger);
-            let must_wait = self.must_wait(&request) || self.links.awaited.releases_waiting() > 0;
-            if !must_wait || is_late(&request, upper) {
-                self.run_home_release(context, request, upper);
+            let must_wait = self.treasury.must_wait(self.shared, self.traders, &request)
+                || !self.treasury.home_releases.0.is_empty();
+            if !must_wait || is_late(&request, &self.shared.links) {
+                self.run_home_release(context, request);
                 continue;
             }
-            self.links.awaited.push_release(request);
-            if self.links.awaited.releases_waiting() > WAITING_MAX {
-                self.resume_home_release(context);
+            self.treasury.home_releases.push(request);
+            if self.treasury.home_releases.0.len() > WAITING_MAX {
+                self.resume_oldest(context);
             }
         }
-    }
-
-    pub(crate) fn has_home_releases_due(&self) -> bool {
-        self.links.awaited.releases().next().is_some_and(|(_, first)| !self.must_wait(&first))
-    }
-
-    fn must_wait(&self, request: &HomeRelease) -> bool {
-        let awaits_price = |id| {
-            let account = &self.accounts[id];
-            self.links.awaited.has_prices()
-                && (self.doubt_in(account).is_some()
-                    || self.cash_share().of(account.cash) < account.cash)
-        };
-        self.links.any_awaited()
-            || (self.accounts.find(&request.owner))
-                .is_some_and(|id| awaits_price(id) || self.briefly_stale_link(id).is_some())
     }
 
     /// Runs those that wait only because another owner's is ahead of them.
     fn overtake_waiting_releases(&mut self, context: &mut Context) {
-        let free = self.links.awaited.releases().filter(|(_, it)| !self.must_wait(it));
-        for (turn, request) in Vec::from_iter(free.take(RESUMED_MAX)) {
-            self.links.awaited.remove_release(turn);
-            let upper = self.links.upper_on_arrival(request.lien.ledger);
-            self.run_home_release(context, request, upper);
+        let waiting = self.treasury.home_releases.iter();
+        let free =
+            waiting.filter(|(_, it)| !self.treasury.must_wait(self.shared, self.traders, it));
+        for (turn, _) in Vec::from_iter(free.take(RESUMED_MAX)) {
+            self.resume_home_release(context, turn);
             self.allowance.take_first(1);
         }
     }
 
     /// A bound that falls no longer shows the time that passed while its ledger was stalled.
     fn refuse_late_home_releases(&mut self, context: &mut Context) {
-        let links = &self.links;
+        let (links, waiting) = (&self.shared.links, &self.treasury.home_releases);
         let has_fallen = |ledger| links.upper_on_arrival(ledger) > links.bound(ledger).upper;
-        if links.awaited.releases_waiting() == 0 || !links.ledgers().any(has_fallen) {
+        if waiting.0.is_empty() || !links.ledgers().any(has_fallen) {
             return;
         }
-        let upper = |it: &HomeRelease| links.upper_on_arrival(it.lien.ledger);
-        let late = links.awaited.releases().filter(|(_, it)| is_late(it, upper(it)));
-        for (turn, request, upper) in Vec::from_iter(late.map(|(turn, it)| (turn, it, upper(&it))))
-        {
-            self.links.awaited.remove_release(turn);
-            self.run_home_release(context, request, upper);
+        for (turn, _) in Vec::from_iter(waiting.iter().filter(|(_, it)| is_late(it, links))) {
+            self.resume_home_release(context, turn);
         }
     }
 
-    fn resume_home_release(&mut self, context: &mut Context) {
-        if let Some(request) = self.links.awaited.pop_release() {
-            let upper = self.links.upper_on_arrival(request.lien.ledger);
-            self.run_home_release(context, request, upper);
+    fn resume_oldest(&mut self, context: &mut Context) {
+        if let Some(&(turn, _)) = self.treasury.home_releases.0.get_min() {
+            self.resume_home_release(context, turn);
         }
     }
 
-    fn run_home_release(
-        &mut self,
-        context: &mut Context,
-        request: HomeRelease,
-        upper: Option<Height>,
-    ) {
+    fn resume_home_release(&mut self, context: &mut Context, turn: u64) {
+        let request = self.treasury.home_releases.0.remove(&turn).expect("it was waiting");
+        self.run_home_release(context, request);
+    }
+
+    fn run_home_release(&mut self, context: &mut Context, request: HomeRelease) {
         let HomeRelease { owner, lien, amount, seize_max, .. } = request;
-        let outcome = match is_late(&request, upper) {
+        let outcome = match is_late(&request, &self.shared.links) {
             true => Err(Refusal::ReleaseExpired),
             false => self.release(context, &owner, Release { lien, amount, seize_max }),
         };
         if let Err(refusal) = outcome {
+            // A ledger of version 3 would skip a message that holds a newer refusal.
+            let refusal = wire::stream::Dialect::V2.refusal(refusal);
             context.send(lien.ledger, Message::ReleaseRefused { lien, owner, refusal });
         }
+    }
+}
+
+impl Treasury {
+    pub(crate) fn has_home_releases_due(&self, shared: &Shared, traders: &Traders) -> bool {
+        self.home_releases
+            .iter()
+            .next()
+            .is_some_and(|(_, first)| !self.must_wait(shared, traders, &first))
+    }
+
+    fn must_wait(&self, shared: &Shared, traders: &Traders, request: &HomeRelease) -> bool {
+        let awaits_price = |owner: AccountRef| {
+            let cash = owner.account.cash;
+            shared.awaited_prices.any()
+                && (owner.first_doubt().is_some() || self.cash_share().of(cash) < cash)
+        };
+        let owner = traders.accounts.find(&request.owner).map(|id| traders.account(shared, id));
+        !shared.permits().release
+            || owner.is_some_and(|it| awaits_price(it) || it.briefly_stale_link(self).is_some())
     }
 }
 
@@ -124,6 +154,7 @@ fn request_in(source: LedgerId, message: &Message) -> Option<HomeRelease> {
     (request.lien.ledger == source).then_some(request)
 }
 
-fn is_late(request: &HomeRelease, upper: Option<Height>) -> bool {
+fn is_late(request: &HomeRelease, links: &Links) -> bool {
+    let upper = links.upper_on_arrival(request.lien.ledger);
     request.deadline.zip(upper).is_some_and(|(deadline, upper)| upper > deadline)
 }

@@ -5,14 +5,15 @@ use std::sync::Arc;
 
 use ledger::Context;
 use wire::{
-    Amount, AssetId, CashReason, Change, ClaimChange, Difference, Event, Height, Key, LedgerId,
-    LienId, Message, PayoutId, Seizure, Statement, Usd,
+    Amount, AssetId, CashReason, ClaimChange, Difference, Event, Height, Key, LedgerId, LienId,
+    Message, PayoutId, Seizure, Statement, Usd,
 };
 
 use super::comparison::{Comparison, Cut};
 use super::inbox::Addition;
 use super::statement::{Stated, StatedLien};
 use crate::Venue;
+use crate::scopes::Custody;
 
 impl Venue {
     pub(super) fn end_statement(
@@ -22,11 +23,12 @@ impl Venue {
         stated: Stated,
         height: Height,
     ) {
-        let comparison = self.compare(ledger, &stated, height);
+        self.custody().settle_held_units_on(context, ledger);
+        let comparison = self.custody().compare(ledger, &stated, height);
         let differences = &comparison.differences;
         let cash_moved = differences.iter().map(|it| Usd(it.cash.0.abs())).sum();
         let statement = Statement {
-            stamp: self.now,
+            stamp: self.shared.now,
             height,
             agreed: comparison.agreed,
             applied: comparison.is_valued && cash_moved <= stated.cash_max,
@@ -39,17 +41,17 @@ impl Venue {
         context.events.extend(events);
         if statement.applied {
             context.accept_statement(ledger);
-            self.forget_minimums(ledger);
-            self.apply_statement(context, ledger, stated, &comparison);
+            self.treasury.forget_minimums(&self.shared, ledger);
+            self.custody().apply_statement(context, ledger, stated, &comparison);
         } else {
             context.refuse_statement(ledger);
-            if self.version.has(Change::RefusalProvesNothing) {
-                self.links.forget_proven(ledger);
-            }
+            self.shared.links.forget_proven(ledger);
         }
-        self.repairs.of(ledger).last = Some(Arc::new((statement, comparison.differences)));
+        self.treasury.repairs.of(ledger).last = Some(Arc::new((statement, comparison.differences)));
     }
+}
 
+impl Custody<'_> {
     fn apply_statement(
         &mut self,
         context: &mut Context,
@@ -57,7 +59,7 @@ impl Venue {
         stated: Stated,
         comparison: &Comparison,
     ) {
-        let books = self.repairs.of(ledger);
+        let books = self.treasury.repairs.of(ledger);
         books.totals.assign(&stated.totals);
         (books.skips_seizures, books.arriving) = (false, None);
         for &Seizure { id, lien, amount, .. } in &comparison.in_flight {
@@ -67,21 +69,19 @@ impl Venue {
             }
         }
         for (&asset, &amount) in &comparison.recovered {
-            self.listings[asset].supply.recover(amount);
+            self.treasury[asset].supply.recover(amount);
         }
         for &(to, asset, amount) in &comparison.resent {
             self.resend_payout(context, ledger, to, asset, amount);
         }
         for &(asset, pool, waiting) in &comparison.pools {
-            let asset = &mut self.listings[asset];
+            let asset = &mut self.treasury[asset];
             (asset.pool, asset.supply.deposits_waiting) = (pool, waiting);
         }
-        if self.version.has(Change::RepairKeepsUnlistedPools) {
-            for (&asset, &pool) in stated.pools.iter() {
-                if self.listings.asset(asset).is_err() {
-                    self.fund.take_unlisted(ledger, asset);
-                    self.fund.keep_unlisted(ledger, asset, pool);
-                }
+        for (&asset, &pool) in stated.pools.iter() {
+            if self.shared.listings.asset(asset).is_err() {
+                self.treasury.fund.take_unlisted(ledger, asset);
+                self.treasury.fund.keep_unlisted(ledger, asset, pool);
             }
         }
         for difference in comparison.differences.iter().filter(|it| it.cash != Usd::ZERO) {
@@ -89,23 +89,23 @@ impl Venue {
         }
         // Units that move are as used as they were, so their old claim frees no margin as it ends.
         for &(place, amount) in &comparison.vacated {
-            self.add_unused(place, amount);
+            self.account_mut(place.account).add_unused(place, amount);
         }
         for &Cut { place, amount, expiry } in &comparison.cuts {
-            self.change(place.account, |venue, owner| {
-                let place = venue.move_claim(owner, place, expiry);
-                venue.cut_claim(context, owner, place, amount, ClaimChange::Lost)
+            self.change(place.account, |owner, treasury| {
+                let place = owner.move_claim(treasury, place, expiry);
+                owner.cut_claim(context, treasury, place, amount, ClaimChange::Lost)
             });
         }
         // The room of units that move is reserved until their turn, so that no other lien takes it.
         let liens = self.in_order_of_admission(ledger, &stated);
         let moved = |id: &LienId| comparison.moved.get(&id.serial).copied();
         for (lien, amount) in liens.iter().filter_map(|(id, lien)| Some((lien, moved(id)?))) {
-            self.listings[lien.asset].supply.reserved += amount;
+            self.treasury[lien.asset].supply.reserved += amount;
         }
         for (id, lien) in liens {
             if let Some(amount) = moved(&id) {
-                self.listings[lien.asset].supply.reserved -= amount;
+                self.treasury[lien.asset].supply.reserved -= amount;
             }
             self.raise_claim(context, id, lien, moved(&id).unwrap_or_default());
         }
@@ -119,7 +119,7 @@ impl Venue {
     ) -> Vec<(LienId, &'a StatedLien)> {
         let liens = stated.liens.iter().map(|(&serial, lien)| (LienId { ledger, serial }, lien));
         let (known, new): (Vec<_>, Vec<_>) =
-            liens.partition(|(id, _)| self.claims.place(*id).is_some());
+            liens.partition(|(id, _)| self.traders.claims.place(*id).is_some());
         [known, new].concat()
     }
 
@@ -132,26 +132,24 @@ impl Venue {
         asset: AssetId,
         amount: Amount,
     ) {
-        self.counts.last_payout += 1;
-        let payout = PayoutId(self.counts.last_payout);
-        self.repairs.count_payout(ledger, to, asset, amount);
+        self.treasury.counts.last_payout += 1;
+        let payout = PayoutId(self.treasury.counts.last_payout);
+        self.treasury.repairs.count_payout(ledger, to, asset, amount);
         context.emit(Event::PayoutResent { payout, to, asset, amount });
         context.send(ledger, Message::Payout { payout, to, asset, amount });
     }
 
     fn book_difference(&mut self, context: &mut Context, difference: &Difference) {
         let Difference { account, asset, cash, .. } = *difference;
-        let id = self.accounts.open(account);
-        self.fund.booked += cash;
-        self.change(id, |venue, owner| {
-            venue.move_cash(context, owner, cash, CashReason::Restated { asset })
-        });
+        let id = self.traders.accounts.open(account);
+        self.treasury.fund.booked += cash;
+        self.move_cash(context, id, cash, CashReason::Restated { asset });
     }
 
     /// Claims whatever more the lien holds, or lasts. All but `moved` counts as if just locked.
     fn raise_claim(&mut self, context: &mut Context, id: LienId, lien: &StatedLien, moved: Amount) {
         let StatedLien { owner, asset, remaining, expiry } = *lien;
-        let place = self.claims.place(id);
+        let place = self.traders.claims.place(id);
         let counted = place.map_or(Amount::ZERO, |place| self.counted_on(place));
         let added = remaining - counted.min(remaining);
         if added > Amount::ZERO || place.is_some_and(|place| place.expiry < expiry) {

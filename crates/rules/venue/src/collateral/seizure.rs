@@ -5,23 +5,25 @@
 use ledger::Context;
 use table::RowHint;
 use wire::{
-    Amount, AssetId, CashReason, Change, ClaimChange, Event, Height, LedgerId, Message, Priced,
-    Rate, Refusal, Seizure, SeizureId, SeizureReason, Usd,
+    Amount, CashReason, ClaimChange, Event, Height, HeldSeizure, LedgerId, Message, Priced, Rate,
+    Refusal, Seizure, SeizureId, SeizureReason, Usd,
 };
 
-use crate::Venue;
 use crate::budget::Budget;
 use crate::change::Changing;
 use crate::math::{amount_ceil, worth_floor};
+use crate::parts::{Shared, Treasury};
+use crate::scopes::{AccountRef, Custody};
 use crate::state::account::AccountId;
 use crate::state::claims::Place;
 use crate::state::holding::Holding;
+use crate::state::links::Phase;
 
 /// An owner may ask for no further seizure on a lien that has this many unconfirmed. An extension
 /// moves them all, and counts as one step.
 const UNCONFIRMED_MAX: usize = 16;
 
-/// Seizures from one account that are worked out, and not yet issued.
+/// Seizures from one account that are worked out. They get their ids as they are issued.
 pub(crate) struct Plan {
     pub seizures: Vec<(Place, Seizure)>,
     reason: SeizureReason,
@@ -29,17 +31,11 @@ pub(crate) struct Plan {
     owed: Usd,
     /// What they raise from units that were locked after a fall.
     fallen: Usd,
-    /// Whether its claims are about to expire.
-    is_last: bool,
 }
 
 impl Plan {
     pub fn new(owed: Usd, reason: SeizureReason) -> Self {
-        Self { seizures: vec![], reason, owed, fallen: Usd::ZERO, is_last: false }
-    }
-
-    pub fn last(owed: Usd) -> Self {
-        Self { is_last: true, ..Self::new(owed, SeizureReason::Lapse) }
+        Self { seizures: vec![], reason, owed, fallen: Usd::ZERO }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -57,26 +53,17 @@ struct Priority {
     life: i128,
 }
 
-impl Venue {
-    /// Seizes toward `owed`, and returns whether there was anything to take.
-    pub(crate) fn seize(
-        &mut self,
-        context: &mut Context,
-        id: AccountId,
-        owed: Usd,
-        reason: SeizureReason,
-        budget: &mut Budget,
-    ) -> bool {
-        self.restage(id);
-        let plan = self.plan_seizures(id, owed, reason, budget);
-        self.issue_seizures(context, id, &plan);
-        !plan.seizures.is_empty()
+impl Shared {
+    /// Whether a lapsed claim may be seized although the price `of` something is in doubt.
+    pub(crate) fn may_seize_without(&self, of: Priced) -> bool {
+        self.permits().seize_unpriced && !self.awaited_prices.contains(of)
     }
+}
 
+impl AccountRef<'_> {
     /// The seizures that would raise `owed`, or as many of them as `budget` allows and at least one.
     pub(super) fn plan_seizures(
         &self,
-        id: AccountId,
         owed: Usd,
         reason: SeizureReason,
         budget: &mut Budget,
@@ -85,9 +72,9 @@ impl Venue {
         if plan.is_complete() {
             return plan;
         }
-        let mut queues: Vec<_> = (self.accounts[id].holdings.iter())
-            .filter(|holding| self.may_pay(&plan, id, holding))
-            .filter_map(|holding| self.seizable(id, holding))
+        let mut queues: Vec<_> = (self.account.holdings.iter())
+            .filter(|holding| self.may_pay(holding))
+            .filter_map(|holding| self.seizable(holding))
             .flatten()
             .map(Iterator::peekable)
             .collect();
@@ -104,61 +91,48 @@ impl Venue {
     }
 
     /// A holding's claims that surely have time left, and those that may have, each earliest first.
-    fn seizable(
-        &self,
-        id: AccountId,
-        holding: &Holding,
-    ) -> Option<[impl Iterator<Item = (Place, Amount)>; 2]> {
-        let asset = &self.listings[holding.asset];
+    fn seizable(&self, holding: &Holding) -> Option<[impl Iterator<Item = (Place, Amount)>; 2]> {
+        let asset = self.asset(holding);
         let ledger = asset.terms.ledger;
-        let (upper, _) = self.links.estimate(ledger).zip(asset.pricing.known_price())?;
-        let [_, unlapsed, sure] = self.links.thresholds(Some(upper));
+        let (upper, _) = self.shared.links.estimate(ledger).zip(asset.pricing.known_price())?;
+        let [_, unlapsed, sure] = self.shared.links.thresholds(Some(upper));
         let priced = Priced::Asset { asset: holding.asset };
         let end = match asset.pricing.in_doubt() {
             false => Height(u64::MAX),
-            true if self.links.follows_outage() || self.links.awaited.has_price(priced) => {
-                return None;
-            }
+            true if !self.shared.may_seize_without(priced) => return None,
+            // Operators have until the last seizure to confirm a fall.
+            true if asset.has_fallen() => return None,
             // A lapsed claim cannot wait for a better price.
             true => Height(unlapsed.0 - 1),
         };
-        let unexpired = self.links.seen(ledger).plus(1);
+        let unexpired = self.shared.links.seen(ledger).plus(1);
         let spans = [sure.max(unexpired)..=end, unexpired..=Height(sure.0 - 1)];
-        Some(spans.map(|expiries| self.claims.of(id, holding.asset, expiries)))
+        Some(spans.map(|expiries| self.claims.of(self.id, holding.asset, expiries)))
     }
 
     fn priority(&self, place: Place) -> Priority {
-        let upper = self.links.estimate(place.ledger).unwrap_or_default();
+        let upper = self.shared.links.estimate(place.ledger).unwrap_or_default();
         let life = i128::from(place.expiry.0) - i128::from(upper.0);
-        let price_in_doubt = self.listings[place.asset].pricing.in_doubt();
-        let link_is_dark =
-            self.links.is_dark(place.ledger) && self.version.has(Change::FreshLinksFirst);
+        let price_in_doubt = self.shared.listings[place.asset].pricing.in_doubt();
+        let link_is_dark = self.shared.links[place.ledger].is_dark();
         Priority { price_in_doubt, link_is_dark, may_have_expired: life <= 0, life }
     }
 
-    /// Whether a holding has units that may pay toward `plan`.
-    pub(crate) fn may_pay(&self, plan: &Plan, id: AccountId, holding: &Holding) -> bool {
-        let key = &self.accounts[id].key;
-        self.listings[holding.asset].held_before_fall(key, Amount(1)) > Amount::ZERO
-            || self.left_for_added_units(plan, id, holding.asset) > Usd::ZERO
-    }
-
-    /// Units that were locked during a doubt pay only what no others could. After a reported fall
-    /// they wait for the last seizure, so that operators have time to confirm the price.
-    fn left_for_added_units(&self, plan: &Plan, id: AccountId, asset: AssetId) -> Usd {
-        match self.listings[asset].has_fallen() && !plan.is_last {
-            true => Usd::ZERO,
-            false => self.last_standing(&self.accounts[id]).left_for_added_units() - plan.fallen,
-        }
+    /// Whether a holding has units that may pay.
+    pub(crate) fn may_pay(&self, holding: &Holding) -> bool {
+        self.held_before_fall(self.asset(holding), Amount(1)) > Amount::ZERO
+            || self.left_for_added_units(holding.asset) > Usd::ZERO
     }
 
     /// Plans to take up to `most` of the claim at `place`, and returns how much.
     pub(crate) fn add_to_plan(&self, plan: &mut Plan, place: Place, mut most: Amount) -> Amount {
         let Plan { reason, mut owed, .. } = *plan;
-        let (asset, lien, account) = (place.asset, place.lien(), &self.accounts[place.account]);
-        let listed = &self.listings[asset];
+        let (asset, lien) = (place.asset, place.lien());
+        let listed = &self.shared.listings[asset];
         let mut is_fallen = false;
-        if let Some(&held) = listed.supply.before_fall.get(&account.key) {
+        if listed.pricing.in_doubt()
+            && let Some(held) = self.before_fall(listed)
+        {
             let planned = plan.seizures.iter().filter(|(_, it)| it.asset == asset);
             match held - held.min(planned.map(|(_, it)| it.amount).sum()) {
                 Amount::ZERO => is_fallen = true,
@@ -166,7 +140,7 @@ impl Venue {
             }
         }
         if is_fallen {
-            owed = owed.min(self.left_for_added_units(plan, place.account, asset));
+            owed = owed.min(self.left_for_added_units(asset) - plan.fallen);
             if owed <= Usd::ZERO {
                 return Amount::ZERO;
             }
@@ -176,51 +150,62 @@ impl Venue {
             SeizureReason::PoolShort => Rate::ZERO,
             _ => listed.terms.conversion_fee,
         };
-        let amount = amount_ceil(owed, listed.pricing.price, conversion_fee).min(most);
-        let value = worth_floor(amount, listed.pricing.price, conversion_fee);
-        let id = SeizureId(self.counts.last_seizure + 1 + plan.seizures.len() as u64);
+        let mut amount = amount_ceil(owed, listed.pricing.price, conversion_fee).min(most);
+        let mut value = worth_floor(amount, listed.pricing.price, conversion_fee);
+        let mut in_all = amount;
+        if listed.has_fallen() && value > Usd::ZERO {
+            (value, in_all) = self.seizure_during_fall(place, value, owed);
+            amount = amount_ceil(value, listed.pricing.price, conversion_fee);
+            value = worth_floor(amount, listed.pricing.price, conversion_fee);
+        }
         plan.owed -= value;
         plan.fallen += if is_fallen { value } else { Usd::ZERO };
-        plan.seizures.push((place, Seizure { id, lien, asset, amount, value, reason }));
+        let seizure = Seizure { id: SeizureId(0), lien, asset, amount, value, reason };
+        plan.seizures.push((place, seizure));
+        if in_all > amount {
+            let (amount, reason) = (in_all - amount, SeizureReason::Held);
+            plan.seizures.push((place, Seizure { amount, value: Usd::ZERO, reason, ..seizure }));
+        }
         amount
     }
 
-    /// Refuses a plan that an owner asked for, if one of its liens has too many seizures unconfirmed.
-    pub(super) fn check_unconfirmed(&self, plan: &Plan) -> Result<(), Refusal> {
+    /// Refuses a plan that an owner asked for, if it may pay with units that no report has vouched
+    /// for yet, or if one of its liens has too many seizures unconfirmed.
+    pub(super) fn check_owners_plan(&self, plan: &Plan) -> Result<(), Refusal> {
+        let is_unreported = |(place, _): &(Place, Seizure)| {
+            let asset = &self.shared.listings[place.asset];
+            !asset.pricing.in_doubt() && self.before_fall(asset).is_some()
+        };
+        if plan.seizures.iter().any(is_unreported) {
+            return Err(Refusal::PricesStale);
+        }
         let is_full = |place| self.claims.seizures_on(place).nth(UNCONFIRMED_MAX - 1).is_some();
         let mut places = plan.seizures.iter().map(|(place, _)| *place);
         if places.any(is_full) { Err(Refusal::Backlogged) } else { Ok(()) }
     }
+}
 
-    pub(crate) fn issue_seizures(&mut self, context: &mut Context, id: AccountId, plan: &Plan) {
-        if !plan.seizures.is_empty() {
-            self.change(id, |venue, owner| {
-                for &(place, seizure) in &plan.seizures {
-                    venue.issue_seizure(context, owner, place, seizure);
-                }
-            });
-        }
-    }
-
-    fn issue_seizure(
+impl Custody<'_> {
+    /// Seizes toward `owed`, and returns what it took.
+    pub(crate) fn seize(
         &mut self,
         context: &mut Context,
-        owner: &Changing,
-        place: Place,
-        seizure: Seizure,
-    ) {
-        let Seizure { id: number, lien, amount, value, .. } = seizure;
-        let account = &self.accounts[owner.id()];
-        let figures = Some(self.figures(account, &self.last_standing(account), Some(place.asset)));
-        context.emit(Event::Seizure { account: account.key, seizure, figures });
-        self.listings[place.asset].count_seizure_after_fall(&account.key, amount);
-        self.add_seizures(owner, place, &[seizure]);
-        self.cut_claim(context, owner, place, amount, ClaimChange::Seized);
-        self.move_cash(context, owner, value, CashReason::Seizure { seizure: number });
-        self.fund.booked += value;
-        self.counts.seizures += 1;
-        self.counts.last_seizure = number.0;
-        context.send(lien.ledger, Message::Seize { seizure: number, lien, amount });
+        id: AccountId,
+        owed: Usd,
+        reason: SeizureReason,
+        budget: &mut Budget,
+    ) -> Plan {
+        self.account_mut(id).restage();
+        let mut plan = self.account(id).plan_seizures(owed, reason, budget);
+        self.issue_seizures(context, id, &mut plan);
+        plan
+    }
+
+    /// Numbers and issues the seizures of `plan`.
+    pub(crate) fn issue_seizures(&mut self, context: &mut Context, id: AccountId, plan: &mut Plan) {
+        if !plan.seizures.is_empty() {
+            self.change(id, |owner, treasury| owner.carry_out(context, treasury, plan));
+        }
     }
 
     /// Applies a seizure's result, if `source` had yet to confirm it.
@@ -231,33 +216,102 @@ impl Venue {
         number: SeizureId,
         executed: bool,
     ) {
-        let Some(place) = self.claims.seized_place(source, number) else { return };
-        let seizure = self.claims.seizure(place, number).expect("the seizure is at this place");
-        self.change(place.account, |venue, owner| {
-            venue.remove_seizures(owner, place, &[seizure]);
-            let account = venue.accounts[owner.id()].key;
-            context.emit(Event::SeizureSettled { account, seizure, executed });
+        let Some(place) = self.traders.claims.seized_place(source, number) else { return };
+        let seizure =
+            self.traders.claims.seizure(place, number).expect("the seizure is at this place");
+        let mut settle = |owner: &mut Changing, treasury: &mut Treasury| {
+            owner.remove_seizures(treasury, place, &[seizure]);
+            context.emit(Event::SeizureSettled { account: owner.account.key, seizure, executed });
             match executed {
-                true => venue.confirm_seizure(place, &seizure),
-                false => venue.reverse_seizure(context, owner, &seizure),
+                true => owner.confirm_seizure(treasury, place, &seizure),
+                false => owner.reverse_seizure(context, treasury, &seizure),
             }
-        });
+        };
+        // Its cash has counted since it was issued, unless its lien may have expired. So most results
+        // change no standing, and valuing the account would be most of their cost.
+        let phase = self.shared.links.phase(place.expiry, self.shared.links.bound(source).upper);
+        let may_empty = self.traders.accounts[place.account].positions().is_empty();
+        match executed && phase == Phase::Backing && !may_empty {
+            true => {
+                let mut owner = self.traders.account_mut(self.shared, place.account);
+                settle(&mut owner.neutral(), self.treasury)
+            }
+            false => self.change(place.account, settle),
+        }
+    }
+}
+
+impl Changing<'_> {
+    fn carry_out(&mut self, context: &mut Context, treasury: &mut Treasury, plan: &mut Plan) {
+        for (place, seizure) in &mut plan.seizures {
+            treasury.counts.last_seizure += 1;
+            seizure.id = SeizureId(treasury.counts.last_seizure);
+            self.issue_seizure(context, treasury, *place, *seizure);
+        }
+        // Only a last seizure holds units, and it takes one claim at a time.
+        if let [(_, first), (_, second)] = plan.seizures[..]
+            && second.reason == SeizureReason::Held
+        {
+            treasury[second.asset].held.add(HeldSeizure {
+                id: second.id,
+                account: self.account.key,
+                asset: second.asset,
+                amount: second.amount,
+                paid: first.amount,
+                raised: first.value,
+            });
+        }
     }
 
-    fn confirm_seizure(&mut self, place: Place, seizure: &Seizure) {
-        self.listings[place.asset].pool += seizure.amount;
-        self.listings[place.asset].outflow.add_seizure(seizure.amount, self.version);
-        let (account, mut no_hint) = (&mut self.accounts[place.account], RowHint::default());
-        let (owner, holding) = (account.key, account.holding_mut(place.asset));
+    fn issue_seizure(
+        &mut self,
+        context: &mut Context,
+        treasury: &mut Treasury,
+        place: Place,
+        seizure: Seizure,
+    ) {
+        let Seizure { id: number, lien, amount, value, .. } = seizure;
+        let (account, mut figures) = (self.account.key, None);
+        if seizure.reason != SeizureReason::Held {
+            figures = Some(self.read().figures(&self.read().last_standing(), Some(place.asset)));
+            self.claims.before_falls.note_seizure(place.asset, account, amount);
+        }
+        context.emit(Event::Seizure { account, seizure, figures });
+        self.add_seizures(treasury, place, &[seizure]);
+        self.cut_claim(context, treasury, place, amount, ClaimChange::Seized);
+        self.move_cash(context, value, CashReason::Seizure { seizure: number });
+        self.count_seizure_in_sweep(&seizure);
+        treasury.fund.booked += value;
+        treasury.counts.seizures += 1;
+        context.send(lien.ledger, Message::Seize { seizure: number, lien, amount });
+    }
+
+    fn confirm_seizure(&mut self, treasury: &mut Treasury, place: Place, seizure: &Seizure) {
+        let asset = &mut treasury[place.asset];
+        asset.pool += seizure.amount;
+        match seizure.reason {
+            SeizureReason::Held => asset.held.confirm(seizure.id),
+            _ => asset.outflow.add_seizure(seizure.amount),
+        }
+        let mut no_hint = RowHint::default();
+        let (owner, holding) = (self.account.key, self.account.holding_mut(place.asset));
         let hint = holding.map_or(&mut no_hint, |holding| &mut holding.totals);
-        self.repairs.count_seizure(place.ledger, owner, seizure, hint);
+        treasury.repairs.count_seizure(place.ledger, owner, seizure, hint);
     }
 
-    fn reverse_seizure(&mut self, context: &mut Context, owner: &Changing, seizure: &Seizure) {
+    fn reverse_seizure(
+        &mut self,
+        context: &mut Context,
+        treasury: &mut Treasury,
+        seizure: &Seizure,
+    ) {
         let reason = CashReason::LateSeizure { seizure: seizure.id };
-        self.move_cash(context, owner, -seizure.value, reason);
-        self.fund.booked -= seizure.value;
-        self.listings[seizure.asset].supply.lose(seizure.amount);
-        self.counts.late_seizures += 1;
+        self.move_cash(context, -seizure.value, reason);
+        treasury.fund.booked -= seizure.value;
+        treasury[seizure.asset].supply.lose(seizure.amount);
+        treasury.counts.late_seizures += 1;
+        if seizure.reason == SeizureReason::Held {
+            treasury[seizure.asset].held.cancel(seizure.id);
+        }
     }
 }

@@ -5,17 +5,15 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{Amount, Change, ClaimChange, Height, LedgerId, LienId, Usd};
+use wire::{Amount, ClaimChange, Height, LedgerId, LienId, Usd};
 
-use crate::Venue;
 use crate::budget::Budget;
-use crate::change::Changing;
-use crate::state::account::AccountId;
+use crate::scopes::{AccountMut, AccountRef, Custody};
 use crate::state::calendar::Date;
 use crate::state::claims::{Place, SUMMED_FROM};
 use crate::state::holding::Holding;
 use crate::state::listings::AssetState;
-use crate::state::upgrade::same;
+use crate::state::totals::AssetTotals;
 
 /// A point in one ledger's liens, ordered by expiry and serial. Those before it have been aged.
 type Cursor = Date;
@@ -26,7 +24,7 @@ const EXPIRED: usize = 2;
 /// Adding up an account's claims at this many expiries takes about as long as one fill.
 const SUMMED_PER_STEP: usize = 64;
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Ageing {
     cursors: Vec<[Cursor; LINES]>,
     /// How far back each cursor must go before it goes on. Accounts may have been restaged for a
@@ -36,19 +34,9 @@ pub(crate) struct Ageing {
 }
 
 impl Ageing {
-    pub fn new(collateral_ledgers: usize) -> Self {
-        let cursors = vec![Default::default(); collateral_ledgers];
-        Self { floors: cursors.clone(), cursors, behind: false }
-    }
-
     pub fn grow(&mut self, collateral_ledgers: usize) {
         self.cursors.resize(collateral_ledgers, Default::default());
         self.floors.resize(collateral_ledgers, Default::default());
-    }
-
-    pub fn upgraded(old: &venue_v1::collateral::stages::Sweeps) -> Self {
-        let (cursors, behind): (Vec<_>, _) = same(old);
-        Self { floors: cursors.clone(), cursors, behind }
     }
 
     pub fn is_behind(&self) -> bool {
@@ -62,72 +50,76 @@ impl Ageing {
     }
 }
 
-impl Venue {
+impl AccountMut<'_> {
     /// Brings an account's tallies up to this block's bounds, and returns how many expiries that
     /// added up, if it has many claims or unconfirmed seizures.
     #[inline]
-    pub(crate) fn restage(&mut self, id: AccountId) -> usize {
-        match self.accounts[id].holdings.iter().all(|holding| self.is_staged(holding)) {
+    pub(crate) fn restage(&mut self) -> usize {
+        match self.read().are_staged(&self.account.holdings) {
             true => 0,
-            false => self.restage_account(id),
+            false => self.restage_account(),
         }
     }
 
     #[cold]
-    fn restage_account(&mut self, id: AccountId) -> usize {
-        let mut holdings = std::mem::take(&mut self.accounts[id].holdings);
-        let (moved, summed) = self.restage_holdings(id, &mut holdings);
-        self.accounts[id].holdings = holdings;
+    fn restage_account(&mut self) -> usize {
+        let mut holdings = std::mem::take(&mut self.account.holdings);
+        let (moved, summed) = self.read().restage_holdings(&mut holdings);
+        self.account.holdings = holdings;
         if moved {
-            self.touch(id);
+            self.touch();
         }
-        if self.is_surely_summed(id) { summed } else { 0 }
+        if self.read().is_surely_summed() { summed } else { 0 }
     }
+}
 
+impl AccountRef<'_> {
     /// With fewer claims and seizures, replicas may differ in what restaging reads.
-    fn is_surely_summed(&self, id: AccountId) -> bool {
-        let account = &self.accounts[id];
-        let mut seizures =
-            account.holdings.iter().flat_map(|it| self.claims.seizures_of(id, it.asset, ..));
-        account.claims >= SUMMED_FROM
-            || self.version.has(Change::BoundedWork)
-                && seizures.nth(SUMMED_FROM as usize - 1).is_some()
+    fn is_surely_summed(&self) -> bool {
+        let mut seizures = self
+            .account
+            .holdings
+            .iter()
+            .flat_map(|it| self.claims.seizures_of(self.id, it.asset, ..));
+        self.account.claims >= SUMMED_FROM || seizures.nth(SUMMED_FROM as usize - 1).is_some()
     }
 
     #[inline]
     fn upper_for(&self, holding: &Holding) -> Option<Height> {
-        self.links.bound(self.listings[holding.asset].terms.ledger).upper
+        self.shared.links.bound(self.asset(holding).terms.ledger).upper
     }
 
     #[inline]
-    pub(crate) fn is_staged(&self, holding: &Holding) -> bool {
-        holding.is_staged_for(self.upper_for(holding), &self.links)
+    fn is_staged(&self, holding: &Holding) -> bool {
+        holding.is_staged_for(self.upper_for(holding), &self.shared.links)
+    }
+
+    #[inline]
+    pub(crate) fn are_staged(&self, holdings: &[Holding]) -> bool {
+        holdings.iter().all(|holding| self.is_staged(holding))
     }
 
     /// Returns whether anything changed its stage, and how many entries it added up.
-    pub(crate) fn restage_holdings(
-        &self,
-        id: AccountId,
-        holdings: &mut [Holding],
-    ) -> (bool, usize) {
+    pub(crate) fn restage_holdings(&self, holdings: &mut [Holding]) -> (bool, usize) {
         let (mut moved, mut summed) = (false, 0);
         for holding in holdings.iter_mut().filter(|holding| !self.is_staged(holding)) {
             let before = (holding.is_pending(), holding.tallies());
-            summed += self.restage_holding(id, holding);
+            summed += self.restage_holding(holding);
             moved |= before != (holding.is_pending(), holding.tallies());
         }
         (moved, summed)
     }
 
-    fn restage_holding(&self, id: AccountId, holding: &mut Holding) -> usize {
+    fn restage_holding(&self, holding: &mut Holding) -> usize {
         let (asset, upper) = (holding.asset, self.upper_for(holding));
-        let (old, new) = (self.links.thresholds(holding.staged_at), self.links.thresholds(upper));
+        let (old, new) =
+            (self.shared.links.thresholds(holding.staged_at), self.shared.links.thresholds(upper));
         let (mut tallies, mut summed) = (holding.tallies(), 0);
         let rising = (0..3).filter(|&line| new[line] > old[line]);
         for line in rising.chain((0..3).rev().filter(|&line| new[line] <= old[line])) {
             let forwards = new[line] > old[line];
             let crossed = old[line].min(new[line])..old[line].max(new[line]);
-            let (sum, read) = self.claims.tally(id, asset, crossed, self.version);
+            let (sum, read) = self.claims.tally(self.id, asset, crossed);
             summed += read;
             let (from, to) = if forwards { (line, line + 1) } else { (line + 1, line) };
             tallies[from] -= sum;
@@ -135,44 +127,54 @@ impl Venue {
         }
         holding.set_tallies(tallies);
         holding.staged_at = upper;
-        let claim = self.claims.of(id, asset, ..).next().map(|(place, _)| place.expiry);
-        let seizure = self.claims.seizures_of(id, asset, ..).next().map(|(place, _)| place.expiry);
+        let claim = self.claims.of(self.id, asset, ..).next().map(|(place, _)| place.expiry);
+        let seizure =
+            self.claims.seizures_of(self.id, asset, ..).next().map(|(place, _)| place.expiry);
         holding.soonest = claim.into_iter().chain(seizure).min().unwrap_or_default();
         summed
     }
+}
 
+impl Custody<'_> {
     pub(crate) fn age_claims(&mut self, context: &mut Context, budget: &mut Budget) {
-        self.ageing.behind = false;
+        self.traders.queues.ageing.behind = false;
         for line in 0..LINES {
-            for ledger in self.links.ledgers() {
+            for ledger in self.shared.links.ledgers() {
                 let target = (self.ageing_targets(ledger)[line], 0);
                 let index = ledger.index() - 1;
-                let mut cursor = self.ageing.cursors[index][line];
-                let mut floor = self.ageing.floors[index][line].min(cursor).min(target);
+                let mut cursor = self.traders.queues.ageing.cursors[index][line];
+                let mut floor =
+                    self.traders.queues.ageing.floors[index][line].min(cursor).min(target);
                 self.age_toward(context, ledger, &mut cursor, floor, budget);
                 if cursor == floor {
                     self.age_toward(context, ledger, &mut cursor, target, budget);
                     floor = cursor;
                 }
-                (self.ageing.cursors[index][line], self.ageing.floors[index][line]) =
-                    (cursor, floor);
-                self.ageing.behind |= (cursor, floor) != (target, target);
+                (
+                    self.traders.queues.ageing.cursors[index][line],
+                    self.traders.queues.ageing.floors[index][line],
+                ) = (cursor, floor);
+                self.traders.queues.ageing.behind |= (cursor, floor) != (target, target);
             }
         }
     }
 
     /// At least what the claims would fetch that are proven expired, and not written off yet.
     pub(crate) fn awaiting_write_off(&self) -> Usd {
-        let expired = |asset: &AssetState| {
-            asset.fetch(asset.expiries.by(self.links.bound(asset.terms.ledger).proven))
+        let expired = |(asset, totals): (&AssetState, &AssetTotals)| {
+            asset.fetch(totals.expiries.by(self.shared.links.bound(asset.terms.ledger).proven))
         };
-        if self.ageing.behind { self.listings.assets.iter().map(expired).sum() } else { Usd::ZERO }
+        if self.traders.queues.ageing.behind {
+            self.treasury.listed(self.shared).map(expired).sum()
+        } else {
+            Usd::ZERO
+        }
     }
 
     /// The expiries below which liens are lapsed, overdue, expired, expiring, and not pending.
     fn ageing_targets(&self, ledger: LedgerId) -> [Height; LINES] {
-        let bound = self.links.bound(ledger);
-        let [expiring, lapsed, overdue] = self.links.thresholds(bound.upper);
+        let bound = self.shared.links.bound(ledger);
+        let [expiring, lapsed, overdue] = self.shared.links.thresholds(bound.upper);
         let known = Height(if bound.upper.is_some() { u64::MAX } else { 0 });
         [lapsed, overdue, bound.proven.plus(1), expiring, known]
     }
@@ -188,8 +190,8 @@ impl Venue {
         while *cursor != target {
             let forwards = *cursor < target;
             let next = match forwards {
-                true => self.claims.calendar.between(ledger, *cursor..target).next(),
-                false => self.claims.calendar.between(ledger, target..*cursor).next_back(),
+                true => self.traders.claims.calendar.between(ledger, *cursor..target).next(),
+                false => self.traders.claims.calendar.between(ledger, target..*cursor).next_back(),
             };
             let Some((expiry, serial)) = next else {
                 *cursor = target;
@@ -208,17 +210,23 @@ impl Venue {
     }
 
     fn age_claim(&mut self, context: &mut Context, lien: LienId, budget: &mut Budget) {
-        let place = self.claims.place(lien).expect("every lien with an expiry has a place");
-        budget.spend(self.restage(place.account) / SUMMED_PER_STEP);
-        let Some(claimed) = self.claims.get(&place) else { return };
-        if place.expiry <= self.links.bound(lien.ledger).proven {
+        let place = self.traders.claims.place(lien).expect("every lien with an expiry has a place");
+        budget.spend(self.account_mut(place.account).restage() / SUMMED_PER_STEP);
+        let Some(claimed) = self.traders.claims.get(&place) else { return };
+        if place.expiry <= self.shared.links.bound(lien.ledger).proven {
             self.count_write_off(place.account, place.asset, claimed.amount);
-            self.change(place.account, |venue, owner| {
-                venue.cut_claim(context, owner, place, claimed.amount, ClaimChange::WrittenOff);
+            self.change(place.account, |owner, treasury| {
+                owner.cut_claim(context, treasury, place, claimed.amount, ClaimChange::WrittenOff);
             });
-        } else if claimed.told != self.links.stage(lien.ledger, place.expiry) {
-            let owner = Changing::neutral(place.account);
-            self.cut_claim(context, &owner, place, Amount::ZERO, ClaimChange::Stage);
+        } else if claimed.told != self.shared.links.stage(lien.ledger, place.expiry) {
+            let mut owner = self.traders.account_mut(self.shared, place.account);
+            owner.neutral().cut_claim(
+                context,
+                self.treasury,
+                place,
+                Amount::ZERO,
+                ClaimChange::Stage,
+            );
         }
     }
 }

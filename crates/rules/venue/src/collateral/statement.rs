@@ -3,26 +3,24 @@
 //!
 //! A statement changes nothing until its end, or an account could be judged on half of its liens.
 
-use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::stored::{read_flag_and, write_flag_and};
 use ledger::{Context, LinkState, Reading, TotalsByOwner};
 use table::RowHint;
 use wire::{
-    Amount, AssetId, Change, Difference, Height, Key, LedgerId, Message, PAGE_MAX, Refusal,
-    Seizure, Statement, StatementPage, Totals, Usd,
+    Amount, AssetId, Difference, Height, Key, LedgerId, Message, PAGE_MAX, Refusal, Seizure,
+    Statement, StatementPage, Totals, Usd,
 };
 
 use crate::Venue;
 use crate::state::collections::Sorted;
 
 /// One for each collateral ledger.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Repairs(Vec<LinkBooks>);
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct LinkBooks {
     /// Seizures count once they are confirmed, and payouts once they are issued.
     pub totals: TotalsByOwner,
@@ -31,6 +29,8 @@ pub(super) struct LinkBooks {
     /// From the venue's half of a repair until a statement is applied.
     pub arriving: Option<Stated>,
     pub last: Option<Arc<(Statement, Vec<Difference>)>>,
+    /// The epoch of the last repair whose statement was applied, or the greatest if that is not known.
+    applied_epoch: u32,
 }
 
 /// A statement, or as much of it as has arrived.
@@ -42,29 +42,8 @@ pub(super) struct Stated {
     /// Its table is not listed, so it is shared with previews and cuts.
     pub totals: Arc<TotalsByOwner>,
     pub pools: Sorted<AssetId, Amount>,
-    /// What each lien, by serial, has added since its ledger was restored. `LinkBooks` stores it.
-    #[borsh(skip)]
+    /// What each lien, by serial, has added since its ledger was restored.
     pub unheard: Sorted<u64, Amount>,
-}
-
-impl BorshSerialize for LinkBooks {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { totals, skips_seizures, arriving, last } = self;
-        let unheard = arriving.as_ref().map(|it| it.unheard.clone()).unwrap_or_default();
-        totals.serialize(writer)?;
-        write_flag_and(*skips_seizures, &unheard, writer)?;
-        (arriving, last).serialize(writer)
-    }
-}
-
-impl BorshDeserialize for LinkBooks {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let totals = TotalsByOwner::deserialize_reader(reader)?;
-        let (skips_seizures, unheard) = read_flag_and(reader)?;
-        let (arriving, last): (Option<Stated>, _) = BorshDeserialize::deserialize_reader(reader)?;
-        let arriving = arriving.map(|stated| Stated { unheard, ..stated });
-        Ok(Self { totals, skips_seizures, arriving, last })
-    }
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -76,16 +55,8 @@ pub(super) struct StatedLien {
 }
 
 impl Repairs {
-    pub fn new(collateral_ledgers: usize) -> Self {
-        Self(vec![LinkBooks::default(); collateral_ledgers])
-    }
-
     pub fn grow(&mut self, collateral_ledgers: usize) {
         self.0.resize_with(collateral_ledgers, LinkBooks::default);
-    }
-
-    pub fn upgraded(collateral_ledgers: usize) -> Self {
-        Self(vec![LinkBooks { skips_seizures: true, ..LinkBooks::default() }; collateral_ledgers])
     }
 
     pub fn all_totals(&mut self) -> impl Iterator<Item = &mut TotalsByOwner> {
@@ -104,6 +75,17 @@ impl Repairs {
         for repair in &context.repairs {
             let stated = Stated { cash_max: repair.cash_max, ..Stated::default() };
             self.of(repair.peer).arriving = Some(stated);
+        }
+        if context.upgraded_from.is_some() {
+            self.note_applied_epochs(context);
+        }
+    }
+
+    fn note_applied_epochs(&mut self, context: &Context) {
+        for (books, peer) in self.0.iter_mut().zip(&context.peers) {
+            if books.arriving.is_none() {
+                books.applied_epoch = peer.lane_epoch;
+            }
         }
     }
 
@@ -148,13 +130,13 @@ impl Repairs {
 
 impl Venue {
     /// Takes a message that concerns a repair or arrives during one, and says whether it did.
-    pub(super) fn collect_statement(
+    pub(crate) fn collect_statement(
         &mut self,
         context: &mut Context,
         source: LedgerId,
         message: &Message,
     ) -> bool {
-        let books = self.repairs.of(source);
+        let books = self.treasury.repairs.of(source);
         match (message, &mut books.arriving) {
             (Message::CountSeizures, _) => books.skips_seizures = false,
             (_, None) | (Message::SeizureResult { .. }, _) => return false,
@@ -164,11 +146,17 @@ impl Venue {
                 stated.liens.insert(lien.serial, StatedLien { owner, asset, remaining, expiry });
             }
             (&Message::Locked { lien, added, .. }, Some(stated))
-                if lien.ledger == source
-                    && stated.liens.contains_key(&lien.serial)
-                    && self.version.has(Change::RepairListsTopUps) =>
+                if lien.ledger == source && stated.liens.contains_key(&lien.serial) =>
             {
                 stated.unheard.insert(lien.serial, added);
+            }
+            (&Message::StatedTopUps { lien, added, epoch }, Some(stated))
+                if epoch > books.applied_epoch
+                    && lien.ledger == source
+                    && stated.liens.contains_key(&lien.serial) =>
+            {
+                let unheard = stated.unheard.entry(lien.serial).or_default();
+                unheard.0 = unheard.0.saturating_add(added.0);
             }
             (&Message::StatedTotals { totals }, Some(stated)) => {
                 Arc::make_mut(&mut stated.totals).set(totals)
@@ -180,6 +168,7 @@ impl Venue {
                 let stated = std::mem::take(stated);
                 if context.peer(source).is_some_and(|it| it.state == LinkState::Restating) {
                     self.end_statement(context, source, stated, height);
+                    self.treasury.repairs.note_applied_epochs(context);
                 }
             }
             _ => {}

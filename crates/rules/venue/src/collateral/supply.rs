@@ -5,14 +5,16 @@
 //! So a flood of locks cannot shut out a rescue.
 
 use ledger::Context;
-use wire::{Amount, AssetId, CashReason, Change, ClaimChange, Event, LedgerId, Rate, Refusal, Usd};
+use wire::{
+    Amount, AssetId, CashReason, ClaimChange, Event, LedgerId, LienId, Price, Rate, Refusal, Usd,
+};
 
-use crate::Venue;
-use crate::change::Changing;
 use crate::math::{amount_ceil, amount_floor, clamp_unsigned};
-use crate::state::account::AccountId;
-use crate::state::claims::Place;
-use crate::state::listings::AssetState;
+use crate::parts::Treasury;
+use crate::scopes::{AccountMut, Custody};
+use crate::state::account::{AccountId, FUND};
+use crate::state::supply::Supply;
+use crate::state::totals::AssetTotals;
 
 /// What an asset's cap is worth at its first price, unless operators have set one.
 const DEFAULT_CAP: Usd = Usd::whole(50_000_000);
@@ -24,88 +26,82 @@ pub(super) const CAP_MAX: Amount = Amount(8 * Amount::MAX.0);
 /// How many liens may hold units from before an asset's cap. One block judges them all.
 const EARLY_LIENS_MAX: usize = 4_096;
 
-impl AssetState {
-    fn default_cap(&self) -> Option<Amount> {
-        let worth = amount_floor(DEFAULT_CAP, self.pricing.known_price()?);
+impl AssetTotals {
+    fn default_cap(&self, price: Price) -> Amount {
+        let worth = amount_floor(DEFAULT_CAP, price);
         // Whoever locks first must not choose the cap.
         let held = self.held() - self.supply.early.values().map(|it| it.wide()).sum::<i128>();
-        Some(worth.max(Amount(clamp_unsigned(HEADROOM * held))).min(CAP_MAX))
+        worth.max(Amount(clamp_unsigned(HEADROOM * held))).min(CAP_MAX)
+    }
+
+    /// How much may be added to `lien`. Units give no credit until their asset has a price, which
+    /// brings a cap with it, so until then they need only keep its sums in range.
+    pub(super) fn room_for_lock(&self, lien: LienId) -> Amount {
+        let Supply { cap, early, .. } = &self.supply;
+        let can_wait =
+            cap.is_none() && (early.len() < EARLY_LIENS_MAX || early.contains_key(&lien));
+        if can_wait { Amount(clamp_unsigned(CAP_MAX.wide() - self.held())) } else { self.room() }
+    }
+
+    pub(super) fn note_early_lock(&mut self, lien: LienId, amount: Amount) {
+        if self.supply.cap.is_none() {
+            let total = self.supply.early.entry(lien).or_default();
+            *total = Amount(total.0.saturating_add(amount.0));
+        }
     }
 }
 
-impl Venue {
+impl Custody<'_> {
     /// Gives the default cap to each asset that has a price and no cap.
     pub(crate) fn set_default_caps(&mut self, context: &mut Context) {
-        for index in 0..self.listings.assets.len() {
-            let asset = &self.listings.assets[index];
-            if asset.supply.cap.is_none()
-                && let Some(cap) = asset.default_cap()
-            {
-                self.set_cap(context, asset.terms.id, cap);
+        for asset in &self.shared.listings.assets {
+            let totals = &self.treasury[asset.terms.id];
+            if let (None, Some(price)) = (totals.supply.cap, asset.pricing.known_price()) {
+                self.set_cap(context, asset.terms.id, totals.default_cap(price));
             }
         }
     }
 
     pub(crate) fn check_cap(&self, asset: AssetId, cap: Amount) -> Result<(), Refusal> {
-        self.listings.asset(asset)?;
+        self.shared.listings.asset(asset)?;
         if cap > CAP_MAX { Err(Refusal::out_of_range("supply cap")) } else { Ok(()) }
     }
 
     /// A cap below what is counted already takes nothing away, and leaves no room.
     pub(crate) fn set_cap(&mut self, context: &mut Context, asset: AssetId, cap: Amount) {
-        self.listings[asset].supply.cap = Some(cap);
+        self.treasury[asset].supply.cap = Some(cap);
         context.emit(Event::SupplyCap { asset, cap });
         self.judge_early_locks(context, asset);
-        let waiting = std::mem::take(&mut self.listings[asset].supply.deposits_waiting);
+        let waiting = std::mem::take(&mut self.treasury[asset].supply.deposits_waiting);
         self.admit_deposit(context, asset, waiting);
-    }
-
-    /// How much may be added at `place`. Units give no credit until their asset has a price, which
-    /// brings a cap with it, so until then they need only keep its sums in range.
-    pub(super) fn room_for_lock(&self, place: Place) -> Amount {
-        let asset = &self.listings[place.asset];
-        let early = &asset.supply.early;
-        let can_wait = self.takes_early_locks(asset)
-            && (early.len() < EARLY_LIENS_MAX || early.contains_key(&place.lien()));
-        if can_wait { Amount(clamp_unsigned(CAP_MAX.wide() - asset.held())) } else { asset.room() }
-    }
-
-    fn takes_early_locks(&self, asset: &AssetState) -> bool {
-        asset.supply.cap.is_none() && self.version.has(Change::EarlyLocks)
-    }
-
-    pub(super) fn note_early_lock(&mut self, place: Place, amount: Amount) {
-        if self.takes_early_locks(&self.listings[place.asset]) {
-            let total = self.listings[place.asset].supply.early.entry(place.lien()).or_default();
-            *total = Amount(total.0.saturating_add(amount.0));
-        }
     }
 
     /// Admits the locks from before an asset's first cap as if they arrived now, after the deposits
     /// that wait and in order of lien. What does not fit is released.
     fn judge_early_locks(&mut self, context: &mut Context, asset: AssetId) {
-        let early = std::mem::take(&mut self.listings[asset].supply.early);
+        let early = std::mem::take(&mut self.treasury[asset].supply.early);
         let locks = Vec::from_iter(early.iter().filter_map(|(lien, amount)| {
-            let place = self.claims.place(*lien).filter(|place| place.asset == asset)?;
-            Some((place, self.claims.amount(&place).min(*amount)))
+            let place = self.traders.claims.place(*lien).filter(|place| place.asset == asset)?;
+            Some((place, self.traders.claims.amount(&place).min(*amount)))
         }));
-        let room = |venue: &Self, unjudged| {
-            let listed = &venue.listings[asset];
-            let room = listed.room_for_holder(unjudged);
-            room - room.min(listed.supply.deposits_waiting)
+        let room = |treasury: &Treasury, unjudged| {
+            let totals = &treasury[asset];
+            let room = totals.room_for_holder(unjudged);
+            room - room.min(totals.supply.deposits_waiting)
         };
         let mut unjudged = locks.iter().map(|(_, amount)| *amount).sum();
         for (place, amount) in locks {
-            self.free_reserve(place.account, asset);
-            let excess = amount - amount.min(room(self, unjudged));
+            let mut owner = self.traders.account_mut(self.shared, place.account);
+            owner.free_reserve(self.treasury, asset);
+            let excess = amount - amount.min(room(self.treasury, unjudged));
             unjudged -= amount;
             if excess > Amount::ZERO {
-                self.change(place.account, |venue, owner| {
-                    venue.cut_claim(context, owner, place, excess, ClaimChange::Released)
+                owner.change(|it| {
+                    it.cut_claim(context, self.treasury, place, excess, ClaimChange::Released)
                 });
-                self.free_reserve(place.account, asset);
+                owner.free_reserve(self.treasury, asset);
             }
-            self.set_reserve(place.account, asset, room(self, unjudged));
+            owner.set_reserve(self.treasury, asset, room(self.treasury, unjudged));
         }
     }
 
@@ -116,66 +112,63 @@ impl Venue {
         asset: AssetId,
         amount: Amount,
     ) {
-        match self.listings.asset(asset) {
+        match self.shared.listings.asset(asset) {
             Ok(listed) if listed.terms.ledger == source => {
                 self.admit_deposit(context, asset, amount);
             }
             Ok(_) => {}
-            Err(_) => self.fund.keep_unlisted(source, asset, amount),
+            Err(_) => self.treasury.fund.keep_unlisted(source, asset, amount),
         }
     }
 
     /// Counts the deposits that were proven before `asset` was listed here.
     pub(crate) fn fund_pool_late(&mut self, context: &mut Context, asset: &wire::Asset) {
-        if let Some(amount) = self.fund.take_unlisted(asset.ledger, asset.id) {
+        if let Some(amount) = self.treasury.fund.take_unlisted(asset.ledger, asset.id) {
             self.admit_deposit(context, asset.id, amount);
         }
     }
 
     /// Counts as much of a deposit as fits. The rest waits for a higher cap.
     pub(super) fn admit_deposit(&mut self, context: &mut Context, asset: AssetId, deposit: Amount) {
-        let listed = &mut self.listings[asset];
-        let amount = deposit.min(listed.room());
-        let waiting = &mut listed.supply.deposits_waiting;
+        let (listed, totals) = (&self.shared.listings[asset], &mut self.treasury[asset]);
+        let amount = deposit.min(totals.room());
+        let waiting = &mut totals.supply.deposits_waiting;
         *waiting = Amount(waiting.0.saturating_add((deposit - amount).0));
         if amount > Amount::ZERO {
             let value = listed.worth(amount);
-            listed.pool += amount;
-            listed.outflow.add_deposit(amount, listed.pool);
-            self.fund.booked += value;
-            self.move_cash(
-                context,
-                Changing::FUND,
-                value,
-                CashReason::PoolFunded { asset, amount },
-            );
-        }
-    }
-
-    /// Returns an account's reserve to the asset's room, and says how much it was.
-    pub(super) fn free_reserve(&mut self, id: AccountId, asset: AssetId) -> Amount {
-        let holding = self.accounts[id].holding_mut(asset);
-        let reserve = holding.map_or(Amount::ZERO, |it| std::mem::take(&mut it.reserve));
-        self.listings[asset].supply.reserved -= reserve;
-        reserve
-    }
-
-    /// Gives an account whose reserve is freed one as large as its claims, up to `most`.
-    pub(super) fn set_reserve(&mut self, id: AccountId, asset: AssetId, most: Amount) {
-        if let Some(holding) = self.accounts[id].holding_mut(asset) {
-            holding.reserve = most.min(holding.live() + holding.lapsed());
-            self.listings[asset].supply.reserved += holding.reserve;
+            totals.pool += amount;
+            totals.outflow.add_deposit(amount, totals.own_pool());
+            self.treasury.fund.booked += value;
+            self.move_cash(context, FUND, value, CashReason::PoolFunded { asset, amount });
         }
     }
 
     /// Keeps under the cap as much of an expired claim as would have paid its owner's debt.
     pub(super) fn count_write_off(&mut self, id: AccountId, asset: AssetId, claimed: Amount) {
-        let standing = self.current_standing(id);
-        let owed = self.seizable_debt(&standing);
-        let asset = &mut self.listings[asset];
-        let fee = asset.terms.conversion_fee;
-        if let Some(price) = asset.pricing.known_price().filter(|_| fee < Rate::ONE) {
-            asset.supply.lose(claimed.min(amount_ceil(owed, price, fee)));
+        let standing = self.account_mut(id).current_standing();
+        let owed = standing.sure_debt();
+        let listed = &self.shared.listings[asset];
+        let fee = listed.terms.conversion_fee;
+        if let Some(price) = listed.pricing.known_price().filter(|_| fee < Rate::ONE) {
+            self.treasury[asset].supply.lose(claimed.min(amount_ceil(owed, price, fee)));
+        }
+    }
+}
+
+impl AccountMut<'_> {
+    /// Returns an account's reserve to the asset's room, and says how much it was.
+    pub(super) fn free_reserve(&mut self, treasury: &mut Treasury, asset: AssetId) -> Amount {
+        let holding = self.account.holding_mut(asset);
+        let reserve = holding.map_or(Amount::ZERO, |it| std::mem::take(&mut it.reserve));
+        treasury[asset].supply.reserved -= reserve;
+        reserve
+    }
+
+    /// Gives an account whose reserve is freed one as large as its claims, up to `most`.
+    pub(super) fn set_reserve(&mut self, treasury: &mut Treasury, asset: AssetId, most: Amount) {
+        if let Some(holding) = self.account.holding_mut(asset) {
+            holding.reserve = most.min(holding.live() + holding.lapsed());
+            treasury[asset].supply.reserved += holding.reserve;
         }
     }
 }

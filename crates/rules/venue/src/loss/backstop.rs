@@ -5,16 +5,17 @@
 
 use ledger::Context;
 use smallvec::SmallVec;
-use wire::{Change, FillKind, MICRO, MarketId, Price, Rate, Side, Size, Usd};
+use wire::{FillKind, MICRO, MarketId, Price, Rate, Side, Size, Usd};
 
-use crate::Venue;
 use crate::budget::Budget;
 use crate::math::{
     FINE_UNIT, coarse_floor, fine, fine_value_floor, lots_floor, magnitude, mul_div_floor,
-    share_floor, value_floor, worth_floor,
+    share_floor, value_floor,
 };
-use crate::state::account::{Account, AccountId, FUND};
-use crate::state::holders::Place;
+use crate::parts::Shared;
+use crate::scopes::{AccountRef, Exchange};
+use crate::state::account::{AccountId, FUND};
+use crate::state::holders::{Payers, Place};
 use crate::state::listings::MarketState;
 use crate::state::stake::NetPosition;
 use crate::trading::fees::Rates;
@@ -45,7 +46,7 @@ impl Closing {
     }
 }
 
-impl Venue {
+impl Exchange<'_> {
     /// Closes up to `size`. It makes some progress, however little is left of `budget`.
     pub(super) fn close_off_book(
         &mut self,
@@ -56,7 +57,6 @@ impl Venue {
     ) {
         let mut left = size - self.take_over(context, closing, size, budget);
         while left > Size::ZERO {
-            budget.spend(RANKING_STEPS);
             left -= self.deleverage(context, closing, left, budget);
             if budget.is_spent() {
                 return;
@@ -72,17 +72,26 @@ impl Venue {
         size: Size,
         budget: &mut Budget,
     ) -> Size {
-        let market = &self.listings[closing.market];
+        let market = &self.shared.listings[closing.market];
         let doubles = closing.side == Side::Buy && fine(market.mark()).0 > 2 * market.anchor.0;
         let affordable = |value| size.min(self.fund_can_afford(market, value));
-        if closing.id == FUND || doubles || affordable(self.fund.reckoning.value) == Size::ZERO {
+        if closing.id == FUND
+            || doubles
+            || affordable(self.treasury.fund.reckoning.value) == Size::ZERO
+        {
             return Size::ZERO;
         }
         // Losses in this block lower the caps. The fees of its seizures do not raise them.
-        let size = affordable(self.fund.reckoning.value.min(self.reckoning().value));
+        let size = affordable(
+            self.treasury
+                .fund
+                .reckoning
+                .value
+                .min(self.treasury.reckoning(self.shared, self.traders).value),
+        );
         if size > Size::ZERO {
             let notional = self.hand_over(context, closing, FillKind::Takeover, FUND, size);
-            self.listings[closing.market].fund_risk += notional;
+            self.books[closing.market].fund_risk += notional;
             budget.spend(1);
         }
         size
@@ -90,9 +99,10 @@ impl Venue {
 
     /// How much more a fund worth `value` may take over in `market`.
     fn fund_can_afford(&self, market: &MarketState, value: Usd) -> Size {
-        let in_all: Usd = self.listings.markets.iter().map(|it| it.fund_risk).sum();
-        let room = (share_floor(value, self.terms.fund_risk_cap) - market.fund_risk)
-            .min(share_floor(value, self.fund.total_cap) - in_all);
+        let in_all: Usd = self.books.markets.iter().map(|it| it.fund_risk).sum();
+        let room = (share_floor(value, self.shared.terms.fund_risk_cap)
+            - self.books[market.terms.id].fund_risk)
+            .min(share_floor(value, self.treasury.fund.total_cap) - in_all);
         let size = mul_div_floor(room.0, FINE_UNIT, market.anchor.0.max(1));
         lots_floor(Size(size.clamp(0, Size::MAX.wide()) as i64), market.terms.lot)
     }
@@ -108,26 +118,30 @@ impl Venue {
         wanted: Size,
         budget: &mut Budget,
     ) -> Size {
-        let (market, side) = (&mut self.listings[closing.market], closing.side.opposite());
-        let is_moving = market.is_moving();
-        let mut candidates = |from| {
-            // Collecting would ask a bitmap for its size, which it must count.
-            let mut places = Candidates::new();
-            market.holders.closing_from(side, from).take(CANDIDATES).for_each(|it| places.push(it));
-            places
-        };
-        let from = self.sweep.payers.get(&(closing.market, side)).copied().unwrap_or_default();
-        let unasked = if is_moving { candidates(from) } else { Candidates::new() };
-        let last_unasked = unasked.last().copied();
-        let holders = if unasked.is_empty() { candidates(Place::default()) } else { unasked };
-        assert!(!holders.is_empty(), "sizes sum to zero in each market");
+        let holders = (closing.market, closing.side.opposite());
+        let mut payers = Payers::default();
+        if self.shared.listings[closing.market].is_moving() {
+            payers = self.books.payers.get(&holders).cloned().unwrap_or_default();
+            if payers.ranked.is_empty() {
+                payers = self.rank(holders, payers.unranked, budget);
+            }
+        }
+        let spares_hedges = !payers.ranked.is_empty();
+        if !spares_hedges {
+            payers = self.rank(holders, Place::default(), budget);
+        }
+        assert!(!payers.ranked.is_empty(), "sizes sum to zero in each market");
 
         let mut closed = Size::ZERO;
-        for (_, holder) in self.rank(closing.market, &holders) {
-            let position = self.accounts[holder].net(closing.market);
-            let most = match last_unasked {
-                Some(_) if holder != FUND => self.unhedged(holder, &position),
-                _ => magnitude(position.size),
+        while let Some(&holder) = payers.ranked.last()
+            && closed < wanted
+        {
+            let position = self.traders.accounts[holder].net(closing.market);
+            let most = match spares_hedges && holder != FUND {
+                // The fund may have taken over enough to change sides since it was ranked.
+                _ if position.reducible(holders.1) == Size::ZERO => Size::ZERO,
+                true => self.unhedged(holder, &position),
+                false => magnitude(position.size),
             };
             let size = most.min(wanted - closed);
             if size > Size::ZERO {
@@ -136,78 +150,66 @@ impl Venue {
                 budget.spend(1);
                 closed += size;
             }
-            if closed == wanted {
-                return closed;
-            }
+            payers.ranked.pop_if(|_| size == most);
         }
-        self.sweep.payers.extend(last_unasked.map(|it| ((closing.market, side), it.next())));
+        if spares_hedges {
+            self.books.payers.insert(holders, payers);
+        }
         closed
     }
 
-    /// Orders `holders` by profit ratio × leverage, highest first.
-    fn rank(&mut self, market: MarketId, holders: &[Place]) -> Candidates<(i128, AccountId)> {
-        let ids = Candidates::from_iter(holders.iter().map(|place| place.account));
-        self.accounts.warm(&ids, &self.listings);
-        ids.iter().for_each(|id| self.accounts[*id].warm_position(market));
+    /// Orders the next few holders of one side by profit ratio × leverage.
+    fn rank(
+        &mut self,
+        (market, side): (MarketId, Side),
+        from: Place,
+        budget: &mut Budget,
+    ) -> Payers {
+        // Collecting would ask a bitmap for its size, which it must count.
+        let (mut ids, mut unranked) = (Candidates::new(), from);
+        for place in self.books[market].holders.closing_from(side, from).take(CANDIDATES) {
+            ids.push(place.account);
+            unranked = place.next();
+        }
+        budget.spend(if ids.is_empty() { 0 } else { RANKING_STEPS });
+        self.traders.accounts.warm(&ids, &self.shared.listings);
+        ids.iter().for_each(|id| self.traders.accounts[*id].warm_position(market));
         let mut ranked = Candidates::new();
         for id in ids {
             // The same few are ranked again and again, so have their sums remembered.
-            let notional = self.accounts[id].exposure(&self.listings).notional;
-            let account = &self.accounts[id];
-            let (position, equity) =
-                (account.position(market), self.last_standing(account).equity());
-            let gain = value_floor(position.size, self.listings[market].mark()) - position.cost;
+            self.traders.accounts[id].remember_exposure(&self.shared.listings);
+            let (position, standing) =
+                (self.traders.accounts[id].position(market), self.account(id).last_standing());
+            let (notional, equity) = (standing.exposure.notional, standing.equity());
+            let gain =
+                value_floor(position.size, self.shared.listings[market].mark()) - position.cost;
             let ratio = mul_div_floor(gain.0, MICRO * MICRO, position.cost.0.abs().max(1));
             ranked.push((-mul_div_floor(ratio, notional.0, equity.0.max(1)), id));
         }
         ranked.sort_by_key(|(score, _)| *score);
-        ranked
+        Payers { unranked, ranked: ranked.iter().rev().map(|(_, id)| *id).collect() }
     }
 
     /// Remembers the part of this move's result that `holder` has just realised.
     fn count_realised(&mut self, holder: AccountId, closing: &Closing, size: Size, notional: Usd) {
-        if self.sweep.current.has_begun && self.version.has(Change::WinnersPayFirst) {
-            let rise = notional - self.value_before_move(closing.market, size);
+        if self.shared.current_move.has_begun {
+            let rise = notional - self.shared.value_before_move(closing.market, size);
             let gain = if closing.side == Side::Buy { rise } else { -rise };
-            *self.sweep.current.realised.entry(holder).or_default() += gain;
+            *self.traders.queues.swept.realised.entry(holder).or_default() += gain;
         }
     }
 
     /// How much of `position` can go at the anchor while its account loses nothing in this move.
     fn unhedged(&self, id: AccountId, position: &NetPosition) -> Size {
-        let (market, whole) = (&self.listings[position.market], magnitude(position.size));
-        let from = match self.version.has(Change::WinnersPayFirst) {
-            true => market.anchor,
-            false => fine(market.pricing.before),
-        };
-        let each = position.size.wide().signum() * (fine(market.mark()).0 - from.0);
+        let (market, whole) = (&self.shared.listings[position.market], magnitude(position.size));
+        let each = position.size.wide().signum() * (fine(market.mark()).0 - market.anchor.0);
         if each <= 0 {
             return whole;
         }
-        let realised = self.sweep.current.realised.get(&id).copied().unwrap_or_default();
-        let gain = self.gain_in_move(&self.accounts[id]) + realised + ROUNDING_ALLOWANCE;
+        let realised = self.traders.queues.swept.realised.get(&id).copied().unwrap_or_default();
+        let gain = self.account(id).gain_in_move() + realised + ROUNDING_ALLOWANCE;
         let size = mul_div_floor(gain.0, FINE_UNIT, each).clamp(0, whole.wide());
         lots_floor(Size(size as i64), market.terms.lot)
-    }
-
-    /// What `size` was worth where its market's anchor began this move, funding included.
-    fn value_before_move(&self, market: MarketId, size: Size) -> Usd {
-        let funding = self.sweep.current.funding.get(&market).copied().unwrap_or_default();
-        value_floor(size, self.listings[market].pricing.before) + fine_value_floor(size, funding)
-    }
-
-    /// What the move that is being swept adds to an account's solvency.
-    fn gain_in_move(&self, account: &Account) -> Usd {
-        let positions = account.positions().nets().map(|it| {
-            value_floor(it.size, self.listings[it.market].mark())
-                - self.value_before_move(it.market, it.size)
-        });
-        let claims = account.holdings.iter().filter(|it| !it.is_pending()).map(|it| {
-            let (asset, amount) = (&self.listings[it.asset], it.live() + it.lapsed());
-            asset.fetch(amount)
-                - worth_floor(amount, asset.pricing.before, asset.terms.conversion_fee)
-        });
-        positions.chain(claims).sum()
     }
 
     /// Passes `size` to `to` at the anchor, and returns its value. That is rounded for the account
@@ -221,7 +223,7 @@ impl Venue {
         size: Size,
     ) -> Usd {
         let Closing { id, market, side, lapsed } = *closing;
-        let anchor = self.listings[market].anchor;
+        let anchor = self.shared.listings[market].anchor;
         let price = coarse_floor(anchor).max(Price(1));
         let notional = Usd(fine_value_floor(side.signed(size), anchor).0.abs());
         let fee = match lapsed {
@@ -239,14 +241,14 @@ impl Venue {
 
     /// Offers the fund's positions to the book.
     pub(crate) fn unwind_fund(&mut self, context: &mut Context, budget: &mut Budget) {
-        for position in Vec::from_iter(self.accounts[FUND].positions().nets()) {
-            let market = &self.listings[position.market];
+        for position in Vec::from_iter(self.traders.accounts[FUND].positions().nets()) {
+            let market = &self.shared.listings[position.market];
             if !market.is_open() || budget.is_spent() {
                 continue;
             }
             let (side, size) = (position.closing_side(), magnitude(position.size));
             let (kind, limit) =
-                (FillKind::Order, unwinding_limit(market, side, &self.listings.fee_tiers));
+                (FillKind::Order, unwinding_limit(market, side, &self.shared.listings.fee_tiers));
             let market = position.market;
             let taker = Taker { id: FUND, order: None, kind, market, side, size, limit };
             self.take(context, &taker, budget);
@@ -255,9 +257,35 @@ impl Venue {
 
     /// Starts a new interval for the fund's caps. What it still holds counts against them.
     pub(crate) fn renew_fund_caps(&mut self) {
-        for market in &mut self.listings.markets {
-            market.fund_risk = Usd(self.accounts[FUND].position(market.terms.id).cost.0.abs());
+        for (book, market) in self.books.markets.iter_mut().zip(0..) {
+            book.fund_risk =
+                Usd(self.traders.accounts[FUND].position(MarketId(market)).cost.0.abs());
         }
+    }
+}
+
+impl Shared {
+    /// What `size` was worth where its market's anchor began this move, funding included.
+    fn value_before_move(&self, market: MarketId, size: Size) -> Usd {
+        let funding = self.current_move.funding.get(&market).copied().unwrap_or_default();
+        value_floor(size, self.listings[market].pricing.before) + fine_value_floor(size, funding)
+    }
+}
+
+impl AccountRef<'_> {
+    /// What the move that is being swept adds to an account's solvency.
+    fn gain_in_move(&self) -> Usd {
+        let positions = self.account.positions().nets().map(|it| {
+            value_floor(it.size, self.shared.listings[it.market].mark())
+                - self.shared.value_before_move(it.market, it.size)
+        });
+        let claims = self
+            .account
+            .holdings
+            .iter()
+            .filter(|it| !it.is_pending())
+            .map(|it| self.asset(it).gain_in_move(it.live() + it.lapsed()));
+        positions.chain(claims).sum()
     }
 }
 

@@ -12,17 +12,18 @@ use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    ASSETS_MAX, Amount, AssetId, Change, LedgerId, MICRO, Priced, Rate, Refusal, Span, Usd,
+    ASSETS_MAX, Amount, AssetId, LedgerId, MICRO, MarketId, Priced, Rate, Refusal, Span, Usd,
 };
 
-use crate::Venue;
 use crate::math::{mul_div_ceil, mul_div_floor, share_floor};
+use crate::parts::{Shared, Traders, Treasury};
+use crate::scopes::{AccountMut, AccountRef, Custody};
 use crate::standing::Standing;
 use crate::state::WARM_BATCH;
-use crate::state::account::{AccountId, BadDebt, FUND};
+use crate::state::account::{Account, AccountId, BadDebt, FUND};
 use crate::state::collections::Sorted;
 use crate::state::listings::AssetState;
-use crate::state::upgrade::same;
+use crate::state::totals::AssetTotals;
 
 /// Until the operators change it, the fund may put half its value at risk in all markets together.
 const TOTAL_CAP: Rate = Rate(500_000);
@@ -35,7 +36,6 @@ pub(crate) struct Fund {
     pub booked: Usd,
     /// The share of its value that it may put at risk in all markets in one interval.
     pub total_cap: Rate,
-    bad_debt: BadDebt,
     pub survey: Survey,
     pub reckoning: Reckoning,
     /// Deposits of assets that their ledger listed before the venue did.
@@ -72,6 +72,8 @@ pub(crate) struct Reckoning {
     pub pooled: Usd,
     /// The part of them on fresh links, at the worse values.
     held: Usd,
+    /// The first market of the fund's own positions whose price is in doubt.
+    mark_in_doubt: Option<MarketId>,
 }
 
 /// What positive cash counts for: `held` ÷ (`held` + `deficit`).
@@ -96,7 +98,6 @@ impl Default for Fund {
         Self {
             booked: Usd::ZERO,
             total_cap: TOTAL_CAP,
-            bad_debt: BadDebt::default(),
             survey: Survey::default(),
             reckoning: Reckoning::default(),
             unlisted: Sorted::default(),
@@ -105,11 +106,6 @@ impl Default for Fund {
 }
 
 impl Fund {
-    pub fn upgraded(old: &venue_v1::loss::fund::Fund) -> Self {
-        let (bad_debt, unlisted) = (BadDebt::upgraded(&old.bad_debt), same(&old.unlisted));
-        Self { booked: old.booked, bad_debt, unlisted, ..Self::default() }
-    }
-
     pub fn keep_unlisted(&mut self, ledger: LedgerId, asset: AssetId, amount: Amount) {
         if asset.index() < ASSETS_MAX {
             let total = self.unlisted.entry((ledger, asset)).or_default();
@@ -210,60 +206,74 @@ impl Reckoned {
     }
 }
 
-impl Venue {
+impl Treasury {
     /// What positive cash counts for in new risk, releases and payouts.
     pub(crate) fn cash_share(&self) -> Share {
-        match self.version.has(Change::WorstDeficit) {
-            true => self.fund.reckoning.worst_share(),
-            false => self.fund.reckoning.share(),
-        }
-    }
-
-    /// Whether a price in doubt can cost anything more on `ledger`. All on a stale link is lost already.
-    pub(crate) fn counts_doubt_on(&self, ledger: LedgerId) -> bool {
-        self.links.bound(ledger).fresh || !self.version.has(Change::WorstDeficit)
+        self.fund.reckoning.worst_share()
     }
 
     /// The first stale link that has anything on it.
-    pub(crate) fn stale_link_in_fund(&self) -> Option<LedgerId> {
-        let held = self
-            .listings
-            .assets
-            .iter()
-            .filter(|it| it.claimed + it.pool + it.in_flight > Amount::ZERO);
-        held.map(|it| it.terms.ledger).find(|ledger| !self.links.bound(*ledger).fresh)
+    pub(crate) fn stale_link_in_fund(&self, shared: &Shared) -> Option<LedgerId> {
+        let held = self.listed(shared).filter(|(_, totals)| totals.held() > 0);
+        held.map(|(asset, _)| asset.terms.ledger).find(|ledger| !shared.links[*ledger].is_fresh())
     }
 
-    /// Brings an account's part of the running totals up to date.
-    pub(super) fn count_bad_debt(&mut self, id: AccountId, standing: &Standing) {
-        // The fund is valued at the last accepted prices, and `unpriced` allows for any fall.
-        let mut solvency = standing.accepted_solvency();
-        if solvency < Usd::ZERO || self.accounts[id].bad_debt.is_certain() {
-            let gain = self.gain_from_anchors(&self.accounts[id]);
-            if gain > Usd::ZERO {
-                self.sweep.recovering.add(id);
+    /// The refusal that names the price in doubt which could cost the fund most. All that is on a stale
+    /// link is lost already.
+    pub(crate) fn doubt_in_fund(&self, shared: &Shared) -> Refusal {
+        let at_risk = |(asset, it): &(&AssetState, &AssetTotals)| {
+            asset.at_risk(it.claimed + it.own_units(), Rate::ZERO)
+        };
+        let counted =
+            self.listed(shared).filter(|(it, _)| shared.links[it.terms.ledger].is_fresh());
+        let asset = counted.filter(|it| at_risk(it) > Usd::ZERO).max_by_key(at_risk);
+        let asset = asset.map(|(it, _)| Priced::Asset { asset: it.terms.id });
+        let of =
+            asset.or(self.fund.reckoning.mark_in_doubt.map(|market| Priced::Market { market }));
+        of.and_then(|of| shared.listings.doubt_about(of)).unwrap_or(Refusal::PricesStale)
+    }
+
+    pub(super) fn reckoning(&self, shared: &Shared, traders: &Traders) -> Reckoning {
+        let (fund, bad_debt) = (traders.account(shared, FUND), traders.totals.bad_debt);
+        let own = fund.last_standing();
+        let balance = own.balance - fund.gain_from_anchors();
+        let [mut held, mut stale, mut pools_at_risk] = [Usd::ZERO; 3];
+        let [mut stale_claims, mut claims_at_risk] = [Usd::ZERO; 2];
+        for (asset, totals) in self.listed(shared) {
+            let pooled = totals.own_units();
+            if shared.links[asset.terms.ledger].is_fresh() {
+                pools_at_risk += asset.at_risk(pooled, Rate::ZERO);
+                claims_at_risk += asset.at_risk(totals.claimed, asset.terms.conversion_fee);
+                held += asset.worth(pooled);
+            } else {
+                stale += asset.worth(pooled);
+                stale_claims += asset.fetch(totals.claimed);
             }
-            solvency -= gain;
         }
-        let unpaid_without = |lost: Usd| (lost - solvency).max(Usd::ZERO);
-        let certain = unpaid_without(Usd::ZERO);
-        let doubtful = unpaid_without(standing.stale_fetch) - certain;
-        let lost =
-            if self.version.has(Change::WorstDeficit) { standing.stale_fetch } else { Usd::ZERO };
-        let unpriced = unpaid_without(lost + standing.fetch_at_risk) - unpaid_without(lost);
-        let (old, new) = (self.accounts[id].bad_debt, BadDebt { certain, doubtful, unpriced });
-        if old != new {
-            self.fund.bad_debt.certain += new.certain - old.certain;
-            self.fund.bad_debt.doubtful += new.doubtful - old.doubtful;
-            self.fund.bad_debt.unpriced += new.unpriced - old.unpriced;
-            self.accounts[id].bad_debt = new;
+        let Fund { booked, ref survey, .. } = self.fund;
+        let surveyed =
+            |debts: Usd, most: Usd| survey.last_round.map_or(most, |drift| most.min(debts + drift));
+        let mut markets = fund.account.positions().nets().map(|it| it.market);
+        let in_doubt = || markets.find(|market| shared.listings[*market].pricing.in_doubt());
+        let value = balance + held + stale - booked - bad_debt.certain;
+        Reckoning {
+            value,
+            cautious: value - stale - surveyed(bad_debt.doubtful, stale_claims),
+            unpriced: own.exposure.at_risk
+                + pools_at_risk
+                + surveyed(bad_debt.unpriced, claims_at_risk),
+            pooled: held + stale,
+            held: held - pools_at_risk,
+            mark_in_doubt: (own.exposure.unpriced > Usd::ZERO).then(in_doubt).flatten(),
         }
     }
+}
 
+impl Custody<'_> {
     /// Continues the round of accounts, if one is needed and prices have moved since the last.
     pub(crate) fn survey(&mut self, elapsed: Span) {
         self.aim_survey();
-        let survey = &mut self.fund.survey;
+        let survey = &mut self.treasury.fund.survey;
         if !survey.is_needed() || survey.next == FUND && survey.last_round == Some(Usd::ZERO) {
             return;
         }
@@ -271,111 +281,89 @@ impl Venue {
             survey.this_round = Usd::ZERO;
         }
         let first = survey.next.0.max(1);
-        let end = self.accounts.len().min(first + round_pace(elapsed) as u32);
+        let end = self.traders.accounts.len().min(first + round_pace(elapsed) as u32);
         for batch in Vec::from_iter((first..end).map(AccountId)).chunks(WARM_BATCH) {
-            self.accounts.warm(batch, &self.listings);
+            self.traders.accounts.warm(batch, &self.shared.listings);
             batch.iter().for_each(|id| self.survey_account(*id));
         }
-        let survey = &mut self.fund.survey;
-        survey.next = AccountId(end % self.accounts.len());
+        let survey = &mut self.treasury.fund.survey;
+        survey.next = AccountId(end % self.traders.accounts.len());
         if survey.next == FUND {
             survey.last_round = Some(survey.this_round);
         }
     }
 
     fn survey_account(&mut self, id: AccountId) {
-        let account = &self.accounts[id];
-        let is_unsure = |asset: &AssetState| {
-            asset.pricing.in_doubt() || !self.links.bound(asset.terms.ledger).fresh
-        };
-        if account.bad_debt.doubtful + account.bad_debt.unpriced > Usd::ZERO
-            || account.holdings.iter().any(|it| is_unsure(&self.listings[it.asset]))
-        {
-            let standing = self.last_standing(account);
-            self.count_bad_debt(id, &standing);
+        let debtor = self.account(id);
+        let Account { bad_debt, ref holdings, .. } = *debtor.account;
+        let is_unsure = |it| debtor.asset(it).pricing.in_doubt() || !debtor.link(it).is_fresh();
+        if bad_debt.doubtful + bad_debt.unpriced > Usd::ZERO || holdings.iter().any(is_unsure) {
+            let standing = debtor.last_standing();
+            // Writing to every account would put them all in the next cut.
+            if debtor.bad_debt(&standing) != (bad_debt, false) {
+                self.account_mut(id).count_bad_debt(&standing);
+            }
         }
     }
 
     fn aim_survey(&mut self) {
         // An aim outlasts the last claim, or a sole holder could restart the survey with every lock.
-        let (mut aim, old) = (Aim::default(), self.fund.survey.aim);
-        for asset in &self.listings.assets {
+        let (mut aim, old) = (Aim::default(), self.treasury.fund.survey.aim);
+        for (asset, totals) in self.treasury.listed(self.shared) {
             let (bound, place) =
-                (self.links.bound(asset.terms.ledger), asset.terms.ledger.index() - 1);
-            let has_claims = asset.claimed > Amount::ZERO;
-            let had_claims = old.ledgers >> place & 1 == 1
-                && !bound.is_retired()
-                && self.version.has(Change::SurveyKeepsItsAim);
+                (self.shared.links.bound(asset.terms.ledger), asset.terms.ledger.index() - 1);
+            let has_claims = totals.claimed > Amount::ZERO;
+            let had_claims = old.ledgers >> place & 1 == 1 && !bound.is_retired();
             aim.ledgers |= u64::from(!bound.fresh && (has_claims || had_claims)) << place;
             aim.prices |= asset.pricing.low() < asset.pricing.price
-                && (has_claims || !asset.supply.before_fall.is_empty());
+                && (has_claims || self.traders.claims.before_falls.any_in(asset.terms.id));
         }
-        if aim != self.fund.survey.aim {
-            self.fund.survey = Survey { aim, ..Survey::default() };
+        if aim != self.treasury.fund.survey.aim {
+            self.treasury.fund.survey = Survey { aim, ..Survey::default() };
         }
     }
 
     /// Refuses a payout while a price in doubt could yet cause a deficit, and names such a price.
     pub(crate) fn require_priced_fund(&self, fund: &Reckoned) -> Result<(), Refusal> {
-        if fund.is_priced() { Ok(()) } else { Err(self.doubt_in_fund()) }
-    }
-
-    /// The refusal that names the price in doubt which could cost the fund most.
-    pub(crate) fn doubt_in_fund(&self) -> Refusal {
-        let at_risk =
-            |it: &&AssetState| it.at_risk(it.claimed + it.pool + it.in_flight, Rate::ZERO);
-        let counted =
-            self.listings.assets.iter().filter(|it| self.counts_doubt_on(it.terms.ledger));
-        let asset = counted.filter(|it| at_risk(it) > Usd::ZERO).max_by_key(at_risk);
-        let doubt =
-            asset.and_then(|it| self.listings.doubt_about(Priced::Asset { asset: it.terms.id }));
-        doubt.or_else(|| self.doubt_in(&self.accounts[FUND])).unwrap_or(Refusal::PricesStale)
-    }
-
-    pub(crate) fn fund_balance(&self) -> Usd {
-        self.last_standing(&self.accounts[FUND]).balance
+        if fund.is_priced() { Ok(()) } else { Err(self.treasury.doubt_in_fund(self.shared)) }
     }
 
     /// Works out the fund's value and the deficit from the running totals.
     pub(crate) fn reckon(&mut self) -> Reckoned {
         self.aim_survey();
-        self.accounts[FUND].exposure(&self.listings);
-        self.fund.reckoning = self.reckoning();
-        Reckoned(self.fund.reckoning.clone())
+        self.traders.accounts[FUND].remember_exposure(&self.shared.listings);
+        self.treasury.fund.reckoning = self.treasury.reckoning(self.shared, self.traders);
+        Reckoned(self.treasury.fund.reckoning.clone())
     }
+}
 
-    pub(super) fn reckoning(&self) -> Reckoning {
-        let own = self.last_standing(&self.accounts[FUND]);
-        let balance = own.balance - self.gain_from_anchors(&self.accounts[FUND]);
-        let [mut held, mut stale, mut pools_at_risk] = [Usd::ZERO; 3];
-        let [mut stale_claims, mut claims_at_risk] = [Usd::ZERO; 2];
-        for asset in &self.listings.assets {
-            let pooled = asset.pool + asset.in_flight;
-            if self.counts_doubt_on(asset.terms.ledger) {
-                pools_at_risk += asset.at_risk(pooled, Rate::ZERO);
-                claims_at_risk += asset.at_risk(asset.claimed, asset.terms.conversion_fee);
-            }
-            if self.links.bound(asset.terms.ledger).fresh {
-                held += asset.worth(pooled);
-            } else {
-                stale += asset.worth(pooled);
-                stale_claims += asset.fetch(asset.claimed);
-            }
+impl AccountRef<'_> {
+    /// Its part of the running totals, and whether it is a debtor that gains by the move being swept.
+    fn bad_debt(&self, standing: &Standing) -> (BadDebt, bool) {
+        // The fund is valued at the last accepted prices, and `unpriced` allows for any fall.
+        let solvency = standing.accepted_solvency();
+        let is_debtor = solvency < Usd::ZERO || self.account.bad_debt.is_certain();
+        let gain = if is_debtor { self.gain_from_anchors() } else { Usd::ZERO };
+        let unpaid_without = |lost: Usd| (lost - (solvency - gain)).max(Usd::ZERO);
+        let (certain, lost) = (unpaid_without(Usd::ZERO), standing.stale_fetch);
+        let doubtful = unpaid_without(lost) - certain;
+        let unpriced = unpaid_without(lost + standing.fetch_at_risk) - unpaid_without(lost);
+        (BadDebt { certain, doubtful, unpriced }, gain > Usd::ZERO)
+    }
+}
+
+impl AccountMut<'_> {
+    /// Brings an account's part of the running totals up to date.
+    pub(super) fn count_bad_debt(&mut self, standing: &Standing) {
+        let (old, (new, is_recovering)) = (self.account.bad_debt, self.read().bad_debt(standing));
+        if is_recovering {
+            self.queues.swept.recovering.add(self.id);
         }
-        let Fund { booked, bad_debt, ref survey, .. } = self.fund;
-        let surveyed =
-            |debts: Usd, most: Usd| survey.last_round.map_or(most, |drift| most.min(debts + drift));
-        let value = balance + held + stale - booked - bad_debt.certain;
-        let (own_at_risk, held_at_risk) = match self.version.has(Change::WorstDeficit) {
-            true => (own.exposure.at_risk, pools_at_risk),
-            false => (own.exposure.unpriced, Usd::ZERO),
-        };
-        Reckoning {
-            value,
-            cautious: value - stale - surveyed(bad_debt.doubtful, stale_claims),
-            unpriced: own_at_risk + pools_at_risk + surveyed(bad_debt.unpriced, claims_at_risk),
-            pooled: held + stale,
-            held: held - held_at_risk,
+        if old != new {
+            self.totals.bad_debt.certain += new.certain - old.certain;
+            self.totals.bad_debt.doubtful += new.doubtful - old.doubtful;
+            self.totals.bad_debt.unpriced += new.unpriced - old.unpriced;
+            self.account.bad_debt = new;
         }
     }
 }

@@ -4,48 +4,42 @@
 //! unrealised gain. While it surely has one, positions are closed until its margin to free is used up.
 
 use ledger::Context;
-use wire::{Amount, Change, ClaimChange, MICRO, MarketId, Size, Usd};
+use wire::{Amount, ClaimChange, MICRO, MarketId, Size, Usd};
 
-use crate::Venue;
 use crate::budget::Budget;
 use crate::math::{magnitude, mul_div_ceil, mul_div_floor};
+use crate::scopes::{AccountRef, Custody};
 use crate::standing::Standing;
 use crate::state::account::AccountId;
 use crate::state::holding::Holding;
 use crate::state::links::Phase;
+use crate::state::permits::Excuse;
 use crate::state::stake::Position;
 
 /// One close frees at least the margin to free divided by this. Each close's fee widens the gap
 /// again, and without a floor the closes would shrink without end.
 const CLOSES_MAX: i128 = 100;
 
-impl Venue {
+impl AccountRef<'_> {
     /// Whether the account has a lapsed claim that no grace excuses.
-    pub(super) fn has_lapse(&self, id: AccountId) -> bool {
-        self.accounts[id].holdings.iter().any(|it| self.unexcused_claims(it) > Amount::ZERO)
+    pub(super) fn has_lapse(&self) -> bool {
+        self.account.holdings.iter().any(|it| self.unexcused_claims(it) > Amount::ZERO)
     }
 
     /// What to close next for a lapse: part of the position with the most gain for its margin.
-    pub(super) fn lapse_close(
-        &self,
-        id: AccountId,
-        standing: &Standing,
-    ) -> Option<(MarketId, Size)> {
-        if !standing.has_lapsed && self.accounts[id].lapse_carry <= Usd::ZERO {
+    pub(super) fn lapse_close(&self, standing: &Standing) -> Option<(MarketId, Size)> {
+        if !standing.has_lapsed && self.account.lapse_carry <= Usd::ZERO {
             return None;
         }
-        let gap = match self.version.has(Change::BenefitOfDoubt) {
-            true => standing.better_gap(),
-            false => standing.gap(standing.excused_equity() + standing.benefit(), Usd::ZERO),
-        };
-        let to_free = self.margin_to_free(id);
+        let gap = standing.better_gap();
+        let to_free = self.margin_to_free();
         if to_free <= Usd::ZERO || gap <= Usd::ZERO {
             return None;
         }
         let open =
-            self.accounts[id].positions().iter().filter(|it| self.listings[it.market].is_open());
+            self.account.positions().iter().filter(|it| self.shared.listings[it.market].is_open());
         let best = open.rev().max_by_key(|position| {
-            let exposure = position.exposure(&self.listings[position.market]);
+            let exposure = position.exposure(&self.shared.listings[position.market]);
             let gain = mul_div_floor(exposure.unrealised.0, MICRO * MICRO, exposure.initial.0);
             (gain, exposure.notional)
         })?;
@@ -55,7 +49,7 @@ impl Venue {
 
     /// The whole lots that would end `gap`, counting the gain that they realise, within `to_free`.
     fn size_to_close(&self, position: &Position, gap: Usd, to_free: Usd) -> Size {
-        let market = &self.listings[position.market];
+        let market = &self.shared.listings[position.market];
         let (held, lot) = (magnitude(position.size).wide(), market.terms.lot.wide());
         let rate = market.terms.initial_margin.wide();
         let lot_margin = mul_div_ceil(lot * market.mark().wide(), rate, MICRO * MICRO);
@@ -67,47 +61,48 @@ impl Venue {
     }
 
     /// Whether an account that needs nothing closed has lapsed claims that it can do without.
-    pub(super) fn can_drop_lapsed(&self, id: AccountId, standing: &Standing) -> bool {
-        let account = &self.accounts[id];
-        let is_droppable = |it: &Holding| it.lapsed() > Amount::ZERO && !self.is_in_grace(it);
-        if !standing.has_lapsed || !account.holdings.iter().any(is_droppable) {
+    pub(super) fn can_drop_lapsed(&self, standing: &Standing) -> bool {
+        let is_droppable =
+            |it: &Holding| it.lapsed() > Amount::ZERO && self.link(it).excuses == Excuse::Nothing;
+        if !standing.has_lapsed || !self.account.holdings.iter().any(is_droppable) {
             return false;
         }
-        let must_cover = self.version.has(Change::CoverAtWorseValues);
-        let sound = match account.positions().is_empty() {
-            _ if must_cover && standing.owes() > Usd::ZERO => false,
+        let sound = match self.account.positions().is_empty() {
+            _ if standing.owes() > Usd::ZERO => false,
             true => standing.equity() >= Usd::ZERO,
-            false if must_cover => !standing.is_unsure() || standing.worse_gap() <= Usd::ZERO,
-            false => !standing.in_doubt,
+            false => !standing.is_unsure() || standing.worse_gap() <= Usd::ZERO,
         };
         // If such a seizure turns out to be late, the debt comes back.
         let has_doubtful_seizure = |holding: &Holding| match self.backs_new_risk(holding) {
             true => holding.seized_value() > holding[Phase::Backing].seized_value,
             false => holding.seized_value() > Usd::ZERO,
         };
-        sound && !account.holdings.iter().any(has_doubtful_seizure)
+        sound && !self.account.holdings.iter().any(has_doubtful_seizure)
     }
+}
 
+impl Custody<'_> {
     pub(super) fn drop_lapsed(
         &mut self,
         context: &mut Context,
         id: AccountId,
         budget: &mut Budget,
     ) {
-        let lapsed: Vec<_> = (self.accounts[id].holdings.iter())
-            .filter(|holding| !self.is_in_grace(holding))
+        let (owner, links) = (self.account(id), &self.shared.links);
+        let lapsed: Vec<_> = (owner.account.holdings.iter())
+            .filter(|holding| owner.link(holding).excuses == Excuse::Nothing)
             .flat_map(|holding| {
-                let bound = self.links.bound(self.listings[holding.asset].terms.ledger);
-                let [_, unlapsed, _] = self.links.thresholds(bound.upper);
-                self.claims.of(id, holding.asset, bound.proven.plus(1)..unlapsed)
+                let bound = links.bound(owner.asset(holding).terms.ledger);
+                let [_, unlapsed, _] = links.thresholds(bound.upper);
+                owner.claims.of(id, holding.asset, bound.proven.plus(1)..unlapsed)
             })
             .take(budget.left())
             .collect();
         budget.spend(lapsed.len());
         if !lapsed.is_empty() {
-            self.change(id, |venue, owner| {
+            self.change(id, |owner, treasury| {
                 for (place, amount) in lapsed {
-                    venue.cut_claim(context, owner, place, amount, ClaimChange::Lapsed);
+                    owner.cut_claim(context, treasury, place, amount, ClaimChange::Lapsed);
                 }
             });
         }

@@ -5,6 +5,7 @@
 
 mod backstop;
 mod closing;
+mod deferral;
 pub(crate) mod fund;
 mod lapses;
 mod last_seizure;

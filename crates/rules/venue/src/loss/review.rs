@@ -8,17 +8,18 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{Change, Event, Stamp, Usd};
+use wire::{Event, Stamp, Usd};
 
 use super::liquidation::Need;
-use super::watch::Threshold;
+use super::watch::{Threshold, Watch};
 use crate::Venue;
 use crate::budget::Budget;
+use crate::parts::{Shared, Traders};
+use crate::scopes::AccountMut;
 use crate::standing::Standing;
 use crate::state::WARM_BATCH;
 use crate::state::account::{Account, AccountId, FUND};
 use crate::state::queue::Queue;
-use crate::state::upgrade::same;
 
 /// More than rounding can move the slack of one position or holding by, in micro-dollars.
 const ROUNDING_ALLOWANCE: i128 = 8;
@@ -42,83 +43,93 @@ pub(crate) struct Trouble {
     /// Where the round has got to, and how many accounts it has not seen since prices moved.
     next: u32,
     unseen: u32,
-    /// Liquidations charge no fee before this.
-    pub(super) free_until: Stamp,
 }
 
 impl Trouble {
-    pub fn upgraded(old: &venue_v1::loss::review::Trouble) -> Self {
-        Self {
-            seizing: same(&old.seizing),
-            closing: same(&old.closing),
-            watched: same(&old.watched),
-            due: old.due,
-            in_breach: old.in_breach,
-            ..Self::default()
-        }
+    pub fn revisit_all(&mut self) {
+        self.due = self.watched.len();
+    }
+
+    pub fn may_have_debts_to_seize(&self) -> bool {
+        self.due > 0 || self.unseen > 0 || !self.seizing.is_empty()
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.may_have_debts_to_seize() || !self.closing.is_empty()
     }
 }
 
 impl Venue {
-    /// Notes that an account has changed. Its debts are counted now, and it is reviewed later.
-    pub(crate) fn touch(&mut self, id: AccountId) {
-        if id != FUND {
-            self.watch.warm(id);
-            self.accounts[id].exposure(&self.listings);
-            let standing = self.last_standing(&self.accounts[id]);
-            self.count_bad_debt(id, &standing);
-            self.touched.push(id);
-        }
-    }
-
     /// Rechecks when something has `changed`, and once a `pace` for those who wait for the book.
     /// Returns whether it did. A pause puts it off, as the end of one counts as a change.
     pub(crate) fn recheck(&mut self, changed: bool) -> bool {
         // A search is charged for all that it finds, so it must find the same with any watch.
-        self.touched.iter().for_each(|id| self.watch.suspect(*id));
-        let due = changed || self.since(self.trouble.rechecked) >= self.links.protocol.pace;
-        if !due || self.pause().is_some() {
+        self.traders.queues.touched.iter().for_each(|id| self.traders.queues.watch.suspect(*id));
+        let due = changed
+            || self.shared.now.since(self.traders.queues.trouble.rechecked)
+                >= self.shared.links.protocol.pace;
+        if !due || self.shared.pause.is_some() {
             return false;
         }
-        self.trouble.rechecked = self.now;
-        self.trouble.due = self.trouble.watched.len();
-        let (before, round) = (self.touched.len(), &mut Budget::new(ROUND_FIRST_STEPS));
+        self.traders.queues.trouble.rechecked = self.shared.now;
+        self.traders.queues.trouble.revisit_all();
+        let (before, round) =
+            (self.traders.queues.touched.len(), &mut Budget::new(ROUND_FIRST_STEPS));
         if !self.sweep.is_searching() {
-            self.find_past(Threshold::Bankruptcy, 0..self.accounts.len(), usize::MAX);
+            self.traders.find_past(
+                &self.shared,
+                Threshold::Bankruptcy,
+                0..self.traders.accounts.len(),
+                usize::MAX,
+            );
         }
-        let bankrupt = self.touched.len() - before;
+        let bankrupt = self.traders.queues.touched.len() - before;
         if changed {
-            self.trouble.unseen = self.accounts.len();
-            self.continue_round(round);
+            self.traders.queues.trouble.unseen = self.traders.accounts.len();
+            self.traders.continue_round(&self.shared, round);
         }
         self.allowance.take_first(bankrupt + round.spent() as usize);
         true
     }
 
+    #[inline]
+    pub(crate) fn review_touched(&mut self, context: &mut Context) {
+        self.traders.review_touched(context, &self.shared);
+    }
+}
+
+impl Traders {
     /// Looks for breaches among the accounts that have not been seen since prices moved.
-    pub(crate) fn continue_round(&mut self, budget: &mut Budget) {
+    pub(crate) fn continue_round(&mut self, shared: &Shared, budget: &mut Budget) {
         let accounts = self.accounts.len();
-        while let Trouble { next, unseen: unseen @ 1.., .. } = self.trouble
+        while let Trouble { next, unseen: unseen @ 1.., .. } = self.queues.trouble
             && !budget.is_spent()
         {
             let count =
                 (budget.left().min(16) as u32 * ROUND_STRIDE).min(unseen).min(accounts - next);
-            let before = self.touched.len();
+            let before = self.queues.touched.len();
             let passed =
-                self.find_past(Threshold::Breach, next..next + count, budget.left()) - next;
-            budget.spend(passed.div_ceil(ROUND_STRIDE) as usize + self.touched.len() - before);
-            self.trouble.unseen -= passed;
-            self.trouble.next = (next + passed) % accounts;
+                self.find_past(shared, Threshold::Breach, next..next + count, budget.left()) - next;
+            budget
+                .spend(passed.div_ceil(ROUND_STRIDE) as usize + self.queues.touched.len() - before);
+            self.queues.trouble.unseen -= passed;
+            self.queues.trouble.next = (next + passed) % accounts;
         }
     }
 
     /// Touches up to `most` of the accounts `among` that are past `line`. Returns how far it got.
-    pub(super) fn find_past(&mut self, line: Threshold, among: Range<u32>, most: usize) -> u32 {
+    pub(super) fn find_past(
+        &mut self,
+        shared: &Shared,
+        line: Threshold,
+        among: Range<u32>,
+        most: usize,
+    ) -> u32 {
         let (end, mut found) = (among.end, 0);
-        for batch in self.watch.suspects(line, among).chunks(WARM_BATCH) {
-            self.accounts.warm(batch, &self.listings);
+        for batch in self.queues.watch.suspects(line, among).chunks(WARM_BATCH) {
+            self.accounts.warm(batch, &shared.listings);
             for id in batch {
-                found += usize::from(self.touch_if_past(*id, line));
+                found += usize::from(self.touch_if_past(shared, *id, line));
                 if found == most {
                     return id.0 + 1;
                 }
@@ -127,116 +138,119 @@ impl Venue {
         end
     }
 
-    fn touch_if_past(&mut self, id: AccountId, line: Threshold) -> bool {
-        let account = &self.accounts[id];
-        let standing = self.last_standing(account);
-        let slack = slack(id, account, &standing, line);
-        let past = slack.is_some_and(|slack| slack < Usd::ZERO);
+    fn touch_if_past(&mut self, shared: &Shared, id: AccountId, line: Threshold) -> bool {
+        let standing = self.account(shared, id).last_standing();
+        let past =
+            slack(id, &self.accounts[id], &standing, line).is_some_and(|slack| slack < Usd::ZERO);
         if past {
-            self.count_bad_debt(id, &standing);
-            self.touched.push(id);
+            self.account_mut(shared, id).count_bad_debt(&standing);
+            self.queues.touched.push(id);
         } else {
-            self.arm(id, &standing);
+            arm(&mut self.queues.watch, id, &self.accounts[id], &standing);
         }
         past
     }
 
     /// Judges every account once, so that the first block after loading need not.
-    pub(crate) fn arm_all(&mut self) {
+    pub(crate) fn arm_all(&mut self, shared: &Shared) {
         for id in (0..self.accounts.len()).map(AccountId) {
-            let standing = self.last_standing(&self.accounts[id]);
-            self.arm(id, &standing);
-        }
-    }
-
-    fn arm(&mut self, id: AccountId, standing: &Standing) {
-        let (account, exposure) = (&self.accounts[id], &standing.exposure);
-        let parts = (account.positions().len() + account.holdings.len()) as i128;
-        let rounding = Usd(parts * ROUNDING_ALLOWANCE);
-        let gross = exposure.notional + exposure.maintenance + standing.fetch;
-        for line in [Threshold::Breach, Threshold::Bankruptcy] {
-            // The first report of a fall may take all of that, however small the fall.
-            let slack = slack(id, account, standing, line)
-                .map(|it| it - rounding - standing.added_solvency());
-            self.watch.arm(id, line, slack, gross + rounding);
+            let standing = self.account(shared, id).last_standing();
+            arm(&mut self.queues.watch, id, &self.accounts[id], &standing);
         }
     }
 
     /// Touches the next of the accounts that were in trouble when prices last moved.
-    pub(crate) fn revisit_watched(&mut self, budget: &mut Budget) {
-        while self.trouble.due > 0 && budget.step() {
+    pub(crate) fn revisit_watched(&mut self, shared: &Shared, budget: &mut Budget) {
+        while self.queues.trouble.due > 0 && budget.step() {
             if budget.spent() as usize % WARM_BATCH == 1 {
-                self.accounts.warm(&self.trouble.watched.ahead(budget.left() + 1), &self.listings);
+                self.accounts
+                    .warm(&self.queues.trouble.watched.ahead(budget.left() + 1), &shared.listings);
             }
-            self.trouble.due -= 1;
-            match self.trouble.watched.pop() {
-                Some(id) => self.touch(id),
-                None => self.trouble.due = 0,
+            self.queues.trouble.due -= 1;
+            match self.queues.trouble.watched.pop() {
+                Some(id) => self.account_mut(shared, id).touch(),
+                None => self.queues.trouble.due = 0,
             }
         }
     }
 
-    pub(crate) fn has_trouble(&self) -> bool {
-        let Trouble { seizing, closing, due, unseen, .. } = &self.trouble;
-        *due > 0
-            || *unseen > 0
-            || !seizing.is_empty()
-            || !closing.is_empty()
-            || self.sweep.has_queue()
-    }
-
-    pub(crate) fn review_touched(&mut self, context: &mut Context) {
-        while !self.touched.is_empty() {
-            self.touched.sort_unstable();
-            self.touched.dedup();
+    pub(crate) fn review_touched(&mut self, context: &mut Context, shared: &Shared) {
+        while !self.queues.touched.is_empty() {
+            self.queues.touched.sort_unstable();
+            self.queues.touched.dedup();
             // A review may touch more accounts, which wait for the next pass.
-            let count = self.touched.len();
+            let count = self.queues.touched.len();
             for place in 0..count {
                 if count > WARM_BATCH && place % WARM_BATCH == 0 {
-                    let batch = &self.touched[place..count.min(place + WARM_BATCH)];
-                    self.accounts.warm(batch, &self.listings);
+                    let batch = &self.queues.touched[place..count.min(place + WARM_BATCH)];
+                    self.accounts.warm(batch, &shared.listings);
                 }
-                self.review(context, self.touched[place]);
+                self.account_mut(shared, self.queues.touched[place]).review(context);
             }
-            self.touched.drain(..count);
+            self.queues.touched.drain(..count);
+        }
+    }
+}
+
+impl AccountMut<'_> {
+    /// Notes that the account has changed. Its debts are counted now, and it is reviewed later.
+    pub(crate) fn touch(&mut self) {
+        if self.id != FUND {
+            self.queues.watch.warm(self.id);
+            self.account.remember_exposure(&self.shared.listings);
+            let standing = self.read().last_standing();
+            self.count_bad_debt(&standing);
+            self.queues.touched.push(self.id);
         }
     }
 
-    fn review(&mut self, context: &mut Context, id: AccountId) {
-        let standing = self.current_standing(id);
-        self.enforce_deposits(context, id, &standing);
-        let account = &self.accounts[id];
+    fn review(&mut self, context: &mut Context) {
+        let standing = self.current_standing();
+        self.enforce_deposits(context, &standing);
         let (breached, bankrupt) = (standing.in_breach(), standing.shortfall() > Usd::ZERO);
-        if breached && !account.breached {
-            self.counts.breaches += 1;
-            let figures = Some(self.figures(account, &standing, None));
-            context.emit(Event::Breach { account: account.key, figures });
+        if breached && !self.account.breached {
+            self.totals.breaches += 1;
+            let figures = Some(self.read().figures(&standing, None));
+            context.emit(Event::Breach { account: self.account.key, figures });
+            self.account.breaches.note_breach(self.shared.now);
         }
-        if bankrupt || account.bankrupt {
-            self.queue_for_sweep(id, standing.solvency());
+        if bankrupt || self.account.bankrupt {
+            self.queue_for_sweep(standing.solvency());
         }
-        let account = &mut self.accounts[id];
-        let in_trouble = breached && account.follows_prices();
+        let in_trouble = breached && self.account.follows_prices();
         let is_excused = standing.excused_equity() >= standing.exposure.maintenance;
-        let waiting = in_trouble && !(is_excused && self.version.has(Change::ExcusedDoNotWait));
-        let was_waiting = account.waiting;
-        self.trouble.in_breach += u64::from(waiting);
-        self.trouble.in_breach -= u64::from(was_waiting);
-        (account.breached, account.waiting, account.bankrupt) = (breached, waiting, bankrupt);
-        if account.is_empty() {
-            self.accounts.emptied.push(id);
+        let waiting = in_trouble && !is_excused;
+        let was_waiting = self.account.waiting;
+        self.queues.trouble.in_breach += u64::from(waiting);
+        self.queues.trouble.in_breach -= u64::from(was_waiting);
+        (self.account.breached, self.account.waiting, self.account.bankrupt) =
+            (breached, waiting, bankrupt);
+        if self.account.is_empty() {
+            self.queues.emptied.push(self.id);
         }
-        if self.review_lapses(id, &standing) || in_trouble || standing.has_lapsed {
-            self.trouble.watched.add(id);
+        if self.review_lapses(&standing) || in_trouble || standing.has_lapsed {
+            self.queues.trouble.watched.add(self.id);
         } else if was_waiting {
-            self.trouble.watched.remove(id);
+            self.queues.trouble.watched.remove(self.id);
         }
-        self.arm(id, &standing);
-        match self.need(id, &standing) {
-            Some(Need::Seize) => self.trouble.seizing.add(id),
-            Some(_) => self.trouble.closing.add(id),
+        arm(&mut self.queues.watch, self.id, self.account, &standing);
+        match self.read().need(&standing) {
+            Some(Need::Seize) => self.queues.trouble.seizing.add(self.id),
+            Some(_) => self.queues.trouble.closing.add(self.id),
             None => {}
         }
+    }
+}
+
+fn arm(watch: &mut Watch, id: AccountId, account: &Account, standing: &Standing) {
+    let parts = (account.positions().len() + account.holdings.len()) as i128;
+    let rounding = Usd(parts * ROUNDING_ALLOWANCE);
+    let gross = standing.exposure.notional + standing.exposure.maintenance + standing.fetch;
+    for line in [Threshold::Breach, Threshold::Bankruptcy] {
+        // A price that turns old takes all of that, and so may the first report of a small fall.
+        let slack =
+            slack(id, account, standing, line).map(|it| it - rounding - standing.added_solvency());
+        watch.arm(id, line, slack, gross + rounding);
     }
 }
 
@@ -258,8 +272,10 @@ fn slack(id: AccountId, account: &Account, standing: &Standing, line: Threshold)
 fn the_first_block_after_a_load_need_not_value_every_account() {
     use ledger::Rules;
     let mut venue = Venue::found(&fixtures::deployment(1), wire::LedgerId::VENUE);
-    (1..=100).for_each(|byte| _ = venue.accounts.open(wire::Key([byte; 32])));
-    let suspects = |venue: &mut Venue| venue.watch.suspects(Threshold::Bankruptcy, 1..101).len();
+    (1..=100).for_each(|byte| _ = venue.traders.accounts.open(wire::Key([byte; 32])));
+    let suspects = |venue: &mut Venue| {
+        venue.traders.queues.watch.suspects(Threshold::Bankruptcy, 1..101).len()
+    };
     assert_eq!(suspects(&mut venue), 100);
     venue.prepare();
     assert_eq!(suspects(&mut venue), 0);

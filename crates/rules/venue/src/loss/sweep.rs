@@ -3,23 +3,23 @@
 //! A market's anchor is the last price at which no bankrupt account had a position in it. After
 //! marks move, all anchors travel to them together, in a straight line, and stop for each account
 //! that fails on the way. So however far prices jump, a market leaves no debt behind.
-
-use std::io;
+//!
+//! Just after an outage, an account's solvency can depend on a price that is still on its way. The
+//! sweep waits for that price, since anchors that have moved on cannot go back.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use ledger::stored::{read_flag_and, write_flag_and};
-use wire::{Anchor, Event, FinePrice, MICRO, MarketId, Pause, Rate, Side, Size, Usd};
+use wire::{Anchor, Event, FinePrice, MICRO, MarketId, Pause, Rate, Seizure, Size, Usd};
 
 use super::backstop::Closing;
 use super::watch::Threshold;
 use crate::Venue;
 use crate::budget::{Budget, VISITS_PER_STEP};
-use crate::math::gap;
-use crate::math::{FINE_UNIT, fine, fine_value_floor, magnitude, mul_div_floor, value_floor};
-use crate::state::account::{Account, AccountId, FUND};
+use crate::math::{FINE_UNIT, fine, fine_value_floor, gap, magnitude, mul_div_floor, value_floor};
+use crate::scopes::{AccountMut, AccountRef};
+use crate::standing::Standing;
+use crate::state::account::{AccountId, FUND};
 use crate::state::collections::Sorted;
-use crate::state::holders::Place;
 use crate::state::listings::MarketState;
 use crate::state::pricing::Pricing;
 use crate::state::stake::NetPosition;
@@ -33,45 +33,39 @@ const SEARCHED_AT_ONCE: u64 = 65_536;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Sweep {
-    pub(super) current: Move,
-    unfinished: bool,
     /// After a large jump: the next account to search.
     search: Option<u32>,
-    /// How much of the whole way the anchors have gone.
-    progress: i128,
+    /// The account that the anchors have stopped for, and its markets that are left, last first.
+    closing: Option<(AccountId, Vec<MarketId>)>,
+}
+
+/// What the current sweep keeps about accounts.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Swept {
     /// The bankrupt accounts that have something to close, by how far they get, and the reverse.
     queue: Sorted<(i128, AccountId)>,
     reach: Sorted<AccountId, i128>,
-    /// The account that the anchors have stopped for, and its markets that are left, last first.
-    closing: Option<(AccountId, Vec<MarketId>)>,
-    /// For each side of a market: the holders before this place have given up all their gains.
-    pub(super) payers: Sorted<(MarketId, Side), Place>,
     /// The debtors that gain by this move. Their debts count at the anchors until it ends.
     pub(super) recovering: Sorted<AccountId>,
+    /// The accounts that are bankrupt unless their added units get a price that is awaited.
+    awaiting: Sorted<AccountId>,
+    /// The accounts that have locked, topped up or extended since prices stopped.
+    relocked: Sorted<AccountId>,
+    /// What this move had added to the contracts and claims that each holder has given up in it.
+    pub(super) realised: Sorted<AccountId, Usd>,
 }
 
 /// The move in prices or funding that is being swept.
-#[derive(Clone, Default)]
-pub(super) struct Move {
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Move {
     /// Whether anything has moved since the last sweep ended.
     pub has_begun: bool,
-    /// What the move had added to the contracts that each holder has given up in it.
-    pub realised: Sorted<AccountId, Usd>,
+    /// Whether the sweep has accounts left to find or close.
+    pub is_unfinished: bool,
+    /// How much of the whole way the anchors have gone.
+    progress: i128,
     /// The funding that each long contract has paid in it.
     pub funding: Sorted<MarketId, FinePrice>,
-}
-
-impl BorshSerialize for Move {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        write_flag_and(self.has_begun, &(self.realised.clone(), self.funding.clone()), writer)
-    }
-}
-
-impl BorshDeserialize for Move {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (has_begun, (realised, funding)) = read_flag_and(reader)?;
-        Ok(Self { has_begun, realised, funding })
-    }
 }
 
 /// A share of what is left of the way: `part` ÷ `whole`, from 0 to 1.
@@ -97,34 +91,93 @@ impl Fraction {
 }
 
 impl Sweep {
-    pub fn is_unfinished(&self) -> bool {
-        self.unfinished
-    }
-
     pub fn is_searching(&self) -> bool {
         self.search.is_some()
     }
+}
 
-    pub fn has_queue(&self) -> bool {
-        !self.queue.is_empty()
+impl Swept {
+    pub fn is_behind(&self) -> bool {
+        !self.queue.is_empty() || !self.awaiting.is_empty()
     }
 
-    /// Notes that funding has moved anchors off their marks.
-    pub fn note_funding(&mut self) {
-        self.current.has_begun = true;
-    }
-
-    pub fn count_funding(&mut self, market: MarketId, per_contract: FinePrice) {
-        self.current.funding.entry(market).or_default().0 += per_contract.0;
-    }
-
-    fn place(&mut self, id: AccountId, fraction: Option<Fraction>) {
+    fn place(&mut self, id: AccountId, reach: Option<i128>) {
         if let Some(reach) = self.reach.remove(&id) {
             self.queue.remove(&(reach, id));
         }
-        if let Some(reach) = fraction.map(|it| it.between(self.progress, WHOLE_WAY)) {
+        if let Some(reach) = reach {
             self.reach.insert(id, reach);
             self.queue.add((reach, id));
+        }
+    }
+}
+
+impl AccountRef<'_> {
+    /// How far a bankrupt account gets, if it has a position that can be closed.
+    fn runs_out(&self, solvency: Usd) -> Option<Fraction> {
+        (solvency < Usd::ZERO && self.closable().next().is_some())
+            .then(|| Fraction::to_zero((solvency - self.gain_from_anchors()).0, solvency.0))
+    }
+
+    /// A price in doubt holds a position open, but never in the middle of a move.
+    fn closable(&self) -> impl Iterator<Item = NetPosition> {
+        self.account.positions().nets().filter(|position| {
+            let market = &self.shared.listings[position.market];
+            !market.pricing.in_doubt() || market.is_moving()
+        })
+    }
+
+    /// What an account's balance at the marks exceeds its balance at the anchors by.
+    pub(super) fn gain_from_anchors(&self) -> Usd {
+        if !self.shared.current_move.has_begun {
+            return Usd::ZERO;
+        }
+        let gain = |position: NetPosition| {
+            let market = &self.shared.listings[position.market];
+            value_floor(position.size, market.mark())
+                - fine_value_floor(position.size, market.anchor)
+        };
+        self.account.positions().nets().map(gain).sum()
+    }
+}
+
+impl AccountMut<'_> {
+    /// Gives the account its place in the queue, or takes it out. `solvency` is at the marks.
+    pub(super) fn queue_for_sweep(&mut self, solvency: Usd) {
+        let mut fraction = self.read().runs_out(solvency);
+        self.queues.swept.awaiting.remove(&self.id);
+        if fraction.take_if(|_| self.read().awaits_price_of_added_units()).is_some() {
+            self.queues.swept.awaiting.add(self.id);
+        }
+        let progress = self.shared.current_move.progress;
+        self.queues.swept.place(self.id, fraction.map(|it| it.between(progress, WHOLE_WAY)));
+    }
+
+    pub(crate) fn note_lock_in_sweep(&mut self) {
+        if self.shared.current_move.is_unfinished {
+            self.queues.swept.relocked.add(self.id);
+        }
+    }
+
+    /// Whether an account's debt may be seized before the sweep ends.
+    ///
+    /// Units that were added without a price fetch more than they count for, so they must not pay a
+    /// debt that the sweep would cut. Nor may anyone who has seen an asset fall since prices stopped
+    /// lock it, or extend another lien past it, and pay with it at the old price.
+    pub(super) fn can_pay_during_sweep(&self, standing: &Standing) -> bool {
+        let mut prices =
+            self.account.holdings.iter().map(|it| &self.shared.listings[it.asset].pricing);
+        let may_have_chosen = self.queues.swept.relocked.contains_key(&self.id)
+            && prices.any(|it| it.accepted_low() < it.price);
+        !standing.has_added_units() && !may_have_chosen
+    }
+
+    /// Remembers what this move added to the units of a seizure, which decides who is hedged.
+    pub(crate) fn count_seizure_in_sweep(&mut self, seizure: &Seizure) {
+        let asset = &self.shared.listings[seizure.asset];
+        if self.shared.current_move.is_unfinished && asset.pricing.before != asset.pricing.price {
+            *self.queues.swept.realised.entry(self.id).or_default() +=
+                asset.gain_in_move(seizure.amount);
         }
     }
 }
@@ -136,65 +189,41 @@ impl Venue {
             let before = pricing.before.wide();
             before > 0 && gap(pricing.before, pricing.price).wide() * MICRO >= before * JUMP.wide()
         };
-        let accounts = u64::from(self.accounts.len());
-        let affected = match self.listings.assets.iter().any(|it| jumped(&it.pricing)) {
+        let accounts = u64::from(self.traders.accounts.len());
+        let affected = match self.shared.listings.assets.iter().any(|it| jumped(&it.pricing)) {
             true => accounts,
-            false => (self.listings.markets.iter().filter(|it| jumped(&it.pricing)))
-                .map(|it| it.holders.count())
+            false => (self.shared.listings.markets.iter().filter(|it| jumped(&it.pricing)))
+                .map(|it| self.books[it.terms.id].holders.count())
                 .sum(),
         };
-        self.sweep.current.has_begun = true;
+        self.shared.current_move.has_begun = true;
         self.sweep.search = (affected.min(accounts) > SEARCHED_AT_ONCE).then_some(0);
     }
 
-    /// Gives an account its place in the queue, or takes it out. `solvency` is at the marks.
-    pub(super) fn queue_for_sweep(&mut self, id: AccountId, solvency: Usd) {
-        let fraction = self.runs_out(&self.accounts[id], solvency);
-        self.sweep.place(id, fraction);
-    }
-
-    /// How far a bankrupt account gets, if it has a position that can be closed.
-    fn runs_out(&self, account: &Account, solvency: Usd) -> Option<Fraction> {
-        (solvency < Usd::ZERO && self.closable(account).next().is_some())
-            .then(|| Fraction::to_zero((solvency - self.gain_from_anchors(account)).0, solvency.0))
-    }
-
-    /// A price in doubt holds a position open, but never in the middle of a move.
-    fn closable(&self, account: &Account) -> impl Iterator<Item = NetPosition> {
-        account.positions().nets().filter(|position| {
-            let market = &self.listings[position.market];
-            !market.pricing.in_doubt() || market.is_moving()
-        })
-    }
-
-    /// What an account's balance at the marks exceeds its balance at the anchors by.
-    pub(super) fn gain_from_anchors(&self, account: &Account) -> Usd {
-        if !self.sweep.current.has_begun {
-            return Usd::ZERO;
-        }
-        let gain = |position: NetPosition| {
-            let market = &self.listings[position.market];
-            value_floor(position.size, market.mark())
-                - fine_value_floor(position.size, market.anchor)
-        };
-        account.positions().nets().map(gain).sum()
+    /// Whether the sweep can do nothing until a price is reported, or the wait for it ends.
+    pub(crate) fn sweep_awaits_a_price(&self) -> bool {
+        let first =
+            self.traders.queues.swept.awaiting.first().filter(|_| !self.sweep.is_searching());
+        first.is_some_and(|id| self.account(id).awaits_price_of_added_units())
     }
 
     /// Starts or continues a sweep.
     pub(crate) fn sweep_bankrupt(&mut self, context: &mut Context, budget: &mut Budget) {
-        if self.pause == Some(Pause::Restored) {
+        if self.shared.pause == Some(Pause::Restored) {
             return;
         }
-        self.sweep.unfinished = !(self.search(context, budget) && self.close_all(context, budget));
-        if !self.sweep.unfinished && self.sweep.current.has_begun {
-            self.listings.markets.iter_mut().for_each(|it| it.anchor = fine(it.mark()));
-            self.listings.pricings().for_each(|pricing| pricing.before = pricing.price);
-            let recovering = std::mem::take(&mut self.sweep).recovering;
-            recovering.keys().for_each(|id| self.touch(*id));
+        self.shared.current_move.is_unfinished =
+            !(self.search(context, budget) && self.close_all(context, budget));
+        if !self.shared.current_move.is_unfinished && self.shared.current_move.has_begun {
+            self.shared.listings.markets.iter_mut().for_each(|it| it.anchor = fine(it.mark()));
+            self.shared.listings.pricings().for_each(|pricing| pricing.before = pricing.price);
+            (self.sweep, self.shared.current_move, self.books.payers) = Default::default();
+            let recovering = std::mem::take(&mut self.traders.queues.swept).recovering;
+            recovering.keys().for_each(|id| self.account_mut(*id).touch());
             self.review_touched(context);
         }
-        if !self.sweep.unfinished {
-            self.sweep.progress = 0;
+        if !self.shared.current_move.is_unfinished {
+            self.shared.current_move.progress = 0;
         }
     }
 
@@ -203,12 +232,12 @@ impl Venue {
         while let Some(next) = self.sweep.search
             && !budget.is_spent()
         {
-            let end = self.accounts.len().min(next + (16 * VISITS_PER_STEP) as u32);
-            let before = self.touched.len();
-            self.find_past(Threshold::Bankruptcy, next..end, usize::MAX);
-            budget.spend(16 + self.touched.len() - before);
+            let end = self.traders.accounts.len().min(next + (16 * VISITS_PER_STEP) as u32);
+            let before = self.traders.queues.touched.len();
+            self.traders.find_past(&self.shared, Threshold::Bankruptcy, next..end, usize::MAX);
+            budget.spend(16 + self.traders.queues.touched.len() - before);
             self.review_touched(context);
-            self.sweep.search = (end < self.accounts.len()).then_some(end);
+            self.sweep.search = (end < self.traders.accounts.len()).then_some(end);
         }
         self.sweep.search.is_none()
     }
@@ -223,7 +252,16 @@ impl Venue {
                     return false;
                 }
             }
-            let (trader, fund) = (self.sweep.queue.first(), self.first_doubled_short());
+            while let Some(id) = self.traders.queues.swept.awaiting.first() {
+                if self.sweep_awaits_a_price() || !budget.step() {
+                    return false;
+                }
+                self.traders.queues.swept.awaiting.remove(&id);
+                self.account_mut(id).touch();
+                self.review_touched(context);
+            }
+            let (trader, fund) =
+                (self.traders.queues.swept.queue.first(), self.first_doubled_short());
             if trader.is_none() && fund.is_none() {
                 return true;
             }
@@ -242,27 +280,30 @@ impl Venue {
     /// A short has cost the fund all that it was charged for once the price doubles.
     fn first_doubled_short(&self) -> Option<(i128, Fraction, MarketId)> {
         let doubled = |position: NetPosition| {
-            let cost = self.accounts[FUND].position(position.market).cost;
-            let market: &MarketState = &self.listings[position.market];
+            let cost = self.traders.accounts[FUND].position(position.market).cost;
+            let market: &MarketState = &self.shared.listings[position.market];
             let limit = mul_div_floor(-2 * cost.0, FINE_UNIT, -position.size.wide());
             let (start, end) = (limit - market.anchor.0, limit - fine(market.mark()).0);
             let fraction = Fraction::to_zero(start.max(0), end);
-            let reach = || fraction.between(self.sweep.progress, WHOLE_WAY);
+            let reach = || fraction.between(self.shared.current_move.progress, WHOLE_WAY);
             (end < 0).then(|| (reach(), fraction, position.market))
         };
-        let shorts = self.closable(&self.accounts[FUND]).filter(|it| it.size < Size::ZERO);
+        let fund = self.account(FUND);
+        let shorts = fund.closable().filter(|it| it.size < Size::ZERO);
         shorts.filter_map(doubled).min_by_key(|(reach, ..)| *reach)
     }
 
     fn stop_for_trader(&mut self, context: &mut Context, id: AccountId) {
-        self.sweep.place(id, None);
-        let solvency = self.current_standing(id).solvency();
-        let account = &self.accounts[id];
-        if let Some(fraction) = self.runs_out(account, solvency) {
-            let markets = self.closable(account).map(|it| it.market).collect();
+        self.traders.queues.swept.place(id, None);
+        let solvency = self.account_mut(id).current_standing().solvency();
+        let account = self.account(id);
+        if let Some(fraction) = account.runs_out(solvency)
+            && !account.awaits_price_of_added_units()
+        {
+            let markets = account.closable().map(|it| it.market).collect();
             self.stop_for(context, id, fraction, markets, -solvency);
         } else {
-            self.touch(id);
+            self.account_mut(id).touch();
             self.review_touched(context);
         }
     }
@@ -276,14 +317,21 @@ impl Venue {
         mut markets: Vec<MarketId>,
         shortfall: Usd,
     ) {
-        self.sweep.progress = fraction.between(self.sweep.progress, WHOLE_WAY);
-        for market in &mut self.listings.markets {
+        self.shared.current_move.progress =
+            fraction.between(self.shared.current_move.progress, WHOLE_WAY);
+        for market in &mut self.shared.listings.markets {
             market.anchor = FinePrice(fraction.between(market.anchor.0, fine(market.mark()).0));
         }
-        let anchor =
-            |market: &MarketId| Anchor { market: *market, price: self.listings[*market].anchor };
+        let anchor = |market: &MarketId| Anchor {
+            market: *market,
+            price: self.shared.listings[*market].anchor,
+        };
         let anchors = markets.iter().map(anchor).collect();
-        context.emit(Event::Bankruptcy { account: self.accounts[id].key, shortfall, anchors });
+        context.emit(Event::Bankruptcy {
+            account: self.traders.accounts[id].key,
+            shortfall,
+            anchors,
+        });
         markets.reverse();
         self.sweep.closing = Some((id, markets));
     }
@@ -297,14 +345,14 @@ impl Venue {
         budget: &mut Budget,
     ) -> Option<(AccountId, Vec<MarketId>)> {
         while let Some(&market) = markets.last() {
-            let position = self.accounts[id].net(market);
+            let position = self.traders.accounts[id].net(market);
             if position.size == Size::ZERO {
                 markets.pop();
             } else if budget.is_spent() {
                 return Some((id, markets));
             } else {
                 let closing = Closing::new(id, &position, false);
-                self.close_off_book(context, &closing, magnitude(position.size), budget);
+                self.exchange().close_off_book(context, &closing, magnitude(position.size), budget);
             }
         }
         None

@@ -14,8 +14,8 @@ use wire::{MarketId, Price, Rate, Usd};
 
 use crate::math::{clamp_unsigned, mul_div_floor};
 use crate::state::account::AccountId;
+use crate::state::books::Books;
 use crate::state::holders::Holders;
-use crate::state::listings::Listings;
 
 /// The odometer's reading for a move of 100%, which is more than any account can be sure to stand.
 const WHOLE: u64 = 1_000_000_000;
@@ -113,16 +113,16 @@ impl Alarms {
 }
 
 impl Watch {
-    pub fn charge(&mut self, moves: &Moves, listings: &mut Listings) {
+    pub fn charge(&mut self, moves: &Moves, books: &mut Books) {
         let mut steps: Vec<_> = moves.markets.iter().map(|(_, step)| *step).collect();
-        steps.resize(listings.markets.len(), 0);
+        steps.resize(books.markets.len(), 0);
         steps.sort_unstable();
         let median = steps.get(steps.len() / 2).copied().unwrap_or(0);
         let ordinary = steps.iter().rfind(|step| **step <= OUTLIER_MIN.max(OUTLIER_RATIO * median));
         let common = moves.assets.max(ordinary.copied().unwrap_or(0));
         self.odometer += common;
         for (market, step) in moves.markets.iter().filter(|(_, step)| *step > common) {
-            self.charge_holders(&mut listings[*market].holders, step - common);
+            self.charge_holders(&mut books[*market].holders, step - common);
         }
     }
 

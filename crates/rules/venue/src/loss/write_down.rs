@@ -7,10 +7,9 @@ use ledger::Context;
 use wire::{CashReason, Event, Rate, Span, Stamp, Usd};
 
 use super::fund::Reckoned;
-use crate::Venue;
 use crate::budget::{Budget, VISITS_PER_STEP};
-use crate::change::Changing;
 use crate::math::{mul_div_ceil, mul_div_floor, share_floor};
+use crate::scopes::Custody;
 use crate::state::account::{AccountId, FUND};
 use crate::state::collections::Sorted;
 
@@ -89,30 +88,36 @@ fn loss_to_write_down(fund: &Reckoned) -> Option<Usd> {
     Some(-fund.value).filter(|loss| *loss > tolerated)
 }
 
-impl Venue {
+impl Custody<'_> {
     /// Starts or continues a write-down.
     pub(crate) fn write_down(&mut self, context: &mut Context, budget: &mut Budget) {
         let fund = &self.reckon();
-        if context.held || self.sweep.is_unfinished() {
+        if context.held || self.shared.current_move.is_unfinished {
             return;
         }
-        if self.pause.is_none()
+        if self.shared.pause.is_none()
             && loss_to_write_down(fund).is_some()
-            && !self.links.in_grace()
-            && self.since(self.write_downs.began) >= SPACING
+            && self.may_write_down()
+            && self.shared.now.since(self.treasury.write_downs.began) >= SPACING
         {
             let round = Round { next: AccountId(1), gains: Usd::ZERO, loss: None };
-            let write_downs = &mut self.write_downs;
-            (write_downs.began, write_downs.round) = (self.now, Some(round));
+            let write_downs = &mut self.treasury.write_downs;
+            (write_downs.began, write_downs.round) = (self.shared.now, Some(round));
             write_downs.repayment = None;
         }
-        let before = self.write_downs.total;
-        while let Some(round) = self.write_downs.round
+        let before = self.treasury.write_downs.total;
+        while let Some(round) = self.treasury.write_downs.round
             && budget.step()
         {
-            self.write_downs.round = self.continue_write_down(context, fund, round, budget);
+            self.treasury.write_downs.round =
+                self.continue_write_down(context, fund, round, budget);
         }
         self.balance_with_fund(context, before, CashReason::WriteDown);
+    }
+
+    /// A loss may yet be made good by what waits on a link, or by held units that the venue keeps.
+    fn may_write_down(&self) -> bool {
+        self.shared.permits().settle && !self.treasury.has_held_units_to_settle(self.shared)
     }
 
     /// Visits the next few accounts, and returns what is left to do.
@@ -123,9 +128,9 @@ impl Venue {
         mut round: Round,
         budget: &mut Budget,
     ) -> Option<Round> {
-        let end = self.accounts.len().min(round.next.0 + VISITS_PER_STEP as u32);
+        let end = self.traders.accounts.len().min(round.next.0 + VISITS_PER_STEP as u32);
         for id in (round.next.0..end).map(AccountId) {
-            let gain = self.last_standing(&self.accounts[id]).balance.max(Usd::ZERO);
+            let gain = self.account(id).last_standing().balance.max(Usd::ZERO);
             match round.loss {
                 None => round.gains += gain,
                 Some(loss) if gain > Usd::ZERO => {
@@ -136,21 +141,21 @@ impl Venue {
                 Some(_) => {}
             }
         }
-        if end < self.accounts.len() {
+        if end < self.traders.accounts.len() {
             return Some(Round { next: AccountId(end), ..round });
         }
         let Round { gains, loss: None, .. } = round else { return None };
         // A deposit may have arrived during the first round, or an outage may have begun a grace.
         let loss =
-            loss_to_write_down(fund).filter(|_| gains > Usd::ZERO && !self.links.in_grace())?;
+            loss_to_write_down(fund).filter(|_| gains > Usd::ZERO && self.may_write_down())?;
         context.emit(Event::WriteDown { loss, gains });
         Some(Round { next: AccountId(1), gains, loss: Some(loss) })
     }
 
     /// Starts or continues a repayment. It ends early if the fund can no longer spare it.
     pub(crate) fn repay(&mut self, context: &mut Context, budget: &mut Budget) {
-        let Some(repayment) = self.write_downs.repayment.take() else { return };
-        let before = self.write_downs.total;
+        let Some(repayment) = self.treasury.write_downs.repayment.take() else { return };
+        let before = self.treasury.write_downs.total;
         let spare = self.reckon().drawable() - self.awaiting_write_off();
         let (mut next, value, owed) = match repayment {
             Repayment::Paying { next, value, owed } => (next, value, owed),
@@ -160,13 +165,13 @@ impl Venue {
                 (FUND, spare.min(before), before)
             }
         };
-        while let Some((&id, given)) = self.write_downs.owed.get_next(&next) {
+        while let Some((&id, given)) = self.treasury.write_downs.owed.get_next(&next) {
             let part = Usd(mul_div_floor(given.0, value.0, owed.0));
-            if before - self.write_downs.total + part > spare {
+            if before - self.treasury.write_downs.total + part > spare {
                 break;
             }
             if !budget.step() {
-                self.write_downs.repayment = Some(Repayment::Paying { next, value, owed });
+                self.treasury.write_downs.repayment = Some(Repayment::Paying { next, value, owed });
                 break;
             }
             self.change_written_down(context, id, -part, CashReason::Repayment);
@@ -183,16 +188,16 @@ impl Venue {
         reason: CashReason,
     ) {
         if change != Usd::ZERO {
-            self.write_downs.add(id, change);
-            self.change(id, |venue, owner| venue.move_cash(context, owner, -change, reason));
+            self.treasury.write_downs.add(id, change);
+            self.move_cash(context, id, -change, reason);
         }
     }
 
     /// Moves to the fund what accounts have given since the total was `before`, or the reverse.
     fn balance_with_fund(&mut self, context: &mut Context, before: Usd, reason: CashReason) {
-        if self.write_downs.total != before {
-            self.move_cash(context, Changing::FUND, self.write_downs.total - before, reason);
-            self.review_touched(context);
+        if self.treasury.write_downs.total != before {
+            self.move_cash(context, FUND, self.treasury.write_downs.total - before, reason);
+            self.traders.review_touched(context, self.shared);
             self.reckon();
         }
     }

@@ -1,16 +1,19 @@
 //! Accounts. Each keeps totals and not lists of its orders and claims, so that judging it costs
 //! the same however many it has.
 
+use std::hash::Hash;
 use std::io;
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use table::{Listed, Lookup, Table};
-use wire::{Agent, AssetId, Key, MarketId, Stamp, Usd};
+use wire::{Agent, AssetId, Key, MarketId, OrderChange, Stamp, Usd};
 
-use super::collections::{ByMarket, Sorted};
+use super::breaches::Breaches;
+use super::collections::{ByMarket, PerMarket, Sorted};
 use super::holding::{Holding, Holdings};
 use super::listings::Listings;
+use super::orders::{Order, Purpose};
 use super::positions::Positions;
 use super::stake::{Exposure, NetPosition, Position, Quote, Stake};
 use super::volume::Volume;
@@ -29,9 +32,12 @@ pub(crate) struct Account {
     pub key: Key,
     pub cash: Usd,
     positions: Positions,
+    /// Its orders that may add to a position.
     quotes: ByMarket<Quote, 1>,
+    /// Its reduce-only orders, by market and purpose.
+    exits: Vec<Quote>,
     pub holdings: Holdings,
-    /// Void orders are not among them, though they stay in `quotes` until they are removed.
+    /// Void orders are not among them, though they stay in their quote until they are removed.
     pub open_orders: u32,
     pub claims: u32,
     pub agents: Vec<Agent>,
@@ -41,6 +47,7 @@ pub(crate) struct Account {
     pub bankrupt: bool,
     /// Whether it was in breach with something left to seize or close.
     pub waiting: bool,
+    pub breaches: Breaches,
     /// Its share of the fund's running total.
     pub bad_debt: BadDebt,
     /// Its margin to free, less the credit of the lapsed claims that it still holds.
@@ -63,10 +70,6 @@ pub(crate) struct BadDebt {
 }
 
 impl BadDebt {
-    pub fn upgraded(old: &venue_v1::loss::fund::BadDebt) -> Self {
-        Self { certain: old.certain, doubtful: old.doubtful, unpriced: Usd::ZERO }
-    }
-
     pub fn is_certain(&self) -> bool {
         self.certain > Usd::ZERO
     }
@@ -85,6 +88,7 @@ impl Account {
             cash: Usd::ZERO,
             positions: Positions::default(),
             quotes: ByMarket::default(),
+            exits: vec![],
             holdings: Holdings::default(),
             open_orders: 0,
             claims: 0,
@@ -93,6 +97,7 @@ impl Account {
             breached: false,
             bankrupt: false,
             waiting: false,
+            breaches: Breaches::default(),
             bad_debt: BadDebt::default(),
             lapse_carry: Usd::ZERO,
             volume: Volume::default(),
@@ -100,29 +105,23 @@ impl Account {
         }
     }
 
-    fn upgraded(old: &venue_v1::account::Account, listings: &venue_v1::listings::Listings) -> Self {
-        let positions = old.positions.items.iter();
-        let positions = positions.map(|it| Position::upgraded(it, listings[it.market].terms.lot));
-        Self {
-            cash: old.cash,
-            positions: positions.collect(),
-            holdings: Vec::from_iter(old.holdings.iter().map(Holding::upgraded)).into(),
-            claims: old.claims,
-            agents: old.agents.clone(),
-            breached: old.breached,
-            bankrupt: old.bankrupt,
-            waiting: old.waiting,
-            bad_debt: BadDebt::upgraded(&old.bad_debt),
-            ..Self::new(old.key)
-        }
-    }
-
     pub fn positions(&self) -> &Positions {
         &self.positions
     }
 
-    pub fn quotes(&self) -> &[Quote] {
-        &self.quotes
+    pub fn quotes(&self) -> impl Iterator<Item = &Quote> {
+        self.quotes.iter().chain(&self.exits)
+    }
+
+    /// Whether it has any order, open or void.
+    #[inline]
+    pub fn has_orders(&self) -> bool {
+        !self.quotes.is_empty() || self.has_exits()
+    }
+
+    #[inline]
+    pub fn has_exits(&self) -> bool {
+        !self.exits.is_empty()
     }
 
     fn warm_lists(&self) {
@@ -188,9 +187,34 @@ impl Account {
         self.positions.net(market)
     }
 
+    /// Its orders in `market` that may add to a position, and so need margin.
     #[inline]
     pub fn quote(&self, market: MarketId) -> Quote {
-        self.quotes.get(market).copied().unwrap_or(Quote::empty(market))
+        self.quote_for(market, Purpose::Trade)
+    }
+
+    #[inline]
+    pub fn quote_for(&self, market: MarketId, purpose: Purpose) -> Quote {
+        let found = match purpose {
+            Purpose::Trade => self.quotes.get(market),
+            _ => self.find_exit(market, purpose).ok().map(|place| &self.exits[place]),
+        };
+        found.copied().unwrap_or(Quote::empty(market, purpose))
+    }
+
+    /// The quote that one of its orders belongs in.
+    #[inline]
+    pub fn quote_of(&self, order: &Order) -> Quote {
+        self.quote_for(order.terms.market, order.purpose())
+    }
+
+    #[inline]
+    pub fn why_void(&self, order: &Order) -> Option<OrderChange> {
+        self.quote_of(order).why_void(order.arrival)
+    }
+
+    fn find_exit(&self, market: MarketId, purpose: Purpose) -> Result<usize, usize> {
+        self.exits.binary_search_by_key(&(market, purpose), |it| (it.market, it.purpose))
     }
 
     #[inline]
@@ -212,10 +236,56 @@ impl Account {
     }
 
     pub fn set_quote(&mut self, quote: Quote, listings: &Listings) {
+        if quote.purpose != Purpose::Trade {
+            return self.set_exit(quote);
+        }
         if self.memo.0 == listings.epoch {
             self.memo.1.reserved += self.extra_reserve(&quote, listings);
         }
         _ = self.quotes.set(quote);
+    }
+
+    fn set_exit(&mut self, quote: Quote) {
+        match (self.find_exit(quote.market, quote.purpose), quote.is_empty()) {
+            (Ok(place), false) => self.exits[place] = quote,
+            (Ok(place), true) => _ = self.exits.remove(place),
+            (Err(place), false) => self.exits.insert(place, quote),
+            (Err(_), true) => {}
+        }
+    }
+
+    /// Voids the open orders of the quotes that `covers` picks, and returns how many there were.
+    /// They all arrived `before` a number.
+    pub fn void_quotes(
+        &mut self,
+        covers: impl Fn(&Quote) -> bool,
+        before: u64,
+        change: OrderChange,
+        listings: &Listings,
+    ) -> u32 {
+        let (open, trading) = (self.open_orders, self.quotes.len());
+        for place in 0..trading + self.exits.len() {
+            let quote = *self.quotes[..].get(place).unwrap_or_else(|| &self.exits[place - trading]);
+            if covers(&quote) {
+                self.void_quote(quote, before, change, listings);
+            }
+        }
+        open - self.open_orders
+    }
+
+    /// The same for one quote.
+    pub fn void_quote(
+        &mut self,
+        mut quote: Quote,
+        before: u64,
+        change: OrderChange,
+        listings: &Listings,
+    ) {
+        if quote.open > 0 {
+            self.open_orders -= quote.open;
+            quote.void(before, change);
+            self.set_quote(quote, listings);
+        }
     }
 
     /// How much more margin its orders would reserve with `quote` in place of its own.
@@ -248,19 +318,24 @@ impl Account {
         self.memo.0 >= listings.funded_at
     }
 
-    /// The whole exposure, which is then remembered until prices move.
+    /// The whole exposure.
     #[inline]
-    pub fn exposure(&mut self, listings: &Listings) -> Exposure {
-        if self.memo.0 != listings.epoch {
-            self.revalue(listings);
-        }
-        self.memo.1
+    pub fn exposure(&self, listings: &Listings) -> Exposure {
+        if self.memo.0 == listings.epoch { self.memo.1 } else { self.add_up(listings) }
     }
 
-    fn revalue(&mut self, listings: &Listings) {
+    /// Has the exposure remembered until prices move.
+    #[inline]
+    pub fn remember_exposure(&mut self, listings: &Listings) {
+        if self.memo.0 != listings.epoch {
+            self.memo = (listings.epoch, self.add_up(listings));
+        }
+    }
+
+    fn add_up(&self, listings: &Listings) -> Exposure {
         let reserved = |it: &Quote| it.reserved(self.net(it.market).size, &listings[it.market]);
         let reserved = self.quotes.iter().map(reserved).sum();
-        self.memo = (listings.epoch, Exposure { reserved, ..self.add_up_positions(listings) });
+        Exposure { reserved, ..self.add_up_positions(listings) }
     }
 }
 
@@ -273,9 +348,6 @@ pub(crate) struct Accounts {
     /// The places of closed accounts. Each holds a blank, which has the fund's key.
     #[borsh(skip)]
     vacant: Sorted<AccountId>,
-    /// Accounts to close when the block ends, if they are still empty.
-    #[borsh(skip)]
-    pub emptied: Vec<AccountId>,
 }
 
 impl Accounts {
@@ -295,15 +367,6 @@ impl Accounts {
     pub fn with_fund() -> Self {
         let mut accounts = Self::default();
         accounts.open(Key::FUND);
-        accounts
-    }
-
-    pub fn upgraded(venue: &venue_v1::Venue) -> Self {
-        let mut accounts = Self::with_fund();
-        for old in venue.accounts.list.iter() {
-            let id = accounts.open(old.key);
-            accounts[id] = Account::upgraded(old, &venue.listings);
-        }
         accounts
     }
 
@@ -363,6 +426,26 @@ impl Accounts {
             self.ids.insert(&key, id);
             id
         })
+    }
+
+    /// Puts a converted account or blank in its place, and returns what was there. Its key may still
+    /// be in another place, until that is replaced too.
+    pub fn replace(&mut self, id: AccountId, account: Account) -> Account {
+        while self.len() <= id.0 {
+            self.list.push(Account::default());
+        }
+        let (key, old) = (account.key, std::mem::replace(&mut self[id], account));
+        if key == old.key && key != Key::FUND {
+            return old;
+        }
+        self.ids.remove(&old.key, id);
+        if key == Key::FUND && id != FUND {
+            self.vacant.add(id);
+        } else {
+            self.vacant.remove(&id);
+            self.ids.insert(&key, id);
+        }
+        old
     }
 
     pub fn close(&mut self, id: AccountId) {

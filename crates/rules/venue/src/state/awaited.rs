@@ -1,41 +1,31 @@
-//! The links and prices that are missing only because the venue itself was interrupted, and the home
-//! releases that wait for them.
+//! The links and prices that are missing only because the venue itself was interrupted.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::{Context, LinkState, Peer};
-use wire::{Amount, Height, Key, LedgerId, LienId, Priced, Span, Usd};
+use wire::{LedgerId, Priced, Span};
 
 use super::collections::Sorted;
 use super::staleness::{Limits, Staleness};
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Awaited {
+pub(super) struct AwaitedLinks {
     /// For each link that was fresh at a recent interruption, or just before: how much longer it may
     /// be awaited.
     allowed: Sorted<LedgerId, Span>,
     /// Those of them that are not fresh.
     links: Sorted<LedgerId>,
-    /// For each price that an outage or a change of reporters has made old: how much longer it may be awaited.
-    prices: Sorted<Priced, Span>,
     staleness: Sorted<LedgerId, Staleness>,
     /// How much longer liquidations wait for top-ups that were made during the last outage.
     pub top_ups: Span,
     /// For each link that has not been fresh since an outage: what is left of its time to answer.
     unanswered: Sorted<LedgerId, Span>,
-    /// In order of arrival.
-    releases: Sorted<u64, HomeRelease>,
 }
 
-#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct HomeRelease {
-    pub owner: Key,
-    pub lien: LienId,
-    pub amount: Option<Amount>,
-    pub seize_max: Option<Usd>,
-    pub deadline: Option<Height>,
-}
+/// For each price that an outage or a change of reporters has made old: how much longer it may be awaited.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct AwaitedPrices(Sorted<Priced, Span>);
 
-impl Awaited {
+impl AwaitedLinks {
     /// Follows one link into a block that comes `elapsed` after the last. The end of a restore's
     /// hold counts as an interruption of every link, since a repaired one needs a new echo.
     /// `way_back` is what its relays may need to reach a new leader.
@@ -88,28 +78,6 @@ impl Awaited {
         self.unanswered.get(&ledger).is_some_and(|left| *left > Span(0))
     }
 
-    pub fn await_price(&mut self, of: Priced, wait: Span) {
-        self.prices.insert(of, wait);
-    }
-
-    /// Uses up `passed` of the wait for each price.
-    pub fn age_prices(&mut self, passed: Span) {
-        let left = self.prices.iter().filter(|(_, left)| **left > passed);
-        self.prices = left.map(|(of, left)| (*of, Span(left.0 - passed.0))).collect();
-    }
-
-    pub fn stop_awaiting(&mut self, of: Priced) {
-        self.prices.remove(&of);
-    }
-
-    pub fn has_price(&self, of: Priced) -> bool {
-        self.prices.contains_key(&of)
-    }
-
-    pub fn has_prices(&self) -> bool {
-        !self.prices.is_empty()
-    }
-
     pub fn first(&self) -> Option<LedgerId> {
         self.links.first()
     }
@@ -117,27 +85,28 @@ impl Awaited {
     pub fn contains(&self, ledger: LedgerId) -> bool {
         self.links.contains_key(&ledger)
     }
+}
 
-    pub fn releases_waiting(&self) -> usize {
-        self.releases.len()
+impl AwaitedPrices {
+    pub fn add(&mut self, of: Priced, wait: Span) {
+        self.0.insert(of, wait);
     }
 
-    pub fn push_release(&mut self, release: HomeRelease) {
-        let next = self.releases.get_max().map_or(0, |(last, _)| last + 1);
-        self.releases.insert(next, release);
+    /// Uses up `passed` of the wait for each price.
+    pub fn age(&mut self, passed: Span) {
+        let left = self.0.iter().filter(|(_, left)| **left > passed);
+        self.0 = left.map(|(of, left)| (*of, Span(left.0 - passed.0))).collect();
     }
 
-    /// Each with its turn.
-    pub fn releases(&self) -> impl Iterator<Item = (u64, HomeRelease)> {
-        self.releases.iter().map(|(turn, release)| (*turn, *release))
+    pub fn remove(&mut self, of: Priced) {
+        self.0.remove(&of);
     }
 
-    pub fn remove_release(&mut self, turn: u64) {
-        self.releases.remove(&turn);
+    pub fn contains(&self, of: Priced) -> bool {
+        self.0.contains_key(&of)
     }
 
-    pub fn pop_release(&mut self) -> Option<HomeRelease> {
-        let (first, _) = *self.releases.get_min()?;
-        self.releases.remove(&first)
+    pub fn any(&self) -> bool {
+        !self.0.is_empty()
     }
 }

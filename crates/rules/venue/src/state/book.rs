@@ -1,11 +1,16 @@
-//! One market's order book in price-time order, and the orders that it holds for a trigger.
+//! What trading changes in one market: its orders in price-time order, those that it holds for a
+//! trigger, and who holds its positions.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{NewOrder, Price, Side, Size};
+use wire::{NewOrder, Price, Side, Size, Usd};
 
+use super::account::AccountId;
+use super::holders::Holders;
 use super::ladder::Ladder;
 use super::orders::{Chain, List, Orders, Slot};
+use super::stake::Position;
 use super::stops::Stops;
+use super::trades::Trades;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Book {
@@ -14,6 +19,12 @@ pub(crate) struct Book {
     /// The size of all levels together, on each side.
     totals: [i128; 2],
     pub stops: Stops,
+    pub open_interest: Size,
+    #[borsh(skip)]
+    pub holders: Holders,
+    pub trades: Trades,
+    /// What the fund held here at the last settlement, and has taken over since.
+    pub fund_risk: Usd,
 }
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -31,8 +42,16 @@ pub(crate) fn rank(side: Side, price: u64) -> u64 {
 }
 
 impl Book {
+    /// Whether it has no positions and no orders.
     pub fn is_empty(&self) -> bool {
-        self.any_order().is_none()
+        self.open_interest == Size::ZERO && self.any_order().is_none()
+    }
+
+    /// Follows a fill that has changed an account's position.
+    #[inline]
+    pub fn follow(&mut self, id: AccountId, before: &Position, after: &Position) {
+        self.holders.replace(id, before, after);
+        self.open_interest += after.size.max(Size::ZERO) - before.size.max(Size::ZERO);
     }
 
     /// The best price on `side`, and the oldest order there.

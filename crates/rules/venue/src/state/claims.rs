@@ -8,15 +8,16 @@ use std::{io, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use table::{Listed, Lookup};
-use wire::{Amount, AssetId, Change, Height, LedgerId, LienId, Seizure, SeizureId, Stage, Version};
+use wire::{Amount, AssetId, Height, LedgerId, LienId, Seizure, SeizureId, Stage};
 
 use super::account::AccountId;
+use super::before_fall::BeforeFalls;
 use super::calendar::Calendar;
 use super::holding::Tally;
-use super::listings::AssetState;
 use super::lookup::InRuns;
 use super::stripes::{Excerpt, Grouped, LIST_MAX, Stripes};
 use super::sums::Sums;
+use super::totals::AssetTotals;
 
 /// Most accounts have no more claims than this.
 const CLAIMS_IN_ROW: usize = 3;
@@ -34,7 +35,7 @@ pub(crate) struct Place {
     pub serial: u64,
 }
 
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Claimed {
     pub amount: Amount,
     /// The stage that its owner was last told.
@@ -45,6 +46,7 @@ pub(crate) struct Claimed {
 pub(crate) struct Claims {
     claimed: Stripes<Place, Claimed, CLAIMS_IN_ROW>,
     seized: Stripes<(Place, SeizureId), Seizure, 1>,
+    pub before_falls: BeforeFalls,
     #[borsh(skip)]
     places: Lookup<LienId, Place, InRuns>,
     #[borsh(skip)]
@@ -110,7 +112,9 @@ impl Claims {
     /// Decodes the claims of so many accounts.
     pub fn read(reader: &mut impl io::Read, accounts: u32) -> io::Result<Self> {
         let claimed = Stripes::read(reader, accounts)?;
-        Ok(Self { claimed, seized: Stripes::read(reader, accounts)?, ..Self::default() })
+        let seized = Stripes::read(reader, accounts)?;
+        let before_falls = BeforeFalls::deserialize_reader(reader)?;
+        Ok(Self { claimed, seized, before_falls, ..Self::default() })
     }
 
     pub fn tables(&mut self) -> [Listed<'_>; 5] {
@@ -216,20 +220,14 @@ impl Claims {
 
     /// All of an account's claims and seizures in one asset that expire within `expiries`, and how
     /// many entries were read for that.
-    pub fn tally(
-        &self,
-        id: AccountId,
-        asset: AssetId,
-        expiries: Range<Height>,
-        version: Version,
-    ) -> (Tally, usize) {
+    pub fn tally(&self, id: AccountId, asset: AssetId, expiries: Range<Height>) -> (Tally, usize) {
         let (mut sum, mut count) = (Tally::default(), 0);
         let add = |tally| {
             sum += tally;
             count += 1;
         };
         if self.sums.covers(id) {
-            self.sums.add_up((id, asset), expiries, version.has(Change::RestagingBySpans), add);
+            self.sums.add_up((id, asset), expiries, add);
         } else {
             self.tallies_between(Place::span(id, asset, expiries)).map(|it| it.1).for_each(add);
         }
@@ -309,6 +307,46 @@ impl Claims {
         self.forget_if_spent(place);
     }
 
+    /// Makes converted `claims` and `seizures`, both sorted, the only ones within one account's `span`.
+    /// A lien that is remembered elsewhere has moved here since, so it is removed there.
+    pub fn replace(
+        &mut self,
+        span: (Place, Place),
+        claims: &[(Place, Claimed)],
+        seizures: &[(Place, Seizure)],
+    ) {
+        for (place, seizure) in Vec::from_iter(self.seizures_between(span)) {
+            self.remove_seizures(place, &[seizure]);
+        }
+        let mut held = Vec::from_iter(self.claimed.range(span.0..=span.1)).into_iter().peekable();
+        for &(place, claimed) in claims {
+            while let Some((gone, _)) = held.next_if(|it| it.0 < place) {
+                self.remove(gone);
+            }
+            if held.next_if(|it| it.0 == place).is_none_or(|it| it.1 != claimed) {
+                self.remove_elsewhere(place);
+                self.set(place, claimed);
+            }
+        }
+        held.for_each(|(gone, _)| self.remove(gone));
+        for &(place, seizure) in seizures {
+            self.remove_elsewhere(place);
+            self.remember(place);
+            self.add_seizures(place, &[seizure]);
+        }
+    }
+
+    fn remove_elsewhere(&mut self, place: Place) {
+        if let Some(other) = self.place(place.lien()).filter(|it| *it != place) {
+            self.remove(other);
+        }
+    }
+
+    fn remove(&mut self, place: Place) {
+        self.remove_seizures(place, &Vec::from_iter(self.seizures_on(place)));
+        self.set(place, Claimed { amount: Amount::ZERO, told: Stage::Lapsed });
+    }
+
     fn forget_if_spent(&mut self, place: Place) {
         if self.get(&place).is_none() && self.seizures_on(place).next().is_none() {
             self.places.remove(&place.lien(), place);
@@ -317,7 +355,7 @@ impl Claims {
     }
 }
 
-impl AssetState {
+impl AssetTotals {
     /// Keeps the asset's totals in step with a claim that goes from `old` to `new`.
     pub fn recount(&mut self, expiry: Height, old: Option<Claimed>, new: Claimed) {
         let credited = |it: Claimed| match it.told {
@@ -365,9 +403,7 @@ mod tests {
                 let mut expected = Tally::default();
                 let span = Place::span(account, asset, expiries.clone());
                 claims.tallies_between(span).for_each(|(_, tally)| expected += tally);
-                for version in [Version::V2, Version::V3] {
-                    assert!(claims.tally(account, asset, expiries.clone(), version).0 == expected);
-                }
+                assert!(claims.tally(account, asset, expiries).0 == expected);
             }
             covered.push(claims.sums.covers(AccountId(1)));
             claims = Claims::read(&mut &wire::encode(&claims)[..], u32::MAX).unwrap();

@@ -1,10 +1,9 @@
 //! A market's funding index, and the samples of its premium since the last payment.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{FinePrice, MICRO, Price, Rate, Size, Span, Usd};
+use wire::{FinePrice, MICRO, Price, Rate, Span};
 
 use super::listings::MarketState;
-use crate::math::{FINE_UNIT, mul_div_floor};
 
 /// Funding rates are for this long. It is also the most time that one payment covers, however
 /// long the settlement interval is, which keeps a payment small beside the price.
@@ -24,23 +23,14 @@ pub(crate) struct Funding {
     pub open: Span,
     /// Whether a settlement has come since then.
     pub due: bool,
-    /// What rounding has kept from traders and the fund has not had yet, over [`FINE_UNIT`].
-    pub dust: i128,
     premium_sum: i128,
     samples: u64,
 }
 
 impl Funding {
-    /// `unpaid` is the time since the last settlement.
-    pub fn upgraded(old: &venue_v1::listings::MarketState, unpaid: Span) -> Self {
-        let venue_v1::funding::Funding { index, premium_sum, samples } = old.funding;
-        let (index, open) = (upgraded_index(index, old.terms.lot), unpaid.min(RATE_PERIOD));
-        Self { index, open, premium_sum, samples, ..Self::default() }
-    }
-
-    /// What it is just after a payment, which leaves `dust`.
-    pub fn paid_to(index: FinePrice, dust: i128) -> Self {
-        Self { index, dust, ..Self::default() }
+    /// What it is just after a payment.
+    pub fn paid_to(index: FinePrice) -> Self {
+        Self { index, ..Self::default() }
     }
 
     pub fn make_due(&mut self) {
@@ -56,11 +46,6 @@ impl Funding {
         let rate = premium + (INTEREST.wide() - premium).clamp(-ignored, ignored);
         Rate(rate.clamp(-RATE_MAX.wide(), RATE_MAX.wide()) as i64)
     }
-}
-
-/// Version 1 kept indexes for one lot.
-pub(crate) fn upgraded_index(per_lot: Usd, lot: Size) -> FinePrice {
-    FinePrice(mul_div_floor(per_lot.0, FINE_UNIT, lot.wide()))
 }
 
 impl MarketState {

@@ -43,6 +43,16 @@ pub(crate) struct Place {
     pub account: AccountId,
 }
 
+/// The holders of one side of a market who may yet give up a gain in a sweep. Ranking them afresh
+/// for each position would take as long as closing it.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Payers {
+    /// Where those that are not ranked begin.
+    pub unranked: Place,
+    /// The next to pay is last.
+    pub ranked: Vec<AccountId>,
+}
+
 impl Place {
     pub fn next(self) -> Self {
         Self { account: AccountId(self.account.0 + 1), ..self }
@@ -140,9 +150,9 @@ impl Holders {
         ranking.note(Place { rank: position.rank, account });
     }
 
-    /// Ranks `after`, and lists it in place of `before`.
-    pub fn update(&mut self, id: AccountId, before: &Position, after: &mut Position) {
-        after.rank = rank(after);
+    /// Lists `after`, which is ranked already, in place of `before`.
+    #[inline]
+    pub fn replace(&mut self, id: AccountId, before: &Position, after: &Position) {
         if (before.size.0.signum(), before.rank) == (after.size.0.signum(), after.rank) {
             return;
         }
@@ -156,7 +166,7 @@ impl Holders {
 }
 
 /// The entry price as an exponent and its leading bits, lowest for the best.
-fn rank(position: &Position) -> u32 {
+pub(crate) fn entry_rank(position: &Position) -> u32 {
     if position.size == Size::ZERO {
         return 0;
     }
@@ -184,7 +194,8 @@ mod tests {
                 let (size, entry) = (random.random_range(-1..=1), random.random_range(99..102));
                 let (size, cost) = (Size::whole(size), Usd::whole(i128::from(size) * entry));
                 let mut after = Position { size, cost, ..Position::default() };
-                holders.update(AccountId(id as u32), &positions[id], &mut after);
+                after.rank = entry_rank(&after);
+                holders.replace(AccountId(id as u32), &positions[id], &after);
                 positions[id] = after;
             }
             let mut open =

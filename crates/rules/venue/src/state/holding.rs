@@ -1,16 +1,13 @@
 //! An account's claims and unconfirmed seizures in one asset, totalled by phase.
 
-use std::io;
 use std::ops::{AddAssign, Index, SubAssign};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::stored::{read_flag_and, write_flag_and};
 use table::RowHint;
 use wire::{Amount, AssetId, Height, Seizure, Usd};
 
 use super::collections::Inline;
 use super::links::{Links, Phase};
-use super::upgrade::same;
 
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Tally {
@@ -20,7 +17,7 @@ pub(crate) struct Tally {
     pub seized_value: Usd,
 }
 
-#[derive(Clone)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Holding {
     pub asset: AssetId,
     /// The upper height that its tallies are right for.
@@ -35,6 +32,7 @@ pub(crate) struct Holding {
     /// The part of its claims that no position or withdrawal has come to rest on.
     pub unused: Amount,
     /// Where its owner's totals for this asset were last found. It only saves a search, and is not stored.
+    #[borsh(skip)]
     pub totals: RowHint,
 }
 
@@ -74,14 +72,6 @@ impl SubAssign for Tally {
 }
 
 impl Holding {
-    pub fn upgraded(old: &venue_v1::collateral::holding::Holding) -> Self {
-        let (asset, staged_at, soonest) = (old.asset, old.staged_at, old.soonest);
-        let reserve = old.tallies.iter().map(|tally| tally.claimed).sum();
-        let mut holding = Self { staged_at, reserve, ..Self::empty(asset, soonest) };
-        holding.set_tallies(same(&old.tallies));
-        holding
-    }
-
     fn empty(asset: AssetId, soonest: Height) -> Self {
         let (backing, reserve, unused, totals) = Default::default();
         Self { asset, staged_at: None, soonest, backing, later: None, reserve, unused, totals }
@@ -166,25 +156,5 @@ impl Index<Phase> for Holding {
                 &Tally { claimed: Amount::ZERO, seized: Amount::ZERO, seized_value: Usd::ZERO }
             }
         }
-    }
-}
-
-impl BorshSerialize for Holding {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { asset, staged_at, soonest, backing, later, reserve, unused, totals: _ } = self;
-        (asset, staged_at, soonest, backing).serialize(writer)?;
-        write_flag_and(later.is_some(), unused, writer)?;
-        later.iter().try_for_each(|later| later.serialize(writer))?;
-        reserve.serialize(writer)
-    }
-}
-
-impl BorshDeserialize for Holding {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (asset, staged_at, soonest, backing) = BorshDeserialize::deserialize_reader(reader)?;
-        let (has_later, unused) = read_flag_and(reader)?;
-        let later = has_later.then(|| BorshDeserialize::deserialize_reader(reader)).transpose()?;
-        let (reserve, totals) = (Amount::deserialize_reader(reader)?, RowHint::default());
-        Ok(Self { asset, staged_at, soonest, backing, later, reserve, unused, totals })
     }
 }

@@ -5,14 +5,15 @@
 //! for half a seizure window. A lien's replacement may be on any ledger, so a link that is back waits
 //! for the others, but only for a tenth of a window. Nothing waits for a retired ledger.
 
-use std::io;
+use std::ops::Index;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use ledger::stored::{read_flag_and, write_flag_and};
-use wire::{Bound, Change, Event, Height, LedgerId, Protocol, Refusal, Span, Stage};
+use wire::{Bound, Event, Height, LedgerId, Protocol, Refusal, Span, Stage};
 
-use super::awaited::Awaited;
+use super::awaited::AwaitedLinks;
+use super::permits::{Excuse, Health, LinkStatus, Permits};
+use super::reporting::Clocks;
 use super::staleness::Limits;
 
 /// How long after an outage liquidation waits for top-ups, and a lapse for prices. It is cut to a
@@ -33,18 +34,21 @@ pub(crate) enum Phase {
     Overdue,
 }
 
-#[derive(Clone)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[borsh(init = work_out_permits)]
 pub(crate) struct Links {
     pub protocol: Protocol,
     /// How far before expiry each phase but the last ends, in heights.
     leads: [u64; 3],
     /// One for each collateral ledger.
     links: Vec<Link>,
-    /// Whether any link is in a grace.
-    in_grace: bool,
     /// What is left of the wait that follows an outage.
     outage_wait: Span,
-    pub awaited: Awaited,
+    /// Whether an outage's length may rest on a lie that the other reporters are about to correct.
+    awaits_clocks: bool,
+    awaited: AwaitedLinks,
+    #[borsh(skip)]
+    permits: Permits,
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -56,45 +60,55 @@ struct Link {
     upper_on_arrival: Option<Height>,
     /// What is left of its grace.
     grace: Span,
+    #[borsh(skip)]
+    status: LinkStatus,
+}
+
+impl Index<LedgerId> for Links {
+    type Output = LinkStatus;
+
+    #[inline]
+    fn index(&self, ledger: LedgerId) -> &LinkStatus {
+        &self.link(ledger).status
+    }
 }
 
 impl Links {
     pub fn new(protocol: Protocol, collateral_ledgers: usize) -> Self {
-        Self {
+        let mut links = Self {
             protocol,
             leads: [protocol.backing_window(), protocol.window(), 0],
             links: vec![Link::default(); collateral_ledgers],
-            in_grace: false,
             outage_wait: Span(0),
-            awaited: Awaited::default(),
-        }
+            awaits_clocks: false,
+            awaited: AwaitedLinks::default(),
+            permits: Permits::default(),
+        };
+        links.work_out_permits();
+        links
     }
 
     pub fn grow(&mut self, collateral_ledgers: usize) {
         self.links.resize(collateral_ledgers, Link::default());
     }
 
-    /// Version 1 had one grace, for every link that was not fresh.
-    pub fn upgraded(old: &venue_v1::links::Links) -> Self {
-        let link = |&bound: &Bound| {
-            let grace = old.grace.filter(|_| !bound.fresh).unwrap_or_default();
-            Link { bound, grace, ..Link::default() }
-        };
-        Self { links: old.bounds.iter().map(link).collect(), ..Self::new(old.protocol, 0) }
-    }
-
     /// Takes the bounds of a block that comes `elapsed` after the last. A restored venue's hold
     /// counts as part of its outage, so the grace runs only from the end of that.
-    pub fn advance(&mut self, context: &mut Context, elapsed: Span, was_held: bool) {
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        elapsed: Span,
+        was_held: bool,
+        clocks: &Clocks,
+    ) {
         let (was_down, wait) = (was_held || self.is_jump(elapsed), self.full_outage_wait());
+        self.awaits_clocks = clocks.is_newly_timed(wait);
         for peer in &context.peers {
             let bound = peer.bound;
-            if context.version.has(Change::AwaitedLinks) {
-                let times = (self.protocol.stale_after, self.way_back(peer.ledger));
-                let before = (self.bound(peer.ledger).fresh, was_held);
-                self.awaited.follow(context, peer, before, elapsed, times, self.stale_limits());
-                self.awaited.await_answer(peer, was_down, elapsed, wait);
-            }
+            let times = (self.protocol.stale_after, self.way_back(peer.ledger));
+            let before = (self.bound(peer.ledger).fresh, was_held);
+            self.awaited.follow(context, peer, before, elapsed, times, self.stale_limits());
+            self.awaited.await_answer(peer, was_down, elapsed, wait);
             let link = &mut self.links[peer.ledger.index() - 1];
             let run_on = link.bound.upper.map(|it| it.plus(self.protocol.heights_ceil(elapsed)));
             link.upper_on_arrival = run_on.max(bound.upper);
@@ -104,15 +118,18 @@ impl Links {
         let window = self.protocol.seizure_window.0;
         let run_down = |left: Span| Span(left.0.saturating_sub(elapsed.0));
         // Short outages do not renew the wait, or a series of them could put off lapses for ever.
-        let is_short = !was_held && elapsed < wait && context.version.has(Change::WaitsRunOut);
+        let is_short = !was_held && elapsed < wait;
         self.outage_wait = match was_down {
             true if is_short && self.follows_outage() => self.outage_wait,
             true => wait,
             false => run_down(self.outage_wait),
         };
-        self.awaited.top_ups =
-            if is_short && was_down { wait } else { run_down(self.awaited.top_ups) };
         let all_fresh = self.links.iter().all(|it| it.bound.fresh || it.bound.is_retired());
+        self.awaited.top_ups = match was_down {
+            _ if all_fresh => Span(0),
+            true => wait,
+            false => run_down(self.awaited.top_ups),
+        };
         self.set_graces(context, |link| {
             let left = match link.grace {
                 Span(0) if was_down => Span(window / 2),
@@ -139,22 +156,73 @@ impl Links {
         self.links[ledger.index() - 1].bound.proven = Height(0);
     }
 
-    /// Ends every link's grace at the operators' word.
+    /// Ends every link's grace, and the wait for top-ups, at the operators' word.
     pub fn end_grace(&mut self, context: &mut Context) {
+        self.awaited.top_ups = Span(0);
         self.set_graces(context, |_| Span(0));
     }
 
     fn set_graces(&mut self, context: &mut Context, left: impl Fn(&Link) -> Span) {
-        self.in_grace = false;
         for (ledger, link) in self.ledgers().zip(&mut self.links) {
             let was_running = link.grace > Span(0);
             link.grace = left(link);
             let running = link.grace > Span(0);
-            self.in_grace |= running;
             if running != was_running {
                 context.emit(Event::Grace { ledger, running });
             }
         }
+        self.work_out_permits();
+    }
+
+    fn work_out_permits(&mut self) {
+        for ledger in self.ledgers() {
+            self.links[ledger.index() - 1].status = self.status(ledger);
+        }
+        let awaited_link = self.awaited.first();
+        let (are_known, in_grace) = (awaited_link.is_none(), self.in_grace());
+        self.permits = Permits {
+            // Makers cannot fill until their links are heard, and the bounds may yet go back.
+            close_by_force: are_known,
+            // For these two, a top-up may be waiting on a link.
+            act_on_lapses: !(in_grace && self.follows_outage()),
+            liquidate_early: self.awaited.top_ups == Span(0),
+            cancel_any_maker: are_known && !self.links.iter().any(|it| it.status.is_briefly_stale),
+            release: are_known,
+            rely_on_links: are_known,
+            // A debt or a loss may yet be made good by what waits on a link.
+            settle: !in_grace,
+            seize_unpriced: !self.follows_outage(),
+            awaited_link,
+        };
+    }
+
+    fn status(&self, ledger: LedgerId) -> LinkStatus {
+        let Link { bound, grace, .. } = *self.link(ledger);
+        // If it had answered since the outage before, even a short one starts its time again.
+        let may_yet_answer = self.follows_outage() || self.awaited.has_time_to_answer(ledger);
+        let may_be_mistimed = self.awaits_clocks && bound.upper.is_some_and(Height::is_unmeasured);
+        let health = match bound.fresh {
+            true => Health::Fresh,
+            false if self.awaited.contains(ledger) => Health::Awaited,
+            false => Health::Dark,
+        };
+        LinkStatus {
+            health,
+            backs_new_risk: bound.fresh,
+            is_briefly_stale: !bound.fresh
+                && self.awaited.staleness(ledger).is_brief(self.stale_limits()),
+            is_unheard: health == Health::Dark || may_yet_answer,
+            excuses: match grace {
+                Span(0) => Excuse::Nothing,
+                _ if may_yet_answer || may_be_mistimed => Excuse::All,
+                _ => Excuse::Unexpired,
+            },
+        }
+    }
+
+    #[inline]
+    pub fn permits(&self) -> &Permits {
+        &self.permits
     }
 
     /// Whether so long a gap between two blocks means that the venue was down.
@@ -167,23 +235,13 @@ impl Links {
     }
 
     /// Whether the venue came back from an outage only moments ago.
-    pub fn follows_outage(&self) -> bool {
+    fn follows_outage(&self) -> bool {
         self.outage_wait > Span(0)
     }
 
-    /// The same for one link. If it had answered since the outage before, even a short one starts its time again.
-    pub fn follows_outage_on(&self, ledger: LedgerId) -> bool {
-        self.follows_outage() || self.awaited.has_time_to_answer(ledger)
-    }
-
-    /// Whether a top-up may be waiting on a link since an outage that did not renew that time.
-    pub fn awaits_top_ups(&self) -> bool {
-        self.in_grace && self.awaited.top_ups > Span(0)
-    }
-
-    /// Whether a link is neither fresh nor awaited.
-    pub fn is_dark(&self, ledger: LedgerId) -> bool {
-        !self.bound(ledger).fresh && !self.awaited.contains(ledger)
+    /// Whether some link has yet to answer since an outage that no steady clock measured.
+    pub fn any_unmeasured(&self) -> bool {
+        self.links.iter().any(|it| it.bound.upper.is_some_and(Height::is_unmeasured))
     }
 
     /// A sick leader, on either ledger, leaves a link stale for under twice `stale_after`.
@@ -192,30 +250,12 @@ impl Links {
         Limits { brief: Span(2 * self.protocol.stale_after.0).min(wait), extra: wait }
     }
 
-    /// Whether a link has gone stale so lately that it may be about to come back.
-    pub fn is_briefly_stale(&self, ledger: LedgerId) -> bool {
-        !self.bound(ledger).fresh && self.awaited.staleness(ledger).is_brief(self.stale_limits())
-    }
-
-    pub fn any_awaited(&self) -> bool {
-        self.awaited.first().is_some()
-    }
-
-    /// Refuses what must not go ahead while a link is awaited.
-    pub fn require_none_awaited(&self) -> Result<(), Refusal> {
-        self.awaited.first().map_or(Ok(()), |ledger| Err(Refusal::LinkStale { ledger }))
-    }
-
-    pub fn in_grace(&self) -> bool {
-        self.in_grace
+    fn in_grace(&self) -> bool {
+        self.links.iter().any(|it| it.grace > Span(0))
     }
 
     pub fn require_grace(&self) -> Result<(), Refusal> {
-        Refusal::unless(self.in_grace, "no link is in a grace")
-    }
-
-    pub fn in_grace_on(&self, ledger: LedgerId) -> bool {
-        self.link(ledger).grace > Span(0)
+        Refusal::unless(self.in_grace(), "no link is in a grace")
     }
 
     pub fn ledgers(&self) -> impl Iterator<Item = LedgerId> + use<> {
@@ -242,11 +282,6 @@ impl Links {
 
     pub fn upper_on_arrival(&self, ledger: LedgerId) -> Option<Height> {
         self.link(ledger).upper_on_arrival
-    }
-
-    /// Whether claims on `ledger` may back new risk.
-    pub fn backs_new_risk(&self, ledger: LedgerId) -> bool {
-        self.bound(ledger).fresh
     }
 
     /// For each phase but the last, the least expiry that is still in it or an earlier one. An
@@ -278,23 +313,5 @@ impl Links {
             Phase::Expiring => Stage::Expiring,
             Phase::Lapsed | Phase::Overdue => Stage::Lapsed,
         }
-    }
-}
-
-impl BorshSerialize for Links {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { protocol, leads, links, in_grace, outage_wait, awaited } = self;
-        (protocol, leads, links).serialize(writer)?;
-        write_flag_and(*in_grace, awaited, writer)?;
-        outage_wait.serialize(writer)
-    }
-}
-
-impl BorshDeserialize for Links {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (protocol, leads, links) = BorshDeserialize::deserialize_reader(reader)?;
-        let (in_grace, awaited) = read_flag_and(reader)?;
-        let outage_wait = Span::deserialize_reader(reader)?;
-        Ok(Self { protocol, leads, links, in_grace, outage_wait, awaited })
     }
 }

@@ -1,28 +1,14 @@
-//! Markets and assets: their terms, prices and totals.
-
-use std::ops::{Index, IndexMut};
+//! Markets and assets: their terms and prices.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use table::in_parallel;
 use wire::{
     Amount, Asset, AssetId, Doubt, FeeTier, FinePrice, MICRO, Market, MarketId, MarketStatus,
-    Price, Priced, Rate, Refusal, Side, Size, Usd,
+    Price, Priced, Rate, Refusal, Side, Usd,
 };
 
-use super::account::{AccountId, Accounts};
-use super::book::Book;
-use super::expiries::Expiries;
 use super::funding::Funding;
-use super::holders::Holders;
-use super::outflow::Outflow;
 use super::pricing::Pricing;
-use super::supply::Supply;
-use super::trades::Trades;
-use super::upgrade::{same, upgraded_trade};
 use crate::math::{clamp_unsigned, fine, mul_div_ceil, share_floor, worth_floor};
-
-/// How many threads rebuild the holders, which is the slowest part of indexing a loaded state.
-const INDEXING_THREADS: u32 = 6;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Listings {
@@ -43,30 +29,12 @@ pub(crate) struct MarketState {
     /// The last price at which no bankrupt account had a position here. See `loss/sweep.rs`.
     pub anchor: FinePrice,
     pub funding: Funding,
-    pub open_interest: Size,
-    pub book: Book,
-    #[borsh(skip)]
-    pub holders: Holders,
-    pub trades: Trades,
-    /// What the fund held here at the last settlement, and has taken over since.
-    pub fund_risk: Usd,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct AssetState {
     pub terms: Asset,
     pub pricing: Pricing,
-    pub claimed: Amount,
-    /// The part of `claimed` that gives credit, as last announced.
-    pub credited: Amount,
-    /// `claimed`, by coarse expiry.
-    pub expiries: Expiries,
-    /// What is proven to be in the pool, less the payouts issued.
-    pub pool: Amount,
-    /// Seizures whose result has not arrived.
-    pub in_flight: Amount,
-    pub supply: Supply,
-    pub outflow: Outflow,
 }
 
 impl Listings {
@@ -78,39 +46,6 @@ impl Listings {
             epoch: 1,
             funded_at: 1,
         }
-    }
-
-    pub fn upgraded(venue: &venue_v1::Venue) -> Self {
-        let old = &venue.listings;
-        Self {
-            markets: old.markets.iter().map(|it| MarketState::upgraded(it, venue)).collect(),
-            assets: old.assets.iter().map(AssetState::upgraded).collect(),
-            fee_tiers: vec![],
-            epoch: old.epoch,
-            funded_at: old.epoch,
-        }
-    }
-
-    /// Lists the holders of each market afresh.
-    pub fn index_holders(&mut self, accounts: &Accounts) -> std::io::Result<()> {
-        let (count, share) = (self.markets.len(), accounts.len().div_ceil(INDEXING_THREADS));
-        let shares = in_parallel(0..INDEXING_THREADS, |thread| {
-            let ids = (thread * share..accounts.len().min((thread + 1) * share)).map(AccountId);
-            let positions = |id| accounts[id].positions().iter().map(move |it| (id, it));
-            Holders::of(count, ids.flat_map(positions))
-        });
-        let shares = shares.into_iter().collect::<std::io::Result<Vec<_>>>()?;
-        // Neighbouring markets are about as busy, so they are dealt out in turn.
-        let mut hands = Vec::from_iter((0..INDEXING_THREADS).map(|_| vec![]));
-        for (index, market) in self.markets.iter_mut().enumerate() {
-            hands[index % INDEXING_THREADS as usize].push((index, &mut market.holders));
-        }
-        in_parallel(hands, |hand| {
-            for (index, holders) in hand {
-                *holders = Holders::join(shares.iter().map(|share| &share[index]));
-            }
-        });
-        Ok(())
     }
 
     pub fn market(&self, market: MarketId) -> Result<&MarketState, Refusal> {
@@ -165,28 +100,6 @@ impl MarketState {
             pricing: Pricing::default(),
             anchor: FinePrice::default(),
             funding: Funding::default(),
-            open_interest: Size::ZERO,
-            book: Book::default(),
-            holders: Holders::default(),
-            trades: Trades::default(),
-            fund_risk: Usd::ZERO,
-        }
-    }
-
-    fn upgraded(old: &venue_v1::listings::MarketState, venue: &venue_v1::Venue) -> Self {
-        let held =
-            venue.accounts.list[0].positions.items.iter().find(|it| it.market == old.terms.id);
-        Self {
-            terms: old.terms.clone(),
-            status: MarketStatus::Open,
-            pricing: Pricing::at(old.feed.price),
-            anchor: fine(old.feed.price),
-            funding: Funding::upgraded(old, venue.now.since(venue.settlement.settled)),
-            open_interest: old.open_interest,
-            book: Book::default(),
-            holders: Holders::default(),
-            trades: old.trades.iter().map(upgraded_trade).collect(),
-            fund_risk: old.fund_risk.max(Usd(held.map_or(0, |it| it.cost.0.abs()))),
         }
     }
 
@@ -254,31 +167,7 @@ pub(crate) fn is_within(side: Side, price: Price, limit: Price) -> bool {
 
 impl AssetState {
     pub fn new(terms: &Asset) -> Self {
-        Self {
-            terms: terms.clone(),
-            pricing: Pricing::default(),
-            claimed: Amount::ZERO,
-            credited: Amount::ZERO,
-            expiries: Expiries::default(),
-            pool: Amount::ZERO,
-            in_flight: Amount::ZERO,
-            supply: Supply::default(),
-            outflow: Outflow::default(),
-        }
-    }
-
-    fn upgraded(old: &venue_v1::listings::AssetState) -> Self {
-        Self {
-            terms: old.terms.clone(),
-            pricing: Pricing::at(old.feed.price),
-            claimed: old.claimed,
-            credited: old.credited,
-            expiries: same(&old.expiries),
-            pool: old.pool,
-            in_flight: old.in_flight,
-            supply: Supply::upgraded(old.claimed),
-            outflow: Outflow::default(),
-        }
+        Self { terms: terms.clone(), pricing: Pricing::default() }
     }
 
     pub fn haircut(&self) -> Rate {
@@ -294,6 +183,11 @@ impl AssetState {
     /// The credit that `amount` gives at the price's worse value.
     pub fn credit_low(&self, amount: Amount) -> Usd {
         worth_floor(amount, self.pricing.low(), self.haircut())
+    }
+
+    /// What the move that is being swept adds to what `amount` would fetch.
+    pub fn gain_in_move(&self, amount: Amount) -> Usd {
+        self.fetch(amount) - worth_floor(amount, self.pricing.before, self.terms.conversion_fee)
     }
 
     /// What `amount`, less `discount`, would lose if the price took its worse value.
@@ -328,25 +222,5 @@ impl AssetState {
     }
 }
 
-macro_rules! indexed_by {
-    ($id:ty, $list:ident, $state:ty) => {
-        impl Index<$id> for Listings {
-            type Output = $state;
-
-            #[inline]
-            fn index(&self, id: $id) -> &$state {
-                &self.$list[id.index()]
-            }
-        }
-
-        impl IndexMut<$id> for Listings {
-            #[inline]
-            fn index_mut(&mut self, id: $id) -> &mut $state {
-                &mut self.$list[id.index()]
-            }
-        }
-    };
-}
-
-indexed_by!(MarketId, markets, MarketState);
-indexed_by!(AssetId, assets, AssetState);
+indexed_by!(Listings, MarketId, markets, MarketState);
+indexed_by!(Listings, AssetId, assets, AssetState);

@@ -1,19 +1,46 @@
 //! How the venue's state is laid out. Nothing here imports a rule, or the [`Venue`](crate::Venue).
 //!
 //! An `account` has a `stake` in each market and a `holding` in each asset, which sum up its `orders`
-//! and `claims`. Among the `listings`, a market has a `book`, `stops`, `holders`, `trades` and `funding`, an
-//! asset has `expiries`, a `supply` and an `outflow`, and each has its `pricing`. The `links` bound
-//! each ledger's height. The rest are containers.
+//! and `claims`. The `listings` give each market and asset its terms and `pricing`. Among the `books`,
+//! a market's `book` has its `stops`, `holders` and `trades`. An asset's `totals` have its `expiries`,
+//! `supply` and `outflow`. The `links` bound each ledger's height, and decide a block's `permits`.
+//! The rest are containers.
+
+/// Lets an id index one of its owner's lists.
+macro_rules! indexed_by {
+    ($owner:ty, $id:ty, $list:ident, $item:ty) => {
+        impl std::ops::Index<$id> for $owner {
+            type Output = $item;
+
+            #[inline]
+            fn index(&self, id: $id) -> &$item {
+                &self.$list[id.index()]
+            }
+        }
+
+        impl std::ops::IndexMut<$id> for $owner {
+            #[inline]
+            fn index_mut(&mut self, id: $id) -> &mut $item {
+                &mut self.$list[id.index()]
+            }
+        }
+    };
+}
+pub(crate) use indexed_by;
 
 pub(crate) mod account;
 pub(crate) mod awaited;
+pub(crate) mod before_fall;
 pub(crate) mod book;
+pub(crate) mod books;
+pub(crate) mod breaches;
 pub(crate) mod calendar;
 pub(crate) mod claims;
 pub(crate) mod collections;
 pub(crate) mod expiries;
 pub(crate) mod funding;
 mod guard;
+pub(crate) mod held;
 pub(crate) mod holders;
 pub(crate) mod holding;
 mod ladder;
@@ -22,6 +49,7 @@ pub(crate) mod listings;
 mod lookup;
 pub(crate) mod orders;
 pub(crate) mod outflow;
+pub(crate) mod permits;
 mod positions;
 pub(crate) mod pricing;
 pub(crate) mod queue;
@@ -32,8 +60,8 @@ pub(crate) mod stops;
 mod stripes;
 mod sums;
 pub(crate) mod supply;
+pub(crate) mod totals;
 mod trades;
-pub(crate) mod upgrade;
 mod volume;
 
 /// How many commands, messages or rows to fetch from memory at a time.

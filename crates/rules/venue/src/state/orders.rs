@@ -10,7 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Reading;
 use table::{Listed, Lookup, Table};
 use wire::{
-    ClientOrderId, NewOrder, OpenOrder, OrderId, OrderKind, OrderRef, Price, Size, Stamp, View,
+    ClientOrderId, NewOrder, OpenOrder, OrderId, OrderKind, OrderRef, Price, Side, Size, Stamp,
+    View,
 };
 
 use super::account::AccountId;
@@ -41,9 +42,21 @@ pub(crate) struct Order {
     /// With `size` being what is left. It is on the book unless it has a trigger.
     pub terms: NewOrder,
     pub filled: Size,
-    /// When it is next tried, if its trigger has fired and it is still held.
+    /// When it is next tried, if its trigger has fired and it is still held. A reduce-only order keeps
+    /// it on the book too, where it only shows that the order has fired.
     pub retry_at: Option<Stamp>,
     neighbours: [Chain; 2],
+}
+
+/// What an order is for, which decides what voids it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Purpose {
+    /// It may add to a position.
+    #[default]
+    Trade,
+    /// It is reduce-only. A stop or a take-profit `is_protective`, also once it rests on the book.
+    Exit { side: Side, is_protective: bool },
 }
 
 /// An order on its way to the book or back to being held.
@@ -71,7 +84,7 @@ pub(crate) struct Chain {
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 #[repr(align(64))]
-enum Cell {
+pub(crate) enum Cell {
     Taken(Order),
     Vacant { next: Option<Slot> },
 }
@@ -79,7 +92,7 @@ enum Cell {
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Orders {
     cells: Table<Cell>,
-    vacant: Option<Slot>,
+    pub vacant: Option<Slot>,
     /// The last number given out.
     pub count: u64,
     /// The last trade id given out.
@@ -93,6 +106,12 @@ pub(crate) struct Orders {
 impl Default for Cell {
     fn default() -> Self {
         Cell::Vacant { next: None }
+    }
+}
+
+impl Purpose {
+    pub fn is_protective(self) -> bool {
+        matches!(self, Self::Exit { is_protective: true, .. })
     }
 }
 
@@ -124,6 +143,13 @@ impl Order {
 
     pub fn view(&self) -> OpenOrder {
         OpenOrder { id: self.id, order: self.terms }
+    }
+
+    #[inline]
+    pub fn purpose(&self) -> Purpose {
+        let NewOrder { side, reduce_only, trigger, .. } = self.terms;
+        let is_protective = trigger.is_some() || self.retry_at.is_some();
+        if reduce_only { Purpose::Exit { side, is_protective } } else { Purpose::Trade }
     }
 
     /// Its owner's name for it, which it must have.
@@ -171,6 +197,23 @@ impl Orders {
         let by_client_id = Lookup::of(named.map(|(_, slot)| slot), |slot| self[slot].name())?;
         (self.by_id, self.by_client_id) = (by_id, by_client_id);
         Ok(())
+    }
+
+    /// Puts a converted cell in its row. Its client id may still be in another, until that is replaced too.
+    pub fn replace(&mut self, row: u32, cell: Cell) {
+        while self.cells.len() <= row {
+            self.cells.push(Cell::default());
+        }
+        let slot = Slot::at(row);
+        if let Cell::Taken(old) = self.cells[row] {
+            self.by_id.remove(&old.id, slot);
+            old.terms.client_id.inspect(|id| self.by_client_id.remove(&(old.account, *id), slot));
+        }
+        if let Cell::Taken(order) = &cell {
+            self.by_id.insert(&order.id, slot);
+            self.index_client_id(order, slot);
+        }
+        self.cells[row] = cell;
     }
 
     /// Reads the orders on some of an account's lists, and makes a `view` of them.
@@ -300,6 +343,11 @@ impl Orders {
 
     pub fn walk(&self, list: List, ends: Chain) -> impl Iterator<Item = Slot> {
         std::iter::successors(ends.first, move |slot| self.after(list, *slot))
+    }
+
+    /// Newest first.
+    pub fn walk_back(&self, list: List, ends: Chain) -> impl Iterator<Item = Slot> {
+        std::iter::successors(ends.last, move |slot| self[*slot].neighbours[list as usize].first)
     }
 }
 

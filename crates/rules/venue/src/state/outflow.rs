@@ -3,11 +3,8 @@
 //! Its size is also its hourly refill. A full bucket and its refill would be two sizes in one hour, so
 //! the last hour's payouts are counted too. What debtors pay in may leave again at once.
 
-use std::io;
-
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::stored::{read_flag_and, write_flag_and};
-use wire::{Amount, Change, Price, Span, Stamp, Usd, Version};
+use wire::{Amount, Price, Span, Stamp, Usd};
 
 use super::collections::Sorted;
 use crate::math::{amount_floor, clamp_unsigned, mul_div_floor};
@@ -19,7 +16,7 @@ const POOL_DIVISOR: u64 = 4;
 /// ...and is worth at least this much.
 const SIZE_MIN: Usd = Usd::whole(10_000);
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Outflow {
     pub size: Amount,
     tokens: Amount,
@@ -39,11 +36,9 @@ struct Recent {
 }
 
 impl Outflow {
-    pub fn add_seizure(&mut self, amount: Amount, version: Version) {
+    pub fn add_seizure(&mut self, amount: Amount) {
         self.add_tokens(amount);
-        if version.has(Change::HourlyOutflow) {
-            self.recent.passing = Amount(self.recent.passing.0.saturating_add(amount.0));
-        }
+        self.recent.passing = Amount(self.recent.passing.0.saturating_add(amount.0));
     }
 
     fn add_tokens(&mut self, amount: Amount) {
@@ -62,8 +57,8 @@ impl Outflow {
     }
 
     /// How much may leave `pool` now.
-    pub fn available(&self, pool: Amount, price: Price, version: Version) -> Amount {
-        if price == Price::ZERO || !version.has(Change::HourlyOutflow) {
+    pub fn available(&self, pool: Amount, price: Price) -> Amount {
+        if price == Price::ZERO {
             return self.tokens;
         }
         let paid: i128 = self.recent.paid.values().map(|it| it.wide()).sum();
@@ -77,11 +72,11 @@ impl Outflow {
         self.refused = true;
     }
 
-    pub fn take(&mut self, amount: Amount, now: Stamp, version: Version) {
+    pub fn take(&mut self, amount: Amount, now: Stamp) {
         self.tokens -= amount;
         let passed = amount.min(self.recent.passing);
         self.recent.passing -= passed;
-        if amount > passed && version.has(Change::HourlyOutflow) {
+        if amount > passed {
             let minute_end = Stamp(now.0.next_multiple_of(MINUTE.0));
             *self.recent.paid.entry(minute_end).or_default() += amount - passed;
         }
@@ -118,22 +113,6 @@ impl Outflow {
     fn begin_hour(&mut self, start: Stamp, size: Amount, tokens: Amount) {
         (self.hour, self.size, self.tokens) = (Some(start), size, tokens);
         (self.refused, self.recent.passing) = (false, Amount::ZERO);
-    }
-}
-
-impl BorshSerialize for Outflow {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { size, tokens, hour, refused, recent } = self;
-        (size, tokens, hour).serialize(writer)?;
-        write_flag_and(*refused, recent, writer)
-    }
-}
-
-impl BorshDeserialize for Outflow {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (size, tokens, hour) = BorshDeserialize::deserialize_reader(reader)?;
-        let (refused, recent) = read_flag_and(reader)?;
-        Ok(Self { size, tokens, hour, refused, recent })
     }
 }
 

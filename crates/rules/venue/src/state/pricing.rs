@@ -4,10 +4,7 @@
 //! only if nothing that they could say would move it far.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{
-    Change, Doubt, MICRO, MarketStatus, Pause, Price, Rate, Refusal, Span, Stamp, VenueTerms,
-    Version,
-};
+use wire::{Doubt, MICRO, MarketStatus, Pause, Price, Rate, Refusal, Span, Stamp, VenueTerms};
 
 use super::guard::Guard;
 use crate::math::gap;
@@ -27,7 +24,7 @@ pub(crate) struct Pricing {
     guard: Guard,
     /// When a majority last agreed, unless the venue has stopped since.
     heard: Option<Stamp>,
-    /// The latest from each reporter that has sent one.
+    /// The latest from each reporter that has sent one, oldest first.
     reports: Vec<Report>,
     /// Whether a report has arrived since the median was taken.
     unread: bool,
@@ -113,6 +110,21 @@ impl Pricing {
         self.price.min(self.reported())
     }
 
+    /// The price in force, or a lower one that was accepted during a pause.
+    pub fn accepted_low(&self) -> Price {
+        self.price.min(self.guard.accepted)
+    }
+
+    /// When a majority last agreed, unless the venue has stopped since.
+    pub fn heard(&self) -> Option<Stamp> {
+        self.heard
+    }
+
+    /// Whether a majority has agreed on some price in the last `span`.
+    pub fn was_heard_within(&self, span: Span, now: Stamp) -> bool {
+        self.heard.is_some_and(|it| now.since(it) <= span)
+    }
+
     /// Makes the price too old until a majority reports again.
     pub fn forget(&mut self) {
         self.reports.clear();
@@ -137,15 +149,20 @@ impl Pricing {
         self.guard = Guard::starting(price, now);
     }
 
+    pub fn has_report_after(&self, seat: u8, stamp: Stamp) -> bool {
+        self.reports.iter().any(|it| it.seat == seat && it.stamp > stamp)
+    }
+
     pub fn hear(&mut self, report: Report) {
         self.reports.retain(|earlier| earlier.seat != report.seat);
-        self.reports.push(report);
+        let place = self.reports.partition_point(|it| it.stamp <= report.stamp);
+        self.reports.insert(place, report);
         self.unread = true;
     }
 
     /// Judges the median of any new reports. Returns whether it differs from the last.
-    pub fn read(&mut self, now: Stamp, terms: &VenueTerms, version: Version) -> bool {
-        let Some((median, heard)) = self.take_median(now, terms, version) else { return false };
+    pub fn read(&mut self, now: Stamp, terms: &VenueTerms) -> bool {
+        let Some((median, heard)) = self.take_median(now, terms) else { return false };
         let before = (self.guard.accepted, self.guard.suspect());
         self.heard = Some(heard);
         self.guard.judge(median, now);
@@ -153,9 +170,9 @@ impl Pricing {
     }
 
     /// Notes the median of a halted market, for its worse values only. Returns whether it has moved.
-    pub fn read_halted(&mut self, now: Stamp, terms: &VenueTerms, version: Version) -> bool {
+    pub fn read_halted(&mut self, now: Stamp, terms: &VenueTerms) -> bool {
         let before = self.guard.suspect();
-        if let Some((median, _)) = self.take_median(now, terms, version) {
+        if let Some((median, _)) = self.take_median(now, terms) {
             self.guard.note(median);
             // When the market reopens, its price is old until these reports have been judged.
             (self.heard, self.unread) = (None, true);
@@ -164,12 +181,7 @@ impl Pricing {
     }
 
     /// The median, and the stamp of the report that made a majority.
-    fn take_median(
-        &mut self,
-        now: Stamp,
-        terms: &VenueTerms,
-        version: Version,
-    ) -> Option<(Price, Stamp)> {
+    fn take_median(&mut self, now: Stamp, terms: &VenueTerms) -> Option<(Price, Stamp)> {
         if !std::mem::take(&mut self.unread) {
             return None;
         }
@@ -180,7 +192,7 @@ impl Pricing {
         prices.sort_unstable();
         let (lowest, highest) = (prices[prices.len() - majority], prices[majority - 1]);
         let agreed = gap(lowest, highest).wide() * MICRO <= lowest.wide() * SPREAD_MAX.wide();
-        let all_heard = prices.len() == terms.reporters.len() && version.has(Change::MedianOfAll);
+        let all_heard = prices.len() == terms.reporters.len();
         (agreed || all_heard).then(|| (prices[(prices.len() - 1) / 2], decisive.stamp))
     }
 
@@ -201,9 +213,8 @@ impl Pricing {
         // Reports vouch for the accepted price. A short pause may trail that, but ends no doubt.
         let is_left_behind = self.price != self.guard.accepted
             && pause.is_some_and(|pause| pause == Pause::Restored || self.in_doubt());
-        let is_old = self.price == Price::ZERO
-            || self.heard.is_none_or(|it| now.since(it) > age_max)
-            || is_left_behind;
+        let is_old =
+            self.price == Price::ZERO || !self.was_heard_within(age_max, now) || is_left_behind;
         let doubt = match status {
             MarketStatus::Delisted if self.price == self.guard.accepted => None,
             MarketStatus::Delisted | MarketStatus::Halted => Some(Doubt::Halted),

@@ -1,100 +1,177 @@
-//! When prices last moved, and what tells a new report from one that was held up.
+//! When prices last moved, which reports are recent, and what the reporters' clocks say of an outage.
 //!
-//! A report does not say when it was signed. But a reporter gives all its reports much the same
-//! life, so the time left to the deadline shows the age. Reports that waited come all at once, so a
-//! reporter whose reports keep the same time left for a while is sending new ones.
-
-use std::io;
+//! No steady clock of the venue's runs while its machines are off, so its stamps may miss some of
+//! that time. Each reporter's wall clock then gains as much on the stamps.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{DEADLINE_MAX, Key, Span, Stamp};
+use wire::{BlockInfo, Downtime, Echo, Key, LIEN_LIFE_MAX, Span, Stamp};
 
 use super::collections::Sorted;
 
-/// A report with no more than this left is too short-lived to have been signed before an outage,
-/// unless its reporter's usually have more.
-const SHORT_LIFE: Span = Span::seconds(5);
-/// Beside this life, every report looks old.
-const UNKNOWN_LIFE: Span = Span(u64::MAX);
-/// How long a reporter's reports must keep the same time left, to within half of this.
-const STEADY_FOR: Span = Span::seconds(1);
-/// In the encoding, this stands before `moved` if `ages` comes between them.
-const AGES_FOLLOW: Stamp = Stamp(u64::MAX);
+/// A change of a clock's lead up to this is noise.
+const TOLERANCE: i128 = Span::seconds(1).0 as i128;
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Reporting {
     pub moved: Stamp,
-    pub ages: Ages,
+    /// The term that followed the last unmeasured outage. An earlier echo has no known age.
+    term_min: u64,
+    /// The echo's stamp and the clock in each reporter's newest report.
+    newest: Sorted<Key, (Stamp, Stamp)>,
+    pub clocks: Clocks,
 }
 
-#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Ages {
-    /// When the venue last came back from an outage that was longer than a report may be old.
-    pub came_back: Stamp,
-    /// The time that each reporter's last report had left.
-    lives: Sorted<Key, Span>,
-    runs: Sorted<Key, Run>,
-}
-
-/// A reporter's latest reports that may be old, all with much the same time `left`.
-#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
-struct Run {
-    left: Span,
-    first: Stamp,
-    last: Stamp,
-    /// Whether the reporter has been heard since `last`. One that has not may only be backing off.
-    was_heard: bool,
-}
-
-impl Ages {
-    /// Whether a report has far less time left than its reporter's last, or may have been signed
-    /// during that outage and has far more.
-    pub fn may_be_old(&self, reporter: &Key, deadline: Stamp, now: Stamp, age_max: Span) -> bool {
-        let left = deadline.since(now);
-        let usual = self.lives.get(reporter).copied().unwrap_or_default();
-        let may_have_waited = deadline < self.came_back.after(DEADLINE_MAX) && left > SHORT_LIFE;
-        (left < usual || may_have_waited) && left.0.abs_diff(usual.0) > age_max.0
+impl Reporting {
+    pub fn moved_at(moved: Stamp) -> Self {
+        Self { moved, ..Self::default() }
     }
 
-    /// After an outage that only wall clocks measured, no deadline shows a report's age.
-    pub fn lose_time(&mut self, reporters: &[Key], now: Stamp) {
-        self.came_back = now;
-        self.lives.extend(reporters.iter().map(|reporter| (*reporter, UNKNOWN_LIFE)));
-    }
-
-    /// Notes a report that may be old, and tells whether it is one of a steady stream.
-    pub fn is_steady(&mut self, reporter: Key, left: Span, now: Stamp, age_max: Span) -> bool {
-        let new = Run { left, first: now, last: now, was_heard: false };
-        let run = self.runs.entry(reporter).or_insert(new);
-        let goes_on = run.left.0.abs_diff(left.0) <= STEADY_FOR.0 / 2
-            && run.first >= self.came_back
-            && (!run.was_heard || now.since(run.last) <= age_max);
-        *run = if goes_on { Run { last: now, was_heard: false, ..*run } } else { new };
-        now.since(run.first) >= STEADY_FOR
-    }
-
-    pub fn learn(&mut self, reporter: Key, left: Span) {
-        self.runs.get_mut(&reporter).into_iter().for_each(|run| run.was_heard = true);
-        self.lives.insert(reporter, left);
-    }
-}
-
-/// Version 2 has no ages, so they are left out when there are none.
-impl BorshSerialize for Reporting {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        if self.ages != Ages::default() {
-            (AGES_FOLLOW, &self.ages).serialize(writer)?;
+    pub fn follow_term(&mut self, now: &BlockInfo, downtime: Downtime) {
+        if downtime != Downtime::Measured {
+            self.term_min = now.term;
         }
-        self.moved.serialize(writer)
+    }
+
+    /// Notes a report, and tells whether its reporter has made a later one. Either time alone could
+    /// mislead: a clock may be set back, and an echo may come from a replica that lags.
+    pub fn is_overtaken(&mut self, reporter: Key, echo: Echo, clock: Stamp) -> bool {
+        let newest = self.newest.entry(reporter).or_default();
+        let is_overtaken = echo.stamp < newest.0 && clock < newest.1;
+        if !is_overtaken {
+            *newest = (echo.stamp, clock);
+        }
+        is_overtaken
+    }
+
+    pub fn keep_only(&mut self, reporters: &[Key]) {
+        let Self { newest, clocks: Clocks { leads, .. }, .. } = self;
+        *newest = reporters.iter().filter_map(|it| Some((*it, *newest.get(it)?))).collect();
+        *leads = reporters.iter().filter_map(|it| Some((*it, *leads.get(it)?))).collect();
+    }
+
+    pub fn is_recent(&self, echo: Echo, now: &BlockInfo, age_max: Span) -> bool {
+        (self.term_min..=now.term).contains(&echo.term)
+            && echo.stamp <= now.stamp
+            && now.stamp.since(echo.stamp) <= age_max
     }
 }
 
-impl BorshDeserialize for Reporting {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (ages, moved) = match Stamp::deserialize_reader(reader)? {
-            AGES_FOLLOW => BorshDeserialize::deserialize_reader(reader)?,
-            moved => (Ages::default(), moved),
-        };
-        Ok(Self { moved, ages })
+/// How far a reporter's clock is ahead of the stamps, in microseconds.
+#[derive(Clone, Copy)]
+pub(crate) struct Lead {
+    least: i128,
+    most: i128,
+}
+
+impl Lead {
+    /// The `clock` was read between the stamps of `echo` and `now`.
+    pub fn of(clock: Stamp, echo: Echo, now: Stamp) -> Self {
+        let over = |stamp: Stamp| i128::from(clock.0) - i128::from(stamp.0);
+        Self { least: over(now), most: over(echo.stamp) }
+    }
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Clocks {
+    /// The least lead that each reporter's last report showed.
+    leads: Sorted<Key, i128>,
+    outage: Option<Outage>,
+    /// For how long the venue has run with a timed outage and some link that has yet to answer.
+    timed_for: Span,
+}
+
+/// An outage that no steady clock measured, until its length no longer matters.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct Outage {
+    /// Whether the venue's wall clocks went back, so that the stamps counted only what is certain.
+    went_back: bool,
+    leads_before: Sorted<Key, i128>,
+    /// For each reporter that has been heard since: the most that its clock has gained, if it can tell.
+    gains: Sorted<Key, Option<Span>>,
+    /// The time that the stamps missed, once a majority has been heard.
+    uncounted: Option<Span>,
+}
+
+fn majority(reporters: &[Key]) -> usize {
+    reporters.len() / 2 + 1
+}
+
+impl Clocks {
+    /// Whether a majority has shown its clocks, so that it could time an outage.
+    pub fn are_known(&self, reporters: &[Key]) -> bool {
+        reporters.iter().filter(|it| self.leads.contains_key(*it)).count() >= majority(reporters)
+    }
+
+    /// The time that the stamps missed in the last outage, by the reports so far.
+    pub fn uncounted(&self) -> Span {
+        self.outage.as_ref().and_then(|it| it.uncounted).unwrap_or_default()
+    }
+
+    /// Whether the other reporters have had less than `wait` to correct a liar in the first majority.
+    pub fn is_newly_timed(&self, wait: Span) -> bool {
+        self.is_timed() && self.timed_for < wait
+    }
+
+    fn is_timed(&self) -> bool {
+        self.outage.as_ref().is_some_and(|it| it.uncounted.is_some())
+    }
+
+    /// The venue `ran` for so long since its last block. `is_any_link_in_doubt` says whether some
+    /// link has yet to answer since the last outage.
+    pub fn begin_block(&mut self, ran: Span, downtime: Downtime, is_any_link_in_doubt: bool) {
+        if !is_any_link_in_doubt {
+            self.outage.take_if(|it| it.uncounted.is_some());
+            self.timed_for = Span(0);
+        } else if self.is_timed() {
+            self.timed_for.0 += ran.0;
+        }
+        if downtime == Downtime::Measured {
+            return;
+        }
+        // An outage that nobody has timed yet becomes part of this one.
+        let earlier =
+            self.outage.take().filter(|it| it.uncounted.is_none() && is_any_link_in_doubt);
+        let went_back = earlier.as_ref().is_some_and(|it| it.went_back);
+        self.outage = Some(Outage {
+            went_back: went_back || downtime == Downtime::Unknown,
+            leads_before: earlier.map_or_else(|| self.leads.clone(), |it| it.leads_before),
+            gains: Sorted::default(),
+            uncounted: None,
+        });
+    }
+
+    /// A new leader moves the stamps on by at least `leap`, however short the outage was.
+    pub fn hear(&mut self, reporter: Key, lead: Lead, leap: Span) {
+        self.leads.insert(reporter, lead.least);
+        let Some(outage) = &mut self.outage else { return };
+        let gain = outage.leads_before.get(&reporter).and_then(|before| {
+            let (least, most) = (lead.least - before, lead.most - before);
+            // This clock went back with the venue's, and so knows no more than they do.
+            if outage.went_back && most < -(i128::from(leap.0) + TOLERANCE) {
+                return None;
+            }
+            // Either side's clock may be set right later. Short of that, the first reading stands.
+            let agrees = |it: &Span| (least..=most + TOLERANCE).contains(&i128::from(it.0));
+            let first = outage.gains.get(&reporter).copied().flatten().filter(agrees);
+            first.or(Some(Span(most.clamp(0, LIEN_LIFE_MAX.0.into()) as u64)))
+        });
+        outage.gains.insert(reporter, gain);
+    }
+
+    /// Takes the least gain that a majority does not exceed. One of them is honest, so it is enough.
+    pub fn time_outage(&mut self, reporters: &[Key]) {
+        let Some(outage) = &mut self.outage else { return };
+        let heard = Vec::from_iter(reporters.iter().filter_map(|it| outage.gains.get(it).copied()));
+        if heard.len() < majority(reporters) {
+            return;
+        }
+        let mut gains = Vec::from_iter(heard.into_iter().flatten());
+        gains.sort_unstable();
+        outage.uncounted = Some(match gains.get(majority(reporters) - 1) {
+            Some(gain) => *gain,
+            // Prices count again, so there must be an answer although too few clocks can tell.
+            None if outage.went_back && outage.uncounted.is_none() => LIEN_LIFE_MAX,
+            None => outage.uncounted.max(gains.pop()).unwrap_or_default(),
+        });
     }
 }

@@ -7,9 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{FinePrice, MarketId, OrderChange, Price, Side, Size, Usd};
 
 use super::collections::PerMarket;
-use super::funding::upgraded_index;
 use super::listings::MarketState;
-use super::orders::Chain;
+use super::orders::{Chain, Purpose};
 use crate::math::{fine_value_floor, magnitude, mul_div_ceil, share_ceil, value_ceil, value_floor};
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -31,7 +30,7 @@ pub(crate) struct NetPosition {
     pub size: Size,
 }
 
-/// An account's open orders in one market.
+/// An account's open orders of one purpose in one market.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Quote {
     pub market: MarketId,
@@ -44,6 +43,7 @@ pub(crate) struct Quote {
     /// The bids and the asks that reserve margin: those on the book that are not reduce-only.
     sizes: [Size; 2],
     notionals: [Usd; 2],
+    pub purpose: Purpose,
 }
 
 #[derive(Clone, Copy)]
@@ -81,11 +81,6 @@ impl PerMarket for Quote {
 }
 
 impl Position {
-    pub fn upgraded(old: &venue_v1::stake::Position, lot: Size) -> Self {
-        let venue_v1::stake::Position { market, rank, size, cost, funded_to } = *old;
-        Self { market, rank, size, cost, funded_to: upgraded_index(funded_to, lot) }
-    }
-
     #[inline]
     pub fn net(&self) -> NetPosition {
         NetPosition { market: self.market, size: self.size }
@@ -180,14 +175,15 @@ impl NetPosition {
 }
 
 impl Quote {
-    pub fn empty(market: MarketId) -> Self {
-        Self { market, ..Self::default() }
+    pub fn empty(market: MarketId, purpose: Purpose) -> Self {
+        Self { market, purpose, ..Self::default() }
     }
 
     /// Voids all its orders, which arrived `before` a number.
     pub fn void(&mut self, before: u64, change: OrderChange) {
         let (void_before, void_change) = (before, Some(change));
-        *self = Self { orders: self.orders, void_before, void_change, ..Self::empty(self.market) };
+        let empty = Self::empty(self.market, self.purpose);
+        *self = Self { orders: self.orders, void_before, void_change, ..empty };
     }
 
     pub fn why_void(&self, arrival: u64) -> Option<OrderChange> {

@@ -6,8 +6,6 @@
 //! The mark may turn back before every turn has come. The level that it reached is then remembered,
 //! and a pass queues the accounts whose stops were there at the time.
 
-use std::io;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{Price, Side, Stamp, Trigger};
 
@@ -28,10 +26,8 @@ type Place = (u64, u64);
 const LEVELS_MAX: usize = 64;
 /// A turn looks past this many of an account's take-profits and newer orders for a stop at such a level.
 const HIDING_MAX: usize = 64;
-/// In the encoding, this stands before `next` if `reached` comes between them.
-const REACHED_FOLLOWS: AccountId = AccountId(u32::MAX);
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Stops {
     held: Sorted<(AccountId, Wait, Place), Slot>,
     /// For each wait, the first order of each account that is not in `queue`.
@@ -238,28 +234,5 @@ impl Stops {
         if let Some((place, _)) = self.first_of(account, wait) {
             self.firsts[usize::from(wait)].remove(&place);
         }
-    }
-}
-
-/// Version 2 has no levels, so they are left out when there are none.
-impl BorshSerialize for Stops {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { held, firsts, queue, next, reached } = self;
-        (held, firsts, queue).serialize(writer)?;
-        if *reached != <[Reached; 2]>::default() {
-            (REACHED_FOLLOWS, reached).serialize(writer)?;
-        }
-        next.serialize(writer)
-    }
-}
-
-impl BorshDeserialize for Stops {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (held, firsts, queue, next) = BorshDeserialize::deserialize_reader(reader)?;
-        let (reached, next) = match next {
-            REACHED_FOLLOWS => BorshDeserialize::deserialize_reader(reader)?,
-            _ => (Default::default(), next),
-        };
-        Ok(Self { held, firsts, queue, next, reached })
     }
 }

@@ -48,12 +48,12 @@ impl Sums {
         }
     }
 
-    /// Calls `add` with sums that together cover `expiries`. Unless `by_spans`, each is of one height.
+    /// Calls `add` with sums that together cover `expiries`.
     pub fn add_up(
         &self,
         (account, asset): (AccountId, AssetId),
         expiries: Range<Height>,
-        by_spans: bool,
+
         mut add: impl FnMut(Tally),
     ) {
         let Some(spans) = self.0.get(&account) else { return };
@@ -62,7 +62,7 @@ impl Sums {
             spans.range(keys).for_each(|(_, sum)| add(*sum));
         };
         let (mut level, mut start, mut end) = (0, expiries.start.0, expiries.end.0);
-        while by_spans && level + 1 < LEVELS {
+        while level + 1 < LEVELS {
             let wider = start.div_ceil(1 << LEVEL_BITS)..end >> LEVEL_BITS;
             if wider.is_empty() {
                 break;

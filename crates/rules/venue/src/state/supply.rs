@@ -1,22 +1,17 @@
 //! How much of an asset is counted against its supply cap.
 
-use std::io;
-
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::stored::{read_flag_and, write_flag_and};
-use wire::{Amount, Key, LienId};
+use wire::{Amount, LienId};
 
 use super::collections::Sorted;
-use super::listings::AssetState;
+use super::totals::AssetTotals;
 use crate::math::clamp_unsigned;
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Supply {
     pub cap: Option<Amount>,
     /// What was locked on each lien before there was a cap, and so before there was a price.
     pub early: Sorted<LienId, Amount>,
-    /// While its price is in doubt: what each owner who has locked more since then held before.
-    pub before_fall: Sorted<Key, Amount>,
     /// The sum of the holders' reserves.
     pub reserved: Amount,
     /// Units that debtors traded against and the venue never received.
@@ -28,11 +23,6 @@ pub(crate) struct Supply {
 }
 
 impl Supply {
-    /// Every holder gets its full reserve. The default cap follows in the same block.
-    pub fn upgraded(claimed: Amount) -> Self {
-        Self { reserved: claimed, ..Self::default() }
-    }
-
     pub fn lose(&mut self, amount: Amount) {
         self.lost = Amount(self.lost.0.saturating_add(amount.0));
     }
@@ -43,7 +33,7 @@ impl Supply {
     }
 }
 
-impl AssetState {
+impl AssetTotals {
     pub fn held(&self) -> i128 {
         self.claimed.wide() + self.pool.wide() + self.in_flight.wide()
     }
@@ -58,24 +48,5 @@ impl AssetState {
         let Supply { cap, reserved, lost, .. } = self.supply;
         let used = self.held() + reserved.wide() - reserve.wide() + lost.wide();
         Amount(clamp_unsigned(cap.unwrap_or_default().wide() - used))
-    }
-}
-
-impl BorshSerialize for Supply {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { cap, early, before_fall, reserved, lost, deposits_waiting, minimum_sent } = self;
-        write_flag_and(cap.is_some(), &(early.clone(), before_fall.clone()), writer)?;
-        cap.iter().try_for_each(|cap| cap.serialize(writer))?;
-        (reserved, lost, deposits_waiting, minimum_sent).serialize(writer)
-    }
-}
-
-impl BorshDeserialize for Supply {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (has_cap, (early, before_fall)) = read_flag_and(reader)?;
-        let cap = has_cap.then(|| Amount::deserialize_reader(reader)).transpose()?;
-        let (reserved, lost, deposits_waiting, minimum_sent) =
-            BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { cap, early, before_fall, reserved, lost, deposits_waiting, minimum_sent })
     }
 }

@@ -2,17 +2,19 @@
 
 use wire::{Agent, Done, Key, Outcome, Refusal, Span};
 
+use crate::parts::{Shared, Traders};
 use crate::state::account::AccountId;
-use crate::{AGENT_LIFE_MAX, AGENTS_MAX, Venue};
+use crate::{AGENT_LIFE_MAX, AGENTS_MAX};
 
 pub(super) fn no_account() -> Refusal {
     Refusal::invalid("the account has no collateral here; lock some and wait for its credit")
 }
 
-impl Venue {
+impl Traders {
     /// The account that `signer` is trading for, or `None` if that is its own and is not open.
     pub(crate) fn authorise(
         &self,
+        shared: &Shared,
         signer: &Key,
         account: Option<&Key>,
     ) -> Result<Option<AccountId>, Refusal> {
@@ -20,15 +22,21 @@ impl Venue {
             return Ok(self.accounts.find(signer));
         };
         let approves = |id: &AccountId| {
-            self.accounts[*id].agents.iter().any(|it| it.key == *signer && self.now < it.until)
+            self.accounts[*id].agents.iter().any(|it| it.key == *signer && shared.now < it.until)
         };
         self.accounts.find(owner).filter(approves).map(Some).ok_or(Refusal::NotAllowed)
     }
 
-    pub(crate) fn approve_agent(&mut self, owner: &Key, key: Key, life: Option<Span>) -> Outcome {
+    pub(crate) fn approve_agent(
+        &mut self,
+        shared: &Shared,
+        owner: &Key,
+        key: Key,
+        life: Option<Span>,
+    ) -> Outcome {
         let id = self.accounts.find(owner).ok_or_else(no_account)?;
         let mut agents = self.accounts[id].agents.clone();
-        agents.retain(|agent| agent.key != key && self.now < agent.until);
+        agents.retain(|agent| agent.key != key && shared.now < agent.until);
         if let Some(life) = life {
             Refusal::unless(!key.is_weak(), "the agent's key is weak")?;
             Refusal::unless(
@@ -36,8 +44,8 @@ impl Venue {
                 "an agent's life must be positive and at most 366 days",
             )?;
             Refusal::unless_within("agents", agents.len() + 1, AGENTS_MAX)?;
-            self.check_deposit(id, agents.len() + 1)?;
-            agents.push(Agent { key, until: self.now.after(life) });
+            self.staged(shared, id).check_deposit(agents.len() + 1)?;
+            agents.push(Agent { key, until: shared.now.after(life) });
         }
         self.accounts[id].agents = agents;
         Ok(Done::Accepted)

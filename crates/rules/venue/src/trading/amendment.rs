@@ -9,9 +9,9 @@ use super::entry::{Answer, placed};
 use super::form::{check_limit, check_size, trigger_mark};
 use super::matching::{Offer, Taken, Taker, change_for};
 use super::own_orders::OwnOrders;
-use crate::Venue;
 use crate::budget::Budget;
 use crate::oracle::check_price;
+use crate::scopes::Exchange;
 use crate::state::account::AccountId;
 use crate::state::listings::is_within;
 use crate::state::orders::{Slot, Ticket, limit_of};
@@ -24,7 +24,7 @@ pub(super) struct Changes {
     pub trigger: Option<Price>,
 }
 
-impl Venue {
+impl Exchange<'_> {
     /// Sets the price, and the size left to `size`. Its sender may not have known of the fills so
     /// far, so the order never trades more in all than the larger of `size` and what it was for.
     pub(super) fn amend(
@@ -35,8 +35,8 @@ impl Venue {
         (price, size): (Price, Size),
     ) -> Answer {
         let slot = self.find_open(context, id, order).ok_or(Refusal::UnknownOrder)?;
-        let Ticket { order, filled, .. } = self.orders[slot].ticket();
-        check_size(size, &self.listings[order.market])?;
+        let Ticket { order, filled, .. } = self.traders.orders[slot].ticket();
+        check_size(size, &self.shared.listings[order.market])?;
         let total = (filled + size).min(size.max(filled + order.size));
         let old_price = limit_of(order.kind).or(order.trigger.map(trigger_mark));
         let price = Some(price).filter(|_| old_price != Some(price));
@@ -56,20 +56,20 @@ impl Venue {
             "name a price, a total size or a trigger to change",
         )?;
         let slot = self.find_open(context, id, order).ok_or(Refusal::UnknownOrder)?;
-        let market = &self.listings[self.orders[slot].terms.market];
+        let market = &self.shared.listings[self.traders.orders[slot].terms.market];
         total.map_or(Ok(()), |total| check_size(total, market))?;
         self.change_order(context, slot, changes)
     }
 
     fn change_order(&mut self, context: &mut Context, slot: Slot, changes: Changes) -> Answer {
-        let (id, old) = (self.orders[slot].account, self.orders[slot].ticket());
+        let (id, old) = (self.traders.orders[slot].account, self.traders.orders[slot].ticket());
         let new = Ticket { order: self.changed(&old, changes)?, ..old };
         let nothing = Taken::default();
         if new.order.size <= Size::ZERO {
             self.cancel_order(context, slot, OrderChange::Cancelled);
             return Ok(placed(&new.with_size(Size::ZERO), &nothing));
         }
-        self.check_value(id, &new)?;
+        self.account(id).check_value(&new)?;
         let (after, taken) = if new.with_size(old.order.size).order == old.order
             && new.order.size <= old.order.size
         {
@@ -80,11 +80,11 @@ impl Venue {
             self.open_order(context, id, new);
             (new, nothing)
         } else {
-            self.on_demand(id, |venue, budget| {
-                let own = venue.spare_own_orders();
-                let admitted = venue.admit(context, id, new, Some(slot), own, budget)?;
-                venue.close_order(context, slot);
-                Ok::<_, Refusal>(venue.run(context, id, admitted, budget))
+            self.on_demand(id, |exchange, budget| {
+                let own = OwnOrders::spared();
+                let admitted = exchange.admit(context, id, new, Some(slot), own, budget)?;
+                exchange.close_order(context, slot);
+                Ok::<_, Refusal>(exchange.run(context, id, admitted, budget))
             })?
         };
         let change = match &taken.stopped {
@@ -106,7 +106,7 @@ impl Venue {
         budget: &mut Budget,
     ) -> Result<(), Refusal> {
         let mut next =
-            own.next(&self.listings[taker.market].book, &self.orders, taker.side.opposite());
+            own.next(&self.books[taker.market], &self.traders.orders, taker.side.opposite());
         let (mut wanted, mut seen, mut owners) = (taker.size, 0, BTreeSet::new());
         while let Some((price, slot)) = next.filter(|it| is_within(taker.side, it.0, taker.limit))
             && wanted > Size::ZERO
@@ -114,7 +114,7 @@ impl Venue {
             match self.offer(taker, wanted, slot, price) {
                 Ok(Offer { deal, .. }) => {
                     if let Err(refusal) =
-                        self.without_reserve(old, |venue| venue.check_taker(&deal))
+                        self.without_reserve(old, |exchange| exchange.check_taker(&deal))
                     {
                         if seen == 0 {
                             return Err(refusal);
@@ -137,22 +137,22 @@ impl Venue {
             if seen > 1 && !budget.step() || budget.left() < seen {
                 return Err(Refusal::MarketBusy);
             }
-            next = self.listings[taker.market].book.after(&self.orders, slot, price);
+            next = self.books[taker.market].after(&self.traders.orders, slot, price);
         }
         Ok(())
     }
 
     /// Runs `check` as if the order in `slot` reserved no margin.
     fn without_reserve<T>(&mut self, slot: Slot, check: impl FnOnce(&mut Self) -> T) -> T {
-        let order = self.orders[slot];
-        let before = self.accounts[order.account].quote(order.terms.market);
+        let order = self.traders.orders[slot];
+        let before = self.traders.accounts[order.account].quote(order.terms.market);
         let mut quote = before;
         if let Some(price) = order.resting_price().filter(|_| !order.terms.reduce_only) {
             quote.reserve(order.terms.side, -order.terms.size, price);
         }
-        self.accounts[order.account].set_quote(quote, &self.listings);
+        self.traders.accounts[order.account].set_quote(quote, &self.shared.listings);
         let result = check(self);
-        self.accounts[order.account].set_quote(before, &self.listings);
+        self.traders.accounts[order.account].set_quote(before, &self.shared.listings);
         result
     }
 
@@ -167,7 +167,7 @@ impl Venue {
                 OrderKind::PostOnly { .. } => OrderKind::PostOnly { price },
                 OrderKind::Market { .. } => return Err(Refusal::invalid(NO_PRICE)),
             };
-            check_limit(price, &self.listings[order.market])?;
+            check_limit(price, &self.shared.listings[order.market])?;
         }
         if let Some(mark) = changes.trigger {
             check_price(mark)?;
@@ -177,10 +177,24 @@ impl Venue {
                 None => return Err(Refusal::invalid(NO_TRIGGER)),
             });
         }
+        Refusal::unless(old.fired || shortfall(&order) <= shortfall(&old.order), CANNOT_FILL)?;
         Ok(order)
     }
 }
 
+/// How far the mark must move from a held order's trigger before its price can fill. A post-only
+/// order is meant to wait.
+fn shortfall(order: &NewOrder) -> u64 {
+    let (OrderKind::Limit { price } | OrderKind::ImmediateOrCancel { price }, Some(mark)) =
+        (order.kind, order.trigger.map(trigger_mark))
+    else {
+        return 0;
+    };
+    if is_within(order.side, mark, price) { 0 } else { price.0.abs_diff(mark.0) }
+}
+
+const CANNOT_FILL: &str = "the order could not fill when it fires, as a sell's price would be above its \
+    trigger or a buy's below; change the price and the trigger together";
 const NO_PRICE: &str =
     "a market order has no price; to move a stop or take-profit, change its trigger";
 const NO_TRIGGER: &str = "the order has no trigger, or it has fired; cancel it and place another";

@@ -4,8 +4,8 @@
 use wire::{FeeTier, FillKind, Market, Price, Rate, Size, Usd, Volume};
 
 use super::matching::Taker;
-use crate::Venue;
 use crate::math::{share_ceil, value_floor};
+use crate::scopes::{AccountRef, Exchange};
 use crate::state::account::{AccountId, FUND};
 
 pub(crate) struct Rates {
@@ -25,14 +25,16 @@ impl Rates {
     }
 }
 
-impl Venue {
-    pub(crate) fn fee_tier(&self, id: AccountId) -> Option<&FeeTier> {
-        self.listings.fee_tiers.iter().rfind(|tier| {
-            let Volume { this_period, last_period } = self.accounts[id].volume.at(self.now);
+impl<'a> AccountRef<'a> {
+    pub(crate) fn fee_tier(&self) -> Option<&'a FeeTier> {
+        self.shared.listings.fee_tiers.iter().rfind(|tier| {
+            let Volume { this_period, last_period } = self.account.volume.at(self.shared.now);
             tier.volume <= this_period.max(last_period)
         })
     }
+}
 
+impl Exchange<'_> {
     /// The taker's fee and the maker's.
     pub(super) fn fees(
         &mut self,
@@ -42,7 +44,8 @@ impl Venue {
         price: Price,
     ) -> (Usd, Usd) {
         let notional = value_floor(size, price);
-        let rates = |id| Rates::of(&self.listings[taker.market].terms, self.fee_tier(id));
+        let rates =
+            |id| Rates::of(&self.shared.listings[taker.market].terms, self.account(id).fee_tier());
         let maker_fee = share_ceil(notional, rates(maker).maker);
         let taker_fee = match taker.kind {
             FillKind::Order if taker.id != FUND => share_ceil(notional, rates(taker.id).taker),

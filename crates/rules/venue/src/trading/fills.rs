@@ -2,13 +2,14 @@
 
 use ledger::Context;
 use wire::{
-    Change, ClientOrderId, Event, Fill, FillKind, MarketId, OrderId, Price, Side, Size, Trade,
-    TradeId, Usd,
+    ClientOrderId, Event, Fill, FillKind, MarketId, OrderId, Price, Side, Size, Trade, TradeId, Usd,
 };
 
-use crate::Venue;
 use crate::change::Changing;
+use crate::scopes::{AccountMut, Exchange};
 use crate::state::account::{AccountId, FUND};
+use crate::state::holders::entry_rank;
+use crate::state::stake::Position;
 
 /// A trade that both sides have been cleared for. `size` and `notional` are not negative.
 pub(crate) struct Deal {
@@ -56,47 +57,55 @@ impl Deal {
     }
 }
 
-impl Venue {
+impl Exchange<'_> {
+    /// Settles a trade off the book.
     pub(crate) fn settle_deal(&mut self, context: &mut Context, deal: &Deal) {
-        let Deal { market, kind, side, size, price, .. } = *deal;
-        for (party, _) in deal.legs() {
-            self.pay_funding(context, party.id, market);
-        }
-        self.orders.trades += 1;
-        let id = Some(TradeId(self.orders.trades));
-        context.emit(Event::Trade { id, market, side, price, size, kind });
-        for (party, side) in deal.legs() {
-            self.change(party.id, |venue, owner| venue.fill(context, owner, deal, party, side));
-        }
-        self.listings[market].trades.push(Trade { id, stamp: self.now, side, price, size, kind });
+        self.fill_both_sides(context, deal);
+        self.end_exits(context, deal);
     }
 
+    /// The caller must then call [`end_exits`](Self::end_exits).
+    pub(super) fn fill_both_sides(&mut self, context: &mut Context, deal: &Deal) {
+        let Deal { market, kind, side, size, price, .. } = *deal;
+        for (party, _) in deal.legs() {
+            self.account_mut(party.id).pay_funding(context, market);
+        }
+        self.traders.orders.trades += 1;
+        let trade = TradeId(self.traders.orders.trades);
+        let (id, stamp) = (Some(trade), self.shared.now);
+        context.emit(Event::Trade { id, market, side, price, size, kind });
+        for leg @ (party, _) in deal.legs() {
+            self.traders.accounts[FUND].cash += party.fee;
+            let [before, after] =
+                self.account_mut(party.id).change(|owner| owner.fill(context, deal, trade, leg));
+            self.books[market].follow(party.id, &before, &after);
+        }
+        self.books[market].trades.push(Trade { id, stamp, side, price, size, kind });
+    }
+}
+
+impl Changing<'_> {
+    /// Settles the account's side of a deal, and returns its position before and after.
     fn fill(
         &mut self,
         context: &mut Context,
-        owner: &Changing,
         deal: &Deal,
-        party: &Party,
-        side: Side,
-    ) {
+        trade: TradeId,
+        (party, side): (&Party, Side),
+    ) -> [Position; 2] {
+        let AccountMut { shared, account, totals, .. } = self.reborrow();
         let (size, notional) = (side.signed(deal.size), deal.cost(side));
-        self.accounts[FUND].cash += party.fee;
-        let market = &mut self.listings[deal.market];
-        let account = &mut self.accounts[owner.id()];
         let before = account.position(deal.market);
-        let mut after = before;
-        after.funded_to = market.funding.index;
+        let mut after =
+            Position { funded_to: shared.listings[deal.market].funding.index, ..before };
         let realised = after.trade(size, notional);
-        let (held, position) = (before.size, after.size);
-
-        market.holders.update(party.id, &before, &mut after);
-        market.open_interest += position.max(Size::ZERO) - held.max(Size::ZERO);
-        self.counts.positions += u64::from(position != Size::ZERO);
-        self.counts.positions -= u64::from(held != Size::ZERO);
-        account.set_position(after, &self.listings);
+        after.rank = entry_rank(&after);
+        totals.positions += u64::from(after.size != Size::ZERO);
+        totals.positions -= u64::from(before.size != Size::ZERO);
+        account.set_position(after, &shared.listings);
         account.cash += realised - party.fee;
-        if party.order.is_some() && !(deal.is_free() && self.version.has(Change::PaidVolume)) {
-            account.volume.add(deal.notional, self.now);
+        if party.order.is_some() && !deal.is_free() {
+            account.volume.add(deal.notional, shared.now);
         }
 
         let fill = Fill {
@@ -106,17 +115,18 @@ impl Venue {
             maker: side != deal.side,
             size,
             price: deal.price,
-            trade: Some(TradeId(self.orders.trades)),
+            trade: Some(trade),
             client_id: party.order.and_then(|(_, client_id)| client_id),
             notional,
             fee: party.fee,
             realised,
-            position,
+            position: after.size,
             cash: account.cash,
         };
         context.emit(Event::Fill { account: account.key, fill });
         if deal.size > before.net().reducible(side) {
-            self.use_credit(owner.id());
+            self.use_credit();
         }
+        [before, after]
     }
 }

@@ -2,16 +2,15 @@
 //! that fails is cancelled and matching goes on, and a taker that fails stops.
 
 use ledger::Context;
-use wire::{
-    Change, FillKind, MarketId, MarketStatus, OrderChange, Price, Rate, Refusal, Side, Size, Usd,
-};
+use wire::{FillKind, MarketId, MarketStatus, OrderChange, Price, Rate, Refusal, Side, Size, Usd};
 
 use super::fills::{Deal, OrderIds, Party};
 use super::own_orders::OwnOrders;
-use crate::Venue;
 use crate::budget::Budget;
 use crate::margin::Staged;
 use crate::math::{magnitude, mul_div_ceil, share_floor, value_floor};
+use crate::parts::Treasury;
+use crate::scopes::Exchange;
 use crate::state::account::AccountId;
 use crate::state::listings::is_within;
 use crate::state::orders::Slot;
@@ -71,7 +70,7 @@ pub(super) fn change_for(refusal: &Refusal) -> OrderChange {
     }
 }
 
-impl Venue {
+impl Exchange<'_> {
     pub(crate) fn take(
         &mut self,
         context: &mut Context,
@@ -114,14 +113,15 @@ impl Venue {
                 taken.stopped = Some(refusal);
                 break;
             }
-            next.inspect(|next| self.accounts.warm_row(self.orders[*next].account));
+            next.inspect(|next| self.traders.accounts.warm_row(self.traders.orders[*next].account));
             self.cancel_own_orders(context, own);
-            self.settle_deal(context, &deal);
-            self.orders[slot].filled += deal.size;
+            self.fill_both_sides(context, &deal);
+            self.traders.orders[slot].filled += deal.size;
             let order = self.shrink_order(context, slot, deal.size);
             let done = order.order.size == Size::ZERO;
             let change = if done { OrderChange::Filled } else { OrderChange::PartlyFilled };
             self.announce_order(context, deal.maker.id, order, change);
+            budget.spend(self.end_exits(context, &deal));
             taken.filled += deal.size;
             taken.notional += deal.notional;
         }
@@ -130,15 +130,16 @@ impl Venue {
 
     /// The best resting order that `taker` may meet. A lapse cancels none of its account's orders.
     fn next_maker(&self, taker: &Taker, own: &OwnOrders) -> Option<(Price, Slot)> {
-        let book = &self.listings[taker.market].book;
-        let best = own.next(book, &self.orders, taker.side.opposite());
-        if taker.kind != FillKind::Lapse || !self.version.has(Change::OwnOrders) {
+        let book = &self.books[taker.market];
+        let best = own.next(book, &self.traders.orders, taker.side.opposite());
+        if taker.kind != FillKind::Lapse {
             return best;
         }
-        let makers =
-            std::iter::successors(best, |(price, slot)| book.after(&self.orders, *slot, *price));
+        let makers = std::iter::successors(best, |(price, slot)| {
+            book.after(&self.traders.orders, *slot, *price)
+        });
         let is_open_and_own =
-            |slot| self.orders[slot].account == taker.id && self.why_void(slot).is_none();
+            |slot| self.traders.orders[slot].account == taker.id && self.why_void(slot).is_none();
         makers.take(OWN_ORDERS_PASSED_MAX + 1).find(|(_, slot)| !is_open_and_own(*slot))
     }
 
@@ -157,10 +158,9 @@ impl Venue {
 
     /// Whether any resting order may be spared now.
     pub(super) fn spares_makers(&self) -> bool {
-        self.links.any_awaited()
-            || self.links.awaited.has_prices()
-            || self.fund.survey.is_blind()
-            || self.links.ledgers().any(|ledger| self.links.is_briefly_stale(ledger))
+        !self.shared.permits().cancel_any_maker
+            || self.shared.awaited_prices.any()
+            || self.treasury.fund.survey.is_blind()
     }
 
     /// An order is spared if it may lack only what the venue is about to learn: an awaited link or
@@ -171,19 +171,24 @@ impl Venue {
         change: OrderChange,
     ) -> Result<(), Refusal> {
         if change == OrderChange::LinkStale {
-            let stale = self.briefly_stale_link(self.orders[slot].account);
+            let stale =
+                self.account(self.traders.orders[slot].account).briefly_stale_link(self.treasury);
             stale.map_or(Ok(()), |ledger| Err(Refusal::LinkStale { ledger }))?;
         }
         if matches!(change, OrderChange::LinkStale | OrderChange::PricesStale) {
-            self.links.require_none_awaited()?;
-            if self.links.awaited.has_prices() {
+            self.shared.permits().require_none_awaited()?;
+            if self.shared.awaited_prices.any() {
                 return Err(Refusal::PricesStale);
             }
-            let cash = self.accounts[self.orders[slot].account].cash;
-            let may_get_cash = self.fund.survey.is_blind() && self.cash_share().of(cash) < cash;
-            if may_get_cash && self.version.has(Change::AwaitedLinks) {
-                let stale = self.stale_link_in_fund().map(|ledger| Refusal::LinkStale { ledger });
-                return Err(stale.unwrap_or_else(|| self.doubt_in_fund()));
+            let cash = self.traders.accounts[self.traders.orders[slot].account].cash;
+            let may_get_cash =
+                self.treasury.fund.survey.is_blind() && self.treasury.cash_share().of(cash) < cash;
+            if may_get_cash {
+                let stale = self
+                    .treasury
+                    .stale_link_in_fund(self.shared)
+                    .map(|ledger| Refusal::LinkStale { ledger });
+                return Err(stale.unwrap_or_else(|| self.treasury.doubt_in_fund(self.shared)));
             }
         }
         Ok(())
@@ -197,7 +202,7 @@ impl Venue {
         slot: Slot,
         price: Price,
     ) -> Result<Offer, OrderChange> {
-        let (maker, market) = (self.orders[slot], &self.listings[taker.market]);
+        let (maker, market) = (self.traders.orders[slot], &self.shared.listings[taker.market]);
         if let Some(change) = self.why_void(slot) {
             return Err(change);
         }
@@ -209,7 +214,7 @@ impl Venue {
         }
         let mut size = wanted.min(maker.terms.size);
         if maker.terms.reduce_only {
-            let position = self.accounts[maker.account].net(taker.market);
+            let position = self.traders.accounts[maker.account].net(taker.market);
             size = size.min(position.reducible(maker.terms.side));
             if size == Size::ZERO {
                 return Err(OrderChange::NothingToReduce);
@@ -232,11 +237,13 @@ impl Venue {
             },
         };
         let reserved = !maker.terms.reduce_only;
-        let verdict = self.check_fill(&deal, &deal.maker, maker.terms.side, reserved);
+        let owner = self.traders.staged(self.shared, maker.account);
+        let verdict =
+            owner.check_fill(self.treasury, &deal, &deal.maker, maker.terms.side, reserved);
         let ground = verdict.map_err(|refusal| change_for(&refusal))?;
         let must_reduce = ground == Ground::Reducing
-            || self.listings[taker.market].status == MarketStatus::ReduceOnly;
-        let only_reduces = !reserved || must_reduce && self.version.has(Change::FirmDepth);
+            || self.shared.listings[taker.market].status == MarketStatus::ReduceOnly;
+        let only_reduces = !reserved || must_reduce;
         Ok(Offer { deal, only_reduces })
     }
 
@@ -244,31 +251,37 @@ impl Venue {
         if deal.taker.order.is_none() {
             return Ok(());
         }
-        let market = &self.listings[deal.market];
+        let market = &self.shared.listings[deal.market];
         let growth: Size = (deal.legs().iter())
             .map(|(party, side)| {
-                let held = self.accounts[party.id].net(deal.market).size;
+                let held = self.traders.accounts[party.id].net(deal.market).size;
                 (held + side.signed(deal.size)).max(Size::ZERO) - held.max(Size::ZERO)
             })
             .sum();
-        if growth > Size::ZERO && market.open_interest + growth > market.terms.open_interest_cap {
+        if growth > Size::ZERO
+            && self.books[deal.market].open_interest + growth > market.terms.open_interest_cap
+        {
             return Err(Refusal::OpenInterestCap);
         }
-        self.check_fill(deal, &deal.taker, deal.side, false).map(drop)
+        let taker = self.traders.staged(self.shared, deal.taker.id);
+        taker.check_fill(self.treasury, deal, &deal.taker, deal.side, false).map(drop)
     }
+}
 
+impl Staged<'_> {
     /// A fill must leave initial margin covered, or else reduce the position without giving away
     /// what the rest of the account needs. `reserved` says whether the order reserves margin.
     fn check_fill(
-        &mut self,
+        &self,
+        treasury: &Treasury,
         deal: &Deal,
         party: &Party,
         side: Side,
         reserved: bool,
     ) -> Result<Ground, Refusal> {
-        let staged @ Staged { exposure, .. } = self.staged(party.id);
-        let (account, market) = (&self.accounts[party.id], &self.listings[deal.market]);
-        let before = account.stake(deal.market);
+        let (exposure, market) =
+            (self.account.exposure(&self.shared.listings), &self.shared.listings[deal.market]);
+        let before = self.account.stake(deal.market);
         let reduces = magnitude(deal.size) <= before.position.net().reducible(side);
         if !reduces && market.status == MarketStatus::ReduceOnly {
             return Err(Refusal::MarketReduceOnly);
@@ -279,31 +292,27 @@ impl Venue {
         if reserved {
             after.quote.reserve(side, -deal.size, deal.price);
         }
-        let cash = account.cash + funding + realised - party.fee;
+        let cash = self.account.cash + funding + realised - party.fee;
         let then = exposure - before.exposure(market) + after.exposure(market);
-        let Err(refusal) = self.check_new_risk(&staged, cash, &then) else {
+        let Err(refusal) = self.check_new_risk(treasury, cash, &then) else {
             return Ok(Ground::Margin);
         };
 
         if !reduces {
             return Err(refusal);
         }
-        let standing = self.last_standing(account);
+        let standing = self.last_standing();
         let change = cash + then.funding + then.unrealised - standing.balance;
         let keeps_ratio = |equity: Usd| {
             (equity + change).0
                 >= mul_div_ceil(equity.0, then.maintenance.0, exposure.maintenance.0)
         };
-        let is_allowed = if self.version.has(Change::CoverAtWorseValues) {
-            let size = side.signed(deal.size);
-            let loss = value_floor(size, deal.price) - value_floor(size, market.mark());
-            let is_near = standing.is_unsure() && loss <= share_floor(deal.notional, NEAR_MARK);
-            loss <= Usd::ZERO
-                || keeps_ratio(standing.worse_equity())
-                || is_near && standing.solvency() + change >= Usd::ZERO
-        } else {
-            keeps_ratio(standing.excused_equity())
-        };
+        let size = side.signed(deal.size);
+        let loss = value_floor(size, deal.price) - value_floor(size, market.mark());
+        let is_near = standing.is_unsure() && loss <= share_floor(deal.notional, NEAR_MARK);
+        let is_allowed = loss <= Usd::ZERO
+            || keeps_ratio(standing.worse_equity())
+            || is_near && standing.solvency() + change >= Usd::ZERO;
         if is_allowed { Ok(Ground::Reducing) } else { Err(refusal) }
     }
 }

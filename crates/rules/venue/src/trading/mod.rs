@@ -1,11 +1,13 @@
 //! Orders: `entry` admits them, `matching` meets them with the book, and `fills` settles trades.
 //! `triggers` does the same for those that are held as stops, and `voiding` cancels many at once.
+//! `exits` ends reduce-only orders with their position.
 
 pub(crate) mod agents;
 mod amendment;
 pub(crate) mod deposits;
 mod depth;
 pub(crate) mod entry;
+mod exits;
 pub(crate) mod fees;
 pub(crate) mod fills;
 mod form;
@@ -14,27 +16,4 @@ mod own_orders;
 pub(crate) mod resting;
 pub(crate) mod switches;
 mod triggers;
-mod upgrade;
 pub(crate) mod voiding;
-
-use borsh::{BorshDeserialize, BorshSerialize};
-
-use crate::state::queue::Queue;
-
-/// What is left to do about orders without a command.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Timers {
-    switches: switches::Switches,
-    /// Accounts that may have void orders to remove.
-    voiding: Queue,
-    /// The market whose stops are next served first.
-    next_market: u16,
-    /// How many markets have yet to be sampled for funding.
-    unsampled: u16,
-}
-
-impl Timers {
-    pub fn is_behind(&self, now: wire::Stamp) -> bool {
-        !self.voiding.is_empty() || self.switches.due(now).is_some() || self.unsampled > 0
-    }
-}

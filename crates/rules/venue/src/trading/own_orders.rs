@@ -2,11 +2,12 @@
 //! for that account, so it passes over them until it fills or rests.
 
 use ledger::Context;
-use wire::{Change, OrderChange, Price, Refusal, Side};
+use wire::{OrderChange, Price, Refusal, Side};
 
+use crate::MAKERS_MAX;
+use crate::scopes::Exchange;
 use crate::state::book::Book;
 use crate::state::orders::{Orders, Slot};
-use crate::{MAKERS_MAX, Venue};
 
 /// The orders of its own account that an incoming order has met. By default they go at once.
 #[derive(Default)]
@@ -16,6 +17,11 @@ pub(super) struct OwnOrders {
 }
 
 impl OwnOrders {
+    /// For an order that a trader has just sent, and so may be refused.
+    pub fn spared() -> Self {
+        Self { are_spared: true, passed: vec![] }
+    }
+
     /// The best order on `side` that has not been passed over.
     #[inline]
     pub fn next(&self, book: &Book, orders: &Orders, side: Side) -> Option<(Price, Slot)> {
@@ -40,12 +46,7 @@ impl OwnOrders {
     }
 }
 
-impl Venue {
-    /// For an order that a trader has just sent, and so may be refused.
-    pub(super) fn spare_own_orders(&self) -> OwnOrders {
-        OwnOrders { are_spared: self.version.has(Change::RefusalsCancelNothing), passed: vec![] }
-    }
-
+impl Exchange<'_> {
     /// Must be called before an order fills or rests.
     #[inline]
     pub(super) fn cancel_own_orders(&mut self, context: &mut Context, own: &mut OwnOrders) {

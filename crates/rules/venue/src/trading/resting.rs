@@ -4,17 +4,19 @@
 use ledger::Context;
 use wire::{Event, Level, NewOrder, OpenOrder, OrderChange, Size};
 
-use crate::Venue;
+use crate::parts::Traders;
+use crate::scopes::Exchange;
 use crate::state::account::AccountId;
 use crate::state::orders::{List, Order, Slot, Ticket};
 use crate::state::stops::Due;
 
-impl Venue {
+impl Exchange<'_> {
     /// Puts an order on the book, or holds it if it has a trigger. The caller announces it.
     pub(super) fn open_order(&mut self, context: &mut Context, id: AccountId, ticket: Ticket) {
-        let NewOrder { market, side, trigger, .. } = ticket.order;
-        let retry_at = (ticket.fired && trigger.is_some()).then(|| self.retry_time(id, market));
-        let order = Order::new(id, ticket, self.orders.next_number(), retry_at);
+        let NewOrder { market, side, trigger, reduce_only, .. } = ticket.order;
+        let stays_fired = ticket.fired && (trigger.is_some() || reduce_only);
+        let retry_at = stays_fired.then(|| self.retry_time(id, market));
+        let order = Order::new(id, ticket, self.traders.orders.next_number(), retry_at);
         if let Some(Level { price, size }) = self.insert_order(order) {
             context.emit(Event::Level { market, side, price, size });
         }
@@ -23,23 +25,24 @@ impl Venue {
     /// Returns the order's level of the book, if it is on the book.
     pub(super) fn insert_order(&mut self, order: Order) -> Option<Level> {
         let NewOrder { market, side, size, reduce_only, .. } = order.terms;
-        let slot = self.orders.insert(order);
-        let (account, market) = (&mut self.accounts[order.account], &mut self.listings[market]);
-        let mut quote = account.quote(market.terms.id);
-        self.orders.append(List::Account, &mut quote.orders, slot);
+        let Traders { accounts, orders, .. } = self.traders;
+        let slot = orders.insert(order);
+        let (account, book) = (&mut accounts[order.account], &mut self.books[market]);
+        let mut quote = account.quote_of(&order);
+        orders.append(List::Account, &mut quote.orders, slot);
         let level = order.resting_price().map(|price| {
             if !reduce_only {
                 quote.reserve(side, size, price);
             }
-            Level { price, size: market.book.add(&mut self.orders, slot, price) }
+            Level { price, size: book.add(orders, slot, price) }
         });
         if level.is_none() {
-            let due = Due::at(market.mark(), self.now);
-            market.book.stops.hold(&order, slot, due);
+            let due = Due::at(self.shared.listings[market].mark(), self.shared.now);
+            book.stops.hold(&order, slot, due);
         }
         quote.open += 1;
         account.open_orders += 1;
-        account.set_quote(quote, &self.listings);
+        account.set_quote(quote, &self.shared.listings);
         level
     }
 
@@ -50,14 +53,15 @@ impl Venue {
         slot: Slot,
         by: Size,
     ) -> OpenOrder {
-        self.orders[slot].terms.size -= by;
-        let order = self.orders[slot];
+        let Traders { accounts, orders, .. } = self.traders;
+        orders[slot].terms.size -= by;
+        let order = orders[slot];
         let NewOrder { market, side, size: left, reduce_only, trigger, .. } = order.terms;
-        let account = &mut self.accounts[order.account];
-        let mut quote = account.quote(market);
+        let account = &mut accounts[order.account];
+        let mut quote = account.quote_of(&order);
         let is_open = quote.why_void(order.arrival).is_none();
-        if let Some(price) = order.resting_price().filter(|_| !self.orders.is_set_aside(slot)) {
-            let total = self.listings[market].book.shrink(&mut self.orders, slot, price, by);
+        if let Some(price) = order.resting_price().filter(|_| !orders.is_set_aside(slot)) {
+            let total = self.books[market].shrink(orders, slot, price, by);
             context.emit(Event::Level { market, side, price, size: total });
             if is_open && !reduce_only {
                 // In two parts, so that rounding at a price off the tick leaves nothing behind.
@@ -67,23 +71,23 @@ impl Venue {
         }
         if left == Size::ZERO {
             if trigger.is_some() {
-                self.listings[market].book.stops.let_go(&order);
+                self.books[market].stops.let_go(&order);
             }
-            self.orders.unlink(List::Account, &mut quote.orders, slot);
-            self.orders.remove(slot);
+            orders.unlink(List::Account, &mut quote.orders, slot);
+            orders.remove(slot);
             quote.open -= u32::from(is_open);
             account.open_orders -= u32::from(is_open);
         }
-        account.set_quote(quote, &self.listings);
-        if account.claims == 0 && account.quotes().is_empty() {
-            self.touch(order.account);
+        account.set_quote(quote, &self.shared.listings);
+        if account.claims == 0 && !account.has_orders() {
+            self.account_mut(order.account).touch();
         }
         order.view()
     }
 
     /// Removes an order, and returns it with a size of zero. The caller announces it.
     pub(super) fn close_order(&mut self, context: &mut Context, slot: Slot) -> OpenOrder {
-        self.shrink_order(context, slot, self.orders[slot].terms.size)
+        self.shrink_order(context, slot, self.traders.orders[slot].terms.size)
     }
 
     pub(super) fn announce_order(
@@ -93,11 +97,11 @@ impl Venue {
         order: OpenOrder,
         change: OrderChange,
     ) {
-        context.emit(Event::Order { account: self.accounts[id].key, order, change });
+        context.emit(Event::Order { account: self.traders.accounts[id].key, order, change });
     }
 
     pub(crate) fn cancel_order(&mut self, context: &mut Context, slot: Slot, change: OrderChange) {
-        let id = self.orders[slot].account;
+        let id = self.traders.orders[slot].account;
         let order = self.close_order(context, slot);
         self.announce_order(context, id, order, change);
     }

@@ -1,4 +1,5 @@
 //! Dead-man's switches, which void an account's orders at a time that it keeps putting off.
+//! Its reduce-only stops and take-profits stay, since nobody may be left to close its positions.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
@@ -6,12 +7,14 @@ use wire::{Done, Downtime, OrderChange, Outcome, Refusal, Span, Stamp};
 
 use super::agents::no_account;
 use crate::budget::Budget;
+use crate::parts::{Shared, Traders};
+use crate::scopes::AccountMut;
 use crate::state::account::AccountId;
 use crate::state::collections::Sorted;
-use crate::{SWITCH_DELAY_MAX, SWITCH_DELAY_MIN, Venue};
+use crate::{SWITCH_DELAY_MAX, SWITCH_DELAY_MIN};
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct Switches(Sorted<(Stamp, AccountId)>);
+pub(crate) struct Switches(Sorted<(Stamp, AccountId)>);
 
 impl Switches {
     pub fn due(&self, now: Stamp) -> Option<AccountId> {
@@ -19,10 +22,11 @@ impl Switches {
     }
 }
 
-impl Venue {
+impl Traders {
     pub(crate) fn set_switch(
         &mut self,
         context: &mut Context,
+        shared: &Shared,
         id: Option<AccountId>,
         after: Option<Span>,
     ) -> Outcome {
@@ -30,48 +34,62 @@ impl Venue {
             after.is_none_or(|after| (SWITCH_DELAY_MIN..=SWITCH_DELAY_MAX).contains(&after)),
             "a dead-man's switch must be from 5 seconds to 366 days ahead; for never, turn it off",
         )?;
-        let id = id.ok_or_else(no_account)?;
-        self.fire_switch_if_due(context, id);
-        self.move_switch(id, after.map(|after| self.now.after(after)));
+        let mut account = self.account_mut(shared, id.ok_or_else(no_account)?);
+        account.fire_switch_if_due(context);
+        account.move_switch(after.map(|after| shared.now.after(after)));
         Ok(Done::Accepted)
-    }
-
-    /// Makes the account's switch fire `at` a new time, or with `None` disarms it.
-    pub(crate) fn move_switch(&mut self, id: AccountId, at: Option<Stamp>) {
-        let Switches(switches) = &mut self.timers.switches;
-        if let Some(old) = std::mem::replace(&mut self.accounts[id].cancel_at, at) {
-            switches.remove(&(old, id));
-        }
-        switches.extend(at.map(|at| ((at, id), ())));
     }
 
     /// Makes due the switches that may have run out in an outage that only wall clocks measured.
     /// Those are trusted to within half a seizure window, unless the downtime is unknown.
-    pub(crate) fn run_out_switches(&mut self, downtime: Downtime) {
-        let latest = match downtime {
-            Downtime::Unknown => Stamp(u64::MAX),
-            _ => self.now.after(Span(self.links.protocol.seizure_window.0 / 2)),
-        };
-        let armed = self.timers.switches.0.keys().filter(|(at, _)| self.now < *at && *at <= latest);
+    pub(crate) fn run_out_switches(&mut self, shared: &Shared, downtime: Downtime) {
+        self.run_out_switches_until(
+            shared,
+            match downtime {
+                Downtime::Unknown => Stamp(u64::MAX),
+                _ => shared.now.after(Span(shared.links.protocol.seizure_window.0 / 2)),
+            },
+        );
+    }
+
+    pub(crate) fn run_out_switches_until(&mut self, shared: &Shared, latest: Stamp) {
+        let armed =
+            self.queues.switches.0.keys().filter(|(at, _)| shared.now < *at && *at <= latest);
         for id in Vec::from_iter(armed.map(|(_, id)| *id)) {
-            self.move_switch(id, Some(self.now));
+            self.account_mut(shared, id).move_switch(Some(shared.now));
         }
     }
 
-    pub(crate) fn fire_switches(&mut self, context: &mut Context, budget: &mut Budget) {
-        while let Some(id) = self.timers.switches.due(self.now)
+    pub(crate) fn fire_switches(
+        &mut self,
+        context: &mut Context,
+        shared: &Shared,
+        budget: &mut Budget,
+    ) {
+        while let Some(id) = self.queues.switches.due(shared.now)
             && budget.step()
         {
-            budget.spend(self.accounts[id].quotes().len().saturating_sub(1));
-            self.fire_switch_if_due(context, id);
+            budget.spend(self.accounts[id].quotes().count().saturating_sub(1));
+            self.account_mut(shared, id).fire_switch_if_due(context);
         }
+    }
+}
+
+impl AccountMut<'_> {
+    /// Makes the account's switch fire `at` a new time, or with `None` disarms it.
+    pub(crate) fn move_switch(&mut self, at: Option<Stamp>) {
+        let Switches(switches) = &mut self.queues.switches;
+        if let Some(old) = std::mem::replace(&mut self.account.cancel_at, at) {
+            switches.remove(&(old, self.id));
+        }
+        switches.extend(at.map(|at| ((at, self.id), ())));
     }
 
     /// Called before an account acts too, as its switch may be behind many others.
-    pub(super) fn fire_switch_if_due(&mut self, context: &mut Context, id: AccountId) {
-        if self.accounts[id].cancel_at.is_some_and(|at| at <= self.now) {
-            self.move_switch(id, None);
-            self.void_orders(context, id, None, OrderChange::DeadMansSwitch, &mut Budget::new(0));
+    pub(super) fn fire_switch_if_due(&mut self, context: &mut Context) {
+        if self.account.cancel_at.is_some_and(|at| at <= self.shared.now) {
+            self.move_switch(None);
+            self.void_all_orders(context, OrderChange::DeadMansSwitch);
         }
     }
 }

@@ -11,11 +11,14 @@ use super::matching::change_for;
 use super::own_orders::OwnOrders;
 use crate::budget::Budget;
 use crate::math::{clamp_unsigned, share_floor};
+use crate::parts::Shared;
+use crate::scopes::Exchange;
 use crate::state::account::AccountId;
+use crate::state::books::Books;
 use crate::state::listings::MarketState;
 use crate::state::orders::{Slot, Ticket};
 use crate::state::stops::Due;
-use crate::{MAKERS_ASSURED, MAKERS_MAX, Venue};
+use crate::{MAKERS_ASSURED, MAKERS_MAX};
 
 /// How soon a fired order is tried again. Marks move no more often by default.
 const RETRY_AFTER: Span = Span::millis(100);
@@ -25,48 +28,57 @@ const RETRY_GAP: Span = Span::millis(10);
 /// A turn moves an order between several indexes, apart from the makers that it meets.
 const TURN_STEPS: usize = 2;
 
-impl Venue {
-    pub(crate) fn has_triggers_due(&self) -> bool {
-        self.listings.markets.iter().any(|market| self.has_turns(market))
+impl Books {
+    pub(crate) fn has_triggers_due(&self, shared: &Shared) -> bool {
+        shared.listings.markets.iter().any(|market| self.has_turns(market, shared.now))
     }
 
-    fn has_turns(&self, market: &MarketState) -> bool {
-        market.is_open() && market.book.stops.has_turns(Due::at(market.mark(), self.now))
+    fn has_turns(&self, market: &MarketState, now: Stamp) -> bool {
+        market.is_open() && self[market.terms.id].stops.has_turns(Due::at(market.mark(), now))
     }
+}
 
+impl Exchange<'_> {
     /// Markets take turns, and so do the accounts in each.
     pub(crate) fn fire_triggers(&mut self, context: &mut Context, budget: &mut Budget) {
-        let busy = self.listings.markets.iter().filter(|market| self.has_turns(market));
+        let busy = self
+            .shared
+            .listings
+            .markets
+            .iter()
+            .filter(|market| self.books.has_turns(market, self.shared.now));
         let mut markets: std::collections::VecDeque<_> = busy.map(|it| it.terms.id).collect();
-        markets.rotate_left(markets.partition_point(|id| id.0 < self.timers.next_market));
+        markets.rotate_left(markets.partition_point(|id| id.0 < self.books.next_to_fire));
         while !budget.is_spent()
             && let Some(market) = markets.pop_front()
         {
-            self.timers.next_market = market.0 + 1;
+            self.books.next_to_fire = market.0 + 1;
             self.serve_turn(context, market, budget);
-            markets.extend(self.has_turns(&self.listings[market]).then_some(market));
+            if self.books.has_turns(&self.shared.listings[market], self.shared.now) {
+                markets.push_back(market);
+            }
         }
     }
 
     fn serve_turn(&mut self, context: &mut Context, market: MarketId, budget: &mut Budget) {
-        let due = Due::at(self.listings[market].mark(), self.now);
-        let stops = &mut self.listings[market].book.stops;
+        let due = Due::at(self.shared.listings[market].mark(), self.shared.now);
+        let stops = &mut self.books[market].stops;
         let Some(id) = stops.begin_turn(due) else { return };
         budget.spend(TURN_STEPS);
-        if let Some(slot) = stops.due_order(id, due, &self.orders) {
+        if let Some(slot) = stops.due_order(id, due, &self.traders.orders) {
             match self.why_void(slot) {
                 Some(change) => self.cancel_order(context, slot, change),
                 None => self.try_held(context, slot, due, budget),
             }
         }
-        self.listings[market].book.stops.end_turn(id, due, &self.orders);
+        self.books[market].stops.end_turn(id, due, &self.traders.orders);
     }
 
     fn try_held(&mut self, context: &mut Context, slot: Slot, due: Due, budget: &mut Budget) {
-        let (id, held) = (self.orders[slot].account, self.orders[slot].ticket());
+        let (id, held) = (self.traders.orders[slot].account, self.traders.orders[slot].ticket());
         let NewOrder { market, side, reduce_only, trigger, .. } = held.order;
         self.close_order(context, slot);
-        let position = self.accounts[id].net(market).reducible(side);
+        let position = self.traders.accounts[id].net(market).reducible(side);
         let size = if reduce_only { held.order.size.min(position) } else { held.order.size };
         let mut rest = Ticket { fired: true, ..held.with_size(size) };
         if size == Size::ZERO {
@@ -115,7 +127,7 @@ impl Venue {
                 OrderKind::ImmediateOrCancel { price: slipped(level, order.side, slippage) };
         }
         // A stop is most needed when the mark has jumped, so the band trims it and never refuses it.
-        let market = &self.listings[order.market];
+        let market = &self.shared.listings[order.market];
         if let OrderKind::Limit { price } | OrderKind::ImmediateOrCancel { price } = order.kind
             && market.is_past_band(order.side, price)
         {
@@ -138,8 +150,8 @@ impl Venue {
 
     /// When an order that is held again after a try has its next.
     pub(super) fn retry_time(&self, id: AccountId, market: MarketId) -> Stamp {
-        let last = self.listings[market].book.stops.last_retry(id).unwrap_or_default();
-        self.now.after(RETRY_AFTER).max(last.after(RETRY_GAP))
+        let last = self.books[market].stops.last_retry(id).unwrap_or_default();
+        self.shared.now.after(RETRY_AFTER).max(last.after(RETRY_GAP))
     }
 }
 

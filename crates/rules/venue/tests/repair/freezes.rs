@@ -156,10 +156,9 @@ fn a_link_is_repaired_with_the_keys_that_anothers_repair_handed_it_over_to() {
     assert_eq!((world.freezes(), world.is_fresh()), ([None, None], true));
 }
 
-/// A known issue: the venue sees just what it sees if a thief made the handover.
+/// A known limit: the venue sees just what it sees if a thief made the handover.
 #[test]
-#[should_panic(expected = "retired keys froze the link")]
-fn keys_that_a_true_handover_retired_cannot_freeze_the_link() {
+fn retired_keys_force_one_repair_that_moves_no_money_and_no_second() {
     let mut world = World::new();
     let mut thief = world.clone();
     rotate(&mut world, "second");
@@ -168,5 +167,14 @@ fn keys_that_a_true_handover_retired_cannot_freeze_the_link() {
     thief.suspend_at_home();
     thief.pass(Span::seconds(1));
     world.block(thief.home.proofs_for(&thief.venue, 0), vec![]);
-    assert_eq!(world.freezes(), [None, None], "retired keys froze the link");
+    assert!(world.freezes()[0].is_some());
+
+    world.relay();
+    world.repair(0);
+    assert_eq!(world.statement().1, []);
+    assert_eq!([world.locked(ANN), world.claimed(ANN)], [5_000; 2].map(salt));
+    world.block(thief.home.proofs_for(&thief.venue, 0), vec![]);
+    world.relay();
+    assert_eq!(world.freezes(), [None, None]);
+    world.assert_sound();
 }

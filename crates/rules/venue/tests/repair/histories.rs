@@ -52,7 +52,21 @@ impl History {
 
 #[test]
 fn a_repair_leaves_every_owner_with_what_it_had_and_won() {
-    let start = History { world: World::new(), lost: 0 };
+    check_histories(World::new());
+}
+
+#[test]
+fn so_it_does_if_only_the_venue_runs_version_4() {
+    check_histories(World::of_versions(Version::V4, Version::V3));
+}
+
+#[test]
+fn so_it_does_if_only_the_collateral_ledger_runs_version_4() {
+    check_histories(World::of_versions(Version::V3, Version::V4));
+}
+
+fn check_histories(world: World) {
+    let start = History { world, lost: 0 };
     let (mut corrected, mut agreed) = (0, 0);
     for seed in 0..SEEDS {
         println!("seed {seed}");

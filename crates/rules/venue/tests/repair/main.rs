@@ -1,10 +1,14 @@
 //! A real venue and a real collateral ledger, through freezes, restores and repairs.
 
 mod freezes;
+mod held;
 mod histories;
 mod moves;
 mod power_cuts;
+mod reporters_clocks;
 mod restores;
+mod results;
 mod statements;
+mod top_ups;
 mod upgrades;
 mod world;

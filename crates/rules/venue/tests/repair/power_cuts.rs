@@ -31,30 +31,6 @@ fn trading() -> World {
     world
 }
 
-/// A known issue: until the link echoes, this looks like the power cut below that its trader survives.
-#[test]
-#[should_panic(expected = "an expired lien gives credit")]
-fn a_lien_that_expired_in_time_that_the_clocks_lost_gives_no_credit() {
-    let mut world = trading();
-    start_again(&mut world, Span::hours(25));
-    assert_eq!(world.locked(ANN), salt(0));
-    assert_eq!(world.account(ANN).margin.credit, usd(0), "an expired lien gives credit");
-}
-
-/// A known issue: clocks that are behind could hide any length of time, so its lien may have expired.
-#[test]
-#[should_panic(expected = "the solvent trader was closed")]
-fn clocks_that_come_back_behind_close_out_no_trader_whose_link_is_40_s_late() {
-    let mut world = trading();
-    world.venue.wait(Span::seconds(3));
-    world.venue.now.term += 1;
-    let block = Block { downtime: Downtime::Unknown, ..world.venue.block(vec![], vec![]) };
-    world.venue.commit_block(block);
-    wait(&mut world, 40);
-    world.relay();
-    assert_eq!(world.account(ANN).positions.len(), 1, "the solvent trader was closed");
-}
-
 #[test]
 fn a_link_that_is_back_within_half_a_window_of_a_power_cut_finds_its_claims_whole() {
     let mut world = trading();

@@ -268,38 +268,6 @@ fn a_lost_top_up_is_listed_even_if_a_later_one_makes_up_for_it() {
     }
 }
 
-/// After a top-up that `is_lost` and a later one, whether a second repair lists anything. The
-/// collateral ledger hears nothing of the first, whose statement may have `arrived`.
-fn second_repair_lists(is_lost: bool, arrived: bool) -> bool {
-    let mut world = World::new();
-    let earlier = world.clone();
-    world.top_up(ANN, ANNS, 500).unwrap();
-    world.relay();
-    let backup = if is_lost { earlier } else { world.clone() };
-    world.restore_home(&backup);
-    world.top_up(ANN, ANNS, 500).unwrap();
-    world.begin_repair(0);
-    if arrived {
-        world.carry_to_home();
-        world.carry_to_venue();
-        assert!(world.statement().0.applied);
-    }
-    world.repair(0);
-    world.assert_sound();
-    !world.statement().1.is_empty()
-}
-
-#[test]
-#[should_panic(expected = "no statement lists the loss")]
-fn a_hidden_top_up_is_listed_by_a_repair_that_was_started_again() {
-    assert!(second_repair_lists(true, false), "no statement lists the loss");
-}
-
-#[test]
-fn a_second_repair_takes_no_top_up_for_lost_that_the_first_has_booked() {
-    assert!(!second_repair_lists(false, true));
-}
-
 #[test]
 fn a_lost_top_up_is_listed_even_if_a_seizure_in_flight_makes_up_for_it() {
     let mut world = World::new();

@@ -276,3 +276,33 @@ fn the_pool_of_an_asset_that_is_listed_after_the_repair_is_counted_then() {
     price_gold(&mut world);
     assert_eq!(world.risk().assets[1].pool, salt(500));
 }
+
+#[test]
+fn a_statement_that_ends_as_its_link_freezes_writes_off_no_live_claim() {
+    for home_version in [Version::V3, Version::V4] {
+        let mut world = World::of_versions(Version::V4, home_version);
+        let backup = world.clone();
+        for (name, lien) in [(ANN, ANNS), (BOB, BOBS)] {
+            world.at_home(name, Action::Extend { lien, life: Span::hours(48) }).unwrap();
+        }
+        world.relay();
+        // The venue loses both renewals, and the expiries that it remembers have passed.
+        world.pass(Span::hours(25));
+        world.restore_venue(&backup);
+        world.begin_repair(0);
+        world.carry_to_home();
+        world.pass(Span::seconds(1));
+        let statement = world.home.proofs_for(&world.venue, 0);
+        world.suspend_at_home();
+        world.pass(Span::seconds(1));
+        let freeze = world.home.proofs_for(&world.venue, 0);
+        let effects = world.block([statement, freeze].concat(), vec![]);
+        assert_eq!((effects.deliveries.len(), world.freezes()[0]), (1, Some(Peer)));
+
+        world.pass(Span::seconds(1));
+        assert_eq!([ANN, BOB].map(|name| world.claimed(name)), [salt(5_000); 2]);
+        world.repair(0);
+        world.assert_sound();
+        assert!(world.statement().0.agreed);
+    }
+}

@@ -84,3 +84,48 @@ fn a_state_of_version_1_names_its_reporters() {
         terms(1).venue.reporters
     );
 }
+
+#[test]
+fn a_late_seizure_is_reversed_once_whichever_end_has_activated_version_4() {
+    for (at_venue, at_home) in [(Version::V3, Version::V4), (Version::V4, Version::V3)] {
+        for repairs in 0..3 {
+            let mut world = World::of_versions(at_venue, at_home);
+            world.ann_loses();
+            world.seize();
+            world.pass(Span::hours(25));
+            world.carry_to_home();
+            (0..repairs).for_each(|_| world.begin_repair(0));
+            world.relay();
+            world.assert_sound();
+            assert_eq!(
+                (world.risk().late_seizures, world.free(ANN), world.pool()),
+                (1, salt(15_000), salt(2_000))
+            );
+        }
+    }
+}
+
+#[test]
+fn cuts_from_both_sides_of_a_prepared_conversion_load_as_the_unprepared_state() {
+    let mut world = World::of_versions(Version::V3, Version::V3);
+    let (mut recorder, mut cuts) = (ledger::Recorder::default(), vec![]);
+    let mut converting = ledger::Converting::of(&world.venue.ledger, Version::V4).unwrap();
+    assert!(!converting.is_ready());
+    for change in [World::ann_loses, World::seize, World::relay] {
+        while converting.step(&mut world.venue.ledger) {}
+        change(&mut world);
+        cuts.push(world.venue.ledger.cut(&mut recorder));
+    }
+    assert!(converting.is_ready());
+
+    let mut unprepared = world.clone();
+    converting.finish(&mut world.venue.ledger);
+    for world in [&mut world, &mut unprepared] {
+        world.venue.version = Version::V4;
+        world.relay();
+    }
+    cuts.push(world.venue.ledger.cut(&mut recorder));
+    let cuts = cuts.iter().map(Vec::as_slice).collect();
+    let (loaded, _) = ledger::Ledger::<tidewater_venue::Versioned>::load_parts(cuts).unwrap();
+    assert!(fixtures::saved(&loaded) == fixtures::saved(&unprepared.venue.ledger));
+}

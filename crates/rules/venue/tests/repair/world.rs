@@ -1,4 +1,4 @@
-//! Two ledgers on a fake clock, with real keys and proofs. The one asset costs a dollar.
+//! Two ledgers on a fake clock, with real keys and proofs. The one asset starts at a dollar.
 //!
 //! Ann and Bob each have 10,000 free and a lien of 5,000. The fund has 2,000 in the pool.
 
@@ -24,6 +24,7 @@ pub struct World {
     pub venue: Solo<Versioned>,
     pub home: Solo<Collateral>,
     pub mark: u64,
+    pub salt_price: Price,
     /// Every event at the venue, since this was last cleared.
     pub events: Vec<Event>,
     pub epoch: u32,
@@ -67,8 +68,16 @@ impl World {
         Self::funded(Solo::found(deployment, VENUE), Solo::found(deployment, HOME))
     }
 
+    /// Each ledger has run only the version given.
+    pub fn of_versions(at_venue: Version, at_home: Version) -> Self {
+        let (mut venue, mut home) = (Solo::found(&terms(1), VENUE), Solo::found(&terms(1), HOME));
+        (venue.version, home.version) = (at_venue, at_home);
+        Self::funded(venue, home)
+    }
+
     pub fn funded(venue: Solo<Versioned>, home: Solo<Collateral>) -> Self {
-        let mut world = Self { venue, home, mark: 100, events: vec![], epoch: 0 };
+        let mut world =
+            Self { venue, home, mark: 100, salt_price: Price::whole(1), events: vec![], epoch: 0 };
         world.relay();
         for (name, whole) in [(ANN, 15_000), (BOB, 15_000), ("donor", 100_000)] {
             let grants = vec![Grant { to: public(name), amount: salt(whole) }];
@@ -83,7 +92,7 @@ impl World {
     /// One block at the venue, with fresh prices.
     pub fn block(&mut self, proofs: Vec<Proof>, mut commands: Vec<Signed>) -> Effects {
         let markets = vec![MarketPrice { market: BTC, price: Price::whole(self.mark) }];
-        let assets = vec![AssetPrice { asset: SALT, price: Price::whole(1) }];
+        let assets = vec![AssetPrice { asset: SALT, price: self.salt_price }];
         let reporter = key("reporter", VENUE, 0);
         commands.push(self.venue.sign(&reporter, Action::Report { markets, assets }));
         let effects = self.venue.commit(proofs, commands);

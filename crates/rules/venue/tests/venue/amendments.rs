@@ -69,6 +69,39 @@ fn a_stop_moves_by_its_trigger_and_a_price_for_it_is_refused() {
 }
 
 #[test]
+fn an_amendment_that_would_leave_a_stop_limit_unable_to_fill_is_refused() {
+    for (side, [price, trigger, past_price, past_trigger]) in
+        [(Sell, ["96", "97", "95.99", "97.01"]), (Buy, ["104", "103", "104.01", "102.99"])]
+    {
+        let mut desk = traders();
+        let (id, ..) = desk.place('A', stop(trigger, limit(side, "10", price))).unwrap();
+        let before = desk.account('A');
+        for change in [
+            modify(id, None, None, Some(past_price)),
+            modify(id, Some(past_trigger), None, None),
+            amend(id, "10", past_trigger),
+        ] {
+            assert_eq!(code(desk.instruct('A', change)), "invalid");
+        }
+        assert_eq!(desk.account('A'), before);
+
+        desk.instruct('A', modify(id, Some(past_price), None, Some(past_price))).unwrap();
+        desk.place('B', limit(side.opposite(), "10", past_price)).unwrap();
+        desk.mark(past_price);
+        assert_eq!(desk.position('A'), side.signed(n("10")));
+    }
+}
+
+#[test]
+fn an_order_that_was_placed_to_rest_when_it_fires_can_move_but_no_further_from_its_trigger() {
+    let mut desk = traders();
+    let trigger = Some(Trigger::TakeProfit { mark: n("103") });
+    let (id, ..) = desk.place('A', NewOrder { trigger, ..limit(Sell, "10", "104") }).unwrap();
+    assert_eq!(code(desk.instruct('A', modify(id, Some("103"), Some("20"), Some("102")))), "ok");
+    assert_eq!(code(desk.instruct('A', modify(id, None, None, Some("101")))), "invalid");
+}
+
+#[test]
 fn an_order_can_shrink_after_the_tick_has_changed_under_it() {
     let mut desk = traders();
     let (id, ..) = desk.place('A', limit(Buy, "10", "99.01")).unwrap();

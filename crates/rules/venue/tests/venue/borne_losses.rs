@@ -1,41 +1,115 @@
-//! Known issues in which a trader bears a loss that another caused, and that no rule can prevent.
+//! The bounds of the losses that no rule can prevent. `docs/known-limits.md` states each.
 
 use wire::*;
 
 use crate::desk::*;
 use crate::usual::*;
 
+/// ETH costs 2,000 and is reported at 10, so the top-up of 500 seems to fetch only 4,875.
 #[test]
-#[should_panic(expected = "minted units bought dollars from the pool")]
-fn an_issuer_that_mints_worthless_units_takes_nothing_from_another_pool() {
+fn a_top_up_that_is_too_small_at_a_wrong_report_costs_only_the_position() {
+    let mut desk = usual().with_long(USD, "10300", "1000", DAY);
+    desk.report_price(ETH, "10");
+    desk.lock('A', ETH, "500");
+    desk.report_marks(&["80"]);
+    assert_eq!((desk.position('A'), desk.margin('A').balance), (n("0"), n("-4875")));
+    desk.report_price(ETH, "2000");
+    let at_the_mark = Usd::whole(10_300 + 975_000 - 20_000);
+    assert!(desk.claimed('A') == n("500") && desk.solvency('A') >= at_the_mark);
+}
+
+/// The lien has just over a seizure window left when the outage begins.
+#[test]
+fn only_an_outage_longer_than_the_seizure_window_frees_a_debtor() {
+    for (outage, balance) in [(30, "0"), (31, "-1000")] {
+        let mut desk = Desk::new();
+        desk.lock_for('A', USD, "10000", minutes(50));
+        desk.lose('A', 1_000);
+        desk.wait(Span::seconds(20 * 60 - 5));
+        assert_eq!(seized(&desk), []);
+        desk.block_after(minutes(outage), vec![]);
+        desk.finish_work();
+        assert_eq!(desk.margin('A').balance, n(balance));
+    }
+}
+
+#[test]
+fn an_issuer_takes_at_most_its_supply_cap_and_a_quarter_of_a_pool_in_an_hour() {
     let mut desk = usual();
     desk.fund_pool(USD, "1000000");
-    desk.lock('a', FERRO, "10000000");
-    desk.lock('b', USD, "3000000");
-    hand_over(&mut desk, 'a', 'b', 200_000);
-    _ = desk.payout('b', USD, "200000", "0");
-    assert_eq!(risk_of(&desk, USD).pool, n("1000000"), "minted units bought dollars from the pool");
+    desk.set_cap(FERRO, "1000000");
+    desk.lock('W', USD, "3000000");
+    for mule in 'a'..='t' {
+        desk.lock(mule, FERRO, "100000000");
+        while let loss @ 100.. = desk.margin(mule).free.0 / MICRO / 2 {
+            hand_over(&mut desk, mule, 'W', loss as i64);
+        }
+        settle_up(&mut desk, mule);
+    }
+    assert!((n("900000")..=n("1000000")).contains(&desk.margin('W').cash));
+    for _ in 0..6 {
+        while desk.payout('W', USD, "10000", "0").is_ok() {}
+        desk.wait(minutes(10));
+    }
+    assert_eq!(risk_of(&desk, USD).pool, n("750000"));
 }
 
 #[test]
-#[should_panic(expected = "a solvent winner was deleveraged")]
-fn a_bankruptcy_beyond_the_fund_costs_a_solvent_winner_nothing() {
+fn a_lock_on_a_dead_feed_backs_new_risk_only_if_no_report_was_overdue() {
+    for (seconds, outcome) in [(2, "ok"), (3, "prices_stale"), (10, "price_in_doubt")] {
+        let mut desk = usual();
+        desk.dead_feeds = true;
+        desk.wait(Span::seconds(seconds));
+        desk.lock('A', ETH, "500");
+        assert_eq!(code(desk.place('A', limit(Side::Buy, "100", "100"))), outcome);
+    }
+}
+
+#[test]
+fn a_bankruptcy_beyond_the_fund_costs_a_winner_only_the_gain_that_nothing_backs() {
     let mut desk = Desk::long(USD, "6000", "1000");
-    assert_eq!(desk.position('B'), n("-1000"));
     desk.mark("80");
-    assert_eq!(desk.position('B'), n("-1000"), "a solvent winner was deleveraged");
+    assert_eq!((desk.position('B'), desk.margin('B').balance), (n("0"), n("6000")));
+    assert_eq!(desk.claimed('B'), n("10000000"));
 }
 
 #[test]
-#[should_panic(expected = "the agent moved its owner's margin to itself")]
-fn an_agent_cannot_gain_what_its_owner_loses() {
-    let mut desk = Desk::new();
-    desk.lock('A', USD, "10000");
-    desk.lock('g', USD, "10000");
-    let agent = SecretKey::from_phrase("the other key of g").public();
+fn a_write_down_takes_gains_and_never_locked_collateral() {
+    let mut desk = usual();
+    desk.join(&[('A', FERRO, "100000"), ('W', USD, "100000")]);
+    hand_over(&mut desk, 'A', 'W', 9_750);
+    settle_up(&mut desk, 'A');
+    desk.price(FERRO, "0.000001");
+    desk.finish_work();
+    assert_eq!((desk.margin('W').balance, desk.claimed('W')), (n("0.01"), n("100000")));
+}
+
+#[test]
+fn an_agent_can_lose_only_locked_margin_and_at_most_the_band_on_each_trade() {
+    let mut desk = usual();
+    let lien = desk.lock('A', USD, "10000");
+    desk.lock('W', USD, "100000");
+    let agent = SecretKey::from_phrase("the other key of W").public();
     desk.run('A', Action::ApproveAgent { agent, life: Some(DAY) }).unwrap();
-    desk.place('g', limit(Side::Sell, "100", "104")).unwrap();
-    let instructions = vec![Instruction::Place { order: limit(Side::Buy, "100", "104") }];
-    _ = desk.run_as(agent, Action::Trade { account: Some(key('A')), instructions });
-    assert!(desk.margin('g').equity <= n("10000"), "the agent moved its owner's margin to itself");
+    let mut lose_at = |side: Side, price| {
+        _ = desk.place('W', limit(side.opposite(), "10", price));
+        let instructions = vec![Instruction::Place { order: limit(side, "10", price) }];
+        let action = Action::Trade { account: Some(key('A')), instructions };
+        placed(desk.run_as(agent, action)).is_ok_and(|(_, filled, _)| filled > Size::ZERO)
+    };
+    assert!(!lose_at(Side::Buy, "105.01"));
+    while lose_at(Side::Buy, "105") && lose_at(Side::Sell, "95") {}
+    assert!((n("0")..n("500")).contains(&desk.solvency('A')));
+    assert_eq!(code(desk.run_as(agent, Action::Release { lien, amount: None })), "unknown_lien");
+}
+
+#[test]
+fn shutting_newcomers_out_ties_up_half_a_cap_until_operators_raise_it() {
+    let mut desk = Desk::new();
+    desk.set_cap(USD, "1000000");
+    desk.join(&[('X', USD, "499000"), ('H', USD, "1000"), ('N', USD, "1000"), ('H', USD, "1000")]);
+    assert_eq!((desk.claimed('H'), desk.claimed('N')), (n("2000"), n("0")));
+    desk.set_cap(USD, "2000000");
+    desk.lock('N', USD, "1000");
+    assert_eq!(desk.claimed('N'), n("1000"));
 }

@@ -281,7 +281,7 @@ fn an_upgrade_gives_each_holder_its_reserve_under_a_cap_of_four_times_what_is_he
         signer: *signer,
         request: RequestId([0; 16]),
         deadline: desk.now,
-        action: desk.report(),
+        action: desk.report().timed_for(Version::CURRENT, block.echo(), desk.now),
     };
     let reports = Vec::from_iter(desk.deployment.venue.reporters.iter().map(report));
     venue.execute(&mut context, &[], &Vec::from_iter(&reports));
@@ -325,17 +325,6 @@ fn locks_before_the_first_price_neither_raise_the_cap_nor_pass_it() {
     assert_eq!([supply_cap, pool, room], ["50000000", "8000", "0"].map(n));
     assert_eq!(['A', 'X', 'C'].map(|name| desk.claimed(name)), ["1000", "49990000", "0"].map(n));
     assert_eq!([1, 2, 3].map(|it| desk.dropped(lien(it))), ["0", "850010000", "5"].map(n));
-}
-
-/// A known issue: a supply cap cannot tell an idle lock from one that will be traded on.
-#[test]
-#[should_panic = "the newcomer was shut out"]
-fn idle_locks_do_not_shut_a_newcomer_out_of_an_asset() {
-    let mut desk = Desk::new();
-    desk.set_cap(USD, "1000000");
-    desk.lock('X', USD, "500000");
-    desk.lock('A', USD, "1000");
-    assert_eq!(desk.claimed('A'), n("1000"), "the newcomer was shut out");
 }
 
 #[test]

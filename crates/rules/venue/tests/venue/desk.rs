@@ -83,8 +83,8 @@ pub struct Desk {
     /// Whether each ledger's echoes are arriving.
     pub fresh: Vec<bool>,
     pub backlogged: bool,
-    /// How far ahead the deadlines of commands are.
-    pub command_life: Span,
+    /// How long before their block reports are signed.
+    pub report_age: Span,
     /// The steps of background work that each block may do.
     pub allowance: u32,
     /// Whether blocks say that they are the first after a restore from a backup.
@@ -148,7 +148,7 @@ impl Desk {
             now: START,
             fresh: vec![true; 4],
             backlogged: false,
-            command_life: Span(0),
+            report_age: Span(0),
             allowance: 1_024,
             restored: false,
             interrupted: false,
@@ -185,7 +185,9 @@ impl Desk {
 
     pub fn command(&self, (signer, action): (Key, Action)) -> Command {
         let (deployment, request) = (self.deployment.id, RequestId([0; 16]));
-        let deadline = self.now.after(self.command_life);
+        let (deadline, stamp) = (self.now, Stamp(self.now.0 - self.report_age.0));
+        let version = self.recording.version(Version::CURRENT);
+        let action = action.timed_for(version, Echo { term: 0, stamp }, stamp);
         Command { deployment, ledger: LedgerId::VENUE, signer, request, deadline, action }
     }
 

@@ -411,8 +411,10 @@ fn one_last_seizure_allows_for_the_old_price_that_a_replacement_loses_by_it() {
     desk.mark("95");
     desk.pass(minutes(34));
     desk.wait(Span::seconds(62));
-    // It lacks $3,406, and each unit takes 0.072 of the replacement's credit with it.
-    assert_eq!((seized(&desk).len(), seized_from(&desk, replaced).0 / 10_000), (2, 377_187));
+    // It lacks $3,406, and each unit takes 0.072 of the replacement's credit with it. Both liens
+    // are too small for that at the reported price, so this one pays half and the rest of it is held.
+    assert_eq!((seized(&desk).len(), seized(&desk)[1].1.0 * 2 / 10_000), (3, 377_187));
+    assert_eq!(seized_from(&desk, replaced), n("12500"));
 }
 
 #[test]

@@ -42,6 +42,41 @@ fn b_another_position_brings_the_liquidation_price_nearer() {
 }
 
 #[test]
+fn the_liquidation_price_counts_collateral_that_moves_with_the_mark() {
+    let holding = |size: &str| {
+        let mut desk =
+            Desk::with(|it| it.markets[BTC.index()].name = it.assets[ETH.index()].name.clone());
+        desk.marks[BTC.index()] = n("2000");
+        desk.confirm_prices();
+        desk.lock('A', ETH, "1");
+        desk.lock('B', USD, "1000000");
+        match size.strip_prefix('-') {
+            Some(size) => desk.cross('B', 'A', size),
+            None => desk.cross('A', 'B', size),
+        }
+        desk
+    };
+    // For the long, 0.8 p + 10 (p - 2000) = 0.03 × 10 p.
+    for (size, shown, [safe, breached]) in [
+        ("10", "1904.761905", ["1904.77", "1904.76"]),
+        ("-10", "2105.263157", ["2105.26", "2105.27"]),
+    ] {
+        let mut desk = holding(size);
+        assert_eq!(desk.account('A').positions[0].liquidation_price, Some(n(shown)));
+        for (price, breaches) in [(safe, 0), (breached, 1)] {
+            desk.prices[ETH.index()] = n(price);
+            desk.mark(price);
+            assert_eq!(desk.risk().breaches, breaches);
+        }
+    }
+    for hedge in ["-0.5", "-0.8"] {
+        let mut desk = holding(hedge);
+        desk.lock('A', ETH, "0.03");
+        assert_eq!(desk.account('A').positions[0].liquidation_price, None);
+    }
+}
+
+#[test]
 fn c_deleveraging_closes_a_bankrupt_short_at_its_bankruptcy_price() {
     let mut desk = Desk::with(|it| it.assets[0].haircut = Rate::ZERO);
     desk.mark("1");

@@ -3,6 +3,7 @@
 use wire::*;
 
 use crate::desk::*;
+use crate::held::returned;
 use crate::usual::*;
 
 /// The reporters say that FERRO has fallen to 0.05, which waits for the operators.
@@ -56,7 +57,7 @@ fn it_backs_no_new_risk_and_no_release_until_the_doubt_ends() {
 
 /// The report may be a wrong unit, and then the owner would have paid twenty times its debt.
 #[test]
-fn it_is_never_seized_at_the_reported_price() {
+fn it_is_never_bought_at_a_wrong_report() {
     let mut desk = usual();
     desk.lock('A', FERRO, "3600");
     desk.lose('A', 1_000);
@@ -66,8 +67,9 @@ fn it_is_never_seized_at_the_reported_price() {
     let asset = Asset { haircut: n("0.75"), conversion_fee: n("0.75"), ..terms };
     desk.operate(Operation::SetAsset { asset }).unwrap();
     desk.pass(minutes(51));
-    assert_eq!(seized(&desk), [(added, n("3600")), (added, n("400"))]);
-    assert_eq!(desk.margin('A').balance, n("0"));
+    assert_eq!(seized(&desk), ["3600", "68400", "400", "7600"].map(|it| (added, n(it))));
+    desk.report_price(FERRO, "1");
+    assert_eq!((returned(&desk), desk.margin('A').balance), (n("76000"), n("0")));
 }
 
 #[test]
@@ -158,10 +160,7 @@ fn a_jump_closes_its_account_where_its_reported_value_runs_out() {
 #[test]
 fn it_saves_its_owner_from_a_bankruptcy_as_far_as_the_reports_allow() {
     assert_eq!(jump_after_a_top_up(eth_at("200000")).position('A'), n("1000"));
-    let mut desk = jump_after_a_top_up(without_eth);
-    assert_eq!(desk.position('A'), n("1000"));
-    desk.dead_feeds = false;
-    desk.report_price(ETH, "900");
+    let mut desk = jump_after_a_top_up(eth_at("900"));
     assert_eq!(desk.position('A'), n("1000"));
     desk.report_price(ETH, "10");
     assert!(desk.events.iter().any(|it| matches!(it, Event::Bankruptcy { .. })));
@@ -175,16 +174,8 @@ fn a_wrong_report_of_a_fall_does_not_bankrupt_a_trader_who_has_topped_up() {
     assert_eq!((desk.position('A'), desk.solvency('A')), (n("1000"), n("965300")));
 }
 
-/// A known issue: the venue cannot tell this from the collapse above, where the account must go.
-#[test]
-#[should_panic = "the solvent trader was closed"]
-fn a_top_up_saves_its_owner_even_if_it_is_too_small_at_a_wrong_report() {
-    let desk = jump_after_a_top_up(eth_at("10"));
-    assert_eq!(desk.position('A'), n("1000"), "the solvent trader was closed");
-}
-
 /// ETH is reported at 100. `A` owes 9,700 beyond its dollars, on 500 ETH that are nearly half-way.
-fn debt_on_a_lapsed_top_up() -> (Desk, LienId) {
+pub fn debt_on_a_lapsed_top_up() -> (Desk, LienId) {
     let mut desk = eth_at("100")(usual().with_long(USD, "10300", "1000", DAY));
     let added = desk.lock_for('A', ETH, "500", minutes(31));
     desk.report_marks(&["80"]);
@@ -203,43 +194,121 @@ fn a_debt_that_rests_on_it_waits_for_the_operators_and_costs_the_fund_nothing() 
 }
 
 #[test]
-fn a_debt_that_rests_on_it_is_paid_at_the_old_price_before_it_expires() {
-    let (mut desk, added) = debt_on_a_lapsed_top_up();
-    desk.pass(minutes(1));
-    assert_eq!(seized(&desk).last(), Some(&(added, n("4.974359"))));
-}
-
-/// A known issue: that seizure is right if the report is wrong, and the venue cannot tell.
-#[test]
-#[should_panic = "the fund bought it at the old price"]
-fn a_true_fall_that_is_confirmed_too_late_costs_the_fund_nothing() {
-    let (mut desk, _) = debt_on_a_lapsed_top_up();
-    desk.pass(minutes(1));
-    desk.price(ETH, "100.000001");
-    let risk = desk.risk();
-    assert!(risk.fund_value >= risk.written_down, "the fund bought it at the old price");
-}
-
-/// A known issue: the venue cannot tell it from an honest top-up, which must count.
-#[test]
-#[should_panic = "the jump left a debt"]
 fn an_asset_that_collapsed_while_nobody_reported_it_leaves_the_fund_no_debt() {
     let mut desk = jump_after_a_top_up(without_eth);
+    assert_eq!((desk.position('A'), desk.margin('B').balance), (n("0"), n("10300")));
     desk.dead_feeds = false;
     desk.price(ETH, "1");
     assert!(desk.solvency('A') >= n("0"), "the jump left a debt");
 }
 
+/// ETH is locked `silence` after its last report, and BTC jumps once its price is old.
+fn lock_as_the_feed_dies(silence: Span, then: impl FnOnce(&mut Desk)) -> Desk {
+    let mut desk = usual().with_long(USD, "10300", "1000", DAY);
+    desk.dead_feeds = true;
+    desk.wait(silence);
+    desk.lock('A', ETH, "500");
+    then(&mut desk);
+    let mut desk = without_eth(desk);
+    desk.report_marks(&["80"]);
+    desk
+}
+
 #[test]
-fn a_top_up_that_waited_out_an_outage_counts_while_its_price_is_on_its_way() {
+fn a_lock_while_a_report_is_overdue_gives_no_solvency_once_the_price_is_old() {
+    let desk = lock_as_the_feed_dies(Span::seconds(3), |_| {});
+    assert_eq!((desk.position('A'), desk.margin('B').balance), (n("0"), n("10300")));
+}
+
+#[test]
+fn a_lock_that_a_report_vouches_for_keeps_the_old_price() {
+    assert_eq!(lock_as_the_feed_dies(Span::seconds(2), |_| {}).position('A'), n("1000"));
+    let desk = lock_as_the_feed_dies(Span::seconds(3), |desk| {
+        desk.dead_feeds = false;
+        desk.tick();
+    });
+    assert_eq!(desk.position('A'), n("1000"));
+}
+
+#[test]
+fn one_late_report_vouches_for_no_lock_on_a_dead_feed() {
+    // After the longer silence, that report ends the doubt for a moment.
+    for silence in [7_000, 9_000].map(Span::millis) {
+        let mut desk = usual().with_long(USD, "10300", "1000", DAY);
+        (desk.shadow, desk.dead_feeds) = (None, true);
+        let report = |desk: &mut Desk, seat: usize| {
+            let (markets, assets) = (vec![], vec![AssetPrice { asset: ETH, price: n("2000") }]);
+            let reporter = desk.deployment.venue.reporters[seat];
+            desk.run_as(reporter, Action::Report { markets, assets }).unwrap();
+        };
+        desk.wait(Span::seconds(1));
+        (0..2).for_each(|seat| report(&mut desk, seat));
+        desk.wait(silence);
+        desk.lock('A', ETH, "500");
+        report(&mut desk, 2);
+        assert_eq!(desk.listings().assets[ETH.index()].doubt, None);
+        let mut desk = without_eth(desk);
+        desk.report_marks(&["80"]);
+        assert_eq!((desk.position('A'), desk.margin('B').balance), (n("0"), n("10300")));
+    }
+}
+
+#[test]
+fn a_lock_while_a_report_is_overdue_backs_and_pays_nothing_until_the_report_comes() {
+    let mut desk = usual();
+    let dollars = desk.lock('A', USD, "10000");
+    desk.lose('A', 1_000);
+    desk.dead_feeds = true;
+    desk.wait(Span::seconds(3));
+    let lien = desk.lock_for('A', ETH, "500", minutes(60));
+    for (is_dead, outcome) in [(true, "prices_stale"), (false, "ok")] {
+        desk.dead_feeds = is_dead;
+        assert_eq!(code(desk.clone().place('A', limit(Side::Buy, "5000", "100"))), outcome);
+        assert_eq!(code(desk.clone().release('A', dollars, Some("10000"))), outcome);
+        assert_eq!(code(desk.clone().run('A', Action::PayDebt { lien, value: None })), outcome);
+    }
+}
+
+#[test]
+fn a_position_that_rests_on_it_is_closed_when_the_reports_of_its_fall_stop() {
+    let desk = without_eth(jump_after_a_top_up(eth_at("100")));
+    assert_eq!(desk.position('A'), n("0"));
+}
+
+/// `A` tops up with ETH during an outage, after which BTC is reported at 85 and ETH is not.
+fn top_up_in_an_outage() -> Desk {
     let mut desk = usual().with_long(USD, "10300", "1000", DAY);
     desk.queue_lock(key('A'), ETH, n("50"), DAY);
     (desk.dead_feeds, desk.marks[0]) = (true, n("85"));
     desk.block_after(Span::seconds(5), vec![]);
-    desk.wait(Span::seconds(20));
-    desk.dead_feeds = false;
-    desk.tick();
-    assert_eq!(desk.position('A'), n("1000"));
+    desk.wait(Span::seconds(9));
+    desk.venue = reload(&desk.venue);
+    assert_eq!((desk.position('A'), desk.risk().pause), (n("1000"), Some(Pause::Sweep)));
+    desk
+}
+
+#[test]
+fn a_top_up_that_waited_out_an_outage_counts_while_its_price_is_on_its_way() {
+    for price in ["2000", "1900"] {
+        let mut desk = top_up_in_an_outage();
+        desk.dead_feeds = false;
+        desk.report_price(ETH, price);
+        desk.wait(Span::seconds(40));
+        assert_eq!((desk.position('A'), desk.risk().pause), (n("1000"), None));
+    }
+}
+
+#[test]
+fn the_wait_for_a_price_that_is_low_or_never_comes_leaves_no_debt() {
+    for is_reported in [true, false] {
+        let mut desk = top_up_in_an_outage();
+        desk.dead_feeds = !is_reported;
+        desk.report_price(ETH, "0.000001");
+        desk.wait(Span::seconds(1));
+        desk.finish_work();
+        assert_eq!((desk.position('A'), desk.risk().pause), (n("0"), None));
+        assert!(desk.margin('B').balance < n("10300.01"));
+    }
 }
 
 #[test]

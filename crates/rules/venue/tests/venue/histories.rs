@@ -25,7 +25,7 @@ pub struct History {
 }
 
 pub fn seeds() -> impl Iterator<Item = u64> {
-    let count = std::env::var("VENUE_SEEDS").map_or(16, |count| count.parse().unwrap());
+    let count = std::env::var("VENUE_SEEDS").map_or(24, |count| count.parse().unwrap());
     (0..count).inspect(|seed| println!("seed {seed}"))
 }
 
@@ -202,8 +202,17 @@ pub fn kind_of(event: &Event) -> Option<String> {
 
 #[test]
 fn money_is_conserved_and_events_rebuild_every_account() {
-    let mut reached = BTreeSet::new();
-    for (seed, funded) in seeds().flat_map(|seed| [(seed, true), (seed, false)]) {
+    let kinds = "Deleverage Funding Lapse Lapsed LateSeizure Liquidation Locked Order Payout PayoutCut \
+         PoolFunded Released Repayment Rounding SeizeBreach SeizeHeld SeizeLapse SeizePoolShort SeizeRelease SeizeSettlement Seized \
+         Seizure Stage Takeover WriteDown WrittenOff";
+    // Held units are rare, so spare seeds run until every kind has been reached.
+    let (mut reached, spare) = (BTreeSet::new(), u64::MAX - 40..u64::MAX);
+    for (seed, funded) in
+        seeds().chain(spare.clone()).flat_map(|seed| [(seed, true), (seed, false)])
+    {
+        if spare.contains(&seed) && reached.len() == kinds.split(' ').count() {
+            break;
+        }
         let mut history = History { funded, ..History::new(seed, false) };
         for _ in 0..BLOCKS {
             let (after, actions) = history.draw();
@@ -212,12 +221,7 @@ fn money_is_conserved_and_events_rebuild_every_account() {
         }
         history.desk.finish_work();
     }
-    assert_eq!(
-        Vec::from_iter(reached).join(" "),
-        "Deleverage Funding Lapse Lapsed LateSeizure Liquidation Locked Order Payout PayoutCut \
-         PoolFunded Released Repayment Rounding SeizeBreach SeizeLapse SeizePoolShort SeizeRelease SeizeSettlement Seized \
-         Seizure Stage Takeover WriteDown WrittenOff"
-    );
+    assert_eq!(Vec::from_iter(reached).join(" "), kinds);
 }
 
 #[test]

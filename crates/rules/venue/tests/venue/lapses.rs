@@ -4,6 +4,7 @@ use wire::Side::Buy;
 use wire::*;
 
 use crate::desk::*;
+use crate::held::returned;
 use crate::usual::*;
 
 fn pass(desk: &mut Desk, span: Span) {
@@ -247,9 +248,10 @@ fn a_lien_that_runs_out_while_its_price_is_suspect_still_pays_its_debt() {
     let lien = desk.lock_for('A', FERRO, "10000", minutes(50));
     hand_over(&mut desk, 'A', 'W', 1_000);
     desk.report_price(FERRO, "0.001");
-    pass(&mut desk, minutes(21));
-    assert_eq!((seized(&desk), desk.margin('A').cash), (vec![(lien, n("1025.641026"))], n("0")));
-    assert_eq!(desk.dropped(lien), n("8974.358974"));
+    pass(&mut desk, minutes(36));
+    assert_eq!(seized(&desk), [(lien, n("1025.641026")), (lien, n("8974.358974"))]);
+    desk.report_price(FERRO, "1");
+    assert_eq!((desk.margin('A').cash, returned(&desk)), (n("0"), n("8974.358974")));
 }
 
 #[test]

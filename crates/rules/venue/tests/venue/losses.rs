@@ -154,6 +154,8 @@ fn a_thousand_accounts_may_wait_for_the_book_and_no_more() {
         assert_eq!((risk.breaches, risk.in_breach, risk.positions), (breaches, 1_000, positions));
         desk.mark("92.7");
         desk.finish_work();
+        desk.block_after(Span::millis(500), vec![]);
+        desk.finish_work();
         assert_eq!(desk.risk().seizures, breaches + 1_000, "what they owe since is seized too");
     }
 }

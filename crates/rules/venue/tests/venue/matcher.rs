@@ -76,13 +76,18 @@ impl Naive {
                 continue;
             }
             self.trades.push((key(TRADERS[maker.owner]), size, maker.price));
-            self.positions[taker.owner] += taker.side.signed(size);
-            self.positions[maker.owner] -= taker.side.signed(size);
             taker.size -= size;
             taker.filled += size;
             self.orders[index].filled += size;
             self.orders[index].size -= size;
             self.orders.retain(|order| order.size > Size::ZERO);
+            for Resting { owner, side, .. } in [taker, maker] {
+                let held = self.positions[owner].0.signum();
+                self.positions[owner] += side.signed(size);
+                if self.positions[owner].0.signum() != held {
+                    self.orders.retain(|order| order.owner != owner || !order.reduce_only);
+                }
+            }
         }
         self.orders.extend((rests && taker.size > Size::ZERO).then_some(taker));
     }

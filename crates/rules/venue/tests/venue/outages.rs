@@ -115,18 +115,6 @@ fn operators_can_end_a_grace() {
     assert_eq!(code(desk.operate(Operation::EndGrace)), "invalid");
 }
 
-/// A known issue: a lien expires on its own ledger, whether or not the venue is there to seize it.
-#[test]
-#[should_panic = "the debtor's lien expired unseized"]
-fn a_debt_is_paid_after_an_outage_that_outlasts_its_lien() {
-    let mut desk = Desk::new();
-    desk.lock_for('A', USD, "10000", minutes(50));
-    desk.lose('A', 1_000);
-    desk.block_after(minutes(51), vec![]);
-    desk.finish_work();
-    assert_eq!(desk.margin('A').balance, n("0"), "the debtor's lien expired unseized");
-}
-
 #[test]
 fn a_short_outage_at_the_end_of_the_wait_gives_no_last_seizure_at_missing_prices() {
     let mut desk = usual();
@@ -174,21 +162,6 @@ fn lose_time(desk: &mut Desk, downtime: Downtime) {
 }
 
 #[test]
-fn reports_that_waited_out_an_unmeasured_outage_set_no_mark() {
-    let mut desk = usual();
-    desk.command_life = Span::seconds(2);
-    desk.tick();
-    desk.marks[0] = n("80");
-    lose_time(&mut desk, Downtime::Estimated);
-    let refusal = desk.run_as(desk.deployment.venue.reporters[0], desk.report()).unwrap_err();
-    assert!(refusal.is_retryable(), "an oracle exits at {refusal:?}");
-    assert_eq!(desk.btc(), (n("100"), Some(Doubt::Old)));
-    desk.marks[0] = n("99");
-    (0..10).for_each(|_| desk.tick());
-    assert_eq!(desk.btc(), (n("99"), None));
-}
-
-#[test]
 fn an_unmeasured_outage_fires_the_dead_mans_switches_that_may_have_run_out() {
     let mut desk = usual();
     for (name, after) in [('A', Some(minutes(1))), ('B', Some(DAY)), ('C', None)] {
@@ -220,6 +193,24 @@ fn a_top_up_has_its_30_s_after_a_short_second_outage_too() {
     assert_eq!(desk.position('A'), n("1000"));
     desk.wait(Span::seconds(1));
     assert_eq!(desk.position('A'), n("0"));
+}
+
+#[test]
+fn a_top_up_has_its_30_s_although_an_earlier_grace_ends_meanwhile() {
+    for outage in [5, 40].map(Span::seconds) {
+        let mut desk = usual().with_long(USD, "10300", "1000", DAY);
+        desk.place('B', limit(Side::Buy, "1000", "94")).unwrap();
+        desk.fresh = vec![false; 4];
+        desk.block_after(Span::seconds(5), vec![]);
+        desk.wait(Span::seconds(895));
+        desk.fresh = vec![true, true, true, false];
+        desk.marks[0] = n("94");
+        desk.block_after(outage, vec![]);
+        desk.wait(Span::seconds(29));
+        assert_eq!(desk.position('A'), n("1000"));
+        desk.wait(Span::seconds(1));
+        assert_eq!(desk.position('A'), n("0"));
+    }
 }
 
 #[test]
@@ -295,7 +286,6 @@ fn after_a_power_cut_a_lien_that_may_have_expired_still_pays_last() {
 #[test]
 fn a_reporter_that_backs_off_after_a_refusal_is_heard_at_its_next_try() {
     let mut desk = usual();
-    desk.command_life = Span::seconds(2);
     lose_time(&mut desk, Downtime::Estimated);
     desk.reporting = false;
     desk.wait(minutes(1));

@@ -11,13 +11,14 @@ fn post_ask(price: &str) -> NewOrder {
     NewOrder::new(BTC, Sell, n("1"), OrderKind::PostOnly { price: n(price) })
 }
 
-/// `A` is short `held`, and has ten reduce-only bids for 100 each at 104.
+/// `A` is short `held`, and has ten reduce-only bids for 100 each at 104. A block removes one void order.
 fn reduce_only_bids(held: i64) -> Desk {
     let mut desk = traders();
     desk.cross('B', 'A', "100");
     desk.place('A', limit(Buy, &(100 - held).to_string(), "104")).unwrap();
     let order = NewOrder { reduce_only: true, ..limit(Buy, "100", "104") };
     desk.run('A', trade([Instruction::Place { order }; 10])).unwrap();
+    desk.allowance = 1;
     desk.place('B', market_order(Sell, &(100 - held).to_string())).unwrap();
     desk
 }
@@ -39,6 +40,7 @@ fn without_margin() -> Desk {
 }
 
 fn funding_rate(mut desk: Desk) -> Rate {
+    desk.allowance = 1_024;
     desk.wait(Span::seconds(6));
     desk.listings().markets[0].funding_rate
 }
@@ -46,11 +48,13 @@ fn funding_rate(mut desk: Desk) -> Rate {
 #[test]
 fn a_post_only_order_cancels_makers_that_could_not_fill_and_rests() {
     let cases = [
-        (reduce_only_bids(0), vec![NothingToReduce; 10]),
+        // These are void, so all leave the book with the first, and are announced in later blocks.
+        (reduce_only_bids(0), vec![NothingToReduce; 2]),
         (left_behind_by_the_mark(), vec![OutsideBand]),
         (without_margin(), vec![MarginShort]),
     ];
     for (mut desk, changes) in cases {
+        assert_ne!(desk.book(BTC).bids, []);
         assert_eq!(desk.place('C', post_ask("100.5")).unwrap().2, n("1"));
         assert_eq!((desk.order_changes('A'), desk.book(BTC).bids), (changes, vec![]));
     }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ledger::Rules;
 use wire::*;
 
-use crate::desk::Desk;
+use crate::desk::{Desk, ETH};
 
 const FINE: i128 = MICRO * FinePrice::PER_MICRO;
 
@@ -20,6 +20,12 @@ pub struct Shadow {
     dust: i128,
     /// The pool and the seizures in flight.
     held: BTreeMap<AssetId, i128>,
+    /// The part of those that is held for its owners.
+    for_owners: BTreeMap<SeizureId, Seizure>,
+    /// When each asset's price was last reported.
+    reported: BTreeMap<AssetId, Stamp>,
+    /// The last reported prices that have yet to be accepted.
+    unread: BTreeMap<AssetId, Price>,
     /// The assets in doubt, each with the suspect price, if any, that was last reported.
     fallen: BTreeMap<AssetId, Price>,
 }
@@ -33,6 +39,7 @@ struct Rebuilt {
     seizures: BTreeMap<SeizureId, Seizure>,
     orders: BTreeMap<OrderId, NewOrder>,
     void: BTreeSet<OrderId>,
+    protective: BTreeSet<OrderId>,
     announced: bool,
     /// What it held of each asset before it locked more at a price in doubt.
     before_fall: BTreeMap<AssetId, i128>,
@@ -42,8 +49,9 @@ impl Shadow {
     pub fn follow(&mut self, desk: &Desk) {
         let listings = desk.listings();
         self.of(Key::FUND);
+        self.follow_reports(desk, &listings);
         for event in &desk.events {
-            self.follow_falls(event);
+            self.follow_falls(event, desk.now, listings.terms.price_age_max);
             self.apply(event);
         }
         let mut bad_debt = Usd::ZERO;
@@ -65,10 +73,16 @@ impl Shadow {
             bad_debt += (-account.margin.balance - fetch).max(Usd::ZERO);
         }
         self.check_conservation(desk, &listings);
+        let for_owners = |asset| -> i128 {
+            self.for_owners.values().filter(|it| it.asset == asset).map(|it| it.amount.wide()).sum()
+        };
         let held = (self.held.iter())
-            .map(|(asset, amount)| Usd(amount * price_of(&listings, *asset) / MICRO))
+            .map(
+                |(&asset, all)| Usd((all - for_owners(asset)) * price_of(&listings, asset) / MICRO),
+            )
             .sum::<Usd>();
-        if !desk.venue.has_work() {
+        // A sweep that awaits a price has no work, and values the fund at its anchors.
+        if !desk.venue.has_work() && desk.risk().pause != Some(Pause::Sweep) {
             assert_eq!(desk.risk().fund_value, fund_balance + held - self.booked - bad_debt);
         }
         listings.markets.iter().for_each(|listed| self.check_book(desk, listed.market.id));
@@ -78,7 +92,24 @@ impl Shadow {
         self.accounts.entry(key).or_default()
     }
 
-    fn follow_falls(&mut self, event: &Event) {
+    /// A report vouches for what was locked while it was overdue, once its price is accepted. Reports
+    /// are read once a pace, so that may be some blocks later.
+    fn follow_reports(&mut self, desk: &Desk, listings: &Listings) {
+        for asset in desk.deployment.assets.iter().map(|it| it.id) {
+            if desk.reporting && !(desk.dead_feeds && asset == ETH) {
+                self.reported.insert(asset, desk.now);
+                self.unread.insert(asset, desk.prices[asset.index()]);
+            }
+            let ListedAsset { price, doubt, .. } = &listings.assets[asset.index()];
+            if doubt.is_none() && self.unread.get(&asset) == price.as_ref() {
+                self.unread.remove(&asset);
+                self.accounts.values_mut().for_each(|it| _ = it.before_fall.remove(&asset));
+            }
+        }
+    }
+
+    fn follow_falls(&mut self, event: &Event, now: Stamp, price_age_max: Span) {
+        let is_overdue = |at: &Stamp| now.since(*at).0 > price_age_max.0 / 4;
         match *event {
             Event::Doubt { of: Priced::Asset { asset }, doubt } => match doubt {
                 Some(Doubt::Suspect { reported }) => _ = self.fallen.insert(asset, reported),
@@ -89,14 +120,16 @@ impl Shadow {
                 }
             },
             Event::Claim { account, claim, change: ClaimChange::Locked, amount }
-                if amount > Amount::ZERO && self.fallen.contains_key(&claim.asset) =>
+                if amount > Amount::ZERO
+                    && (self.fallen.contains_key(&claim.asset)
+                        || self.reported.get(&claim.asset).is_some_and(is_overdue)) =>
             {
                 let ledger = claim.lien.ledger;
                 let Rebuilt { claims, before_fall, .. } = self.of(account);
                 let held = claims.iter().filter(|it| it.0.ledger == ledger).map(|it| it.1.0.wide());
                 before_fall.entry(claim.asset).or_insert(held.sum());
             }
-            Event::Seizure { account, seizure, .. } => {
+            Event::Seizure { account, seizure, .. } if seizure.reason != SeizureReason::Held => {
                 let held = self.of(account).before_fall.entry(seizure.asset);
                 held.and_modify(|held| *held = (*held - seizure.amount.wide()).max(0));
             }
@@ -116,14 +149,19 @@ impl Shadow {
                     .extend((after > Amount::ZERO).then_some((claim.lien, (after, claim.expiry))));
             }
             Event::Order { account, order, .. } => {
-                let orders = &mut self.of(account).orders;
+                let Rebuilt { orders, protective, .. } = self.of(account);
+                protective.extend(
+                    (order.order.reduce_only && order.order.trigger.is_some()).then_some(order.id),
+                );
                 orders.remove(&order.id);
                 orders.extend((order.order.size > Size::ZERO).then_some((order.id, order.order)));
             }
-            Event::OrdersVoided { account, market, .. } => {
-                let Rebuilt { orders, void, .. } = self.of(account);
+            Event::OrdersVoided { account, market, change } => {
+                let Rebuilt { orders, void, protective, .. } = self.of(account);
                 let voided = orders.iter().filter(|it| market.is_none_or(|id| id == it.1.market));
-                void.extend(voided.map(|(id, _)| *id));
+                let stays =
+                    |id: &OrderId| change == OrderChange::DeadMansSwitch && protective.contains(id);
+                void.extend(voided.map(|(id, _)| *id).filter(|id| !stays(id)));
             }
             Event::Level { market, side, price, size } => {
                 self.levels.remove(&(market, side, price));
@@ -144,13 +182,20 @@ impl Shadow {
             Event::Breach { account, .. } => self.of(account).announced = true,
             Event::Seizure { account, seizure, .. } => {
                 self.of(account).seizures.insert(seizure.id, seizure);
+                if seizure.reason == SeizureReason::Held {
+                    self.for_owners.insert(seizure.id, seizure);
+                }
                 self.book(seizure.asset, seizure.amount.wide(), seizure.value);
             }
             Event::SeizureSettled { account, seizure, executed } => {
                 assert_eq!(self.of(account).seizures.remove(&seizure.id), Some(seizure));
                 if !executed {
+                    self.for_owners.remove(&seizure.id);
                     self.book(seizure.asset, -seizure.amount.wide(), -seizure.value);
                 }
+            }
+            Event::HeldSettled { seizure, kept, returned, .. } => {
+                assert_eq!(self.for_owners.remove(&seizure).unwrap().amount, kept + returned);
             }
             Event::Payout { payout, .. } => {
                 self.book(payout.asset, -payout.amount.wide(), -payout.value)
@@ -248,6 +293,13 @@ impl Rebuilt {
         let (size, cost) = (size + fill.size, cost + fill.notional + fill.realised);
         assert_eq!((size, self.cash, funding), (fill.position, fill.cash, 0));
         assert!(size != Size::ZERO || cost == Usd::ZERO);
+        let held = (size - fill.size).0.signum();
+        if held != size.0.signum() {
+            let is_exit = |it: &NewOrder| {
+                it.market == fill.market && it.reduce_only && it.side.signed(Size(1)).0 == -held
+            };
+            self.void.extend(self.orders.iter().filter(|it| is_exit(it.1)).map(|it| *it.0));
+        }
         self.positions.extend((size != Size::ZERO).then_some((fill.market, (size, cost, funding))));
     }
 
@@ -281,7 +333,7 @@ impl Rebuilt {
             maintenance += Usd(ceil(ceil(value.abs()) * listed.market.maintenance_margin.wide()));
         }
         let mut credit = worth(account, listings, |it| it.haircut, Stage::Expiring);
-        for (&asset, held) in &self.before_fall {
+        for (&asset, held) in self.before_fall.iter().filter(|it| fallen.contains_key(it.0)) {
             let added = (claimed(account, asset, Stage::Expiring) - held).max(0);
             let haircut = listings.assets[asset.index()].asset.haircut;
             credit -= discounted(added * price_of(listings, asset), haircut)

@@ -11,7 +11,7 @@ pub fn stop(mark: &str, order: NewOrder) -> NewOrder {
     NewOrder { trigger: Some(Trigger::Stop { mark: n(mark) }), ..order }
 }
 
-fn reducing(order: NewOrder) -> NewOrder {
+pub fn reducing(order: NewOrder) -> NewOrder {
     NewOrder { reduce_only: true, ..order }
 }
 
@@ -68,8 +68,8 @@ fn a_fired_stop_ends_when_it_is_cancelled_or_its_position_is_gone() {
     assert_eq!(cancelled.risk().open_orders, 0);
 
     desk.cross('B', 'A', "10");
+    assert_eq!(desk.order_changes('A').last(), Some(&NothingToReduce));
     desk.place('B', limit(Buy, "10", "90")).unwrap();
-    assert_eq!(desk.order_changes('A'), [NothingToReduce]);
     desk.tick();
     assert_eq!((desk.position('A'), desk.account('A').orders), (n("0"), vec![]));
 }

@@ -224,12 +224,94 @@ fn a_sweep_that_spans_blocks_pauses_fills_releases_and_payouts_but_not_cancels()
     assert_eq!(codes(&mut desk), ["market_busy", "market_busy", "market_busy", "ok"]);
     assert!(desk.events.contains(&Event::Paused { pause: Some(Pause::Sweep) }));
     assert_eq!(desk.risk().breaches as usize, CROWD * 3, "all are found in the price's block");
-    assert_eq!((desk.risk().deficit, desk.risk().seizures), (n("0"), 0));
+    assert_eq!(desk.risk().deficit, n("0"));
 
     desk.finish_work();
     assert_eq!(codes(&mut desk), ["ok", "ok", "ok", "unknown_order"]);
     // `R` gains 15 on each contract, but 40 on the 1.176 that the fund took over.
     assert_eq!(desk.margin('R').balance, n("1350029.4"));
+}
+
+/// `A` has 5,000 FERRO and is long 100, so the jump that bankrupts the crowd only puts it in breach.
+fn before_a_long_sweep() -> Desk {
+    let mut desk = usual().with_crowd(CROWD * 3, "150");
+    desk.lock('A', FERRO, "5000");
+    desk.cross('A', 'R', "100");
+    desk
+}
+
+/// Runs blocks until the crowd has paid, which is well before the sweep ends.
+fn seize_the_crowd(desk: &mut Desk) {
+    desk.allowance = 1_024;
+    while desk.risk().seizures < 3 * CROWD as u64 {
+        desk.block_after(Span::millis(1), vec![]);
+    }
+    desk.block_after(Span::millis(1), vec![]);
+    assert_eq!(desk.risk().pause, Some(Pause::Sweep));
+}
+
+#[test]
+fn debts_are_seized_during_a_sweep_which_still_closes_each_account_where_it_ran_out() {
+    let mut desk = before_a_long_sweep();
+    desk.mark("60");
+    seize_the_crowd(&mut desk);
+    assert_eq!((desk.margin('A').balance, desk.position('A')), (n("0"), n("100")));
+
+    desk.venue = reload(&desk.venue);
+    desk.finish_work();
+    assert_eq!(desk.risk().seizures, 3 * CROWD as u64 + 1);
+    assert_eq!((desk.solvency('\u{10000}'), desk.risk().deficit), (n("0"), n("0")));
+}
+
+#[test]
+fn what_is_locked_during_a_sweep_does_not_pay_at_a_price_that_has_fallen_since() {
+    for (price, owed, left) in [("1", "0", "5897.435897"), ("0.7", "4000", "4139.194139")] {
+        let mut desk = before_a_long_sweep();
+        let asset = Asset { haircut: n("0.7"), ..desk.deployment.assets[FERRO.index()].clone() };
+        desk.operate(Operation::SetAsset { asset }).unwrap();
+        desk.allowance = 1;
+        desk.mark("60");
+        desk.report_price(FERRO, price);
+        desk.lock('A', FERRO, "5000");
+        seize_the_crowd(&mut desk);
+        assert_eq!(-desk.margin('A').balance, n(owed));
+        desk.finish_work();
+        assert_eq!(desk.claimed('A'), n(left));
+    }
+}
+
+#[test]
+fn units_that_were_locked_after_a_fall_pay_nothing_until_the_sweep_has_cut_the_debt() {
+    let mut desk = usual().with_crowd(CROWD * 3, "120").with_thin_long();
+    desk.report_price(FERRO, "0.05");
+    desk.lock('X', FERRO, "10000");
+    desk.report_marks(&["60"]);
+    seize_the_crowd(&mut desk);
+    assert_eq!(desk.account('X').seizures, []);
+}
+
+#[test]
+fn a_hedger_whose_collateral_is_seized_during_a_sweep_is_still_a_hedger() {
+    // The move gives `H` 4,000 on its short, and takes 4,387.50 off its collateral.
+    let mut desk = usual().with_crowd(CROWD * 3, "120");
+    desk.join(&[
+        ('H', FERRO, "10000"),
+        ('X', USD, "1500"),
+        ('U', USD, "100000"),
+        ('W', USD, "100000"),
+    ]);
+    (0..6).for_each(|_| hand_over(&mut desk, 'H', 'W', 1_000));
+    desk.cross_in(SOL, 'X', 'H', "100");
+    desk.cross_in(SOL, 'W', 'U', "100");
+    let asset = Asset { haircut: n("0.7"), ..desk.deployment.assets[FERRO.index()].clone() };
+    desk.prices[FERRO.index()] = n("0.55");
+    desk.report_marks(&["60", "60"]);
+    desk.operate(Operation::SetAsset { asset }).unwrap();
+    desk.lock('H', USD, "1");
+    seize_the_crowd(&mut desk);
+    assert_eq!(desk.margin('H').balance, n("0"));
+    desk.finish_work();
+    assert_eq!(desk.account('H').positions[0].size, n("-100"));
 }
 
 #[test]

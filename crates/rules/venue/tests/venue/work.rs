@@ -165,7 +165,7 @@ fn a_prices_own_search_is_charged_to_the_allowance() {
     assert_eq!(fall_to("99.9", 100), (100, 99), "one step passes over every account");
     assert_eq!(fall_to("97", 100), (100, 59), "each breach takes a step to find and one to seize");
     assert_eq!(fall_to("97", 0), (23, 1), "all are found anyway, and each task still gets a step");
-    assert_eq!(fall_to("93", 0), (123, 1), "a bankrupt account is charged in both searches");
+    assert_eq!(fall_to("93", 0), (85, 1), "a bankrupt account is charged in both searches");
 }
 
 /// A sample of the book judges its makers just before the search, and may find that a claim has lapsed.

@@ -2,7 +2,6 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::variants::Nearest;
 use crate::{
     Amount, AssetId, AssetPrice, Bound, CashReason, Claim, ClaimChange, Delivery, FillKind, Key,
     LedgerId, Lien, LienChange, LienId, MarketId, MarketPrice, OpenOrder, Operation, OrderChange,
@@ -132,71 +131,5 @@ impl From<Fill> for crate::Fill {
             position,
             cash,
         }
-    }
-}
-
-impl Event {
-    /// What a released client's feed shows of `event`. Each change to an account has an event that
-    /// version 1 knows, so leaving out the others loses only explanations.
-    pub(super) fn of(event: crate::Event) -> Option<Self> {
-        use crate::Event as Now;
-        Some(match event {
-            Now::Balance { owner, asset, free } => Self::Balance { owner, asset, free },
-            Now::Lien { lien, change, amount } => {
-                Self::Lien { lien, change: change.nearest(), amount }
-            }
-            Now::Paid { payout, to, asset, amount } => Self::Paid { payout, to, asset, amount },
-            Now::ReleaseRefused { owner, lien, refusal, .. } => {
-                Self::ReleaseRefused { owner, lien, refusal: refusal.nearest() }
-            }
-            Now::Prices { markets, assets, .. } => Self::Prices { markets, assets },
-            Now::Claim { account, claim, change, amount, .. } => {
-                Self::Claim { account, claim, change: change.nearest(), amount }
-            }
-            Now::LockReturned { account, claim, amount, .. } => {
-                Self::Claim { account, claim, change: ClaimChange::Released, amount }
-            }
-            Now::Order { account, order, change, .. } => {
-                Self::Order { account, order, change: change.nearest() }
-            }
-            Now::Level { market, side, price, size } => Self::Level { market, side, price, size },
-            Now::Trade { market, side, price, size, kind, .. } => {
-                Self::Trade { market, side, price, size, kind: kind.nearest() }
-            }
-            Now::Fill { account, fill } => Self::Fill { account, fill: Fill::of(fill) },
-            Now::Funding { market, rate, per_lot, .. } => Self::Funding { market, rate, per_lot },
-            Now::Cash { account, reason, change, cash } => {
-                Self::Cash { account, reason: reason.nearest(), change, cash }
-            }
-            Now::Breach { account, .. } => Self::Breach { account },
-            Now::Seizure { account, seizure, .. } => {
-                Self::Seizure { account, seizure: seizure.nearest() }
-            }
-            Now::SeizureSettled { account, seizure, executed } => {
-                Self::SeizureSettled { account, seizure: seizure.nearest(), executed }
-            }
-            Now::Payout { account, payout } => Self::Payout { account, payout },
-            _ => return None,
-        })
-    }
-}
-
-impl Fill {
-    fn of(fill: crate::Fill) -> Self {
-        let crate::Fill {
-            market,
-            order,
-            maker,
-            size,
-            price,
-            notional,
-            fee,
-            realised,
-            position,
-            cash,
-            ..
-        } = fill;
-        let kind = fill.kind.nearest();
-        Self { market, kind, order, maker, size, price, notional, fee, realised, position, cash }
     }
 }

@@ -1,16 +1,13 @@
-//! Version 1 of what has changed since: for released logs and records, and for released clients.
+//! Version 1 of what has changed since, for released logs and records.
 //!
 //! Any type that is not here is the same in both versions. Such a struct never gains a field, and
 //! such an enum gains variants only at its end. Released folders, kept as fixtures, pin their bytes.
 
 mod event;
-mod stream;
 mod terms;
-mod variants;
 mod views;
 
 pub use event::{Effects, Event, Fill};
-pub(crate) use stream::write_response;
 pub use terms::{check_asset, check_market, check_terms};
 pub use views::read_view;
 

@@ -17,10 +17,10 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::protocol::{Request, Response, ServerFrame};
+use super::protocol::{ActiveVersion, Request, Response, ServerFrame};
+use super::roster::{Greetings, Roster, denied};
 use super::{FRAME_BYTES_MAX, PATIENCE};
-use crate::raft::{decode, encode};
-use crate::roster::{Greetings, Roster, denied};
+use crate::format::{decode, encode};
 use crate::{Member, SEATS, Seat};
 
 /// Calls that may wait for one connection. More fail at once.
@@ -118,11 +118,13 @@ impl Channel {
         let mut first = None;
         loop {
             let (holder, dialled) = (self.roster.holder(self.seat), Instant::now());
+            let mut only_greeting = None;
             let Err(error) = tokio::select! {
                 biased;
                 () = self.roster.replaced(self.seat, holder.generation) => continue,
-                failed = self.converse(&holder, first.take(), &mut calls) => failed,
+                failed = self.converse(&holder, first.take(), &mut calls, &mut only_greeting) => failed,
             };
+            let error = self.explain(error, only_greeting);
             let failure = error.to_string();
             let is_news = failure != last_failure || dialled.elapsed() > 2 * PATIENCE;
             if is_news && self.traffic == Traffic::Control {
@@ -140,11 +142,30 @@ impl Channel {
         }
     }
 
+    /// A peer that does not support this replica's version greets with an older one, and hangs up.
+    fn explain(&self, error: io::Error, only_greeting: Option<ActiveVersion>) -> io::Error {
+        use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof, Unsupported};
+        let has_hung_up = matches!(error.kind(), UnexpectedEof | ConnectionReset | BrokenPipe);
+        let ActiveVersion(own) = self.roster.version();
+        match only_greeting {
+            Some(ActiveVersion(theirs)) if has_hung_up && theirs < own => io::Error::new(
+                Unsupported,
+                format!(
+                    "it greeted with version {theirs} and hung up, and this ledger runs version {own}; \
+                     upgrade it, and start it on the same folder"
+                ),
+            ),
+            _ => error,
+        }
+    }
+
+    /// Leaves the version of the peer's greeting in `only_greeting`, if it sent nothing more.
     async fn converse(
         &self,
         holder: &Member,
         first: Option<Call>,
         calls: &mut mpsc::Receiver<Call>,
+        only_greeting: &mut Option<ActiveVersion>,
     ) -> io::Result<Infallible> {
         let connect = async {
             let stream = self.host.net.connect(&holder.address).await?;
@@ -158,7 +179,7 @@ impl Channel {
         tokio::select! {
             biased;
             failed = write_calls(writer, greetings, first, calls, &unanswered) => failed,
-            failed = self.read_answers(holder, reader, &unanswered) => failed,
+            failed = self.read_answers(holder, reader, &unanswered, only_greeting) => failed,
         }
     }
 
@@ -167,8 +188,9 @@ impl Channel {
         holder: &Member,
         mut reader: FrameReader,
         unanswered: &Unanswered,
+        only_greeting: &mut Option<ActiveVersion>,
     ) -> io::Result<Infallible> {
-        let mut heard = Instant::now();
+        let (mut heard, mut is_first) = (Instant::now(), true);
         let mut check = pin!(sleep_until(heard + PATIENCE));
         let (mut claim, mut fenced) = (None, pin!(Fuse::terminated()));
         // Dialling again finds the latest process, if the address leads there by now.
@@ -188,9 +210,11 @@ impl Channel {
                 }
             };
             heard = Instant::now();
+            *only_greeting = None;
             match decode(&frame)? {
                 ServerFrame::Hello(hello) => {
                     self.roster.greeted(&hello, holder.key)?;
+                    *only_greeting = std::mem::take(&mut is_first).then_some(hello.version);
                     claim = hello.claim;
                     fenced.set(self.roster.fenced(self.seat, claim).fuse());
                 }

@@ -4,17 +4,20 @@
 //! requests at once, and delivers them in order.
 
 mod channel;
+pub(crate) mod health;
 pub(crate) mod protocol;
-mod server;
+pub(crate) mod reports;
+pub(crate) mod roster;
+mod tally;
 
 use std::time::Duration;
 
 pub(crate) use channel::{NoAnswer, Peers, Traffic};
-pub(crate) use server::serve;
+pub(crate) use tally::Tally;
 
 /// Room for the largest block, and for the entries that may precede it in a request.
-const FRAME_BYTES_MAX: usize = 2 * crate::BLOCK_BYTES_MAX;
+pub(crate) const FRAME_BYTES_MAX: usize = 2 * crate::BLOCK_BYTES_MAX;
 /// How often a server shows that it is alive.
 pub(crate) const KEEPALIVE: Duration = Duration::from_secs(1);
 /// How long a handshake may take, and how long a server may be silent.
-const PATIENCE: Duration = Duration::from_secs(3);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(3);

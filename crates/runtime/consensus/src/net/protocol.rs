@@ -11,47 +11,50 @@ use bytes::Bytes;
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHint, VoteRequest};
 use store::Manifest;
 
-use crate::endorsement::Endorsement;
-use crate::incarnation::{Claim, Incarnations};
-use crate::raft::{Ballot, Record, Types};
-use crate::reports::PeerState;
-use crate::shortcut::Offer;
-use crate::watchdog::Health;
+use super::health::{Health, Timings};
+use super::reports::PeerState;
+use crate::format::{Ballot, Claim, Endorsement, Incarnations, Record, Types};
 use crate::{Member, Position, SEATS, Seat, StateHash};
 
-/// Rises with any change to this protocol or to how blocks are executed. Replicas of different
-/// versions would not understand each other, or would reach different states.
-pub const VERSION: u32 = 3;
+/// The newest version that this program supports. It rises with any change to this protocol or to
+/// how blocks are executed.
+pub const VERSION: u32 = 4;
+/// The oldest that it can run beside. Release 0.2.0 accepts no greeting but this one.
+const VERSION_MIN: u32 = 3;
 
-/// The first four bytes of every release's greeting. Decoding fails unless they are [`VERSION`].
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct SameVersion;
+/// The first four bytes of every release's greeting: the version that its sender's ledger runs, and
+/// that a peer must therefore support. Decoding fails for one that this program does not.
+///
+/// A peer that is behind may greet with an older version than this replica's, and still support both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize)]
+pub(crate) struct ActiveVersion(pub u32);
 
-impl BorshSerialize for SameVersion {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        VERSION.serialize(writer)
-    }
+impl ActiveVersion {
+    pub const OLDEST: Self = Self(VERSION_MIN);
 }
 
-impl BorshDeserialize for SameVersion {
+impl BorshDeserialize for ActiveVersion {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        match u32::deserialize_reader(reader)? {
-            VERSION => Ok(Self),
-            other => Err(io::Error::new(
-                io::ErrorKind::Unsupported,
-                format!(
-                    "it runs version {other} and this replica runs version {VERSION}; \
-                     all five replicas of a ledger must run the same version"
-                ),
-            )),
-        }
+        let version = u32::deserialize_reader(reader)?;
+        let outdated = match version {
+            VERSION_MIN..=VERSION => return Ok(Self(version)),
+            ..VERSION_MIN => "it",
+            _ => "this replica",
+        };
+        Err(io::Error::new(
+            io::ErrorKind::Unsupported,
+            format!(
+                "it runs version {version} and this replica supports versions {VERSION_MIN} to \
+                 {VERSION}; upgrade {outdated}, and start it on the same folder"
+            ),
+        ))
     }
 }
 
 /// Who is speaking, and what it has recorded about each seat.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Hello {
-    pub version: SameVersion,
+    pub version: ActiveVersion,
     pub group: String,
     pub seat: Seat,
     pub claim: Claim,
@@ -122,6 +125,16 @@ pub(crate) enum Request {
     Checksum(Position),
     /// For a [`Response::Reach`], once the receiver has called its own peers.
     Reach,
+    // The rest are sent only once version 4 is active.
+    /// Like `Health`, for a [`Response::TimedHealth`].
+    TimedHealth,
+    /// For a [`Response::Done`].
+    Ping(Bytes),
+    /// For a [`Response::Done`], if the receiver can send each peer this many bytes in time.
+    Trial {
+        bytes: u32,
+        within_micros: u32,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -152,6 +165,23 @@ pub(crate) enum Response {
     Checksum(u32),
     /// The peers that answered.
     Reach(Vec<Seat>),
+    TimedHealth(Health, Timings),
+}
+
+/// A peer's snapshot that is worth fetching.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Offer {
+    pub manifest: Manifest,
+    /// The last entry that the peer's log no longer holds.
+    pub purged: Option<u64>,
+    /// The bytes of log that it saves executing, as far as the peer can tell.
+    pub saving: u64,
+}
+
+impl Offer {
+    pub fn last(&self) -> Position {
+        self.manifest.header.last.into()
+    }
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -255,18 +285,14 @@ impl From<Candidacy> for VoteRequest<Types> {
 }
 
 #[test]
-fn the_greeting_of_another_version_is_refused_by_name() {
-    use crate::raft::{decode, encode};
+fn the_greeting_of_an_unsupported_version_is_refused_by_name() {
+    use crate::format::{decode, encode};
 
     let members: [Member; SEATS] = Default::default();
-    for version in 1..VERSION {
-        let released = encode(&(0u8, version, "group", 3u8, &members));
-        assert_eq!(
-            decode::<ServerFrame>(&released).unwrap_err().to_string(),
-            format!(
-                "it runs version {version} and this replica runs version {VERSION}; \
-                 all five replicas of a ledger must run the same version"
-            )
-        );
+    for (version, outdated) in [(1, "it"), (2, "it"), (VERSION + 1, "this replica")] {
+        let greeting = encode(&(0u8, version, "group", 3u8, &members));
+        let said = decode::<ServerFrame>(&greeting).unwrap_err().to_string();
+        assert!(said.starts_with(&format!("it runs version {version} and")), "{said}");
+        assert!(said.contains(&format!("upgrade {outdated},")), "{said}");
     }
 }

@@ -9,10 +9,10 @@ use openraft::storage::{IOFlushed, LogState, RaftLogStorage};
 use openraft::{EntryPayload, RaftLogReader};
 use store::Store;
 
-use super::{Ballot, Entry, LogId, Record, Types, Vote, encode};
-use crate::patience::SyncTime;
-use crate::role::Role;
-use crate::{Position, Preview, folder};
+use super::Role;
+use crate::disk::{SyncTime, folder};
+use crate::format::{Ballot, Entry, LogId, Record, Types, Vote, encode};
+use crate::{Position, Preview};
 
 /// The entries in one append request, unless a single entry is larger.
 const REQUEST_BYTES_MAX: u64 = 1 << 20;

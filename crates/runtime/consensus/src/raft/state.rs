@@ -12,11 +12,9 @@ use store::Store;
 use tokio::sync::{Mutex, Notify, OwnedMutexGuard, mpsc, watch};
 use tokio::time::Instant;
 
-use super::{LogId, Snapshot, SnapshotMeta, Types};
-use crate::cuts::Chain;
-use crate::endorsement::read_meta;
-use crate::role::Role;
-use crate::skip::has_skipped;
+use super::{Chain, Role, Snapshot};
+use crate::format::skip::has_skipped;
+use crate::format::{LogId, SnapshotMeta, Types, read_meta};
 use crate::{Disowned, Entry, Position, Saved, StateMachine};
 
 /// The state machine outlives each run of Raft, and passes from one to the next.
@@ -174,8 +172,9 @@ impl RaftStateMachine<Types> for State {
         // `openraft`'s conformance suite asks for snapshots of its own accord, and has no peers.
         #[cfg(test)]
         {
-            let label = super::SnapshotLabel::from(&self.applied);
-            let (last, meta) = (label.last.unwrap_or_default().stored(), super::encode(&label));
+            let label = crate::format::SnapshotLabel::from(&self.applied);
+            let (last, meta) =
+                (label.last.unwrap_or_default().stored(), crate::format::encode(&label));
             let file = store::Snapshot::new(store::Header { last, hash: None, meta }, Vec::new());
             self.store.install_snapshot(file).await.unwrap();
         }
@@ -205,7 +204,7 @@ impl RaftStateMachine<Types> for State {
     }
 }
 
-/// Shows Raft a snapshot that [`crate::cuts`] has installed.
+/// Shows Raft a snapshot that [`crate::snapshots::cuts`] has installed.
 pub(crate) struct Builder(Option<io::Result<Snapshot>>);
 
 impl RaftSnapshotBuilder<Types> for Builder {

@@ -11,8 +11,9 @@ use openraft::{EntryPayload, StorageError};
 use tokio::sync::Mutex;
 
 use super::*;
-use crate::role::Role;
-use crate::{Cuts, Saved, StateMachine, folder};
+use crate::disk::folder;
+use crate::format::*;
+use crate::{Cuts, Member, Position, Saved, StateMachine};
 
 struct Stateless;
 

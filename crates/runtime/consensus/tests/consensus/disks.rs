@@ -442,6 +442,47 @@ async fn a_witness_does_not_vouch_for_a_folder_after_its_replica_has_run_elsewhe
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_folder_whose_copy_never_got_a_floor_does_not_count_as_a_third_lost_disk() {
+    let mut group = Group::new(1).await;
+    let [a, b, c, d, e] = group.cast().await;
+    // Only A is up to hear of the copy.
+    [b, c, d, e].into_iter().for_each(|seat| group.kill(seat));
+    let elsewhere = group.world.machine("elsewhere");
+    elsewhere.restore_disk(&group.machine(b).disk_image());
+    group.machine(b).swap_storage(&elsewhere);
+    group.start(b).await;
+    sleep(ms(1_000)).await;
+    group.kill(a);
+    group.machine(b).swap_storage(&elsewhere);
+    for seat in [b, c, d] {
+        group.start(seat).await;
+    }
+    group.commit("saved").await;
+    group.settle(&["first", "saved"]).await;
+    for seat in [c, d] {
+        group.wipe(seat).await;
+    }
+    for seat in [a, e] {
+        group.start(seat).await;
+    }
+    group.until("it hears of its copy", |group| !group.status(b).is_sound()).await;
+    group.settle(&["first", "saved"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_folder_whose_copy_acknowledged_a_block_counts_as_a_third_lost_disk() {
+    let mut group = Group::new(1).await;
+    let [a, b, c, d, e] = group.cast().await;
+    acknowledge_elsewhere(&mut group, c, [d, e]).await;
+    [a, b].into_iter().for_each(|seat| group.machine(seat).restore_disk(&DiskImage::default()));
+    for seat in ALL {
+        group.start(seat).await;
+    }
+    group.assert_leaderless(&ALL).await;
+    assert_eq!(group.consensus(c).loss(), Some(vec![]));
+}
+
+#[tokio::test(start_paused = true)]
 async fn replicas_whose_folders_share_a_witness_folder_keep_their_witnesses() {
     let mut group = Group::new(19).await;
     let disks = [0, 1].map(|seat| {

@@ -330,3 +330,74 @@ async fn a_pause_during_a_write_is_not_taken_for_a_slow_disk() {
     group.until_some("another leads", |group| group.leading(&rest)).await;
     assert!(killed.elapsed() < ms(2_000), "{:?}", killed.elapsed());
 }
+
+/// A group in which only the leader, which is returned too, reaches a majority. With an even `seed`
+/// two replicas are down, and otherwise all five are up.
+async fn star(seed: u64) -> (Group, Seat) {
+    let mut group = Group::new(seed).await;
+    let [hub, followers @ ..] = group.cast().await;
+    followers.into_iter().for_each(|seat| group.cut(seat, &others(&[hub, seat])));
+    if seed.is_multiple_of(2) {
+        followers[2..].iter().for_each(|&seat| group.kill(seat));
+    }
+    sleep(ms(5_000)).await;
+    assert_eq!(group.leader().await, hub);
+    (group, hub)
+}
+
+/// Reconnects the `hub` of a star, and checks that it soon leads again.
+async fn assert_leads_again(group: &Group, hub: Seat, within: Duration) {
+    assert_eq!(group.status(hub).leading, None);
+    for seat in others(&[hub]) {
+        group.mend(hub, seat);
+        group.mend(seat, hub);
+    }
+    let mended = Instant::now();
+    group.commit("second").await;
+    assert!(mended.elapsed() < within, "{:?}", mended.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_handover_was_lost_stands_again() {
+    for seed in 0..6 {
+        let (group, hub) = star(seed).await;
+        group.isolate(&[hub]);
+        sleep(ms(5_000)).await;
+        assert_leads_again(&group, hub, ms(5_000)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn candidates_that_cannot_win_do_not_keep_the_one_that_can_from_standing() {
+    for seed in 0..10 {
+        let (group, hub) = star(seed).await;
+        others(&[hub]).into_iter().for_each(|seat| group.cut(seat, &[hub]));
+        sleep(ms(500)).await;
+        assert_leads_again(&group, hub, ms(3_000)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_takes_over_once_its_slow_disk_has_the_last_block() {
+    for sync in [400, 900, 1_100, 1_500, 2_000] {
+        for blocks in 0..3 {
+            let group = Group::new(1).await;
+            let [a, _, _, d, _] = group.cast().await;
+            group.machines.iter().for_each(|machine| machine.set_job_delay(ms(sync)..ms(sync)));
+            group.commit("second").await;
+            sleep(ms(3 * sync)).await;
+            let term = group.status(a).term;
+            for _ in 0..blocks {
+                group.propose(a, "in flight");
+                sleep(ms(10)).await;
+            }
+            let began = Instant::now();
+            // It may give up waiting for the winner.
+            _ = group.consensus(a).hand_over(Some(d)).await;
+            let elected = group.until_some("another leads", |group| group.leading(&ALL)).await;
+            let case = format!("{blocks} blocks and syncs of {sync} ms: {:?}", began.elapsed());
+            assert_eq!(elected, (d, term + 1), "{case}");
+            assert!(began.elapsed() < ms((7 + blocks) * sync), "{case}");
+        }
+    }
+}

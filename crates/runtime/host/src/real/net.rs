@@ -18,7 +18,8 @@ use crate::{Listener, Net, Stream};
 const BACKLOG: u32 = 65_535;
 /// How long each of a name's addresses has to itself, as RFC 8305 advises.
 const ADDRESS_GAP: Duration = Duration::from_millis(250);
-/// A peer that has vanished is noticed after two minutes, even if nothing is being sent to it.
+/// A peer that has vanished from an idle connection is noticed after two minutes. Linux sends no
+/// probes while data is unacknowledged, so a protocol that streams needs pings of its own.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(60))
     .with_interval(Duration::from_secs(10))

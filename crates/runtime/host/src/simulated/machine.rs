@@ -191,6 +191,16 @@ impl Machine {
         *self.0.step_time.lock() = time;
     }
 
+    /// Limits all that this machine sends to so many megabits a second. At first there is no limit.
+    pub fn limit_uplink(&self, mbit_per_second: u64) {
+        self.0.world.wires.lock().limit_uplink(self.id(), mbit_per_second * 1_000_000 / 8);
+    }
+
+    /// Ends [`limit_uplink`](Self::limit_uplink).
+    pub fn mend_uplink(&self) {
+        self.0.world.wires.lock().mend_uplink(self.id());
+    }
+
     /// Steps the wall clock to this far from the true time.
     pub fn set_wall_error(&self, micros: i64) {
         self.0.clocks.lock().wall_error_micros = micros;

@@ -21,6 +21,7 @@ mod media;
 mod net;
 mod threads;
 mod tls;
+mod uplink;
 mod wires;
 
 use std::ops::Range;

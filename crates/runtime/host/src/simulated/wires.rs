@@ -15,6 +15,7 @@ use bytes::{Buf, Bytes};
 use tokio::io::ReadBuf;
 
 use super::draw;
+use super::uplink::Uplink;
 use crate::Random;
 
 /// How many unread bytes a sender may have outstanding.
@@ -51,6 +52,8 @@ pub(super) struct Wires {
     now: Duration,
     powered: Vec<bool>,
     cuts: BTreeSet<(MachineId, MachineId)>,
+    /// The machines that send at a limited speed.
+    uplinks: BTreeMap<MachineId, Uplink<EndId>>,
     /// Where each address leads. That outlasts listening, because only that machine can refuse a connection.
     routes: BTreeMap<String, MachineId>,
     /// The machines whose addresses lead elsewhere, whatever they listen on.
@@ -76,6 +79,7 @@ impl Wires {
             now: Duration::ZERO,
             powered: Vec::new(),
             cuts: BTreeSet::new(),
+            uplinks: BTreeMap::new(),
             routes: BTreeMap::new(),
             unrouted: BTreeSet::new(),
             ports: BTreeMap::new(),
@@ -100,13 +104,24 @@ impl Wires {
     }
 
     pub(super) fn advance_to(&mut self, now: Duration) {
-        self.now = now;
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.now, now));
+        let packets = Vec::from_iter(self.uplinks.values_mut().flat_map(|it| it.transmit(elapsed)));
+        packets.into_iter().for_each(|(from, bytes)| self.carry(from, bytes));
         while let Some(&Reverse((time, end))) = self.arrivals.peek()
             && time <= now
         {
             self.arrivals.pop();
             self.ends.get_mut(&end).into_iter().for_each(|end| wake(&mut end.reader));
         }
+    }
+
+    pub(super) fn limit_uplink(&mut self, machine: MachineId, bytes_per_second: u64) {
+        self.uplinks.entry(machine).or_insert_with(Uplink::new).bytes_per_second = bytes_per_second;
+    }
+
+    pub(super) fn mend_uplink(&mut self, machine: MachineId) {
+        let packets = self.uplinks.remove(&machine).map(|mut it| it.transmit(Duration::MAX));
+        packets.into_iter().flatten().for_each(|(from, bytes)| self.carry(from, bytes));
     }
 
     pub(super) fn add_machine(&mut self) -> MachineId {
@@ -121,6 +136,7 @@ impl Wires {
         if on {
             return self.wake_where(|end| end.peer == machine);
         }
+        self.uplinks.get_mut(&machine).into_iter().for_each(Uplink::lose_power);
         for end in self.ends.values_mut().filter(|end| end.peer == machine) {
             end.incoming.retain(|(_, bytes)| bytes.is_empty());
             end.incoming_bytes = 0;
@@ -306,11 +322,18 @@ impl Wires {
     fn send(&mut self, from: EndId, bytes: Bytes) {
         (self.now, from, &bytes).hash(&mut self.trace);
         tracing::trace!(connection = from / 2, bytes = hex::encode(&bytes), "sent");
-        let end = &self.ends[&from];
+        self.end(from ^ 1).incoming_bytes += bytes.len();
+        match self.uplinks.get_mut(&self.ends[&from].machine) {
+            Some(uplink) => uplink.push(from, bytes),
+            None => self.carry(from, bytes),
+        }
+    }
+
+    /// Takes bytes that have left their machine to the other end, unless both ends have closed.
+    fn carry(&mut self, from: EndId, bytes: Bytes) {
+        let Some(end) = self.ends.get(&from) else { return };
         let arrival = self.now + self.draw_delay(&[end.machine, end.peer]);
-        let peer = self.end(from ^ 1);
-        peer.incoming_bytes += bytes.len();
-        peer.incoming.push_back((arrival, bytes));
+        self.end(from ^ 1).incoming.push_back((arrival, bytes));
         self.arrivals.push(Reverse((arrival, from ^ 1)));
     }
 

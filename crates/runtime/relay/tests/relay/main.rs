@@ -50,7 +50,7 @@ async fn a_relay_killed_midway_through_half_a_million_is_succeeded_from_the_curs
     let carried = Arc::default();
     ledgers.relay(slow(Duration::ZERO, &carried));
     ledgers.wait_for(Flow::ToVenue, 500_000).await;
-    assert_eq!(carried.load(Relaxed) as u64, left);
+    assert_eq!(carried.load(Relaxed) as u64, left + 1, "and the ledger's version, in reply");
 }
 
 #[tokio::test(start_paused = true)]
@@ -413,7 +413,8 @@ async fn carrying_once_counts_what_a_leader_committed_before_it_died() {
     };
     let (trip, ()) = tokio::join!(tidewater_relay::once(&ledgers.client, LedgerId(1)), fail_over);
     assert_eq!((trip.outcome, ledgers.received(Flow::ToVenue).await), (Ok(()), 50_000));
-    assert_eq!(trip.lanes.iter().map(|lane| lane.messages).sum::<u64>(), 50_000);
+    // Each ledger names its version at first, and again in reply.
+    assert_eq!(trip.lanes.iter().map(|lane| lane.messages).sum::<u64>(), 50_004);
 }
 
 #[tokio::test(start_paused = true)]
@@ -427,6 +428,7 @@ async fn carrying_once_says_that_it_delivered_though_it_saw_nothing_committed() 
         is_cut.send_replace(true);
     };
     let (trip, ()) = tokio::join!(tidewater_relay::once(&client, LedgerId(1)), cut);
-    assert!(trip.lanes.iter().all(|lane| lane.messages == 0), "{trip:?}");
+    let to_venue = trip.lanes.iter().find(|lane| lane.route.destination == LedgerId::VENUE);
+    assert_eq!(to_venue.unwrap().messages, 0, "{trip:?}");
     assert!(trip.outcome.is_err() && trip.has_delivered, "{trip:?}");
 }

@@ -38,13 +38,17 @@ impl Outbox {
     }
 
     pub fn send(&self, id: u64, response: Response) {
-        let mut guard = self.frames.lock();
-        let Some(frames) = guard.as_mut() else { return };
-        let start = frames.len();
-        host::frame::append(frames, |frame| {
+        self.send_frame(|frame| {
             wire::append(&id, frame);
             self.dialect().write(response, frame);
         });
+    }
+
+    pub fn send_frame(&self, encode: impl FnOnce(&mut Vec<u8>)) {
+        let mut guard = self.frames.lock();
+        let Some(frames) = guard.as_mut() else { return };
+        let start = frames.len();
+        host::frame::append(frames, encode);
         let fits = self.unsent.take(frames.len() - start);
         if !fits {
             *guard = None;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use consensus::{Cut, CutSlot, Cuts, Packer, Position};
 use host::{Host, Worker};
 use ledger::{CUTS_KEPT, Cutting, Ledger, Recorder, Rules};
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use wire::{Message, Payload, Span, Stamp};
 
 use super::History;
@@ -54,7 +54,7 @@ fn is_due(before: u64, after: u64) -> bool {
 /// long as it lasts, and cuts that were put off all that time would leave a restart too much to execute.
 pub fn ordinary_messages<'a>(proven: impl Iterator<Item = &'a Payload>) -> usize {
     let is_of_seizure = |it: &Payload| {
-        matches!(it.message(), Ok(Message::Seize { .. } | Message::SeizureResult { .. }))
+        it.message().is_ok_and(|it| matches!(it, Message::Seize { .. }) || it.is_result())
     };
     proven.filter(|it| !is_of_seizure(it)).count()
 }
@@ -148,8 +148,26 @@ impl Cutter {
         ledger: &mut Ledger<R>,
         is_time_up: impl Fn() -> bool,
     ) -> bool {
-        let Some((cutting, ..)) = &mut self.running else { return false };
+        if self.running.is_none() {
+            return false;
+        }
         let Ok(turn) = self.turns.clone().try_acquire_owned() else { return false };
+        self.copy(ledger, is_time_up, Some(turn));
+        self.running.is_some()
+    }
+
+    /// Copies all that is left of the running cut, however far behind the recorder is.
+    pub fn finish<R: Rules>(&mut self, ledger: &mut Ledger<R>) {
+        self.copy(ledger, || false, None);
+    }
+
+    fn copy<R: Rules>(
+        &mut self,
+        ledger: &mut Ledger<R>,
+        is_time_up: impl Fn() -> bool,
+        turn: Option<OwnedSemaphorePermit>,
+    ) {
+        let Some((cutting, ..)) = &mut self.running else { return };
         let mut pieces = vec![cutting.step(ledger)];
         while !cutting.is_finished() && !is_time_up() {
             pieces.push(cutting.step(ledger));
@@ -167,7 +185,6 @@ impl Cutter {
             let (needs, bytes) = ((number as usize).min(CUTS_KEPT - 1), packer.finish());
             slot.fill(Cut { position, hash: hash.0, needs, bytes, history: history.save() });
         });
-        self.running.is_some()
     }
 }
 

@@ -9,14 +9,16 @@ use consensus::{Cuts, Position, Saved};
 use host::Host;
 use ledger::{CheckedBlock, Ledger, Rules};
 use tokio::sync::{Notify, OwnedSemaphorePermit};
-use wire::{Deployment, Event, Key, LedgerId, Operation, Query, View};
+use wire::{Deployment, Event, Key, LedgerId, Operation};
 
 use super::agreement::require_agreement;
 use super::cuts::{Cutter, ordinary_messages};
 use super::exports::Exports;
+use super::preparation::Preparation;
+use super::recheck::retired::has_suspect_forgery;
 use super::{Executed, Head, Outputs, Progress};
 use crate::Config;
-use crate::metrics::Stage;
+use crate::metrics::{Metrics, Stage};
 
 /// After a block, rows are copied for its time divided by this, so that a cut ends however busy
 /// execution is.
@@ -42,10 +44,10 @@ pub struct Executor<R> {
     pub rows_wait: Arc<Notify>,
 }
 
-#[derive(Clone)]
 struct State<R> {
     ledger: Ledger<R>,
-    privileged: Arc<[Key]>,
+    preparation: Preparation<R>,
+    reporters: Arc<[Key]>,
 }
 
 impl<R: Rules> Executor<R> {
@@ -70,7 +72,7 @@ impl<R: Rules> Executor<R> {
 
     pub fn restore(&mut self, saved: Saved, cuts: Cuts) -> io::Result<()> {
         let position = saved.position;
-        let (mut ledger, recorder) = load(saved)?;
+        let (mut ledger, recorder) = load::<R>(saved)?;
         require_agreement(&self.file.0, self.file.1, &ledger).map_err(io::Error::other)?;
         ledger.prepare();
         let outputs = &self.outputs;
@@ -78,7 +80,9 @@ impl<R: Rules> Executor<R> {
         outputs.history.reopen(*ledger.last(), !is_disowned);
         (outputs.publish)(Progress::Restored(ledger.last().number));
         outputs.replicas.send_replace(ledger.replicas().to_vec());
-        let state = State { privileged: privileged(&ledger), ledger };
+        outputs.version.send_replace(ledger.version());
+        let preparation = Preparation::new(&self.host);
+        let state = State { preparation, reporters: ledger.rules().reporters().into(), ledger };
         outputs.head.send_replace(Some(state.head(position, 0)));
         outputs.diverged.store(false, Relaxed);
         outputs.given_up.store(false, Relaxed);
@@ -93,17 +97,43 @@ impl<R: Rules> Executor<R> {
         self.outputs.head.send_modify(|head| head.iter_mut().for_each(|it| it.position = position));
     }
 
+    pub fn prepare(&mut self, version: wire::Version) {
+        if let Some(State { ledger, preparation, .. }) = &mut self.state {
+            preparation.request(ledger, version);
+            self.rows_wait.notify_one();
+        }
+    }
+
     pub fn execute(&mut self, committed: Committed) {
         let Committed { position, bytes, block, committed_at, room } = committed;
         let state = self.state.as_mut().expect("a state is restored first");
+        let (trusted, listed) =
+            (state.ledger.attesters(), &self.file.0.ledgers[self.file.1.index()]);
+        if has_suspect_forgery((position, &block), &trusted, &listed.replicas, &self.outputs.status)
+        {
+            panic!(
+                "block {} has a forged trade, attested with a key that may have been retired; \
+                 stop the replica that led, empty this folder, and restore it again if it was restored",
+                position.index
+            );
+        }
         let previous = state.ledger.last().stamp;
         let began = self.host.clock.boot_micros();
+        if block.version != state.ledger.version() {
+            // The block may replace the tables that are being copied.
+            self.cutter.finish(&mut state.ledger);
+            while self.exports.work(&mut state.ledger, || false) {}
+            state.preparation.finish(&mut state.ledger, block.version);
+        }
         let executed = state.apply(position, bytes, &block, &self.host);
         let executed = Arc::new(Executed { _room: room, ..executed });
 
         let outputs = &self.outputs;
         outputs.head.send_replace(Some(executed.head.clone()));
         (outputs.publish)(Progress::Executed(executed.clone()));
+        if *outputs.version.borrow() != block.version {
+            outputs.version.send_replace(block.version);
+        }
         if !executed.operations.is_empty() {
             outputs.replicas.send_replace(state.ledger.replicas().to_vec());
         }
@@ -117,6 +147,7 @@ impl<R: Rules> Executor<R> {
         metrics.time(Stage::Execution, began, began + executed.took);
         metrics.blocks.inc();
         metrics.commands.inc_by(block.commands.len() as u64);
+        report_forgeries(&block, &executed.effects, metrics);
         metrics.proofs.inc_by(block.proofs.len() as u64);
         metrics.messages.inc_by(executed.effects.sent.len() as u64);
         if block.proofs.iter().any(|it| it.proof().certificate.checkpoint.source == LedgerId::VENUE)
@@ -132,12 +163,15 @@ impl<R: Rules> Executor<R> {
         self.copy_rows(executed.took / COPYING_SHARE);
     }
 
-    /// Copies rows for the cut and the exports that are running, for about this long.
+    /// Copies rows for the cut, the exports and the conversion that are running, for about this long.
     pub fn copy_rows(&mut self, micros: u64) {
-        let Some(State { ledger, .. }) = &mut self.state else { return };
+        let Some(State { ledger, preparation, .. }) = &mut self.state else { return };
         let until = self.host.clock.boot_micros() + micros;
         let is_time_up = || self.host.clock.boot_micros() >= until;
-        if self.cutter.work(ledger, is_time_up) | self.exports.work(ledger, is_time_up) {
+        if self.cutter.work(ledger, is_time_up)
+            | self.exports.work(ledger, is_time_up)
+            | preparation.work(ledger, is_time_up)
+        {
             self.rows_wait.notify_one();
         }
     }
@@ -162,7 +196,7 @@ impl<R: Rules> State<R> {
                 Event::Operated { operation } => Some(*operation.clone()),
                 _ => None,
             }));
-            self.privileged = privileged(&self.ledger);
+            self.reporters = self.ledger.rules().reporters().into();
         }
         let head = self.head(position, host.clock.boot_micros());
         let took = head.executed_at - began + host.threads.simulate_work(work.steps());
@@ -174,6 +208,8 @@ impl<R: Rules> State<R> {
         Head {
             position,
             block: *self.ledger.last(),
+            version: self.ledger.version(),
+            prepared: self.preparation.version(&self.ledger),
             executed_at,
             clock_offset: self.ledger.clock_offset(),
             gate: *self.ledger.gate(),
@@ -181,10 +217,23 @@ impl<R: Rules> State<R> {
             links: self.ledger.links().into(),
             mandates: self.ledger.mandates().clone(),
             added: self.ledger.added().clone(),
-            privileged: self.privileged.clone(),
+            reporters: self.reporters.clone(),
             restores: self.ledger.restores().to_vec(),
+            attesters: self.ledger.attesters(),
             has_work: self.ledger.rules().has_work(),
         }
+    }
+}
+
+/// Raises the alarm for commands that no honest leader logs. Only execution finds those that were
+/// attested by keys which hold no seat.
+fn report_forgeries(block: &CheckedBlock, effects: &wire::Effects, metrics: &Metrics) {
+    let forged = (block.commands.iter().zip(&effects.receipts))
+        .filter(|(it, receipt)| it.is_err() || receipt.outcome == Err(wire::Refusal::BadSignature))
+        .count();
+    if forged > 0 {
+        tracing::error!(forged, stamp = block.stamp.0, "a leader has logged forged commands");
+        metrics.forged_commands.inc_by(forged as u64);
     }
 }
 
@@ -195,12 +244,4 @@ pub fn load<R: Rules>(saved: Saved) -> io::Result<(Ledger<R>, ledger::Recorder)>
         return Err(io::Error::new(io::ErrorKind::InvalidData, "the state has another hash"));
     }
     Ok((ledger, recorder))
-}
-
-fn privileged<R: Rules>(ledger: &Ledger<R>) -> Arc<[Key]> {
-    let reporters = match ledger.query(&Query::Listings) {
-        Ok(View::Listings(listings)) => listings.terms.reporters,
-        _ => vec![],
-    };
-    reporters.into_iter().chain(ledger.gate().operators.0).collect()
 }

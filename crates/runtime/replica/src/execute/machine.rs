@@ -66,7 +66,7 @@ impl<R: Rules> Machine<R> {
         Reader::new(self.executor.clone())
     }
 
-    /// The task that goes on copying rows for cuts and exports while no block waits.
+    /// The task that goes on copying rows for cuts, exports and conversions while no block waits.
     pub fn copy_between_blocks(&self) -> impl Future<Output = ()> + use<R> {
         let executor = self.executor.clone();
         async move {
@@ -85,6 +85,13 @@ impl<R: Rules> Machine<R> {
             executor.submit(move |executor| executor.exports.add(Order { wanted, reader, turn }));
             exported
         })
+    }
+
+    /// What asks execution to prepare for a version, until [`Head::prepared`](super::Head::prepared)
+    /// shows that it has. The preparation lapses a minute after the last call.
+    pub fn preparer(&self) -> Arc<dyn Fn(wire::Version) + Send + Sync> {
+        let executor = self.executor.clone();
+        Arc::new(move |version| executor.submit(move |executor| executor.prepare(version)))
     }
 
     async fn queue(&self, entries: &[Entry], committed_at: u64) {

@@ -5,6 +5,7 @@ mod cuts;
 mod executor;
 mod exports;
 mod machine;
+mod preparation;
 mod reader;
 mod recheck;
 mod short;
@@ -20,6 +21,7 @@ use link::{Link, Unsigned};
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use wire::{
     AddedLedger, BlockInfo, Effects, Key, Operation, Protocol, ReplicaInfo, Restore, Span, Stamp,
+    Version,
 };
 
 pub use exports::{Exporter, Wanted};
@@ -36,6 +38,10 @@ pub struct Head {
     /// The last entry executed, which may have had no block.
     pub position: Position,
     pub block: BlockInfo,
+    /// The version of the rules that the block ran under.
+    pub version: Version,
+    /// The newest version that could be activated here with no long pause. See [`Machine::preparer`].
+    pub prepared: Version,
     /// See [`wire::Block::clock_offset`].
     pub clock_offset: Span,
     /// When that block was executed here, on the boot-time clock, or 0 if it came in a snapshot.
@@ -45,9 +51,11 @@ pub struct Head {
     pub links: Arc<[Link]>,
     pub mandates: ledger::Mandates,
     pub added: Arc<Vec<AddedLedger>>,
-    /// The reporters and operators, whose commands go first.
-    pub privileged: Arc<[Key]>,
+    /// The keys whose price reports go first.
+    pub reporters: Arc<[Key]>,
     pub restores: Vec<Restore>,
+    /// See [`ledger::Ledger::attesters`].
+    pub attesters: Vec<wire::Attester>,
     /// Whether the rules want another block at once.
     pub has_work: bool,
 }
@@ -121,8 +129,10 @@ pub struct Outputs {
     pub publish: Arc<dyn Fn(Progress) + Send + Sync>,
     pub head: watch::Sender<Option<Head>>,
     pub replicas: watch::Sender<Vec<ReplicaInfo>>,
+    pub version: watch::Sender<Version>,
     pub diverged: Arc<AtomicBool>,
     pub given_up: Arc<AtomicBool>,
+    pub status: recheck::retired::LateStatus,
     pub history: Arc<dyn History>,
     pub metrics: Arc<Metrics>,
 }

@@ -4,9 +4,9 @@ use std::any::Any;
 use std::sync::Arc;
 
 use host::Worker;
-use ledger::{Ledger, Reading, Rules};
+use ledger::{Ledger, Reading, Rules, Trader};
 use tokio::sync::oneshot;
-use wire::{BlockInfo, Query};
+use wire::{BlockInfo, Key, Query};
 
 use super::executor::Executor;
 
@@ -14,6 +14,7 @@ use super::executor::Executor;
 pub trait LiveState: Any {
     fn block(&self) -> BlockInfo;
     fn read(&mut self, query: &Query) -> Reading<dyn LiveState>;
+    fn trader(&self, signer: &Key, account: Option<&Key>) -> Option<Trader>;
 }
 
 impl<R: Rules> LiveState for Ledger<R> {
@@ -24,6 +25,10 @@ impl<R: Rules> LiveState for Ledger<R> {
     fn read(&mut self, query: &Query) -> Reading<dyn LiveState> {
         Ledger::read(self, query)
             .within_some::<dyn LiveState>(|it| (it as &mut dyn Any).downcast_mut())
+    }
+
+    fn trader(&self, signer: &Key, account: Option<&Key>) -> Option<Trader> {
+        self.rules().trader(signer, account)
     }
 }
 

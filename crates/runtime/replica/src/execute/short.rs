@@ -20,7 +20,8 @@ pub const SHORT_BLOCKS_MAX: usize = 4;
 pub fn is_short(block: &CheckedBlock, position: Position, head: &Head) -> bool {
     let mut actions = block.commands.iter().flatten().map(|it| &it.command().action);
     let commands: usize = actions.clone().map(|action| action.steps()).sum();
-    let messages: usize = block.proofs.iter().map(|it| it.proof().run.messages.len()).sum();
+    let messages = block.proofs.iter().flat_map(|it| &it.proof().run.messages);
+    let messages: usize = messages.take(SHORT_STEPS_MAX + 1).map(|it| it.steps()).sum();
     let background = if head.has_work { block.allowance as usize } else { 0 };
     commands + messages + background <= SHORT_STEPS_MAX
         && position.term == head.block.term

@@ -3,7 +3,8 @@
 //! It runs on the leader's boot-time clock, and the replicas' wall clocks measure what that cannot:
 //! a reboot of them all, and a pause of the whole machine. A stamp can never be taken back, so
 //! wall clocks that were ahead and are set right leave the ledger ahead of them. Each block records
-//! that *offset*, and the next leader adds it, or it would take an outage for no time at all.
+//! that *offset*. A leader adds it to the wall clocks only if nothing else can time an outage, since
+//! they may have been set right meanwhile.
 //!
 //! Times are boot-time microseconds.
 
@@ -50,7 +51,7 @@ impl LedgerClock {
         wall_clocks.sort();
         // Of two middle readings the lower is safer, because a stamp can never be taken back.
         let median = wall_clocks[(wall_clocks.len() - 1) / 2];
-        let by_wall = median.after(offset);
+        let by_wall = if is_measured { median } else { median.after(offset) };
         let tolerance = Span(protocol.seizure_window.0 / TOLERANCES_PER_WINDOW).min(TOLERANCE_MAX);
         let downtime = match is_measured {
             true => Downtime::Measured,
@@ -125,7 +126,7 @@ mod tests {
 
     fn started(earliest: u64, offset: u64, wall_clocks: &[u64]) -> LedgerClock {
         let (earliest, wall_clocks) = (at(earliest), wall_clocks.iter().copied().map(at).collect());
-        let readings = Readings { wall_clocks, earliest, is_measured: true };
+        let readings = Readings { wall_clocks, earliest, is_measured: false };
         LedgerClock::new(&Protocol::default(), (earliest, Span::seconds(offset)), readings, NOW)
     }
 

@@ -20,8 +20,12 @@ const CERTIFICATE_BYTES: usize = 512;
 const CERTIFICATE_STEPS: usize = 8;
 /// A message is one step, and a long one is a step for each this many bytes, which bounds a block's size.
 const MESSAGE_BYTES_PER_STEP: usize = 64;
-/// A link has a backlog once as many steps wait as a full run has. One that keeps up sends shorter runs.
-const BACKLOG_STEPS_MIN: usize = RUN_MESSAGES_MIN;
+/// Each link's priority is a token bucket, in steps. It holds enough for the results of a mass breach,
+/// which share a lane with top-ups. A link with more waiting than its bucket holds has a backlog.
+const PRIORITY_STEPS_MAX: usize = 8 * RUN_MESSAGES_MIN;
+/// The bucket gains 20,000 steps a second, which is above one link's traffic in a crash and about a
+/// tenth of the thread. A hostile ledger can take no more than that ahead of orders.
+const MICROS_PER_PRIORITY_STEP: u64 = 50;
 /// An echo is recent until it is `stale_after / 4` old, which leaves time for three more.
 const RECENT_PER_STALE: u64 = 4;
 
@@ -43,6 +47,9 @@ struct Inbox {
     can_wait: bool,
     /// The last of the term's blocks that took a proof from here.
     taken_by: u64,
+    /// The steps that may still go as [`Class::Proofs`], and when that was last topped up.
+    priority: usize,
+    refilled_at: u64,
 }
 
 #[derive(Default)]
@@ -57,7 +64,7 @@ pub struct Waiting {
     pub proof: CheckedProof,
     pub steps: usize,
     pub checked_at: u64,
-    bytes: usize,
+    pub bytes: usize,
 }
 
 impl Inboxes {
@@ -142,7 +149,11 @@ impl Inboxes {
         };
         inbox.taken_by = block;
         // Nothing overtakes the urgent lane, which may hold new keys.
-        inbox.urgent.pop().or_else(|| inbox.ordinary.pop())
+        let taken = inbox.urgent.pop().or_else(|| inbox.ordinary.pop())?;
+        if class == Class::Proofs {
+            inbox.priority -= taken.steps;
+        }
+        Some(taken)
     }
 
     /// Follows `links` as they are after the term's block number `block`. A freeze or a repair
@@ -154,7 +165,8 @@ impl Inboxes {
             let settled = inbox.steps() == 0 && inbox.taken_by <= block;
             let repaired = link.inbox().epoch() > inbox.proposed.epoch();
             if repaired || (settled && inbox.proposed != *link.inbox()) {
-                *inbox = Inbox::new(link);
+                let Inbox { priority, refilled_at, .. } = *inbox;
+                *inbox = Inbox { priority, refilled_at, ..Inbox::new(link) };
             }
         }
     }
@@ -183,6 +195,8 @@ impl Inbox {
             last_good: None,
             can_wait: false,
             taken_by: 0,
+            priority: PRIORITY_STEPS_MAX,
+            refilled_at: 0,
         }
     }
 
@@ -193,7 +207,7 @@ impl Inbox {
     fn class(&self) -> Option<Class> {
         match self.steps() {
             0 => None,
-            BACKLOG_STEPS_MIN.. => Some(Class::Backlog),
+            steps if steps > self.priority => Some(Class::Backlog),
             _ => Some(Class::Proofs),
         }
     }
@@ -223,6 +237,11 @@ impl Inbox {
     }
 
     fn push(&mut self, proof: CheckedProof, checked_at: u64) {
+        let earned = (checked_at - self.refilled_at) / MICROS_PER_PRIORITY_STEP;
+        self.refilled_at += earned * MICROS_PER_PRIORITY_STEP;
+        if self.class() != Some(Class::Backlog) {
+            self.priority = PRIORITY_STEPS_MAX.min(self.priority + earned as usize);
+        }
         self.last_good = Some(proof.without_messages());
         // What the old keys signed proves nothing once they are retired, so it cannot be overtaken.
         if hands_over(proof.proof()) {
@@ -232,10 +251,18 @@ impl Inbox {
         }
         let (mut steps, mut bytes) = (CERTIFICATE_STEPS, CERTIFICATE_BYTES);
         for message in &proof.proof().run.messages {
-            steps += (message.0.len() / MESSAGE_BYTES_PER_STEP).max(1);
+            steps += (message.0.len() / MESSAGE_BYTES_PER_STEP).max(message.steps());
             bytes += size_of::<u32>() + message.0.len();
         }
+        let end = proof.proof().run.end();
+        let is_run = !proof.proof().run.messages.is_empty();
+        let to_come =
+            proof.proof().lane_size().filter(|_| is_run).map_or(0, |size| size.saturating_sub(end));
         self.lane_of(proof.proof()).push(Waiting { proof, steps, checked_at, bytes });
+        // Otherwise the first and last runs of every backlog would delay other links' proofs.
+        if to_come.saturating_add(self.steps() as u64) > self.priority as u64 {
+            self.priority = self.priority.min(RUN_MESSAGES_MIN);
+        }
     }
 }
 
@@ -254,18 +281,41 @@ impl LaneQueue {
     }
 }
 
+/// The venue's inboxes for three links, and a full run from each.
+#[cfg(test)]
+fn three_links() -> (Inboxes, [Proof; 3]) {
+    use fixtures::{Puppet, Solo};
+    let (deployment, sources) = (fixtures::deployment(3), [1, 2, 3].map(LedgerId));
+    let venue = Solo::<Puppet>::found(&deployment, LedgerId::VENUE);
+    let runs = sources.map(|source| {
+        let mut source = Solo::<Puppet>::found(&deployment, source);
+        source.say(LedgerId::VENUE, vec![wire::Message::CountSeizures; RUN_MESSAGES_MIN]);
+        source.proofs_for(&venue, URGENT_LANE).remove(0)
+    });
+    (Inboxes::new(&sources.map(|it| venue.link(it).clone())), runs)
+}
+
+#[test]
+fn a_burst_keeps_its_priority_and_a_flood_has_it_only_at_its_own_links_rate() {
+    let (mut inboxes, runs) = three_links();
+    let mut hurried = |link: usize, count: usize, at: u64| {
+        let inbox = inboxes.of(runs[link].certificate.checkpoint.source).unwrap();
+        (0..count).for_each(|_| inbox.push(CheckedProof::unchecked(runs[link].clone()), at));
+        let hurried = std::iter::from_fn(|| inboxes.take(Class::Proofs, 1)).count();
+        while inboxes.take(Class::Backlog, 1).is_some() {}
+        hurried
+    };
+    assert_eq!(hurried(0, 7, 0), 7);
+    assert_eq!((1..=1_000).map(|ms| hurried(0, 1, 1_000 * ms)).sum::<usize>(), 20);
+    assert_eq!(hurried(1, 7, 1_000_000), 7);
+}
+
 #[test]
 fn the_oldest_backlog_gets_every_second_turn_and_all_share_the_rest() {
-    use fixtures::{Puppet, Solo};
-    let deployment = fixtures::deployment(3);
-    let venue = Solo::<Puppet>::found(&deployment, LedgerId::VENUE);
-    let mut inboxes = Inboxes::new(&[1, 2, 3].map(|it| venue.link(LedgerId(it)).clone()));
-    for (inbox, echo) in inboxes.inboxes.iter_mut().zip([20, 10, 30]) {
-        let mut source = Solo::<Puppet>::found(&deployment, inbox.source);
-        source.say(LedgerId::VENUE, vec![wire::Message::CountSeizures; BACKLOG_STEPS_MIN]);
-        let mut proof = source.proofs_for(&venue, URGENT_LANE).remove(0);
+    let (mut inboxes, runs) = three_links();
+    for ((inbox, mut proof), echo) in inboxes.inboxes.iter_mut().zip(runs).zip([20, 10, 30]) {
         proof.certificate.checkpoint.echo = Some(wire::Echo { term: 1, stamp: Stamp(echo) });
-        (0..12).for_each(|_| inbox.push(CheckedProof::unchecked(proof.clone()), 0));
+        (0..20).for_each(|_| inbox.push(CheckedProof::unchecked(proof.clone()), 0));
     }
     let sources = [(); 12].map(|()| {
         let taken = inboxes.take(Class::Backlog, 1).unwrap();

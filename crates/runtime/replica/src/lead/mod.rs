@@ -1,14 +1,18 @@
 //! The leader's work: admitting commands and proofs, cutting blocks, and sending receipts.
 
+mod activation;
 mod clock;
 mod governor;
 mod inboxes;
 mod intake;
 mod logged;
 mod pacing;
+mod pipeline;
 mod proof_checks;
 mod senders;
 mod term;
+mod traders;
+mod weights;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,14 +26,16 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 use wire::{Certificate, Cursor, KEYS, LedgerId, Proof, QUORUM, Refusal, Signed, Span, Stamp};
 
+use activation::{Activation, first_version};
 use clock::{LedgerClock, Readings};
 use governor::Reports;
+use intake::Intake;
 use pacing::Pacing;
 use term::Term;
 
 use crate::anchor::Count;
 use crate::connection::Reply;
-use crate::execute::{Executed, Rechecks};
+use crate::execute::{Executed, Reader, Rechecks};
 use crate::node::Node;
 use crate::peers::Note;
 
@@ -54,6 +60,8 @@ pub enum News {
         wall: Stamp,
         count: Option<Count>,
         asked_at: u64,
+        /// See [`Note::Supports`].
+        supports: Option<u16>,
     },
     /// A follower's newest executed block has this stamp.
     Report {
@@ -96,18 +104,21 @@ struct Inputs {
     commands: Receiver<Vec<Submission>>,
     relays: Receiver<RelayCall>,
     news: UnboundedReceiver<News>,
+    state: Reader,
 }
 
 /// Starts the task that leads whenever this replica is elected.
 pub fn start<R: Rules>(
     node: &Arc<Node>,
     rechecks: Arc<Rechecks>,
+    state: Reader,
     news: UnboundedReceiver<News>,
     tasks: &mut JoinSet<()>,
 ) -> Entrance {
     let (to_commands, commands) = mpsc::channel(CHANNEL_BATCHES_MAX);
     let (to_relays, relays) = mpsc::channel(CHANNEL_CALLS_MAX);
-    tasks.spawn(lead_when_elected::<R>(node.clone(), rechecks, Inputs { commands, relays, news }));
+    let inputs = Inputs { commands, relays, news, state };
+    tasks.spawn(lead_when_elected::<R>(node.clone(), rechecks, inputs));
     Entrance { commands: to_commands, relays: to_relays }
 }
 
@@ -170,18 +181,26 @@ async fn lead<R: Rules>(
         () = discard_news => None,
     };
     let Some(head) = head else { return };
-    let mut readings = read_clocks(node, number, &mut inputs.news).await;
+    let (mut readings, support) = read_clocks(node, number, &mut inputs.news).await;
     readings.earliest = readings.earliest.max(head.earliest_stamp(node.now()));
     // The blocks that a restore lost may have followed an outage that nothing measured.
     readings.is_measured &= number.saturating_sub(head.block.term) < TERMS_SKIPPED_BY_RESTORE;
     // Such an outage may be long, and the venue takes only a gap of over `stale_after` for one.
     let needs_grace = !readings.is_measured && node.config.ledger == LedgerId::VENUE;
     let gap = Span(if needs_grace { head.protocol.stale_after.0 + 1 } else { 0 });
-    let last = (head.block.stamp.after(gap), head.clock_offset);
+    let is_timed_by_reporters =
+        node.config.ledger == LedgerId::VENUE && head.version >= wire::Version::V4;
+    let offset = if is_timed_by_reporters { Span(0) } else { head.clock_offset };
+    let last = (head.block.stamp.after(gap), offset);
     let clock = LedgerClock::new(&head.protocol, last, readings, node.now());
     let pacing = Pacing::new(head.protocol.pace, head.block.height, clock);
     tracing::info!(term = number, after = head.block.number, "leading");
-    let term = Term::new(node.clone(), rechecks.clone(), number, head, pacing, R::AWAITS_PROOFS);
+    let own = node.config.options.version_max;
+    let activation = Activation::new(first_version(&head, own, &support), node.clone());
+    let (node, rechecks) = (node.clone(), rechecks.clone());
+    let intake = Intake::new(node.clone(), inputs.state.clone());
+    let term =
+        Term::new(node, rechecks, intake, number, head, pacing, activation, R::AWAITS_PROOFS);
     slot.insert(term).run(inputs).await;
 }
 
@@ -190,7 +209,13 @@ type Heard = (i128, Option<(i128, bool)>);
 
 /// The wall clocks of at least three replicas, this one among them. Also the least that the ledger's
 /// clock can read, by the boot-time clocks of any two, or by this machine's if this process has heard a leader.
-async fn read_clocks(node: &Node, number: u64, news: &mut UnboundedReceiver<News>) -> Readings {
+/// With them come the versions that the peers which answered support.
+async fn read_clocks(
+    node: &Node,
+    number: u64,
+    news: &mut UnboundedReceiver<News>,
+) -> (Readings, Vec<Option<u16>>) {
+    let mut support = BTreeMap::new();
     // Each is kept as of the boot-time clock's zero, so that waiting does not age it.
     let at_boot = |wall: Stamp| i128::from(wall.0) - i128::from(node.now());
     let own = at_boot(Stamp(node.host.clock.wall_micros()));
@@ -211,8 +236,9 @@ async fn read_clocks(node: &Node, number: u64, news: &mut UnboundedReceiver<News
         while clocks.len() < KEYS
             && let Ok(Some(news)) = timeout_at(deadline, news.recv()).await
         {
-            if let News::Clock { term, from, wall, count, .. } = news
-                && term == number
+            let News::Clock { term, from, wall, count, supports, .. } = news else { continue };
+            support.insert(from, supports);
+            if term == number
                 && clocks.insert(from, (at_boot(wall), keep(count))).is_none()
                 && are_enough(&clocks)
             {
@@ -227,9 +253,10 @@ async fn read_clocks(node: &Node, number: u64, news: &mut UnboundedReceiver<News
         Vec::from_iter(clocks.values().filter_map(|(_, count)| count.map(|it| current(it.0))));
     earliest.sort_unstable();
     let earliest = earliest.into_iter().nth_back(1).max(node.anchor.certain_stamp());
-    Readings {
+    let readings = Readings {
         wall_clocks: clocks.values().map(|(wall, _)| current(*wall)).collect(),
         earliest: earliest.unwrap_or_default(),
         is_measured: is_measured(&clocks),
-    }
+    };
+    (readings, support.into_values().collect())
 }

@@ -7,9 +7,9 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 
-use futures::future::{self, BoxFuture};
+use futures::StreamExt;
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use link::CheckedProof;
 use wire::{LedgerId, Refusal};
 
@@ -19,22 +19,33 @@ use crate::execute::Head;
 use crate::metrics::Stage;
 use crate::node::Node;
 
-/// Hashing this many messages takes less time than checking a certificate.
-const IN_PLACE_MESSAGES_MAX: usize = 64;
-/// Checks in place take at most one part in this many of the task's time.
-const IN_PLACE_ONE_IN: u64 = 8;
+/// Hashing this many messages takes about as long as checking a certificate.
+const IN_PLACE_MESSAGES_MAX: usize = 512;
+/// Checks in place take at most one part in this many of the task's time. Three busy links need half of that.
+const IN_PLACE_ONE_IN: u64 = 4;
+/// That share is measured over this many microseconds, since proofs arrive together after any stall.
+const IN_PLACE_SPAN: u64 = 100_000;
 
 #[derive(Default)]
 pub struct ProofChecks {
     /// For each link that has a check running: that call, and then those that wait.
     calls: BTreeMap<LedgerId, VecDeque<RelayCall>>,
     running: FuturesUnordered<BoxFuture<'static, Checked>>,
-    next_in_place_at: u64,
+    /// When the checks in place so far will be within their share.
+    in_place_paid_at: u64,
 }
 
 pub struct Checked {
     proof: CheckedProof,
     began: u64,
+}
+
+impl Checked {
+    fn admit(self, call: RelayCall, node: &Node, head: &Head, inboxes: &mut Inboxes) {
+        let now = node.now();
+        node.metrics.time(Stage::ProofCheck, self.began, now);
+        answer(call, inboxes.admit(head, node.protocol(), self.proof, now), inboxes);
+    }
 }
 
 impl ProofChecks {
@@ -58,11 +69,9 @@ impl ProofChecks {
 
     /// Queues a proof if it is sound and new, and answers its relay.
     pub fn finish(&mut self, checked: Checked, node: &Node, head: &Head, inboxes: &mut Inboxes) {
-        let (source, now) = (checked.proof.proof().certificate.checkpoint.source, node.now());
+        let source = checked.proof.proof().certificate.checkpoint.source;
         let call = self.calls.get_mut(&source).and_then(VecDeque::pop_front);
-        node.metrics.time(Stage::ProofCheck, checked.began, now);
-        let admitted = inboxes.admit(head, node.protocol(), checked.proof, now);
-        answer(call.expect("a check has its call"), admitted, inboxes);
+        checked.admit(call.expect("a check has its call"), node, head, inboxes);
         self.start_next(source, node, head, inboxes);
     }
 
@@ -77,19 +86,18 @@ impl ProofChecks {
         let Entry::Occupied(mut calls) = self.calls.entry(source) else { return };
         while let Some(mut call) = calls.get_mut().pop_front() {
             let proof = *call.proof.take().expect("only calls with proofs wait");
-            let is_short = proof.run.messages.len() <= IN_PLACE_MESSAGES_MAX;
+            let began = node.now();
+            let is_in_place = proof.run.messages.len() <= IN_PLACE_MESSAGES_MAX
+                && self.in_place_paid_at <= began + IN_PLACE_SPAN;
             match inboxes.check_for(head, proof) {
+                Ok(Some(check)) if is_in_place => {
+                    Checked { proof: check(), began }.admit(call, node, head, inboxes);
+                    self.in_place_paid_at =
+                        self.in_place_paid_at.max(began) + (node.now() - began) * IN_PLACE_ONE_IN;
+                }
                 Ok(Some(check)) => {
-                    let began = node.now();
-                    let proof = if is_short && began >= self.next_in_place_at {
-                        let proof = check();
-                        self.next_in_place_at = began + (node.now() - began) * IN_PLACE_ONE_IN;
-                        future::ready(proof).left_future()
-                    } else {
-                        node.host.compute(check).right_future()
-                    };
-                    self.running
-                        .push(Box::pin(async move { Checked { proof: proof.await, began } }));
+                    let checked = node.host.compute(move || Checked { proof: check(), began });
+                    self.running.push(Box::pin(checked));
                     return calls.get_mut().push_front(call);
                 }
                 unwanted => answer(call, unwanted.map(|_| false), inboxes),

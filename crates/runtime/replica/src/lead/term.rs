@@ -12,11 +12,10 @@ use ledger::CheckedBlock;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 use wire::stream::Response;
-use wire::{
-    Certificate, Downtime, Height, LedgerId, Operation, Refusal, RequestId, Stamp, Version,
-};
+use wire::{Certificate, Downtime, Height, LedgerId, Operation, Refusal, RequestId, Stamp};
 
-use super::governor::{Class, Demand, Governor};
+use super::activation::Activation;
+use super::governor::{Class, Demand, Governor, Size};
 use super::inboxes::Inboxes;
 use super::intake::Intake;
 use super::pacing::Pacing;
@@ -46,6 +45,10 @@ pub struct Term {
     head: Head,
     pacing: Pacing,
     intake: Intake,
+    activation: Activation,
+    /// How many blocks had been cut with the last that may change who can activate a version. The
+    /// first may follow a restore.
+    last_operation: u64,
     inboxes: Inboxes,
     proof_checks: ProofChecks,
     governor: Governor,
@@ -72,12 +75,15 @@ struct Flight {
 }
 
 impl Term {
+    #[expect(clippy::too_many_arguments)]
     pub fn new(
         node: Arc<Node>,
         rechecks: Arc<Rechecks>,
+        intake: Intake,
         number: u64,
         head: Head,
         pacing: Pacing,
+        activation: Activation,
         awaits_proofs: bool,
     ) -> Self {
         let fresh = head.links.iter().filter(|link| awaits_proofs && link.bound(&head.block).fresh);
@@ -85,12 +91,14 @@ impl Term {
             governor: Governor::new(node.config.replica.0, awaits_proofs),
             awaited: fresh.map(|link| link.peer()).collect(),
             hold_until: node.now() + node.protocol().stale_after.0 / 4,
-            intake: Intake::new(node.clone()),
+            intake,
             inboxes: Inboxes::new(&head.links),
             handovers: vec![],
             flights: VecDeque::new(),
             committed: 0,
             blocks_cut: 0,
+            activation,
+            last_operation: 1,
             proof_checks: ProofChecks::default(),
             awaits_proofs,
             node,
@@ -119,7 +127,8 @@ impl Term {
                 admitted += calls.len();
                 self.admit(calls);
             }
-            self.intake.start_checks();
+            self.intake.shed(self.is_holding(self.node.now()));
+            self.intake.start_checks(self.governor.step_time(Class::Orders));
             let now = self.node.now();
             let is_due = self.next_cut(now).is_some_and(|due| due <= now);
             if is_due && self.intake.check_deferred() {
@@ -132,8 +141,8 @@ impl Term {
                 yield_now().await;
             }
             let now = self.node.now();
-            if let Some(due) = self.next_cut(now).filter(|due| alarm_at.is_none_or(|at| *due < at))
-            {
+            let due = self.next_cut(now).into_iter().chain(self.intake.next_shed()).min();
+            if let Some(due) = due.filter(|due| alarm_at.is_none_or(|at| *due < at)) {
                 alarm
                     .as_mut()
                     .reset(Instant::now() + Duration::from_micros(due.saturating_sub(now)));
@@ -184,9 +193,11 @@ impl Term {
             self.intake.has_privileged() || (self.intake.has_traders() && !self.is_holding(now));
         Demand {
             any: has_proofs || has_commands || self.blocks_cut == 0 || !self.handovers.is_empty(),
+            urgent: self.intake.has_privileged() || self.inboxes.has_hurried(),
             hurried: self.awaits_proofs && self.inboxes.has_hurried(),
             backlog,
             pressure: if backlog > 0 { 1.0 } else { self.intake.pressure() },
+            lateness: self.intake.lateness(now),
         }
     }
 
@@ -208,6 +219,7 @@ impl Term {
 
     fn cut(&mut self, now: u64) -> Result<(), consensus::Refusal> {
         let (demand, is_holding) = (self.demand(now), self.is_holding(now));
+        let may_activate = self.last_operation + self.flights.len() as u64 <= self.blocks_cut;
         self.blocks_cut += 1;
         let (mut proofs, mut oldest) = (vec![], u64::MAX);
         let (mut commands, mut replies, mut tickets) = (vec![], vec![], vec![]);
@@ -217,15 +229,22 @@ impl Term {
                 let waiting = self.inboxes.take(class, self.blocks_cut)?;
                 oldest = oldest.min(waiting.checked_at);
                 proofs.push(waiting.proof);
-                Some(waiting.steps)
+                Some(Size { steps: waiting.steps, bytes: waiting.bytes })
             }
             _ => {
                 let (ticket, ready) = self.intake.take(class)?;
+                let size = Size { steps: ticket.steps, bytes: ticket.bytes };
+                let Some(ready) = self.activation.admit(ready, &self.head) else {
+                    return Some(size);
+                };
+                if ready.command.command().action.operation().is_some() {
+                    self.last_operation = self.blocks_cut;
+                }
                 oldest = oldest.min(ready.checked_at);
                 tickets.push((ready.command.command().request, ticket));
                 commands.push(ready.command);
                 replies.push(ready.reply);
-                Some(ticket.steps)
+                Some(size)
             }
         });
         if oldest <= now {
@@ -238,7 +257,13 @@ impl Term {
         }
         let (stamp, height) = self.pacing.next(now);
         let handovers = std::mem::take(&mut self.handovers);
-        let version = Version::CURRENT;
+        if may_activate {
+            for ready in self.activation.take_due(&self.head, stamp, now) {
+                commands.insert(0, ready.command);
+                replies.insert(0, ready.reply);
+            }
+        }
+        let version = self.activation.version();
         let clock_offset = self.pacing.clock.offset();
         let block = CheckedBlock {
             version,
@@ -284,7 +309,8 @@ impl Term {
                 }
             }
             News::Executed(block) if block.head.block.term == self.number => self.finish(&block),
-            News::Clock { term, from, wall, asked_at, .. } if term == self.number => {
+            News::Clock { term, from, wall, asked_at, supports, .. } if term == self.number => {
+                self.activation.hear(from, asked_at, supports);
                 let now = self.node.now();
                 self.pacing.clock.hear(from, wall, asked_at, now);
                 self.governor.followers.answered(from, now.saturating_sub(asked_at));
@@ -305,7 +331,7 @@ impl Term {
             if let Some((_, ticket)) = tickets.find(is_cause) {
                 self.intake.charge(*ticket, *steps as usize);
                 let class =
-                    if ticket.kind == Kind::Cancel { Class::Cancels } else { Class::Orders };
+                    if ticket.served_as == Kind::Order { Class::Orders } else { Class::Cancels };
                 self.governor.matched(class, *steps);
             }
         }
@@ -323,10 +349,12 @@ impl Term {
             }
         }
         for operation in &block.operations {
-            if let Operation::HandOver { to } = *operation
-                && to != self.node.config.replica
-            {
-                self.hand_over(to.0);
+            match *operation {
+                Operation::HandOver { to } if to != self.node.config.replica => {
+                    self.hand_over(to.0)
+                }
+                Operation::ReplaceReplica { replica, .. } => self.activation.forget(replica.0),
+                _ => {}
             }
         }
     }

@@ -61,12 +61,16 @@ pub fn read(node: &Node, state: Option<(Risk, Listings)>) -> Registry {
     let head = node.head.borrow().clone();
     let age = head.as_ref().map(|head| head.age(node.now()));
     let offset = node.ledger_clock().map(|it| it.0 as f64 - node.host.clock.wall_micros() as f64);
+    let active = head.as_ref().map_or(f64::NAN, |head| head.version.number().into());
+    let supported = node.config.options.version_max.number().into();
     let readings = [
         ("sound", "1 while it may sign and answer", node.require_sound().is_ok().into()),
         ("is_leader", "1 while it leads", (status.role == Role::Leader).into()),
         ("has_leader", "1 while it knows a leader", status.leader.is_some().into()),
         ("lost_data", "1 until it has replaced data that it lost", status.lost_data.into()),
         ("disk_stalled", "1 while a write has waited over 2 s", status.is_disk_stalled().into()),
+        ("active_version", "The version of the rules that its state runs", active),
+        ("supported_version", "The newest version that it can run", supported),
         ("term", "The highest term seen", status.term as f64),
         ("height", "The height of the last block executed", status.executed.height.0 as f64),
         ("log_index", "The last entry in the log", progress.last_index as f64),

@@ -36,10 +36,13 @@ pub async fn find_peers(node: Arc<Node>) {
     while status.wait_for(|status| status.leader.is_none()).await.is_ok() {
         if timeout(LOST_AFTER, status.wait_for(|status| status.leader.is_some())).await.is_err() {
             // A doubted disk may know only retired keys, so three peers' word comes before a notice.
-            // Fewer may be replaced replicas that are as lost as this one.
+            // Fewer may be replaced replicas that are as lost as this one. So may all that a replica
+            // with no state knows, since it has only its deployment file to go by.
             let has_peers = matches!(&node.status.borrow().readiness,
                 Readiness::InDoubt { waiting_for } if KEYS - 1 - waiting_for.len() >= QUORUM);
-            if !has_peers && let Some(known) = latest_keys(&node).await {
+            if (!has_peers || is_stateless(&node).await)
+                && let Some(known) = latest_keys(&node).await
+            {
                 let own = &client.ledgers()[node.config.ledger.index()];
                 node.seat(&own.announced_replicas(known).await);
             }
@@ -82,6 +85,7 @@ pub async fn find_signers(node: Arc<Node>, answers: watch::Sender<BTreeMap<Seat,
 }
 
 /// Checks them from the latest operators on this replica's disk, unless that has yet to be loaded.
+/// With no state, it starts from the latest that `operator refresh` has recorded.
 ///
 /// Those may have been replaced since, and their keys can sign anything. So each other replica in the
 /// file that answers must name the holder too, or have operators from whom the mandate follows.
@@ -90,7 +94,11 @@ async fn trust_mandates(node: &Node, answers: BTreeMap<Seat, Mandates>) {
     let gate = match own {
         Some(gate) => gate,
         None if is_stateless(node).await => {
-            Gate::founding(&node.config.deployment, node.config.ledger)
+            let (deployment, ledger) = (&node.config.deployment, node.config.ledger);
+            Gate {
+                operators: deployment.latest_operators(ledger),
+                ..Gate::founding(deployment, ledger)
+            }
         }
         None => return,
     };

@@ -66,7 +66,7 @@ impl Summaries {
         };
         // The summary of that block was left out as empty. It must now say how far they reach.
         let (BlockInfo { stamp, height, .. }, previous) = (self.loaded, next.effects.previous);
-        let block = Block { stamp, height, ..Block::default() };
+        let block = Block { version: next.block.version, stamp, height, ..Block::default() };
         let effects = Effects { previous, ..Effects::default() };
         let mut stored = vec![];
         segment::put(
@@ -148,7 +148,7 @@ fn summary_of(mut record: Record, previous: u64) -> Record {
             signed.command.action.operation().is_some() && receipt.outcome.is_ok()
         })
         .unzip();
-    (effects.previous, effects.sent) = (previous, vec![]);
+    (effects.previous, effects.sent, block.attested) = (previous, vec![], vec![]);
     effects.events.retain(Event::is_history);
     record.term = Record::SUMMARY_TERM;
     record
@@ -210,6 +210,17 @@ mod tests {
         let added = Summaries::new(disk, "summaries".into(), None).add(&records.contents(), 1);
         assert_eq!(folder.list().unwrap(), [segment::name(0)]);
         assert!(added.is_err());
+    }
+
+    #[test]
+    fn a_summary_keeps_the_marks() {
+        let prices = |markets| Event::Prices { markets, assets: vec![] };
+        let mark = wire::MarketPrice { market: wire::MarketId(0), price: wire::Price(1) };
+        let effects =
+            Effects { events: vec![prices(vec![]), prices(vec![mark])], ..Effects::default() };
+        let summary =
+            summary_of(Record { number: 1, term: 1, block: Block::default(), effects }, 0);
+        assert_eq!(summary.effects.events, [prices(vec![mark])]);
     }
 
     #[test]

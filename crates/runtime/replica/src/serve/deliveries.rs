@@ -132,7 +132,7 @@ impl Deliveries {
         lane: u8,
         proof: Option<Box<Proof>>,
     ) -> Result<Delivered, Refusal> {
-        self.services.callers.relays.note(self.services.node.now());
+        self.services.forwarding.note_call();
         let (verdict, answer) = oneshot::channel();
         _ = self.services.lead.relays.send(RelayCall { source, lane, proof, verdict }).await;
         let Verdict { cursor, is_news } =

@@ -42,6 +42,10 @@ pub async fn export(services: Arc<Services>, reply: Reply, wanted: Wanted) -> Re
 async fn send_pages(services: &Services, reply: &Reply, wanted: Wanted) -> Result<(), Refusal> {
     let Services { node, exports, .. } = services;
     node.require_sound()?;
+    // Records and encoded states name their version, so an old reader finds out for itself.
+    if let (Wanted::Answers { .. }, Some(head)) = (&wanted, &*node.head.borrow()) {
+        reply.connection.outbox.dialect().require_knows(head.version)?;
+    }
     if matches!(wanted, Wanted::Answers { from } if from.since(node.likely_stamp()) > NOTICE_MAX) {
         return Err(Refusal::out_of_range("stamp"));
     }

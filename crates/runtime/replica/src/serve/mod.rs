@@ -1,10 +1,11 @@
 //! Serves the binary stream of [`wire::stream`].
 
-mod callers;
+mod backlog;
 mod catch_up;
 mod deliveries;
 mod exports;
 mod feeds;
+mod forwarding;
 mod listener;
 mod reads;
 mod recent;
@@ -16,9 +17,9 @@ use std::sync::Arc;
 
 use tokio::sync::mpsc::UnboundedSender;
 
-pub use callers::Callers;
 pub use exports::Exports;
 pub use feeds::{FeedNews, run as run_feeds};
+pub use forwarding::Forwarding;
 pub use listener::listen;
 pub use reads::start_reads;
 
@@ -32,7 +33,7 @@ use crate::{lead, sign};
 pub struct Services {
     pub node: Arc<Node>,
     pub lead: lead::Entrance,
-    pub callers: Arc<Callers>,
+    pub forwarding: Arc<Forwarding>,
     pub reads: reads::Reads,
     pub feeds: UnboundedSender<FeedNews>,
     pub finals: sign::Finals,

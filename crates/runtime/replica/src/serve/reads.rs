@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::task::JoinSet;
-use wire::stream::{Consistency, Response};
+use wire::stream::{Consistency, Dialect, Response};
 use wire::{BlockInfo, CommandId, Query, Refusal, SignedOutcome, Topic, View};
 
 use super::Reply;
@@ -48,7 +48,7 @@ enum Purpose {
     /// It ends a resumed feed if it is refused, and otherwise sends nothing.
     Check,
     /// Its answer goes out under this replica's signature.
-    Outcome,
+    Outcome(Dialect),
 }
 
 /// The way in. Its queues are bounded by the questions that each connection may have outstanding.
@@ -67,9 +67,15 @@ impl Reads {
         _ = queue.send(Read { reply, query, purpose: Purpose::Query, _turn: turn });
     }
 
-    pub fn signed_outcome(&self, reply: Reply, command: CommandId, turn: OwnedSemaphorePermit) {
-        let query = Query::Outcome { command };
-        _ = self.linearizable.send(Read { reply, query, purpose: Purpose::Outcome, _turn: turn });
+    pub fn signed_outcome(
+        &self,
+        reply: Reply,
+        command: CommandId,
+        dialect: Dialect,
+        turn: OwnedSemaphorePermit,
+    ) {
+        let (query, purpose) = (Query::Outcome { command }, Purpose::Outcome(dialect));
+        _ = self.linearizable.send(Read { reply, query, purpose, _turn: turn });
     }
 
     /// Sends a feed's snapshot, and then reports to the feeds' task.
@@ -226,15 +232,15 @@ fn send(node: &Node, answered: impl Iterator<Item = Ready>, feeds: &UnboundedSen
             (Err(refusal), _) => read.refuse(refusal, feeds),
             (Ok(_), Purpose::Check) => {}
             (Ok((at, view)), Purpose::Query) => read.reply.send(Response::View { at, view }),
-            (Ok((at, view)), Purpose::Outcome) => {
+            (Ok((at, view)), Purpose::Outcome(dialect)) => {
                 let (Query::Outcome { command }, View::Outcome(receipt)) = (read.query, view)
                 else {
                     unreachable!("a ledger answers the query that it was asked");
                 };
                 let config = &node.config;
                 let of = (config.deployment.id, config.ledger, command);
-                let signed =
-                    SignedOutcome::new(&of, at.stamp, receipt.as_deref(), &config.identity);
+                let receipt = receipt.map(|it| dialect.receipt(*it));
+                let signed = SignedOutcome::new(&of, at.stamp, receipt.as_ref(), &config.identity);
                 read.reply.send(Response::Outcome(signed));
             }
             (Ok((at, view)), Purpose::Snapshot(topic, sequence)) => {
@@ -251,7 +257,7 @@ fn send(node: &Node, answered: impl Iterator<Item = Ready>, feeds: &UnboundedSen
 impl Read {
     fn refuse(self, refusal: Refusal, feeds: &UnboundedSender<FeedNews>) {
         match self.purpose {
-            Purpose::Query | Purpose::Outcome => self.reply.refuse(refusal),
+            Purpose::Query | Purpose::Outcome(_) => self.reply.refuse(refusal),
             _ => _ = feeds.send(FeedNews::Refused(self.reply, refusal)),
         }
     }

@@ -14,9 +14,10 @@ use host::tls::Identity;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
-use wire::stream::{CALL_BYTES_MAX, Call, Request, Response, Resume};
+use wire::stream::{CALL_BYTES_MAX, Call, Dialect, Request, Response, Resume};
 use wire::{Refusal, Topic};
 
+use super::backlog::Backlog;
 use super::deliveries::Deliveries;
 use super::exports::export;
 use super::feeds::Opening;
@@ -82,6 +83,7 @@ struct Session {
     deliveries: Deliveries,
     /// Those that have been read, and go to the leader's task together.
     commands: Vec<Submission>,
+    backlog: Backlog,
 }
 
 impl Session {
@@ -89,7 +91,16 @@ impl Session {
         let questions = Arc::new(Semaphore::new(QUESTIONS_MAX));
         let (streams, by_call) = Default::default();
         let deliveries = Deliveries::new(services.clone(), connection.clone());
-        Self { connection, services, questions, streams, by_call, deliveries, commands: vec![] }
+        Self {
+            connection,
+            services,
+            questions,
+            streams,
+            by_call,
+            deliveries,
+            commands: vec![],
+            backlog: Backlog::default(),
+        }
     }
 
     fn reply(&self, call: u64) -> Reply {
@@ -99,6 +110,10 @@ impl Session {
     async fn read(&mut self, mut frames: FrameReader) -> io::Result<()> {
         let Some(first) = timeout(GREETING_TIME_MAX, frames.next()).await?? else { return Ok(()) };
         let Some(call) = self.decode(&first) else { return Ok(()) };
+        if let Request::Forward { leader } = call.request {
+            let Services { node, forwarding, .. } = &*self.services;
+            return forwarding.forward(node, &self.connection, frames, leader).await;
+        }
         let welcome = self.greet(&call.request);
         let is_welcome = welcome.is_ok();
         self.reply(call.id).answer(welcome);
@@ -109,13 +124,13 @@ impl Session {
         loop {
             let read = tokio::select! {
                 biased;
-                read = timeout(IDLE_TIME_MAX, frames.next()) => read,
+                read = timeout(IDLE_TIME_MAX, self.backlog.watch(frames.next())) => read,
                 () = self.deliveries.answer_when_due() => continue,
             };
             let mut next = match read {
                 Ok(Ok(None)) => return Ok(()),
                 Ok(frame) => frame?,
-                Err(_) if self.connection.has_subscriptions() => continue,
+                Err(_) if self.may_be_silent() => continue,
                 Err(silence) => return Err(silence.into()),
             };
             let arrived_at = self.services.node.now();
@@ -137,6 +152,10 @@ impl Session {
             }
             self.deliveries.settle().await;
         }
+    }
+
+    fn may_be_silent(&self) -> bool {
+        self.connection.has_subscriptions() && !self.connection.outbox.dialect().has_pings()
     }
 
     fn decode(&self, frame: &[u8]) -> Option<Call> {
@@ -161,19 +180,21 @@ impl Session {
             return self.connection.charge_waste(node.now() - began);
         };
         let reply = self.reply(id);
-        if let Err(refusal) = self.connection.outbox.dialect().check(&request) {
-            return reply.refuse(refusal);
-        }
-        if !matches!(request, Request::Submit(_) | Request::SubmitAuthenticated(..)) {
+        if !matches!(request, Request::Submit(_)) {
             self.submit().await;
         }
         match request {
             Request::Hello { .. } => reply.answer(self.greet(&request)),
+            Request::Forward { .. } => {
+                reply.refuse(Refusal::invalid("Forward must come before Hello"))
+            }
             Request::Status => reply.send(Response::Status(node.describe())),
-            Request::Submit(_) | Request::SubmitAuthenticated(..) => {
-                let mut signed = request.into_command().expect("it is a command");
-                // No replica reads the authenticator that an older client adds.
-                let bytes = bytes - signed.authenticator.take().as_ref().map_or(0, size_of_val);
+            Request::Submit(signed)
+                if self.backlog.is_standing() && signed.command.action.opens_risk() =>
+            {
+                reply.refuse(Refusal::Overloaded)
+            }
+            Request::Submit(signed) => {
                 self.commands.push(Submission {
                     signed: Box::new(signed),
                     bytes,
@@ -192,11 +213,19 @@ impl Session {
                 services.reads.query(reply, query, consistency, self.question(bytes).await);
             }
             // A rehearsal has the real replicas' identities, and knows nothing of the real ledger's commands.
-            Request::Outcome { .. } if node.config.deployment.is_rehearsal() => {
+            Request::Outcome { .. } | Request::OutcomeForV2 { .. }
+                if node.config.deployment.is_rehearsal() =>
+            {
                 reply.refuse(Refusal::invalid("a rehearsal signs no outcome"));
             }
             Request::Outcome { command, .. } => {
-                services.reads.signed_outcome(reply, command, self.question(bytes).await);
+                let (dialect, turn) =
+                    (self.connection.outbox.dialect(), self.question(bytes).await);
+                services.reads.signed_outcome(reply, command, dialect, turn);
+            }
+            Request::OutcomeForV2 { command } => {
+                let turn = self.question(bytes).await;
+                services.reads.signed_outcome(reply, command, Dialect::V2, turn);
             }
             Request::Subscribe { topic, resume } => {
                 self.open_feed(reply, topic, resume.map(Resume::from)).await;
@@ -245,8 +274,8 @@ impl Session {
     }
 
     async fn submit(&mut self) {
-        if let Some(last) = self.commands.last() {
-            self.services.callers.commands.note(last.arrived_at);
+        if !self.commands.is_empty() {
+            self.services.forwarding.note_call();
             _ = self.services.lead.commands.send(std::mem::take(&mut self.commands)).await;
         }
     }

@@ -15,7 +15,7 @@ use wire::{Attestation, Certificate, KEYS, LedgerId, ReplicaId, Stamp};
 use super::audience::{Audience, Round, round_of};
 use super::keys::Keys;
 use super::tally::{Name, Tally, name_of};
-use crate::execute::Executed;
+use crate::execute::{Executed, Head};
 use crate::lead;
 use crate::metrics::Stage;
 use crate::node::Node;
@@ -38,12 +38,14 @@ impl Final {
 /// By destination. It grows when the venue adds a ledger.
 pub type Finals = Arc<Mutex<BTreeMap<LedgerId, watch::Receiver<Option<Arc<Final>>>>>>;
 
-/// The last block that every link has a certificate of, or of a later one.
-pub fn certified_block(finals: &Finals) -> u64 {
+/// The last block that every link has a certificate of, or of a later one. A link that is silent
+/// after a restore needs none.
+pub fn certified_block(finals: &Finals, head: &Head) -> u64 {
     let block = |newest: &watch::Receiver<Option<Arc<Final>>>| {
         newest.borrow().as_ref().map_or(0, |it| it.certificate.checkpoint.block)
     };
-    finals.lock().values().map(block).min().unwrap_or(0)
+    let (finals, links) = (finals.lock(), head.links.iter().filter(|link| !link.is_silent()));
+    links.map(|link| finals.get(&link.peer()).map_or(0, block)).min().unwrap_or(head.block.number)
 }
 
 pub struct Notary {

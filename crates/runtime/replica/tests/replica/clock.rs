@@ -408,3 +408,19 @@ async fn one_boot_time_that_leaps_at_a_restart_does_not_move_the_ledgers_clock()
         assert_eq!((group.leader().await, seconds_ahead(&group).await), (shifted, 0));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn clocks_that_are_set_right_during_a_stop_do_not_put_the_ledger_ahead() {
+    let (venue, home) = crate::links::pair().await;
+    // Only at the venue do other clocks time a reboot.
+    for (mut group, stop) in [(home, Seat::kill as fn(&mut Seat)), (venue, Seat::power_off)] {
+        pass(1_000).await;
+        group.seats.iter().for_each(|seat| seat.machine.set_wall_error(-3_600_000_000));
+        pass(2_000).await;
+        group.seats.iter_mut().for_each(stop);
+        group.seats.iter().for_each(|seat| seat.machine.set_wall_error(0));
+        pass(40_000).await;
+        group.seats.iter_mut().for_each(Seat::start);
+        assert_eq!(seconds_ahead(&group).await, 0);
+    }
+}

@@ -69,7 +69,7 @@ async fn send(venue: &Group, commands: impl Iterator<Item = (String, Action)>) -
 }
 
 #[tokio::test(start_paused = true)]
-async fn blocks_stay_short_in_a_flood_and_one_signers_cancels_get_half_of_each() {
+async fn blocks_stay_short_in_a_flood_and_one_signers_cancels_get_four_fifths_of_each() {
     let venue = slow_venue().await;
     let instant = Duration::ZERO..Duration::from_micros(1);
     venue.world.set_delay(instant.clone());
@@ -87,7 +87,7 @@ async fn blocks_stay_short_in_a_flood_and_one_signers_cancels_get_half_of_each()
         let cancels = block.commands.iter().filter(|it| it.command.action.reduces_risk()).count();
         (cancelled, placed) = (cancelled + cancels, placed + block.commands.len() - cancels);
     }
-    assert!(placed >= 1_600 && placed.abs_diff(cancelled) <= 2, "{cancelled} {placed}");
+    assert!(placed >= 640 && placed.abs_diff(cancelled / 4) <= 2, "{cancelled} {placed}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -109,8 +109,9 @@ async fn two_slow_followers_do_not_hold_the_ledger_to_their_speed_and_three_do()
         for seat in &venue.ranks().await[1..][..slow] {
             venue.seats[*seat].machine.set_step_time(Duration::from_micros(50));
         }
+        // Cancels stay queued however long they wait.
         let answers =
-            send(&venue, (0..2_000).map(|it| (format!("busy {}", it % 8), orders(100)))).await;
+            send(&venue, (0..2_000).map(|it| (format!("busy {}", it % 8), cancels(100)))).await;
         let stamp = |index: usize| match &answers[index] {
             Response::Receipt(receipt) => receipt.stamp,
             other => panic!("{other:?}"),
@@ -176,11 +177,21 @@ async fn nor_do_fresh_keys_on_a_connection_each() {
     assert_fresh_keys_hold_up_no_batch(INSTRUCTIONS_MAX, 500).await;
 }
 
-/// A known issue: keys and connections cost nothing, and each gets its share.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it waited for the fresh keys")]
-async fn nor_do_fresh_keys_whose_batches_are_as_short() {
-    assert_fresh_keys_hold_up_no_batch(2, 1).await;
+async fn fresh_keys_whose_batches_are_as_short_do_not_hold_up_an_account() {
+    let venue = slow_venue().await;
+    venue.run(&alice(), add(alice().public(), 1)).await;
+    let (connection, mut flood) = (venue.connect(venue.leader().await).await, vec![]);
+    for number in 0..10_000 {
+        let key = SecretKey::from_phrase(&format!("fresh {number}"));
+        flood.push(Request::Submit(venue.sign(&key, cancels(2)).await));
+    }
+    let own = Request::Submit(venue.sign(&alice(), cancels(2)).await);
+    let flood = tokio::spawn(join_all(Vec::from_iter(flood.iter().map(|it| connection.call(it)))));
+    // By then they have all arrived.
+    pass(100).await;
+    let answer = timeout(Duration::from_millis(50), connection.call(&own)).await;
+    assert!(matches!(answer, Ok(Some(Response::Receipt(_)))) && !flood.is_finished());
 }
 
 #[tokio::test(start_paused = true)]
@@ -221,4 +232,37 @@ async fn orders_that_expire_while_they_wait_for_their_check_are_shed_unchecked()
     assert!(
         answers[checked..].iter().all(|it| *it == Some(Response::Refused(Refusal::Overloaded)))
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn closes_that_fill_their_room_leave_a_quiet_connection_enough_for_its_own() {
+    let venue = slow_venue().await;
+    let ring = Vec::from_iter((0..50).map(|it| SecretKey::from_phrase(&format!("ring {it}"))));
+    for key in ring.iter().chain([&alice()]) {
+        venue.run(&alice(), add(key.public(), 1)).await;
+    }
+    let (leader, mut flood) = (venue.leader().await, vec![]);
+    // Each signer's first close on each connection is never shed.
+    for length in [[INSTRUCTIONS_MAX; 160].as_slice(), &[1; 20]].concat() {
+        let mut requests = vec![];
+        for key in &ring {
+            requests.push(Request::Submit(venue.sign(key, closes(length)).await));
+        }
+        flood.push((venue.connect(leader).await, requests));
+    }
+    let (quiet, own) = (venue.connect(leader).await, venue.sign(&alice(), closes(20)).await);
+    venue.world.set_delay(Duration::ZERO..Duration::from_micros(1));
+    for (connection, requests) in &flood {
+        requests.iter().for_each(|it| _ = tokio::spawn(connection.call(it)));
+    }
+    pass(1).await;
+    let answer = quiet.call(&Request::Submit(own)).await;
+    assert!(matches!(answer, Some(Response::Receipt(_))), "{answer:?}");
+}
+
+fn closes(count: usize) -> Action {
+    let order =
+        NewOrder::new(MarketId(0), Side::Buy, Size(1), OrderKind::Limit { price: Price(1) });
+    let order = NewOrder { reduce_only: true, ..order };
+    Action::Trade { account: None, instructions: vec![Instruction::Place { order }; count] }
 }

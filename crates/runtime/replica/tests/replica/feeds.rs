@@ -1,5 +1,8 @@
 //! Feeds: snapshots, numbering, and resuming elsewhere.
 
+mod backlogs;
+mod races;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -139,7 +142,7 @@ async fn a_replica_that_is_cut_off_ends_its_feeds() {
 #[tokio::test(start_paused = true)]
 async fn feeds_that_start_amid_traffic_each_add_up_and_are_freed_with_their_connection() {
     let group = Group::home().await;
-    let account = |tag: u64| Key([tag as u8; 32]);
+    let account = |tag: u64| SecretKey::from_phrase(&tag.to_string()).public();
     let mut feeds = group.client.feeds();
     let traffic = async {
         for _ in 0..10 {

@@ -168,6 +168,11 @@ impl Group {
         }
     }
 
+    /// Makes a step of work take this long on all five machines.
+    pub fn set_step_time(&self, time: Span) {
+        self.seats.iter().for_each(|seat| seat.machine.set_step_time(time.into()));
+    }
+
     pub async fn sign(&self, signer: &SecretKey, action: Action) -> Signed {
         self.client.sign(signer, action).await.unwrap()
     }

@@ -5,8 +5,17 @@ use std::fs;
 use std::path::Path;
 
 /// Any module may import these, and they import only each other.
-const SHARED: &[&str] =
-    &["anchor", "config", "connection", "error", "fair", "fingerprint", "limits", "metrics"];
+const SHARED: &[&str] = &[
+    "anchor",
+    "config",
+    "connection",
+    "error",
+    "fair",
+    "fingerprint",
+    "limits",
+    "metrics",
+    "pulls",
+];
 
 /// Each other module, and all else that it may import. It must come after those.
 const STAGES: &[(&str, &[&str])] = &[
@@ -14,12 +23,13 @@ const STAGES: &[(&str, &[&str])] = &[
     ("node", &["execute"]),
     ("peers", &["node"]),
     ("records", &["execute", "peers"]),
-    ("lead", &["execute", "node", "peers"]),
+    ("attest", &["node", "peers"]),
+    ("lead", &["execute", "node", "peers", "attest"]),
     ("sign", &["execute", "node", "peers", "lead"]),
     ("notices", &["node", "peers"]),
     ("monitor", &["execute", "node"]),
     ("serve", &["execute", "node", "records", "lead", "sign", "notices"]),
-    ("routes", &["execute", "node", "peers", "records", "lead", "sign", "serve"]),
+    ("routes", &["execute", "node", "peers", "attest", "records", "lead", "sign", "serve"]),
 ];
 
 /// These put the others together, and nothing imports them.

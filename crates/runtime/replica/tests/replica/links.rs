@@ -32,7 +32,8 @@ async fn has_received(group: &Group, total: u64) {
     until("the messages arrive", arrived).await;
 }
 
-/// The proofs of a lane's first `count` messages, from a follower.
+/// The proofs of a lane's first `count` messages, from a follower. An urgent lane begins with the
+/// sender's version, which the rules do not receive.
 async fn proofs(source: &Group, destination: LedgerId, lane: u8, count: u64) -> Vec<Proof> {
     let [_, follower, ..] = source.ranks().await;
     let request = Request::Proofs { destination, lane, from: Cursor::default() };
@@ -55,7 +56,8 @@ async fn three_relays_put_each_message_in_the_log_once_and_few_empty_proofs() {
     pass(2_000).await;
     let records = venue.records().await;
     let proofs: Vec<_> = records.iter().flat_map(|record| &record.block.proofs).collect();
-    assert_eq!(proofs.iter().map(|proof| proof.run.messages.len()).sum::<usize>(), 60);
+    // The ledger names its version at first, and again in reply to the venue.
+    assert_eq!(proofs.iter().map(|proof| proof.run.messages.len()).sum::<usize>(), 62);
     let empty = proofs.iter().filter(|proof| proof.run.messages.is_empty()).count();
     assert!((15..30).contains(&empty), "{empty}");
     assert!(venue.client.overview().await.unwrap().value.links[0].bound.unwrap().fresh);
@@ -86,7 +88,7 @@ async fn every_certificate_is_gathered_by_the_leader_and_by_followers_that_have_
 #[tokio::test(start_paused = true)]
 async fn forged_early_and_repeated_proofs_stay_out_of_the_log() {
     let (venue, home) = pair().await;
-    home.run(&alice(), send_urgent(1_500)).await;
+    home.run(&alice(), send_urgent(1_499)).await;
     let [first, second] = proofs(&home, VENUE, 0, 1_500).await.try_into().unwrap();
     let (mut altered, mut unsigned) = (first.clone(), first.clone());
     altered.run.messages[7] = Payload(b"forged".to_vec().into());
@@ -104,7 +106,7 @@ async fn forged_early_and_repeated_proofs_stay_out_of_the_log() {
     ] {
         assert_eq!(connection.call(&Request::Deliver(proof.clone())).await, Some(answer));
     }
-    has_received(&venue, 1_500).await;
+    has_received(&venue, 1_499).await;
     let logged = venue.records().await.into_iter().flat_map(|record| record.block.proofs);
     assert_eq!(logged.collect::<Vec<_>>(), [first, second]);
 }
@@ -115,7 +117,7 @@ async fn nothing_is_signed_before_its_block_is_synced() {
     let request = Request::Proofs { destination: VENUE, lane: 0, from: Cursor::default() };
     let mut stream = home.subscribe(home.leader().await, request).await;
     let mut proven = std::pin::pin!(async {
-        while !matches!(next(&mut stream).await, Response::Proof(it) if it.run.end() == 1) {}
+        while !matches!(next(&mut stream).await, Response::Proof(it) if it.run.end() == 2) {}
     });
     let key = alice();
     let watching = async {
@@ -131,7 +133,7 @@ async fn nothing_is_signed_before_its_block_is_synced() {
 async fn lagged_proofs(home: &Group, count: u64) -> Vec<Proof> {
     let sending = async {
         pass(100).await;
-        for _ in 0..count {
+        for _ in 1..count {
             home.run(&alice(), send_urgent(1)).await;
             pass(10).await;
         }
@@ -182,7 +184,7 @@ async fn proofs_that_arrive_together_are_logged_under_few_certificates() {
     for (answer, proof) in answers.iter().zip(&lagged) {
         assert!(matches!(answer, Response::Delivered(it) if it.cursor.applied >= proof.run.end()));
     }
-    has_received(&venue, 300).await;
+    has_received(&venue, 299).await;
     let logged = venue.records().await.into_iter().flat_map(|record| record.block.proofs).count();
     assert!(logged <= 4, "{logged} certificates");
 }
@@ -200,7 +202,7 @@ async fn a_forgery_among_proofs_that_arrive_together_spoils_none_before_it_and_n
 
     let answers = deliver_at_once(&venue, &honest).await;
     assert!(answers.iter().all(|answer| matches!(answer, Response::Delivered(_))));
-    has_received(&venue, 40).await;
+    has_received(&venue, 39).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -209,10 +211,10 @@ async fn a_seizure_and_an_order_overtake_a_backlog_of_releases() {
     venue.run(&alice(), send_ordinary(100_000)).await;
     venue.run(&alice(), send_urgent(1)).await;
     let backlog = proofs(&venue, HOME, ORDINARY_LANE, 100_000).await;
-    let seizure = proofs(&venue, HOME, URGENT_LANE, 1).await;
+    let seizure = proofs(&venue, HOME, URGENT_LANE, 2).await;
     let leader = home.leader().await;
     let connection = home.connect(leader).await;
-    home.seats[leader].machine.set_step_time(Span(20).into());
+    home.set_step_time(Span(20));
     let calls = backlog.into_iter().chain(seizure).map(|it| connection.call(&Request::Deliver(it)));
     join_all(calls).await;
     let order = home.run(&alice(), add(alice().public(), 1)).await.block;
@@ -233,7 +235,7 @@ async fn slow_venue_and_backlog(count: u64) -> (Group, Group, usize, Vec<Proof>)
     home.run(&alice(), send_urgent(count)).await;
     let backlog = proofs(&home, VENUE, URGENT_LANE, count).await;
     let leader = venue.leader().await;
-    venue.seats[leader].machine.set_step_time(Span(10).into());
+    venue.set_step_time(Span(10));
     (venue, home, leader, backlog)
 }
 
@@ -290,7 +292,7 @@ async fn no_order_waits_long_while_a_backlog_drains_at_nearly_full_speed() {
 async fn a_large_backlog_lands_within_two_seconds_beside_a_flood_of_orders() {
     // The backlog is 1.5 s of work, and the orders are as much again.
     let (venue, _home, leader, backlog) = slow_venue_and_backlog(50_000).await;
-    venue.seats[leader].machine.set_step_time(Span(30).into());
+    venue.set_step_time(Span(30));
     let mut calls = vec![];
     for _ in 0..20 {
         let connection = venue.connect(leader).await;
@@ -433,11 +435,4 @@ async fn is_bound_true_after_power_cut(seconds_back: i64) -> bool {
 #[tokio::test(start_paused = true)]
 async fn the_bound_holds_if_the_venues_clocks_are_reset_in_a_power_cut() {
     assert!(is_bound_true_after_power_cut(3_600).await);
-}
-
-/// A known issue: this leaves the same disks and clocks as a shorter power cut.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the bound is too low")]
-async fn the_bound_holds_if_the_venues_clocks_lose_part_of_a_power_cut() {
-    assert!(is_bound_true_after_power_cut(60).await, "the bound is too low");
 }

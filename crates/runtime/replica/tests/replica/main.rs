@@ -1,5 +1,7 @@
 //! Whole ledgers of five replicas on a simulated clock, network and disk, used as clients use them.
 
+mod activation;
+mod attestations;
 mod clock;
 mod commands;
 mod cutting;
@@ -16,6 +18,7 @@ mod overload;
 mod reads;
 mod records;
 mod sick;
+mod slow;
 mod snapshots;
 mod summaries;
 

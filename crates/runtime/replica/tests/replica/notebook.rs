@@ -1,16 +1,17 @@
 //! Rules that are just enough to see a replica work: a counter for each key, and messages on demand.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::{Context, Reading, Rules};
+use ledger::{Context, Conversion, Progress, Reading, Rules};
 use wire::*;
 
 /// The counter of the messages that a ledger has received.
 pub const RECEIVED: Key = Key([9; 32]);
-/// A counter that is read in as many steps as it counts.
-pub const SLOW: Key = Key([8; 32]);
+/// A counter that is read in as many steps as it counts. It is the curve's base point, so leaders take it.
+pub const SLOW: Key = Key(*b"Xfffffffffffffffffffffffffffffff");
 /// The first replica in this process to add this amount gets its sum wrong.
 pub const CURSED: u64 = 666_666;
 static CURSE_SPENT: AtomicBool = AtomicBool::new(false);
@@ -59,11 +60,53 @@ impl Notebook {
     }
 }
 
+thread_local! {
+    /// How many conversions on this thread have been prepared, and how many were finished unprepared.
+    pub static PREPARED: Cell<usize> = const { Cell::new(0) };
+    pub static UNPREPARED: Cell<usize> = const { Cell::new(0) };
+}
+
+/// A conversion that changes nothing.
+struct CountedConversion {
+    is_prepared: bool,
+}
+
+impl Conversion<Notebook> for CountedConversion {
+    fn step(&mut self, _: &mut Notebook) -> Progress {
+        PREPARED.set(PREPARED.get() + usize::from(!self.is_prepared));
+        self.is_prepared = true;
+        Progress::NewRound { rows: 0 }
+    }
+
+    fn finish(self: Box<Self>, rules: &mut Notebook) -> Notebook {
+        UNPREPARED.set(UNPREPARED.get() + usize::from(!self.is_prepared));
+        rules.clone()
+    }
+}
+
 impl Rules for Notebook {
     const AWAITS_PROOFS: bool = true;
 
-    fn found(deployment: &Deployment, _: LedgerId) -> Self {
-        Self { terms: deployment.venue.clone(), counters: BTreeMap::new() }
+    fn found(deployment: &Deployment, ledger: LedgerId) -> Self {
+        let mut terms = deployment.venue.clone();
+        terms.reporters.retain(|_| ledger == LedgerId::VENUE);
+        Self { terms, counters: BTreeMap::new() }
+    }
+
+    fn begin_conversion(&self, to: Version) -> Option<Box<dyn Conversion<Self>>> {
+        (to > Version::LAST_AUTOMATIC)
+            .then(|| Box::new(CountedConversion { is_prepared: false }) as _)
+    }
+
+    fn reporters(&self) -> Vec<Key> {
+        self.terms.reporters.clone()
+    }
+
+    /// A counter is an account, with that much credit.
+    fn trader(&self, signer: &Key, _: Option<&Key>) -> Option<ledger::Trader> {
+        let credit = Usd((*self.counters.get(signer)?).into());
+        let account = self.counters.range(..*signer).count() as u32;
+        Some(ledger::Trader { account, credit, has_positions: true })
     }
 
     fn execute(

@@ -41,7 +41,7 @@ async fn a_leader_that_is_stopped_hands_over_first_and_can_start_again_at_once()
 }
 
 /// Gives a seat to a new machine, and returns the operation that did.
-async fn replace(group: &mut Group, place: usize) -> Operation {
+pub async fn replace(group: &mut Group, place: usize) -> Operation {
     let name = format!("new{}-{place}", group.client.id());
     let identity = SecretKey::from_phrase(&name);
     let [peer_address, client_address, metrics_address] =
@@ -143,6 +143,32 @@ async fn a_founder_that_was_away_finds_its_new_peers_with_a_good_or_a_damaged_sn
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_empty_founder_gets_past_three_replaced_replicas_that_still_run() {
+    let mut home = Group::home().await;
+    let _venue = Group::start(&home.world, VENUE, Options::default()).await;
+    let copy = |it: &Seat| {
+        let (machine, config, ring) = (it.machine.clone(), it.config.clone(), it.ring.clone());
+        (machine.disk_image(), Seat { machine, config, ring, running: None })
+    };
+    let mut replaced = Vec::from_iter(home.seats[1..4].iter().map(copy));
+    for seat in 1..KEYS {
+        replace(&mut home, seat).await;
+    }
+    let founder = &mut home.seats[0];
+    founder.kill();
+    founder.machine.restore_disk(&Default::default());
+    founder.config.deployment = Arc::new(deployment(1));
+    // With these disks, they do not know that they have been replaced.
+    for (disk, seat) in &mut replaced {
+        seat.power_off();
+        seat.machine.restore_disk(disk);
+        seat.start();
+    }
+    founder.start();
+    home.serving(0).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_last_founder_finds_its_new_peers_after_losing_its_disk() {
     let mut home = Group::home().await;
     let _venue = Group::start(&home.world, VENUE, Options::default()).await;
@@ -198,18 +224,27 @@ impl Net for Bridged {
     }
 }
 
+fn secrets(name: &str) -> [SecretKey; KEYS] {
+    std::array::from_fn(|index| key(name, HOME, index))
+}
+
+/// The last three of the `old` operators sign, and so does each newcomer.
+async fn set_operators(group: &Group, old: &[SecretKey; KEYS], new: &[SecretKey; KEYS]) {
+    let operators = KeySet(new.each_ref().map(SecretKey::public));
+    let action = group.client.propose(Operation::SetOperators { operators }).await.unwrap();
+    let newcomers = new.iter().filter(|it| old.iter().all(|old| old.public() != it.public()));
+    let first = group.sign(&old[2], action).await;
+    let signed = old[3..].iter().chain(newcomers).fold(first, |it, signer| it.cosign(signer));
+    assert_eq!(group.client.submit(signed).await.unwrap().outcome, Ok(Done::Accepted));
+}
+
 /// The true ledger has replaced its operators. With their old keys, the replica in seat 4 has made up
 /// another history, in which it holds three more seats. An empty founder can reach `true_address`.
-async fn assert_retired_operators_seat_nobody(true_address: &'static str) {
+async fn assert_retired_operators_seat_nobody(true_address: &'static str, file: Deployment) {
     let truth = Group::home().await;
-    let [first, others @ ..] = [0, 1, 2].map(|index| key("operator", HOME, index));
-    let operation = Operation::SetOperators { operators: key_set("heirs", HOME) };
-    let signed = truth.sign(&first, truth.client.propose(operation).await.unwrap()).await;
-    let signers = others.into_iter().chain((0..KEYS).map(|index| key("heirs", HOME, index)));
-    let signed = signers.fold(signed, |it, signer| it.cosign(&signer));
-    assert_eq!(truth.client.submit(signed).await.unwrap().outcome, Ok(Done::Accepted));
+    set_operators(&truth, &secrets("operator"), &secrets("heirs")).await;
 
-    let mut made_up = wipe_a_founder_after_three_replacements(deployment(1)).await;
+    let mut made_up = wipe_a_founder_after_three_replacements(file).await;
     let founder = &mut made_up.seats[0];
     founder.kill();
     let host = founder.machine.start();
@@ -221,14 +256,46 @@ async fn assert_retired_operators_seat_nobody(true_address: &'static str) {
 
 #[tokio::test(start_paused = true)]
 async fn one_true_replica_keeps_retired_operators_from_misleading_an_empty_one() {
-    assert_retired_operators_seat_nobody("ledger1-2:2").await;
+    assert_retired_operators_seat_nobody("ledger1-2:2", deployment(1)).await;
 }
 
-/// A known issue: it then sees just what it would see if those operators had never been replaced.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it took the made-up state")]
-async fn retired_operators_mislead_no_empty_replica_that_reaches_only_a_liar() {
-    assert_retired_operators_seat_nobody("nowhere:2").await;
+async fn retired_operators_mislead_no_empty_replica_whose_file_was_refreshed() {
+    let mut file = deployment(1);
+    file.later_operators.insert(file.ledgers[HOME.index()].name.clone(), key_set("heirs", HOME));
+    assert_retired_operators_seat_nobody("nowhere:2", file).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_replica_follows_the_operators_that_a_refresh_recorded() {
+    let mut file = deployment(1);
+    let home = &mut file.ledgers[HOME.index()];
+    let present = std::mem::replace(&mut home.operators, key_set("retired", HOME));
+    file.later_operators.insert(home.name.clone(), present);
+    let home = wipe_a_founder_after_three_replacements(file).await;
+    home.serving(0).await;
+    assert_eq!(home.read(0, alice().public(), Consistency::Linearizable).await, Ok(counter(3)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_change_that_the_present_operators_signed_does_not_bring_retired_ones_back() {
+    let group = Group::home().await;
+    let [first, mut second, mut third] = [(); 3].map(|()| secrets("operator"));
+    second[..2].clone_from_slice(&secrets("second")[..2]);
+    third[..2].clone_from_slice(&secrets("third")[..2]);
+    set_operators(&group, &first, &second).await;
+    set_operators(&group, &second, &third).await;
+
+    let with = deployment(1).ledgers[HOME.index()].replicas[0].clone();
+    let operation = Box::new(Operation::ReplaceReplica { replica: ReplicaId(1), with });
+    let forged = group.sign(&second[0], Action::Operate { operation }).await;
+    let old_change = group.client.mandates().await.unwrap().value.swap_remove(0);
+    let mandates = [old_change, forged.cosign(&second[1]).cosign(&second[2])];
+    let seated_from = |known: [SecretKey; KEYS]| {
+        let known = KeySet(known.map(|it| it.public()));
+        mandated_holders(&mandates, (deployment(1).id, HOME), known).len()
+    };
+    assert_eq!([first, third].map(seated_from), [1, 0]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -460,7 +527,8 @@ async fn readiness_follows_the_replicas_touch_with_its_leader() {
     assert_eq!(group.metric(leader, "is_leader").await, 1.0);
     assert_eq!(group.metric(leader, "commands_total").await, 1.0);
     assert_eq!(group.metric(leader, "stage_seconds_count{stage=\"signature_check\"}").await, 1.0);
-    assert_eq!(group.metric(leader, "link_backlog{peer=\"ledger0\"}").await, 0.0);
+    // No relay has carried the ledger's version.
+    assert_eq!(group.metric(leader, "link_backlog{peer=\"ledger0\"}").await, 1.0);
 
     group.isolate(follower);
     pass(3_000).await;

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use wire::stream::{Call, Consistency, FeedPosition, Request, Response};
 use wire::*;
 
+use crate::attestations::{checks_per_trade, venue};
 use crate::commands::Raw;
 use crate::group::{Group, Seat, next};
 use crate::notebook::add;
@@ -200,22 +201,11 @@ async fn a_busy_leader_waits_for_followers_that_execute_more_slowly() {
     }
 }
 
-/// An open bug: `journal/bugs/a-full-machine-sheds-orders-in-a-crash.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the signatures of a crash take")]
 async fn the_signatures_of_a_crash_fit_the_cores_that_one_slow_machine_has_for_them() {
     // As measured in `cascade`, with the whole deployment and its load on 32 slow threads.
     let (orders_per_second, seconds_per_check, cores_free) = (80_000.0, 21e-6, 7.4);
-    let (venue, orders) = (Group::start(&World::new(4), VENUE, Options::default()).await, 100);
-    for _ in 0..orders {
-        venue.run(&alice(), add(alice().public(), 1)).await;
-    }
-    pass(500).await;
-    let mut checks_per_order = 1.0;
-    for follower in &venue.ranks().await[1..] {
-        checks_per_order +=
-            venue.metric(*follower, "signature_rechecks_total").await / orders as f64;
-    }
+    let checks_per_order = checks_per_trade(&venue().await, &[0, 1, 2, 3, 4]).await;
     let cores = orders_per_second * checks_per_order * seconds_per_check;
     assert!(cores <= cores_free, "the signatures of a crash take {cores:.1} cores");
 }

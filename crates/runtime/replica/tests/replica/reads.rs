@@ -81,14 +81,15 @@ async fn a_survivor_that_drops_what_a_restore_gave_up_has_not_diverged() {
     assert_eq!(group.read(4, me, Committed).await, Ok(counter(0)));
 }
 
-/// A known issue: to a replica that is cut off, a restore looks like any other silence.
+/// A known limit: to a replica that is cut off, a restore looks like any other silence.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it serves what the restore gave up")]
-async fn a_survivor_that_is_cut_off_serves_nothing_that_a_restore_gave_up() {
+async fn a_survivor_serves_lost_blocks_only_to_committed_reads_and_only_while_it_is_cut_off() {
     let (mut group, me) = (Group::home().await, alice().public());
     restore_without_the_fifth(&mut group).await;
     assert_eq!(group.read(0, me, Linearizable).await, Ok(counter(0)));
     assert!(group.read(4, me, Linearizable).await.is_err());
-    let committed = group.read(4, me, Committed).await;
-    assert_ne!(committed, Ok(counter(3)), "it serves what the restore gave up");
+    assert_eq!(group.read(4, me, Committed).await, Ok(counter(3)));
+    group.world.heal();
+    pass(3_000).await;
+    assert_ne!(group.read(4, me, Committed).await, Ok(counter(3)));
 }

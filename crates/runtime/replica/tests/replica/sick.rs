@@ -44,7 +44,7 @@ async fn a_leader_whose_records_hang_early_in_its_term_is_replaced() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_leader_that_clients_cannot_reach_is_replaced() {
+async fn a_client_that_cannot_reach_the_leader_is_served() {
     let mut group = Group::home().await;
     let (sick, clients) = (group.leader().await, group.world.machine("other clients"));
     group.world.cut(&clients, &group.seats[sick].machine);
@@ -362,9 +362,7 @@ async fn a_leader_that_is_cut_off_from_link_keys_that_it_needs_is_replaced() {
     assert_eq!(terms(&group).await[successor], before[leader] + 1);
 }
 
-/// A known issue: the successor must have no append waiting, and a busy follower always has one.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it kept its place")]
 async fn a_leader_that_is_cut_off_from_link_keys_makes_way_for_a_busy_follower() {
     let mut group = Group::home().await;
     let [leader, first, second, keyless, busy] = group.ranks().await;
@@ -380,9 +378,7 @@ async fn a_leader_that_is_cut_off_from_link_keys_makes_way_for_a_busy_follower()
     assert_ne!(group.leader().await, leader, "it kept its place");
 }
 
-/// A known issue: a link that is silent by design counts as one that waits for signatures.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the leadership goes round")]
 async fn a_restored_ledger_keeps_its_leader_through_partial_cuts() {
     let mut group = Group::home().await;
     group.seats.iter_mut().for_each(crate::group::Seat::power_off);
@@ -396,9 +392,7 @@ async fn a_restored_ledger_keeps_its_leader_through_partial_cuts() {
     assert!(terms(&group).await.into_iter().max() <= Some(before + 1), "the leadership goes round");
 }
 
-/// A known issue: the time for which all five hung counts against the leader.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it lost its place")]
 async fn a_leader_that_is_cut_off_from_one_follower_outlasts_a_shared_hang_that_ends_unevenly() {
     let (group, logs) = ledger_holding("log").await;
     let (before, [leader, unreached, a, b, _]) = (terms(&group).await, group.ranks().await);
@@ -530,7 +524,7 @@ fn keep_calling(group: &Group, seats: impl IntoIterator<Item = usize>) -> JoinSe
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_leader_that_one_relay_reaches_makes_way_for_clients_that_cannot() {
+async fn a_leader_that_one_relay_reaches_serves_clients_that_cannot() {
     let mut group = Group::home().await;
     let (sick, clients) = (group.leader().await, group.world.machine("other clients"));
     let _relay = keep_calling(&group, [sick]);
@@ -542,62 +536,51 @@ async fn a_leader_that_one_relay_reaches_makes_way_for_clients_that_cannot() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn two_broken_routes_leave_the_leadership_with_a_replica_that_both_clients_reach() {
+async fn clients_that_each_miss_another_replica_are_all_served_by_one_leader() {
     let group = Group::home().await;
-    let to = wire::ReplicaId(4);
-    assert_eq!(group.operate(wire::Operation::HandOver { to }).await, Ok(wire::Done::Accepted));
-    pass(1_000).await;
-    let mut leaders = vec![];
-    for _ in 0..30 {
-        // Each client calls the leader, or the followers if it misses that one.
-        let leader = group.leader().await;
-        let is_missed = leader >= 3;
-        let _callers = keep_calling(&group, (0..KEYS).filter(|it| is_missed || *it == leader));
-        leaders.push(leader);
-        pass(5_000).await;
-    }
-    leaders.dedup();
-    assert!(matches!(leaders[..], [4, 0..3]), "{leaders:?}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_stranger_ends_no_term_of_a_leader_that_relays_reach_within_half_a_minute() {
-    let group = Group::home().await;
-    let (before, _stranger) = (terms(&group).await[0], keep_calling(&group, 0..KEYS));
-    pass(300_000).await;
-    assert!(terms(&group).await[0] - before <= 10);
-}
-
-/// A known issue: followers cannot tell a stranger from a relay that the leader does not hear.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the stranger moved the leadership")]
-async fn a_stranger_cannot_move_the_leadership() {
-    let group = Group::home().await;
-    let (before, _stranger) = (terms(&group).await[0], keep_calling(&group, 0..KEYS));
-    pass(60_000).await;
-    assert_eq!(terms(&group).await[0], before, "the stranger moved the leadership");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_stranger_that_makes_four_replicas_sit_out_keeps_no_sick_leader_in_place() {
-    let mut group = Group::home().await;
-    let executions =
-        Vec::from_iter(group.seats.iter_mut().map(|seat| Held::restart(seat, "execute")));
-    // Each leader in turn gives way to followers that are called, until none is left that would.
-    for moves in 0..6 * KEYS {
-        pass(100).await;
-        let [_, followers @ ..] = group.ranks().await;
-        let (before, _stranger) = (terms(&group).await, keep_calling(&group, followers));
-        let moved = until("it gives way", async || (terms(&group).await != before).then_some(()));
-        if timeout(Duration::from_secs(20), moved).await.is_err() {
-            assert!(moves >= KEYS - 1, "{moves}");
-            let (command, began) = (group.sign(&alice(), bulky()).await, Instant::now());
-            executions[group.leader().await].hold();
-            assert_served(group.client.submit(command)).await;
-            return assert!(began.elapsed() < Duration::from_secs(3), "{:?}", began.elapsed());
+    let before = terms(&group).await;
+    for seat in &group.seats {
+        let machine = group.world.machine(&format!("cut off from {}", seat.machine.name()));
+        let client = client::Client::new(machine.start(), seat.config.deployment.clone());
+        for _ in 0..2 {
+            let began = Instant::now();
+            assert_served(client.ledger(HOME).unwrap().execute(&alice(), bulky())).await;
+            assert!(began.elapsed() < Duration::from_secs(4), "{:?}", began.elapsed());
+            group.world.cut(&machine, &seat.machine);
         }
     }
-    panic!("the stranger can move the leadership at will");
+    pass(10_000).await;
+    assert_eq!(terms(&group).await, before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_port_for_clients_nobody_reaches_is_replaced() {
+    let mut group = Group::home().await;
+    let [old, sick, ..] = group.ranks().await;
+    let seat = &mut group.seats[sick];
+    seat.kill();
+    let host = seat.machine.start();
+    let address =
+        seat.config.deployment.ledgers[HOME.index()].replicas[sick].client_address.clone();
+    seat.start_on(Host { net: Arc::new(Undialled(host.net, address)), ..host });
+    pass(2_000).await;
+    let to = ReplicaId(sick as u8);
+    group.operate(Operation::HandOver { to }).await.unwrap();
+    until("it leads", async || group.status(old).await.filter(|it| it.leader == Some(to))).await;
+    let began = Instant::now();
+    assert_served(group.client.execute(&alice(), add(alice().public(), 1))).await;
+    assert!(began.elapsed() < Duration::from_secs(4), "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stranger_cannot_move_the_leadership() {
+    let group = Group::home().await;
+    let (before, ranks) = (terms(&group).await, group.ranks().await);
+    for called in [&ranks[..], &ranks[1..]] {
+        let _stranger = keep_calling(&group, called.iter().copied());
+        pass(60_000).await;
+        assert_eq!(terms(&group).await, before);
+    }
 }
 
 /// A known issue: to its followers, such a leader is as silent as a dead one.

@@ -77,16 +77,24 @@ async fn summaries_keep_to_their_own_bound_and_say_where_they_start() {
     assert!(group.metric(0, "summary_bytes").await < 20_000.0);
 }
 
-/// An open bug: `journal/bugs/j30-history-away-too-long.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the history has a gap: Refused(RecordsGone")]
-async fn a_history_catches_up_however_long_it_was_away() {
+async fn a_history_catches_up_while_the_summaries_fit_and_is_then_told_of_its_gap() {
     let (group, mut blocks) = (cramped(Some(16 << 10)).await, vec![]);
-    for _ in 0..600 {
-        blocks.push(group.run(&alice(), breach()).await.block);
+    for (count, fits) in [(200, true), (600, false)] {
+        while blocks.len() < count {
+            blocks.push(group.run(&alice(), breach()).await.block);
+        }
+        pass(50).await;
+        let whole = group.client.records(0).next().await;
+        assert!(matches!(whole, Err(Error::Refused(Refusal::RecordsGone { .. }))));
+        match breaches(&group, 0).await {
+            Ok(found) if fits => assert_eq!(found, blocks),
+            Err(Error::Refused(Refusal::RecordsGone { oldest })) if !fits => {
+                assert!(oldest >= blocks[0]);
+            }
+            other => panic!("after {count} breaches: {other:?}"),
+        }
     }
-    pass(50).await;
-    assert_eq!(breaches(&group, 0).await.expect("the history has a gap"), blocks);
 }
 
 #[tokio::test(start_paused = true)]

@@ -88,12 +88,14 @@ async fn a_later_snapshot_shows_that_a_backup_has_lost_all_since_an_idle_start()
     }
 }
 
-/// A known issue: with no later snapshot, what is left is the same as a backup from before the idle start.
+/// With no later snapshot, what is left is the same as a backup from before the idle start. So a
+/// restore warns of every backup that does not name its last block.
 #[tokio::test]
-#[should_panic(expected = "the loss does not show")]
-async fn a_backup_that_has_lost_all_since_an_idle_start_does_not_seem_whole() {
-    let whole = [3, 0, 2, 0];
-    assert!(!seems_proved(&whole[..2]).await, "the loss does not show");
+async fn a_cut_backup_seems_whole_only_if_it_was_cut_right_after_an_idle_start() {
+    let starts = [3, 1, 0, 2, 0];
+    for kept in 1..starts.len() {
+        assert_eq!(seems_proved(&starts[..kept]).await, kept == 3, "{kept} starts are left");
+    }
 }
 
 /// The file that holds the last write, and where that write's payload is.

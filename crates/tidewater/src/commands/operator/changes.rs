@@ -4,6 +4,7 @@
 use std::path::PathBuf;
 
 use client::{Client, Ledger};
+use operations::proposal::VERSIONS_WAIT;
 use operations::repair;
 use operations::{Card, files, founding};
 use wire::*;
@@ -11,7 +12,7 @@ use wire::*;
 use super::membership::MembershipChange;
 use super::terms::{AssetChange, VenueChange};
 use super::{assets, read_cards};
-use crate::failure::Outcome;
+use crate::failure::{Failure, Outcome};
 use crate::target::ledger_named;
 
 #[derive(Clone, clap::Subcommand)]
@@ -55,6 +56,15 @@ pub enum Change {
         /// The new machine's card, from `tidewater init replica`
         card: PathBuf,
     },
+    /// At a restored venue: confirm who holds the five seats, so that they may attest trades again
+    #[command(
+        after_help = "Example:\n  tidewater operator propose … confirm-replicas KEY,KEY,KEY,KEY,KEY"
+    )]
+    ConfirmReplicas {
+        /// The identities on the replicas' cards, from seat 0 to seat 4
+        #[arg(value_name = "KEY,…", value_delimiter = ',', required = true)]
+        identities: Vec<Key>,
+    },
     /// Have the leader hand over
     #[command(after_help = "Example:\n  tidewater operator propose … hand-over 2")]
     HandOver {
@@ -75,6 +85,12 @@ pub enum Change {
     RepairLink {
         /// The file that `plan-repair` wrote for this ledger
         plan: PathBuf,
+    },
+    /// Run the next version of the rules, once all five replicas support it. It cannot be undone
+    #[command(after_help = "Example:\n  tidewater operator propose … activate 4")]
+    Activate {
+        /// The version's number
+        version: u16,
     },
 }
 
@@ -112,7 +128,22 @@ impl Change {
                 let listed = &client.deployment().ledgers[ledger.id().index()];
                 files::read_toml::<Card>(&card)?.replacing(&view, listed, ReplicaId(seat))?
             }
+            Self::ConfirmReplicas { identities } => {
+                require_venue(client, ledger)?;
+                let identities = founding::key_set("identities", identities)?;
+                require(require_holders(&view.replicas, &identities))?;
+                Operation::ConfirmReplicas { identities }
+            }
             Self::HandOver { seat } => Operation::HandOver { to: ReplicaId(seat) },
+            Self::Activate { version } => {
+                let known =
+                    Version::try_from(version).map_err(|it| Failure::bad_input("invalid", it))?;
+                let active = ledger.survey_versions(VERSIONS_WAIT).await.active;
+                let active = active.unwrap_or(Version::LAST_AUTOMATIC.number());
+                let cause = format_args!("{} already runs version {active}", ledger.name());
+                require(Refusal::unless(version > active, cause))?;
+                Operation::Activate { version: known }
+            }
             Self::SuspendLink { peer: name } => {
                 let peer = ledger_named(client.deployment(), &name)?;
                 let is_linked = view.links.iter().any(|link| link.peer == peer);

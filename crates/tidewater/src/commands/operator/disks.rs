@@ -99,12 +99,22 @@ impl Restore {
         let Self { backup, data, .. } = &self;
         let (client, ledger) = self.ledger.open()?;
         let (deployment, name) = (client.deployment(), ledger.name());
-        let Restored { last, authorities } = match ledger.id() {
+        let Restored { last, is_known_whole, authorities } = match ledger.id() {
             LedgerId::VENUE => {
                 backup::restore::<Versioned>(&ledger, deployment, backup, data).await?
             }
             _ => backup::restore::<Collateral>(&ledger, deployment, backup, data).await?,
         };
+        if !is_known_whole {
+            eprintln!(
+                "warning: {} has no last-block.json, so it cannot be shown to be whole. It ends at \
+                 block {}, of {}. If `backup` reported a later block, empty {} and use another copy",
+                backup.display(),
+                last.number,
+                last.stamp,
+                data.display()
+            );
+        }
         let keys = authorities.iter().map(|it| [it.role.clone(), it.key.to_string()]);
         let text = format!(
             "{} holds {name} up to block {}, with these keys in force:\n\n{}\n\n\
@@ -114,7 +124,7 @@ impl Restore {
             last.number,
             table(["ROLE", "KEY"], keys)
         );
-        output.show(&json!({ "ledger": name, "last": last, "authorities": authorities }), text)
+        output.show(&json!({ "ledger": name, "last": last, "known_whole": is_known_whole, "authorities": authorities }), text)
     }
 }
 

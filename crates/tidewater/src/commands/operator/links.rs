@@ -151,8 +151,7 @@ impl PlanRepair {
     pub async fn run(self, output: Output) -> Outcome {
         files::require_absent(&self.out)?;
         let (cards, ends) = (read_cards(&self.cards)?, self.link.ends().await?);
-        let are_old = [ends[0].runs_version_2().await?, ends[1].runs_version_2().await?];
-        let halves = repair::plan(&ends, &cards, self.cash_max, are_old).await?;
+        let halves = repair::plan(&ends, &cards, self.cash_max).await?;
         let (at_stake, limit) = (repair::cash_at_stake(&ends).await?, self.cash_max);
         cluster::files::create_folder(&self.out)?;
         let mut text =
@@ -163,10 +162,10 @@ impl PlanRepair {
         }
         text += "\nEach party now signs and submits its half:";
         let mut paths = vec![];
-        for ((end, half), is_old) in ends.iter().zip(halves).zip(are_old) {
+        for (end, half) in ends.iter().zip(halves) {
             let name = end.ledger.name();
             let path = self.out.join(format!("{name}.json"));
-            repair::write_half(&path, (!is_old).then_some(&end.ledger), &half)?;
+            repair::write_half(&path, &end.ledger, &half)?;
             let path = path.display().to_string();
             text += &format!("\n  tidewater operator propose --ledger {name} … repair-link {path}");
             paths.push(path);
@@ -195,8 +194,8 @@ fn summarise(statement: &Statement) -> String {
     let Statement { cash_moved, cash_max, .. } = statement;
     match (statement.applied, statement.agreed) {
         (false, _) if cash_moved <= cash_max => "The statement was not applied, because it differs in an \
-             asset that the venue has not listed for this ledger, or has no price for. List the asset, \
-             report its price, and repair the link again."
+             asset that the venue has not listed for this ledger, or has no sure price for. List the asset, \
+             report or confirm its price, and repair the link again."
             .to_owned(),
         (false, _) => format!(
             "The statement was not applied: it would move ${cash_moved}, and the limit was \

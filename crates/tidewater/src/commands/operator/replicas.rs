@@ -3,13 +3,13 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use cluster::keys;
+use cluster::{keys, operators_file};
 use doctor::{LedgerFacts, blockers_to_stopping};
 use futures::future::join_all;
 use operations::{Card, files};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
-use wire::{LedgerId, ReplicaId, ReplicaInfo, Span};
+use wire::{KeySet, LedgerId, Query, ReplicaId, ReplicaInfo, Span, View};
 
 use super::OwnLedger;
 use super::names::add_listings;
@@ -53,7 +53,7 @@ pub struct MayStop {
     wait: Span,
 }
 
-/// Bring the deployment file up to date with replaced replicas, and with new ledgers, markets and assets
+/// Bring the deployment file up to date with replaced replicas and operators, and with new ledgers, markets and assets
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tidewater operator refresh --deployment deployment.toml")]
 pub struct Refresh {
@@ -95,17 +95,25 @@ impl Refresh {
     pub async fn run(self, output: Output) -> Outcome {
         let client = self.deployment.connect()?;
         let mut deployment = (**client.deployment()).clone();
-        let answers = join_all(client.ledgers().iter().map(confirmed_replicas)).await;
+        let answers = join_all(client.ledgers().iter().map(confirmed_members)).await;
         let venue = timeout(LOOK, client.venue().overview()).await.ok().and_then(Result::ok);
-        let (mut replaced, mut silence) = (vec![], None);
+        let (mut replaced, mut skipped, mut silence) = (vec![], vec![], None);
+        let mut new_operators = vec![];
         for ((id, info), answer) in (0..).map(LedgerId).zip(&mut deployment.ledgers).zip(answers) {
-            if answer.is_err() && venue.as_ref().is_some_and(|it| it.value.has_retired(id)) {
-                continue;
+            if answer.is_err() {
+                skipped.push(info.name.clone());
+                if venue.as_ref().is_some_and(|it| it.value.has_retired(id)) {
+                    continue;
+                }
             }
-            let current = answer.map_err(|error| silence = Some(error));
-            for (seat, (listed, current)) in
-                info.replicas.iter_mut().zip(current.unwrap_or_default()).enumerate()
-            {
+            let Ok((current, operators)) = answer.map_err(|error| silence = Some(error)) else {
+                continue;
+            };
+            if operators != client.deployment().latest_operators(id) {
+                deployment.later_operators.insert(info.name.clone(), operators);
+                new_operators.push(info.name.clone());
+            }
+            for (seat, (listed, current)) in info.replicas.iter_mut().zip(current).enumerate() {
                 if current.generation > listed.generation {
                     replaced.push(format!(
                         "{} replica {seat} is now at {}",
@@ -117,16 +125,40 @@ impl Refresh {
         }
         let listed = add_listings(&client, &mut deployment).await;
         let listed = listed.map_err(|error| silence = Some(error.into())).unwrap_or_default();
-        let mut text = "The file is up to date.".to_owned();
         let has_news = !replaced.is_empty() || !listed.is_empty();
         if has_news {
             deployment.check()?;
             files::replace(&self.deployment.path, &deployment.to_toml())?;
-            text = [&replaced[..], &listed[..]].concat().join("\n");
         }
-        output.show(&json!({ "replaced": replaced, "listed": listed }), text)?;
-        silence.map_or(Ok(()), |it| Err(it.after(has_news)))
+        if !new_operators.is_empty() {
+            operators_file::write(&self.deployment.path, &deployment)?;
+        }
+        let mut lines = [&replaced[..], &listed[..]].concat();
+        let beside = operators_file::path_beside(&self.deployment.path);
+        lines.extend(new_operators.iter().map(|name| {
+            format!(
+                "{name} has new operators. Keep {} beside every copy of the deployment file.",
+                beside.display()
+            )
+        }));
+        lines.extend(skipped.iter().map(|name| {
+            format!("{name} was skipped, since it did not confirm its replicas. Its part of the file may be out of date.")
+        }));
+        if lines.is_empty() && silence.is_none() {
+            lines.push("The file is up to date.".to_owned());
+        }
+        output.show(
+            &json!({ "replaced": replaced, "listed": listed, "new_operators": new_operators, "skipped": skipped }),
+            lines.join("\n"),
+        )?;
+        silence.map_or(Ok(()), |it| Err(it.after(has_news || !new_operators.is_empty())))
     }
+}
+
+/// A ledger's replicas and its operators, on the word of three replicas.
+async fn confirmed_members(ledger: &client::Ledger) -> Outcome<(Vec<ReplicaInfo>, KeySet)> {
+    let operators_in = |view| if let View::Ledger(it) = view { Some(it.operators) } else { None };
+    Ok((confirmed_replicas(ledger).await?, ledger.agreed(Query::Ledger, operators_in).await?))
 }
 
 /// The holders of a ledger's seats, on the word of three replicas.

@@ -118,6 +118,8 @@ fn bears_on_margin(operation: &Operation) -> bool {
             | SetOperators { .. }
             | ReplaceReplica { .. }
             | HandOver { .. }
+            | Activate { .. }
+            | ConfirmReplicas { .. }
             | RepairLink { .. }
             | AddLedger { .. }
     )

@@ -10,20 +10,31 @@ use std::time::Duration;
 use host::Host;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, ioctl_fionread};
+use wire::Stamp;
 
 /// How often a quiet pipe is looked at.
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
 /// The venue ages a price from its report, so one that has waited longer than this is left out.
 const WAIT_MAX: Duration = Duration::from_secs(2);
 
+thread_local!(static HOST: Host = Host::real());
+
 /// A time on a clock that also runs while the machine sleeps.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Moment(Duration);
 
 impl Moment {
     pub fn now() -> Self {
-        thread_local!(static HOST: Host = Host::real());
         Self(Duration::from_micros(HOST.with(|host| host.clock.boot_micros())))
+    }
+
+    /// The moment at which the wall clock read `time`, unless that is too far from now for a price.
+    pub fn at(time: Stamp) -> Result<Self, String> {
+        let now = Stamp(HOST.with(|host| host.clock.wall_micros()));
+        if Duration::from(now.since(time).max(time.since(now))) > WAIT_MAX {
+            return Err(format!("its time is {time:.3}, and this machine's is {now:.3}"));
+        }
+        Ok(Self(Self::now().0.saturating_sub(now.since(time).into())))
     }
 
     /// Whether a price from this moment may no longer be reported.

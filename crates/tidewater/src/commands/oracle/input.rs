@@ -5,27 +5,23 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read};
+use std::io::{self, BufRead, BufReader};
 use std::os::fd::AsFd;
 
-use serde_json::{Value, json};
+use serde_json::json;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 use wire::{Listings, Price};
 
 use super::arrival::{Arrivals, Moment};
-use super::replay::{DecimalMark, read_price};
+use super::line::{Line, read_line};
 use super::{Prices, REPORT_EVERY, Reporters, listed_price, wait_out, walk};
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 
-const LINE_BYTES_MAX: u64 = 1 << 20;
 /// Past this many unreported names, further ones are skipped. No venue lists nearly as many.
 const NAMES_WAITING_MAX: usize = 1 << 16;
 const TOO_OLD: &str = "it has waited too long";
-
-/// A line's prices, or why it has none.
-type Line = Result<Prices, String>;
 
 /// What has been read since the last report.
 #[derive(Default)]
@@ -142,15 +138,20 @@ impl Source {
 impl Input {
     fn add(&mut self, line: Line, written: Moment) {
         self.lines += 1;
-        match line {
-            Ok(_) if self.prices.len() >= NAMES_WAITING_MAX => {
-                self.skip(self.lines, "too many names are waiting")
+        let written = match line.time.map(Moment::at).transpose() {
+            Ok(observed) => observed.map_or(written, |it| it.min(written)),
+            Err(cause) => return self.skip(self.lines, cause),
+        };
+        for item in line.prices {
+            match item {
+                Ok(_) if self.prices.len() >= NAMES_WAITING_MAX => {
+                    self.skip(self.lines, "too many names are waiting")
+                }
+                Ok((name, price)) => {
+                    self.prices.insert(name, Quote { price, line: self.lines, written });
+                }
+                Err(cause) => self.skip(self.lines, cause),
             }
-            Ok(prices) => {
-                let quote = |(name, price)| (name, Quote { price, line: self.lines, written });
-                self.prices.extend(prices.into_iter().map(quote))
-            }
-            Err(cause) => self.skip(self.lines, cause),
         }
     }
 
@@ -168,57 +169,22 @@ impl Input {
 
     fn skip(&mut self, line: u64, cause: impl std::fmt::Display) {
         self.skipped += 1;
-        tracing::warn!("line {line} is skipped: {cause}");
+        tracing::warn!("a price in line {line} is skipped: {cause}");
     }
 }
 
-fn read_line(input: &mut impl BufRead) -> Option<Line> {
-    let mut bytes = vec![];
-    input.take(LINE_BYTES_MAX).read_until(b'\n', &mut bytes).ok().filter(|length| *length > 0)?;
-    if !bytes.ends_with(b"\n") {
-        // A source that was cut off in the middle of 90000 has not said 900.
-        let is_long = input.skip_until(b'\n').ok()? > 0;
-        return Some(Err(if is_long { "it is over 1 MiB" } else { "it has no line end" }.into()));
-    }
-    Some(str::from_utf8(&bytes).map_err(|_| "it is not UTF-8".into()).and_then(parse))
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-/// Reads `BTC 90000`, `BTC=90000` or `BTC,90000`, or a JSON object of names and prices.
-fn parse(line: &str) -> Line {
-    let line = line.trim_start_matches('\u{feff}').trim();
-    let priced = |name: &str, price: &str| {
-        Ok((name.to_ascii_uppercase(), read_price(price, DecimalMark::Point)?))
-    };
-    if line.starts_with('{') {
-        let object: BTreeMap<String, Value> =
-            serde_json::from_str(line).map_err(|it| it.to_string())?;
-        let text = |value: &Value| match (value.as_str(), value.as_f64()) {
-            (Some(text), _) => text.to_owned(),
-            // This spells out an exponent.
-            (_, Some(number)) => number.to_string(),
-            _ => value.to_string(),
-        };
-        return object.iter().map(|(name, price)| priced(name, &text(price))).collect();
+    #[test]
+    fn a_line_whose_time_is_not_now_is_skipped() {
+        let (mut input, now) = (Input::default(), host::Host::real().clock.wall_micros());
+        for (price, time) in [(1, now + 1_000_000), (2, now - 3_000_000), (3, now + 3_600_000_000)]
+        {
+            let line = read_line(&mut format!("BTC {price} {time}\n").as_bytes());
+            input.add(line.unwrap(), Moment::now());
+        }
+        assert_eq!((input.prices["BTC"].price, input.skipped), (Price::whole(1), 2));
     }
-    let words = line.split([' ', '\t', '=', ',']).filter(|word| !word.is_empty());
-    match Vec::from_iter(words)[..] {
-        [] => Ok(Prices::new()),
-        [name, price] => priced(name, price).map(|it| [it].into()),
-        _ => Err("write a name and a price, like BTC 90000".into()),
-    }
-}
-
-#[test]
-fn each_line_is_read_or_skipped_by_itself() {
-    let long = "9".repeat(1 << 20);
-    let text = format!(
-        "\u{feff}btc 90000.5\r\n\nETH=2999.99999999\n{{\"SOL\": \"200\", \"PEPE\": 1.2e-05}}\n\
-         BTC,90,000\nBTC 0\n{{\"BTC\": null}}\nBTC {long}\nSALT\t1\nBTC 900"
-    );
-    let mut input = text.as_bytes();
-    let show = |line: Line| line.map_or("skipped".to_owned(), |prices| format!("{prices:?}"));
-    let lines = Vec::from_iter(std::iter::from_fn(|| read_line(&mut input)).map(show));
-    let read =
-        [r#"{"BTC": 90000.5}"#, "{}", r#"{"ETH": 3000}"#, r#"{"PEPE": 0.000012, "SOL": 200}"#];
-    assert_eq!(lines, [&read[..], &["skipped"; 4], &[r#"{"SALT": 1}"#, "skipped"]].concat());
 }

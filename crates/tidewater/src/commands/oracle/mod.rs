@@ -2,6 +2,7 @@
 
 mod arrival;
 mod input;
+mod line;
 mod replay;
 pub mod set_price;
 mod walk;
@@ -233,7 +234,12 @@ impl Reporters {
         let results: Vec<client::Result<Done>> = join_all(reports.into_iter().map(submit)).await;
         let may_have_run = results.iter().any(|it| !matches!(it, Err(client::Error::Refused(_))));
         self.has_reported.fetch_or(may_have_run, Ordering::Relaxed);
-        results.into_iter().try_for_each(|it| it.map(drop))
+        for done in results {
+            if let Done::PartlyReported { skipped } = done? {
+                tracing::warn!(?skipped, "the venue skipped some prices");
+            }
+        }
+        Ok(())
     }
 
     async fn require_listed(&self, names: impl IntoIterator<Item = &String>) -> Outcome {
@@ -265,7 +271,12 @@ async fn wait_out(error: client::Error) -> Outcome {
             "not_allowed",
             "a key given with --key is not one of the venue's reporters",
         )),
-        client::Error::Refused(refusal) if !refusal.is_retryable() => Err(refusal.into()),
+        // A venue that was restored may be back at an earlier version, which the next report follows.
+        client::Error::Refused(refusal)
+            if !refusal.is_retryable() && !matches!(refusal, Refusal::NotActivated { .. }) =>
+        {
+            Err(refusal.into())
+        }
         _ => {
             tracing::warn!(code = error.code(), "{error}");
             tokio::time::sleep(REPORT_EVERY).await;

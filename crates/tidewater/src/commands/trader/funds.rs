@@ -55,7 +55,7 @@ impl Faucet {
 pub struct Mint {
     #[command(flatten)]
     funds: Funds,
-    /// Who gets them
+    /// Who gets them: an address from `keys show`, which detects typos, or a bare key
     #[arg(long, value_name = "KEY")]
     to: Key,
     #[command(flatten)]
@@ -90,7 +90,7 @@ async fn mint(
 pub struct Transfer {
     #[command(flatten)]
     funds: Funds,
-    /// Who gets them
+    /// Who gets them: an address from `keys show`, which detects typos, or a bare key
     #[arg(long, value_name = "KEY")]
     to: Key,
     #[command(flatten)]

@@ -43,7 +43,7 @@ pub struct Statement {
     /// The statement of the collateral ledgers instead: every movement of free and locked units
     #[arg(long)]
     collateral: bool,
-    /// Start at this UTC date or time, with an opening line
+    /// Start at this UTC date or time, with the cash and positions at that time
     #[arg(long, value_name = "TIME")]
     from: Option<Stamp>,
     /// End just before this UTC date or time
@@ -130,7 +130,7 @@ impl Statement {
         };
         let (route, period) =
             (format!("/v1/accounts/{account}/{name}"), Period { from: self.from, to: self.to });
-        let RemoteStatement { mut csv, gaps, history_only, retired } =
+        let RemoteStatement { mut csv, gaps, history_only, retired, complete_until } =
             self.api.connect()?.statement(&route, period)?;
         if let Some(names) = retired {
             eprintln!(
@@ -139,6 +139,11 @@ impl Statement {
             );
         } else if history_only {
             eprintln!("warning: {silent}, so this ends with the {end} last recorded");
+        }
+        if let Some(time) = complete_until {
+            eprintln!(
+                "warning: those lines are complete up to {time}, and later ones may be missing"
+            );
         }
         warn_of(gaps, "what they changed is on the not_recorded lines");
         if output.json {

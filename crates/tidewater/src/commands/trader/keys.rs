@@ -1,8 +1,10 @@
 //! `tidewater keys` and `agent`.
 
+use std::io::IsTerminal;
+
 use serde_json::json;
 use tokio::time::timeout;
-use wire::{Key, Refusal, Span};
+use wire::{Address, Key, Refusal, Span};
 
 use super::{KeyFile, READ_WAIT, Signer};
 use crate::failure::Outcome;
@@ -21,7 +23,7 @@ pub struct Keys {
 enum KeysVerb {
     /// Draw a key and save it where only you can read it. It never overwrites a file
     New,
-    /// Print the public key
+    /// Print the public key, and on a terminal its address
     Show,
 }
 
@@ -32,11 +34,16 @@ impl Keys {
             KeysVerb::Show => self.key.read()?,
         };
         let (public, file) = (key.public(), self.key.path.display().to_string());
-        let text = match self.verb {
+        let mut text = match self.verb {
             KeysVerb::New => format!("Saved a new key in {file}. Your account is\n{public}"),
             KeysVerb::Show => public.to_string(),
         };
-        output.show(&json!({ "key": public, "file": file }), text)
+        let address = Address(public).to_string();
+        // A script takes the key from the last line.
+        if std::io::stdout().is_terminal() {
+            text += &format!("\nTo be paid, give this address, which detects typos:\n{address}");
+        }
+        output.show(&json!({ "key": public, "address": address, "file": file }), text)
     }
 }
 

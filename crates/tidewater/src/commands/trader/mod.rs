@@ -17,6 +17,7 @@ pub mod past;
 mod preview;
 mod show;
 mod stuck;
+mod triggers;
 
 use std::path::PathBuf;
 use std::time::Duration;

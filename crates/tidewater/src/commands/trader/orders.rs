@@ -2,12 +2,12 @@
 
 use client::{Placed, Trader};
 use serde_json::json;
-use tokio::time::timeout;
 use wire::*;
 
 use super::preview::preview;
-use super::{READ_WAIT, Signer, names};
-use crate::failure::{Failure, Outcome};
+use super::triggers::{self, TriggerState};
+use super::{Signer, names};
+use crate::failure::Outcome;
 use crate::output::Output;
 
 /// A signer that may be another account's agent.
@@ -51,13 +51,13 @@ pub struct Order {
     /// For a market order: how much worse than the mark it may fill
     #[arg(long, value_name = "SHARE", default_value = "0.01", conflicts_with = "price")]
     slippage: Rate,
-    /// Never grow or flip the position
+    /// Never grow or flip the position, and end with it
     #[arg(long)]
     reduce_only: bool,
-    /// Hold the order until the mark moves against you to this price
+    /// Hold a sell until the mark is at or below this price, or a buy until it is at or above
     #[arg(long, value_name = "MARK")]
     stop: Option<Price>,
-    /// Hold the order until the mark moves your way to this price
+    /// Hold a sell until the mark is at or above this price, or a buy until it is at or below
     #[arg(long, value_name = "MARK", conflicts_with = "stop")]
     take_profit: Option<Price>,
     /// Your own name for the order: 32 hex digits
@@ -85,7 +85,17 @@ impl Order {
                 Action::Trade { account: None, instructions: vec![Instruction::Place { order }] };
             return preview(&trader, action, output).await;
         }
-        report(judge(&trader, trader.place(order).await).await?, order.size, output)
+        let placed = trader.place(order).await?;
+        let trigger = match order.trigger {
+            Some(_) => triggers::look_up(&trader, placed.order).await,
+            None => TriggerState::Waiting,
+        };
+        if trigger == TriggerState::Reached && self.stop.is_some() && !self.reduce_only {
+            eprintln!(
+                "warning: --stop holds back this order, and sets no stop-loss for the position that it opens"
+            );
+        }
+        report(placed, order.size, trigger, output)
     }
 
     fn in_market(&self, market: MarketId) -> NewOrder {
@@ -106,29 +116,18 @@ impl Order {
     }
 }
 
-/// A venue of version 2 cancels the orders of its own account that an order meets, even if it then
-/// refuses that order. Only a later version can answer the query below.
-async fn judge(trader: &Trader, sent: client::Result<Placed>) -> Outcome<Placed> {
-    let Err(client::Error::Refused(refusal)) = sent else { return Ok(sent?) };
-    let later_query = timeout(3 * READ_WAIT, trader.client().venue().link_keys()).await;
-    let version = match later_query {
-        Ok(Ok(_)) => return Err(refusal.into()),
-        Ok(Err(client::Error::Refused(Refusal::Malformed { .. }))) => "runs version 2",
-        _ => "did not say whether it runs version 2",
-    };
-    let note = format_args!("The venue {version}, so this may have cancelled orders of your own");
-    Err(Failure::unknown(refusal.code(), format_args!("{refusal}. {note}")))
-}
-
-fn report(placed: Placed, asked: Size, output: Output) -> Outcome {
+fn report(placed: Placed, asked: Size, trigger: TriggerState, output: Output) -> Outcome {
     let Placed { order, filled, notional, open } = placed;
     let parts = [
         (filled, format!("{filled} filled for ${}", Usd(notional.0.abs()))),
-        (open, format!("{open} waiting")),
+        (open, format!("{open} {}", trigger.in_words())),
         (asked - filled - open, format!("{} cancelled", asked - filled - open)),
     ];
     let parts: Vec<_> = parts.into_iter().filter(|it| it.0 > Size::ZERO).map(|it| it.1).collect();
-    let data = json!({ "order": order, "filled": filled, "notional": notional, "open": open });
+    let mut data = json!({ "order": order, "filled": filled, "notional": notional, "open": open });
+    if trigger != TriggerState::Waiting {
+        data["trigger"] = json!(trigger);
+    }
     let text = if parts.is_empty() { "nothing is left".to_owned() } else { parts.join(", ") };
     output.show(&data, format!("Order {order}: {text}."))
 }
@@ -167,9 +166,12 @@ impl Amend {
         let placed = match price.zip(size) {
             Some((price, size)) => trader.amend(order, price, size).await,
             None => trader.modify(order, price, total, trigger).await,
+        }?;
+        let trigger = match trigger {
+            Some(_) if placed.open > Size::ZERO => triggers::look_up(&trader, placed.order).await,
+            _ => TriggerState::Waiting,
         };
-        let placed = judge(&trader, placed).await?;
-        report(placed, placed.filled + placed.open, output)
+        report(placed, placed.filled + placed.open, trigger, output)
     }
 }
 
@@ -206,7 +208,7 @@ impl Cancel {
     }
 }
 
-/// Have all your orders cancelled unless you repeat this in time
+/// Have your orders cancelled unless you repeat this in time. Reduce-only stops stay
 #[derive(clap::Args)]
 #[command(
     after_help = "Example:\n  tidewater dead-mans-switch 30s\n  tidewater dead-mans-switch --off"

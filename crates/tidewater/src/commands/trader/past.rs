@@ -87,6 +87,9 @@ pub struct Candles {
     /// Minutes that divide an hour, or hours that divide a day
     #[arg(long, value_name = "DURATION", default_value = "1m")]
     interval: Span,
+    /// Show the mark, and not trades
+    #[arg(long)]
+    mark: bool,
     #[command(flatten)]
     selection: Selection,
 }
@@ -223,7 +226,8 @@ impl Fills {
 impl Candles {
     pub async fn run(self, output: Output) -> Outcome {
         let route = self.selection.market_route(&self.market, "candles").await?;
-        let query = [format!("interval={}us", self.interval.0)];
+        let mut query = vec![format!("interval={}us", self.interval.0)];
+        query.extend(self.mark.then(|| "mark=true".to_owned()));
         let (candles, _) = self.selection.read(&route, &query, |_| true)?;
         let row = |it: &Candle| {
             let [open, high, low, close] =

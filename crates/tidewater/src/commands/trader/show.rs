@@ -59,6 +59,12 @@ pub fn account(account: &Account, labels: &Labels) -> String {
         let owed = account.written_down;
         sections.push(format!("${owed} has been written down. The fund repays it when it can."));
     }
+    sections.extend(account.held.iter().map(|&HeldUnits { asset, amount }| {
+        let name = labels.asset_name(asset);
+        format!(
+            "{amount} {name} is held for you, and comes back unless its fall in price is confirmed."
+        )
+    }));
     if account.claims.iter().any(|claim| claim.stage >= Stage::Expiring) {
         sections.push("A lien is about to stop counting. See `tidewater collateral`.".to_owned());
     }

@@ -41,6 +41,14 @@ async fn other_sites_are_refused_and_no_answer_may_be_cached() {
         let answer = web.ask(request.body(Default::default()).unwrap()).await;
         assert_eq!(answer.status(), status, "{host} from {origin:?}");
         assert_eq!(answer.headers()["cache-control"], "no-store");
+        let reader = answer.headers().get("access-control-allow-origin");
+        assert_eq!(reader.map(|it| it.to_str().unwrap()), origin.filter(|_| status == 200));
+    }
+    for (origin, status) in [(&*own_page, 204), ("https://other.example", 403)] {
+        let request =
+            Request::options("/v1/commands").header("host", &own).header("origin", origin);
+        let request = request.header("access-control-request-method", "POST");
+        assert_eq!(web.ask(request.body(Default::default()).unwrap()).await.status(), status);
     }
     rig.finish().await;
 }
@@ -60,7 +68,7 @@ async fn every_response_in_the_document_has_a_description() {
 #[tokio::test]
 async fn a_message_that_is_too_large_closes_the_socket_with_1009() {
     let (rig, web) = open().await;
-    let mut socket = web.socket(json!("x".repeat(5_000))).await;
+    let mut socket = web.socket(json!("x".repeat(64 << 10))).await;
     assert_eq!(socket.next().await["error"]["code"], "malformed");
     let Some(Ok(Message::Close(Some(close)))) = socket.0.next().await else { panic!("no close") };
     assert_eq!(close.code, CloseCode::Size);

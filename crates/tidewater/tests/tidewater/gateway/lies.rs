@@ -33,7 +33,7 @@ impl Liar {
                     [client, gateway].map(|it| frame::split(Box::new(it), ANSWER_BYTES_MAX));
                 let commands = Arc::clone(&commands);
                 tokio::spawn(pass(calls, to_gateway, move |call: &mut Call| {
-                    if let Some(signed) = call.request.clone().into_command() {
+                    if let Request::Submit(signed) = call.request.clone() {
                         commands.lock().unwrap().push(signed.command);
                     }
                 }));
@@ -287,8 +287,34 @@ async fn a_payment_that_a_gateway_says_it_shed_is_an_unknown_outcome() {
     let options = Options { gateway, resend_when_overloaded: false, ..Options::default() };
     let client = Client::with_options(Host::real(), without_addresses(&rig), options);
     let alice = client.trader(SecretKey::from_phrase("alice"));
-    let error = alice.transfer(SALT, Key::FUND, Amount::whole(1)).await.unwrap_err();
+    let bob = SecretKey::from_phrase("bob").public();
+    let error = alice.transfer(SALT, bob, Amount::whole(1)).await.unwrap_err();
     assert!(matches!(error, Error::Unknown { .. }), "{error}");
+}
+
+#[tokio::test]
+async fn an_order_that_a_gateway_says_it_shed_is_settled_by_a_replica_after_its_deadline() {
+    let rig = Rig::start().await;
+    let liar = Liar::start(&rig, |response| {
+        if let Response::Receipt(_) | Response::Refused(Refusal::BadSignature) = response {
+            *response = Response::Refused(Refusal::Overloaded);
+        }
+    })
+    .await;
+    let (client, key) = (liar.client_of(without_addresses(&rig)), SecretKey::from_phrase("alice"));
+    let instructions = vec![Instruction::Place { order: limit(Side::Buy, 1, 100) }];
+    let sign = || {
+        client
+            .venue()
+            .sign(&key, Action::Trade { account: None, instructions: instructions.clone() })
+    };
+    let logged = sign().await.unwrap();
+    let withheld = Signed { signature: Signature([1; 64]), ..sign().await.unwrap() };
+    let (receipt, refusal) =
+        tokio::join!(client.venue().submit(logged.clone()), client.venue().submit(withheld));
+    assert_eq!(receipt, liar.client(&rig).direct().venue().submit(logged).await);
+    assert_eq!(refusal, Err(Refusal::Overloaded.into()));
+    assert_eq!(liar.commands.lock().unwrap().len(), 2);
 }
 
 #[tokio::test]
@@ -307,40 +333,6 @@ async fn a_refusal_is_signed_by_whichever_replica_the_file_still_lists() {
         let pay = async || pauper.transfer(SALT, to, Amount::whole(1)).await.unwrap_err().code();
         becomes("funds_short", pay).await;
     }
-}
-
-#[tokio::test]
-async fn an_order_that_version_2_refuses_is_not_said_to_have_changed_nothing() {
-    let rig = Rig::start().await;
-    let as_version_2 = Liar::start(&rig, |response| {
-        if let Response::View { view: View::LinkKeys(_), .. } = response {
-            *response = Response::Refused(Refusal::Malformed { cause: "unknown query".into() });
-        }
-    })
-    .await;
-    rig.shell.text("keys new").await;
-    let order = format!("order buy BTC 1 --gateway {}", as_version_2.address);
-    becomes(Some(4), async || rig.shell.run(&order).await.status.code()).await;
-    assert_eq!(rig.shell.run("order buy BTC 1").await.status.code(), Some(1));
-}
-
-#[tokio::test]
-async fn nor_is_one_from_a_venue_that_does_not_say_its_version() {
-    let rig = Rig::start().await;
-    let liar = Liar::start(&rig, |response| {
-        if let Response::View { view: View::LinkKeys(_), .. } = response {
-            *response = Response::Refused(Refusal::Overloaded);
-        }
-    })
-    .await;
-    rig.shell.text("keys new").await;
-    let order = format!("order buy BTC 1 --gateway {}", liar.address);
-    let is_in_doubt = async || {
-        let output = rig.shell.run(&order).await;
-        let says_so = String::from_utf8_lossy(&output.stderr).contains("did not say whether");
-        (output.status.code(), says_so)
-    };
-    becomes((Some(4), true), is_in_doubt).await;
 }
 
 #[tokio::test]

@@ -56,6 +56,8 @@ async fn orders_fills_and_candles_are_listed_across_a_crash_of_the_gateway() {
         [each(&candles, "/close"), each(&candles, "/volume")],
         [json!(["100"]), json!(["4"])]
     );
+    let marks = rig.shell.json("candles BTC --mark").await;
+    assert_eq!(json!([marks[0]["close"], marks[0]["volume"]]), json!(["100", "0"]));
     assert_eq!(web.get(&format!("{route}/history?market=1")).await["items"], json!([]));
 
     assert_eq!(

@@ -39,6 +39,7 @@ async fn a_backlog_is_listed_streamed_and_delivered_and_junk_is_refused_and_coun
         assert_eq!(web.metric("junk_total").await, junk);
     }
     for (run, applied, is_news) in [(0, 1_024, true), (1, 1_100, true), (1, 1_100, false)] {
+        let applied = VERSION_MESSAGES + applied;
         let expected = json!({ "cursor": { "epoch": 0, "applied": applied }, "is_news": is_news });
         assert_eq!(web.json("POST", "/v1/proofs", &proofs[run]).await, (200, expected));
     }
@@ -52,7 +53,7 @@ async fn a_backlog_is_listed_streamed_and_delivered_and_junk_is_refused_and_coun
             break proof;
         }
     };
-    assert_eq!(proof["run"]["start"], 1_100);
+    assert_eq!(proof["run"]["start"], VERSION_MESSAGES + 1_100);
     assert_eq!(web.json("POST", "/v1/proofs", proof).await.0, 200);
     becomes(Amount::whole(1_101), || claimed(&alice)).await;
     socket.send("hello").await;

@@ -1,6 +1,6 @@
-//! Clients of the released versions of the binary stream, against a replica and a gateway.
+//! A client of Tidewater 0.2.0, which speaks version 2 of the binary stream, against a replica and a gateway.
 //!
-//! They spell out their version's layouts as tuples, and decoding refuses a byte too many or too few.
+//! It spells out that version's layouts as tuples, and decoding refuses a byte too many or too few.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use host::frame::{self, FrameReader, FrameWriter};
@@ -8,33 +8,17 @@ use wire::stream::*;
 
 use super::*;
 
-type OldAccount = (
-    [Usd; 7],
-    Vec<OldPosition>,
-    Vec<Claim>,
-    Vec<Seizure>,
-    Vec<OpenOrder>,
-    Vec<Agent>,
-    Option<Stamp>,
-);
-type OldPosition = (MarketId, Size, [Usd; 3], Option<Price>);
-type OldListings =
-    (Vec<(Market, Option<Price>, bool, Size, Rate)>, Vec<(Asset, Option<Price>, bool)>, VenueTerms);
-type OldLedger = (Vec<ReplicaInfo>, KeySet, Vec<OldLink>);
-type OldLink = (
-    LedgerId,
-    [(u32, KeySet); 2],
-    Vec<[u64; 2]>,
-    Vec<Frontier>,
-    Option<Span>,
-    Option<Bound>,
-    Option<Certificate>,
-);
-
 struct Old(FrameReader, FrameWriter);
 
 impl Old {
-    async fn connect(rig: &Rig, version: u16, is_direct: bool, ledger: LedgerId) -> Self {
+    async fn connect(rig: &Rig, is_direct: bool, ledger: LedgerId) -> Self {
+        let mut old = Self::dial(rig, is_direct, ledger).await;
+        let hello = (0u8, 2u16, rig.site().deployment().id, ledger);
+        old.call::<(Option<ReplicaId>, Stamp)>(hello, 0).await;
+        old
+    }
+
+    async fn dial(rig: &Rig, is_direct: bool, ledger: LedgerId) -> Self {
         let address = match rig.leader_first(ledger).await[0] {
             cluster::Process::Replica(_, seat) if is_direct => {
                 let replicas = &rig.site().deployment().ledgers[ledger.index()].replicas;
@@ -44,9 +28,7 @@ impl Old {
         };
         let socket = tokio::net::TcpStream::connect(address).await.unwrap();
         let (reader, writer) = frame::split(Box::new(socket), ANSWER_BYTES_MAX);
-        let (mut old, deployment) = (Self(reader, writer), rig.site().deployment().id);
-        old.call::<(Option<ReplicaId>, Stamp)>((0u8, version, deployment, ledger), 0).await;
-        old
+        Self(reader, writer)
     }
 
     /// The fields of the answer, which must be variant `tag` of a response.
@@ -85,69 +67,9 @@ impl Old {
             }
         }
     }
-
-    /// Reads updates until `find` finds something.
-    async fn event<T>(&mut self, find: impl Fn(v1::Event) -> Option<T>) -> T {
-        loop {
-            let (.., events) = self.read::<(u64, BlockInfo, Vec<v1::Event>)>(5).await;
-            if let Some(found) = events.into_iter().find_map(&find) {
-                return found;
-            }
-        }
-    }
 }
 
-#[tokio::test]
-async fn a_client_of_version_1_locks_trades_releases_and_reads_its_feed() {
-    let rig = Rig::steady(|_| {}).await;
-    start_gateway(&rig).await;
-    let maker = rig.margined("maker", 10_000).await.0;
-    for name in ["direct", "behind a gateway"] {
-        let connect = async |ledger| Old::connect(&rig, 1, name == "direct", ledger).await;
-        let (account, key) = (rig.funded(name, 1_000).await.key(), SecretKey::from_phrase(name));
-        let sign = async |ledger, action| rig.ledger(ledger).sign(&key, action).await.unwrap();
-        let (mut home, mut venue, mut feed) =
-            (connect(SALTMARSH).await, connect(VENUE).await, connect(VENUE).await);
-        let topic = Topic::Account { account };
-        feed.call::<(u64, BlockInfo, u8, OldAccount)>(
-            Request::Subscribe { topic, resume: None },
-            4,
-        )
-        .await;
-
-        let lock = Action::Lock { asset: SALT, amount: Amount::whole(1_000), life: DAY };
-        let (_, lien) = home.submit::<Lien>(sign(SALTMARSH, lock).await).await;
-        let claim = feed
-            .event(|it| if let v1::Event::Claim { claim, .. } = it { Some(claim) } else { None });
-        assert_eq!(claim.await.credit, Usd::whole(980));
-
-        persist(async || maker.place(limit(Side::Sell, 1, 100)).await).await.unwrap();
-        let instructions = vec![Instruction::Place { order: limit(Side::Buy, 1, 100) }];
-        let trade = sign(VENUE, Action::Trade { account: None, instructions }).await;
-        let (_, placed) = venue.submit::<Vec<(u8, OrderId, Size, Usd, Size)>>(trade).await;
-        assert_eq!((placed[0].2, placed[0].3), (Size::whole(1), Usd::whole(100)));
-        let fill =
-            feed.event(|it| if let v1::Event::Fill { fill, .. } = it { Some(fill) } else { None });
-        assert_eq!(fill.await.position, Size::whole(1));
-
-        let amount = Amount::whole(400);
-        let release = sign(VENUE, Action::Release { lien: lien.id, amount: Some(amount) }).await;
-        assert_eq!(venue.submit(release).await, (2, (lien.id, amount)));
-
-        assert_eq!(
-            venue.query::<OldAccount>(Query::Account { account }).await.1[0].1,
-            Size::whole(1)
-        );
-        assert_eq!(
-            venue.query::<OldListings>(Query::Listings).await.0[0].1,
-            Some(Price::whole(100))
-        );
-        assert_eq!(venue.query::<OldLedger>(Query::Ledger).await.2[0].0, SALTMARSH);
-        let refusal = venue.call::<Refusal>(Request::Records { after: 0 }, 9).await;
-        assert!(refusal.to_string().contains("needs version 2 of the stream"), "{refusal}");
-    }
-}
-
+type PositionV2 = (MarketId, Size, [Usd; 3], Option<Price>);
 type LienV2 = (LienId, Key, AssetId, Height, [Amount; 4]);
 type ClaimV2 = (LienId, AssetId, Amount, Height, Stage, Usd);
 type FillV2 = (
@@ -155,18 +77,17 @@ type FillV2 = (
     (Size, Price, [Usd; 3], Size, Usd),
 );
 type AccountV2 = (
-    ([Usd; 7], Vec<OldPosition>, Vec<ClaimV2>, Vec<Seizure>, Vec<OpenOrder>, Vec<OrderId>),
+    ([Usd; 7], Vec<PositionV2>, Vec<ClaimV2>, Vec<Seizure>, Vec<OpenOrder>, Vec<OrderId>),
     (Vec<Agent>, Option<Stamp>, Volume, Option<FeeTier>, Usd),
 );
 
-/// The layouts are those of release 708256d.
 #[tokio::test]
 async fn a_client_of_version_2_locks_trades_releases_and_resumes_its_feed() {
     let rig = Rig::steady(|_| {}).await;
     start_gateway(&rig).await;
     let maker = rig.margined("maker", 10_000).await.0;
     for name in ["direct", "behind a gateway"] {
-        let connect = async |ledger| Old::connect(&rig, 2, name == "direct", ledger).await;
+        let connect = async |ledger| Old::connect(&rig, name == "direct", ledger).await;
         let (account, key) = (rig.funded(name, 1_000).await.key(), SecretKey::from_phrase(name));
         let sign = async |ledger, action| rig.ledger(ledger).sign(&key, action).await.unwrap();
         let (mut home, mut venue, mut feed) =
@@ -203,5 +124,17 @@ async fn a_client_of_version_2_locks_trades_releases_and_resumes_its_feed() {
         let ((_, positions, claims, ..), _) =
             venue.query::<AccountV2>(Query::Account { account }).await;
         assert_eq!((positions[0].1, claims[0].2), (Size::whole(1), Amount(599_955_000)));
+    }
+}
+
+#[tokio::test]
+async fn a_client_of_version_1_is_told_to_upgrade() {
+    let rig = Rig::start().await;
+    start_gateway(&rig).await;
+    for is_direct in [true, false] {
+        let hello = (0u8, 1u16, rig.site().deployment().id, VENUE);
+        let mut old = Old::dial(&rig, is_direct, VENUE).await;
+        let (invalid, cause) = old.call::<(u8, String)>(hello, 9).await;
+        assert!(invalid == 1 && cause.ends_with("upgrade this program"), "{cause}");
     }
 }

@@ -341,7 +341,7 @@ async fn no_cancel_overtakes_its_order_at_a_new_gateway_or_in_an_election() {
             let cancel = Instruction::Cancel { order: OrderRef::ClientId(name) };
             for instruction in [Instruction::Place { order }, cancel] {
                 let action = Action::Trade { account: None, instructions: vec![instruction] };
-                let request = Request::submit(rig.ledger(VENUE).sign(&key, action).await.unwrap());
+                let request = Request::Submit(rig.ledger(VENUE).sign(&key, action).await.unwrap());
                 sent += 1;
                 writer
                     .queue(&encode(&Call { id: sent + 100 * u64::from(is_in_election), request }));

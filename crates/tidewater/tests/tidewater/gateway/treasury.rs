@@ -90,8 +90,15 @@ async fn a_chosen_payment_and_a_breach_are_explained_and_stated() {
                 .map(|(kind, total)| format!("{kind} {total}")),
         )
     };
-    assert_eq!(kinds(format!("--to {from}")).await, ["fill -0.45", "seizure 30", "cash 30"]);
-    assert_eq!(kinds(format!("--from {from}")).await[..2], ["opening 30", "seizure 104"]);
+    assert_eq!(
+        kinds(format!("--to {from}")).await.join(", "),
+        "fill -0.45, seizure 30, cash 30, unrealised 0, unpaid_funding 0, balance 0"
+    );
+    assert_eq!(
+        kinds(format!("--from {from}")).await[..6].join(", "),
+        "opening 30, opening_unrealised 0, opening_unpaid_funding 0, opening_balance 0, \
+         opening_reversal 30, seizure 104"
+    );
     assert_eq!(kinds("--from 2020-01-01 --to 2020-02-01".into()).await, ["opening 0", "cash 0"]);
     shell.fails("statement --from 2020-02-01 --to 2020-01-01", 1, "invalid").await;
     shell.fails("statement --from 2020-02-01 --to 2020-02-01", 1, "invalid").await;
@@ -251,4 +258,31 @@ async fn a_home_release_has_time_to_arrive_at_a_slow_pace() {
         ann.free(SALT).await.unwrap() > Amount::ZERO
     };
     becomes(true, has_come_back).await;
+}
+
+#[tokio::test]
+async fn a_past_range_opens_and_closes_with_the_balances_that_the_venue_gave_at_the_time() {
+    let (rig, _web) = open().await;
+    let (shell, alice, maker) = traders(&rig).await;
+    lock(&alice, 500, 48).await;
+    let venue = rig.client.venue();
+    let mut terms = venue.listings().await.unwrap().value.terms;
+    terms.settlement_interval = Span::seconds(3);
+    rig.operate(VENUE, Operation::SetTerms { terms }).await.unwrap();
+
+    let mut ends = vec![];
+    for (order, mark) in [(limit(Side::Buy, 7, 100), 101), (limit(Side::Sell, 3, 101), 103)] {
+        trade(&alice, &maker, order).await;
+        rig.move_price(Price::whole(mark)).await;
+        let funding = async || venue.account(alice.key()).await.unwrap().value.positions[0].funding;
+        becomes(true, async || funding().await != Usd::ZERO).await;
+        let account = venue.account(alice.key()).await.unwrap();
+        ends.push((account.at.stamp.after(Span(1)), account.value.margin.balance));
+    }
+    trade(&alice, &maker, limit(Side::Sell, 4, 103)).await;
+
+    let csv = shell.text(&format!("statement --from {} --to {}", ends[0].0, ends[1].0)).await;
+    let lines = cells(&csv, 2, 3).into_iter().zip(cells(&csv, 10, 11));
+    let balances = lines.filter(|(kind, _)| kind.ends_with("balance")).map(|(_, total)| total);
+    assert!(balances.eq(ends.iter().map(|(_, balance)| balance.to_string())), "{ends:?}\n{csv}");
 }

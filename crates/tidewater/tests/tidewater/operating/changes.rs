@@ -138,6 +138,7 @@ async fn markets_assets_terms_draws_and_operators_change_while_running() {
     );
     let keys = [("OPERATORS", new.0.map(|key| key.to_string()).join(","))];
     let mut section = runbook("Replace the operators");
+    rig.shell.text("operator refresh").await;
     convene(&rig, SALTMARSH);
     run(&rig.shell, section.next(), &keys).await;
     let prove = section.next();
@@ -148,6 +149,14 @@ async fn markets_assets_terms_draws_and_operators_change_while_running() {
     }
     sign_and_submit(&rig).await.unwrap();
     assert_eq!(rig.ledger(SALTMARSH).overview().await.unwrap().value.operators, new);
+
+    let before = fs::read(rig.site().deployment_path()).unwrap();
+    let said = run(&rig.shell, section.next(), &[]).await;
+    assert!(said.starts_with("saltmarsh has new operators"), "{said}");
+    let refreshed = cluster::read_deployment(&rig.site().deployment_path()).unwrap();
+    assert_eq!(refreshed.later_operators, [("saltmarsh".into(), new)].into());
+    assert_eq!(fs::read(rig.site().deployment_path()).unwrap(), before, "0.2.0 must still read it");
+    assert_eq!(rig.shell.text("operator refresh").await, "The file is up to date.");
     backlog.lands(&rig).await;
     rig.finish().await;
 }

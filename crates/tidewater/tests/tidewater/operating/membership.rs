@@ -323,8 +323,8 @@ async fn a_history_has_a_gap_at_a_retired_ledgers_end_only_if_the_venue_has_proo
     let restart = async || {
         rig.cluster.stop([GATEWAY]).await;
         start_gateway(&rig).await;
-        // It is never current before it knows.
-        becomes(true, async || status().await["state"] == "current").await;
+        // It has not ended before it knows.
+        becomes(true, async || status().await["state"] == "ended").await;
     };
     restart().await;
     assert_eq!(gaps(Stamp(0)).await, [0, 0]);
@@ -408,6 +408,8 @@ async fn whatever_goes_on_without_a_retired_ledger_says_so() {
         says(command, 0, "this leaves out ferrow").await;
     }
     says("keeper revoke", 1, "any keeper there stays approved").await;
+    let refreshed = shell.text("operator refresh").await;
+    assert!(refreshed.starts_with("ferrow was skipped") && !refreshed.contains("up to date"));
 
     let statement = format!("statement --collateral --api http://{}", web.address);
     says(&statement, 0, "current but for ferrow").await;
@@ -423,24 +425,32 @@ async fn whatever_goes_on_without_a_retired_ledger_says_so() {
     says(&statement, 0, "a ledger did not answer").await;
 }
 
-/// An open bug: `journal/bugs/history-misses-a-gone-ledgers-end.md`.
 #[tokio::test]
-#[should_panic(expected = "the history passes as whole")]
-async fn a_history_that_missed_what_a_retired_ledger_never_proved_names_a_gap() {
+async fn a_history_that_missed_what_a_retired_ledger_never_proved_says_how_far_it_is_complete() {
     let rig = Rig::start().await;
     let web = start_gateway(&rig).await;
     let status = async || web.peek("/v1/status").await["history"][1].take();
     rig.operate(VENUE, Operation::RetireLedger { ledger: SALTMARSH }).await.unwrap();
     rig.cluster.kill(RELAY);
-    let newest = rig.ledger(SALTMARSH).overview().await.unwrap().at.number;
-    becomes(true, async || status().await["through"].as_u64() >= Some(newest)).await;
+    let newest = rig.ledger(SALTMARSH).overview().await.unwrap().at;
+    becomes(true, async || status().await["through"].as_u64() >= Some(newest.number)).await;
     rig.cluster.stop([GATEWAY]).await;
+    let owner = SecretKey::from_phrase("ann").public();
     rig.funded("ann", 7).await;
+    let missed = rig.ledger(SALTMARSH).overview().await.unwrap().at.stamp;
     rig.cluster.kill_all((0..5).map(|seat| replica(SALTMARSH, seat)));
     start_gateway(&rig).await;
-    becomes(true, async || status().await["state"] == "current").await;
-    let gaps = status().await["gaps"].take();
-    // A failed test keeps its cluster's folder.
-    drop(rig);
-    assert_ne!(gaps, serde_json::json!([]), "the history passes as whole");
+    becomes(true, async || status().await["state"] == "ended").await;
+    let until = Stamp(status().await["complete_until"].as_u64().unwrap());
+    assert!((newest.stamp..missed).contains(&until));
+
+    let warns = async |range: String| {
+        let command =
+            format!("statement {owner} --collateral --api http://{} {range}", web.address);
+        let output = rig.shell.run(&command).await;
+        assert!(output.status.success());
+        String::from_utf8_lossy(&output.stderr).contains(&format!("complete up to {until}"))
+    };
+    assert!(warns(String::new()).await && warns(format!("--to {missed}")).await);
+    assert!(!warns(format!("--to {until}")).await);
 }

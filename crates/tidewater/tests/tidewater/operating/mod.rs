@@ -6,6 +6,7 @@ mod founding;
 mod maintenance;
 mod membership;
 mod restored;
+mod rolling;
 
 use std::collections::VecDeque;
 use std::fs;
@@ -174,6 +175,7 @@ fn every_section_of_the_runbook_with_commands_has_a_test() {
         include_str!("disasters.rs"),
         include_str!("maintenance.rs"),
         include_str!("membership.rs"),
+        include_str!("rolling.rs"),
     ];
     for section in RUNBOOK.split("\n## ").filter(|section| section.contains("```sh")) {
         let call = format!("runbook({:?})", section.lines().next().unwrap());

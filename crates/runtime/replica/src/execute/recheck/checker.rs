@@ -8,7 +8,7 @@ use futures::future::{self, Either, Ready};
 use host::{Host, Pending};
 use ledger::CheckedBlock;
 use tokio::sync::watch;
-use wire::{Block, LogEntry, QUORUM, Refusal, Signed, Verified};
+use wire::{Block, LogEntry, QUORUM, Refusal, Sifted, Signed, Verified};
 
 use super::verdicts::Verdicts;
 use crate::Config;
@@ -41,13 +41,10 @@ pub struct Checking {
 }
 
 /// A block whose commands have been taken out, and sorted by whether their signatures are needed.
-struct Sifted {
+struct Opened {
     entry: LogEntry,
     block: Block,
-    /// A command counts as badly signed until it is shown not to be.
-    verdicts: Vec<Verdict>,
-    /// Each with its place in the block.
-    unproven: Vec<(usize, Signed)>,
+    commands: Sifted,
 }
 
 /// A block that is checked, but for the signatures that other jobs have.
@@ -64,11 +61,7 @@ impl Checking {
         for job in other_jobs {
             job.await.into_iter().for_each(|(place, verdict)| block.commands[place] = verdict);
         }
-        let forged = block.commands.iter().filter(|verdict| verdict.is_err()).count();
-        if forged > 0 {
-            tracing::error!(forged, stamp = block.stamp.0, "a leader has logged forged commands");
-            self.checker.metrics.forged_commands.inc_by(forged as u64);
-        } else if !block.commands.is_empty() {
+        if !block.commands.is_empty() && block.commands.iter().all(Result::is_ok) {
             self.checker.verdicts.add(entry.bytes.clone());
         }
         (entry.block(), block)
@@ -93,20 +86,22 @@ impl Checker {
     /// Starts on an entry that is new to this replica.
     pub fn start(self: &Arc<Self>, bytes: Bytes) -> Checking {
         if bytes.len() > INLINE_BYTES_MAX {
-            return self.on_pool(|checker| checker.check(checker.sift(bytes, false)));
+            return self.on_pool(|checker| checker.check(checker.open(bytes, false)));
         }
-        let sifted = self.sift(bytes, false);
-        if sifted.unproven.len() + QUORUM * sifted.block.proofs.len() > INLINE_SIGNATURES_MAX {
-            return self.on_pool(|checker| checker.check(sifted));
+        let opened = self.open(bytes, false);
+        if opened.commands.unattested.len() + QUORUM * opened.block.proofs.len()
+            > INLINE_SIGNATURES_MAX
+        {
+            return self.on_pool(|checker| checker.check(opened));
         }
-        self.in_place(self.check(sifted))
+        self.in_place(self.check(opened))
     }
 
     /// Starts on an entry that this replica may have checked before it was restarted.
     pub fn replay(self: &Arc<Self>, bytes: Bytes) -> Checking {
         self.on_pool(|checker| {
             let is_known_good = checker.verdicts.is_known_good(&bytes);
-            checker.check(checker.sift(bytes, is_known_good))
+            checker.check(checker.open(bytes, is_known_good))
         })
     }
 
@@ -120,32 +115,30 @@ impl Checker {
         Checking { checker: self.clone(), first_job }
     }
 
-    fn sift(&self, bytes: Bytes, is_known_good: bool) -> Sifted {
+    fn open(&self, bytes: Bytes, is_known_good: bool) -> Opened {
         let (entry, mut block) = LogEntry::read(bytes)
             .unwrap_or_else(|cause| panic!("this program cannot run a block in its log: {cause}"));
-        let mut unproven = vec![];
-        let judge = |(place, signed): (usize, Signed)| {
-            if is_known_good {
-                return Ok(Verified::checked_before(signed));
+        // A stored verdict may rest on attestations, so execution must see those again.
+        let mut commands = Sifted::new(std::mem::take(&mut block.commands), &block.attested);
+        if is_known_good {
+            for (place, signed) in commands.unattested.drain(..) {
+                commands.verdicts[place] = Ok(Verified::checked_before(signed));
             }
-            unproven.push((place, signed));
-            Err(Refusal::BadSignature)
-        };
-        let verdicts = std::mem::take(&mut block.commands).into_iter().enumerate().map(judge);
-        let verdicts = verdicts.collect();
-        Sifted { entry, block, verdicts, unproven }
+        }
+        Opened { entry, block, commands }
     }
 
     /// Checks the proofs and one batch of signatures, and starts a job for each other batch.
-    fn check(&self, Sifted { entry, block, mut verdicts, mut unproven }: Sifted) -> Partial {
-        let count = unproven.len();
+    fn check(&self, Opened { entry, block, commands }: Opened) -> Partial {
+        let Sifted { mut verdicts, mut unattested } = commands;
+        let count = unattested.len();
         self.metrics.signature_rechecks.inc_by(count as u64);
         let jobs = (count / BATCH_COMMANDS_MIN).clamp(1, JOBS_MAX);
         let other_jobs = ((1..jobs).rev())
-            .map(|job| unproven.split_off(job * count / jobs))
+            .map(|job| unattested.split_off(job * count / jobs))
             .map(|batch| self.host.compute(|| check_signatures(batch)))
             .collect();
-        check_signatures(unproven).into_iter().for_each(|(place, it)| verdicts[place] = it);
+        check_signatures(unattested).into_iter().for_each(|(place, it)| verdicts[place] = it);
         let links = self.head.borrow().as_ref().map(|head| head.links.clone()).unwrap_or_default();
         let block = CheckedBlock { commands: verdicts, ..CheckedBlock::check(block, &links) };
         Partial { entry, block, other_jobs }

@@ -1,9 +1,11 @@
-//! Every replica makes sure for itself who sent each command, so that no one replica can forge one.
+//! Every replica makes sure who sent each command, so that no one replica can forge one. It checks
+//! the sender's signature, or for a trade those of [two replicas](wire::AttestedBatch) that have.
 //!
 //! The checks start when a block enters the log, so that they overlap its sync and commit. A leader
 //! has checked the signatures of its own blocks already.
 
 mod checker;
+pub mod retired;
 mod verdicts;
 
 use std::collections::{BTreeMap, VecDeque};

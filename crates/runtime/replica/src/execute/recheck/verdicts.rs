@@ -61,7 +61,7 @@ impl Verdicts {
         self.recalled.get().is_some_and(|all| all.contains(&verdict(self.identity, entry)))
     }
 
-    /// Notes that every command of `entry` is good.
+    /// Notes that every command of `entry` is well signed, or in a batch that is.
     pub fn add(&self, entry: Bytes) {
         let mut unwritten = self.unwritten.lock();
         if unwritten.is_empty() {

@@ -14,6 +14,8 @@ const COMMAND_COST_MIN: f64 = 1.0;
 const STEPS_OF_BLOCK: u32 = 16;
 /// What a new leader assumes, in microseconds. It suits a slow machine.
 const FIRST_GUESS: f64 = 4.0;
+/// That guess counts as this many steps seen, so one large block corrects it if it is too low.
+const FIRST_GUESS_STEPS: f64 = 64.0;
 /// The weight of the newest block. A change of workload is learned in about ten.
 const GAIN: f64 = 0.25;
 /// A block counts as at most this many times slower than expected. The thread may have been preempted.
@@ -25,6 +27,8 @@ pub struct Costs {
     /// Microseconds for a command's step, a proven message, a step of background work, a block
     /// itself, and a step of matching.
     steps: [f64; 5],
+    /// How many steps of each kind those rest on.
+    seen: [f64; 5],
     /// Each class's commands in recent blocks.
     recent: [Commands; CLASSES],
     /// The part of an allowance that is used while background work is left. The rules keep some
@@ -41,7 +45,12 @@ pub struct Commands {
 
 impl Default for Costs {
     fn default() -> Self {
-        Self { steps: [FIRST_GUESS; 5], recent: Default::default(), allowance_used: 1.0 }
+        Self {
+            steps: [FIRST_GUESS; 5],
+            seen: [FIRST_GUESS_STEPS; 5],
+            recent: Default::default(),
+            allowance_used: 1.0,
+        }
     }
 }
 
@@ -82,8 +91,10 @@ impl Costs {
             .map(f64::from);
         let expected: f64 = steps.iter().zip(self.steps).map(|(steps, cost)| steps * cost).sum();
         let error = (took as f64 / expected).min(SURPRISE_MAX) - 1.0;
-        for (cost, steps) in self.steps.iter_mut().zip(steps) {
-            let learned = *cost * (1.0 + GAIN * error * steps * *cost / expected);
+        for ((cost, seen), steps) in self.steps.iter_mut().zip(&mut self.seen).zip(steps) {
+            *seen += steps;
+            let gain = if error > 0.0 { GAIN.max(steps / *seen) } else { GAIN };
+            let learned = *cost * (1.0 + gain * error * steps * *cost / expected);
             *cost = learned.clamp(COST_MIN, COST_MAX);
         }
     }

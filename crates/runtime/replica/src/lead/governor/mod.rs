@@ -5,9 +5,11 @@
 //! busy through a commit, and little more. Whatever does not fit waits at the leader, where the
 //! classes take turns by weight. Prices and proofs may overdraw the window, so they never wait for
 //! orders. As in TCP, work is also paced, so that a wide window is not filled in one burst.
+//! Where the network is scarcer than the thread, a second window bounds the uncommitted bytes.
 //!
 //! There is no I/O here. Times are boot-time microseconds, and so is work, which [`Costs`] estimates.
 
+mod congestion;
 mod costs;
 mod followers;
 #[cfg(test)]
@@ -20,6 +22,7 @@ use consensus::Seat;
 use ledger::Work;
 use wire::{QUORUM, Stamp};
 
+use congestion::Congestion;
 use costs::{Commands, Costs};
 use followers::Followers;
 pub use followers::Reports;
@@ -70,6 +73,8 @@ const BACKGROUND_TURN: usize = 8;
 pub struct Demand {
     /// A command, or a proof that cannot wait for the next height.
     pub any: bool,
+    /// A price, an operators' command, or a proof on a link that is keeping up.
+    pub urgent: bool,
     /// A proof that a trader's margin is waiting for, on a link that is keeping up.
     pub hurried: bool,
     /// The steps that wait on links which are not keeping up.
@@ -77,12 +82,23 @@ pub struct Demand {
     /// How near traders' commands are to being refused, from 0 to 1. A link's backlog counts as 1,
     /// since its proofs are late already.
     pub pressure: f64,
+    /// How near orders are to being refused for their wait, from 0 to 1. It ends the wait for a
+    /// follower that lags. It does not deepen the queue, which every lock would then wait for.
+    pub lateness: f64,
+}
+
+/// A command or a proof that has gone into a block.
+#[derive(Clone, Copy)]
+pub struct Size {
+    pub steps: usize,
+    pub bytes: usize,
 }
 
 pub struct Governor {
     gap_commits: f64,
     costs: Costs,
     shares: Shares,
+    congestion: Congestion,
     pub followers: Followers,
     /// Blocks that are cut and not executed, of which the first `committed` have committed.
     blocks: VecDeque<Cut>,
@@ -120,6 +136,7 @@ impl Governor {
             gap_commits: if is_venue { VENUE_GAP_COMMITS } else { OTHER_GAP_COMMITS },
             costs: Costs::default(),
             shares: Shares::default(),
+            congestion: Congestion::default(),
             followers: Followers::new(leader),
             blocks: VecDeque::new(),
             committed: 0,
@@ -134,7 +151,8 @@ impl Governor {
 
     /// When the next block is due, if there is anything to cut one for. Ask again after any news.
     pub fn due(&self, demand: Demand, now: u64) -> Option<u64> {
-        (demand.any || self.has_background).then_some(())?;
+        let may_send = demand.urgent || !self.congestion.is_full();
+        (demand.any && may_send || self.has_background).then_some(())?;
         // A block that waits longer than the window allows shows that its estimates are wrong.
         let overdue = self.round_trip + self.queue(demand) + OVERDRAFT;
         self.running().is_none_or(|it| (now - it.at) as f64 <= it.work + overdue).then_some(())?;
@@ -152,12 +170,12 @@ impl Governor {
     }
 
     /// Fills a block, and returns its allowance for background work. `take` moves the next command
-    /// or proof of a class into the block and returns its steps, unless the class has none.
+    /// or proof of a class into the block and returns its size, unless the class has none.
     pub fn cut(
         &mut self,
         demand: Demand,
         now: u64,
-        mut take: impl FnMut(Class) -> Option<usize>,
+        mut take: impl FnMut(Class) -> Option<Size>,
     ) -> u32 {
         let window = self.window(demand, now);
         let room = self.room(&window, demand, now);
@@ -166,16 +184,19 @@ impl Governor {
         let wanted = if self.has_background { usize::MAX } else { 2 * self.background_steps };
         let (mut work, mut steps_left, mut allowance) = (0.0, BLOCK_STEPS_MAX, 0);
         let (mut is_empty, mut commands) = ([false; CLASSES], [Commands::default(); CLASSES]);
+        self.congestion.begin_block();
         while steps_left > 0
             && let Some(class) = self.shares.next(|class| {
-                !is_empty[class as usize] && (work < room || self.may_overdraw(class, &window))
+                !is_empty[class as usize]
+                    && (self.has_room(class, room - work) || self.may_overdraw(class, &window))
             })
         {
+            let has_room = self.has_room(class, room - work);
             let taken = match class {
                 Class::Background => {
                     (allowance <= wanted).then_some(BACKGROUND_TURN.min(steps_left))
                 }
-                _ => take(class),
+                _ => take(class).inspect(|it| self.congestion.add(it.bytes)).map(|it| it.steps),
             };
             let Some(steps) = taken else {
                 is_empty[class as usize] = true;
@@ -189,7 +210,7 @@ impl Governor {
                 _ => {}
             }
             let more = steps as f64 * self.costs.of_step(class);
-            match work < room {
+            match has_room {
                 true => self.shares.take_turn(class, more),
                 false => self.shares.borrow(class, more),
             }
@@ -210,10 +231,16 @@ impl Governor {
         allowance
     }
 
+    /// The microseconds that a step of `class` has been taking, with the matching that it causes.
+    pub fn step_time(&self, class: Class) -> f64 {
+        self.costs.of_step(class)
+    }
+
     /// The oldest uncommitted block has committed.
     pub fn committed(&mut self, now: u64) {
-        let took = (now - std::mem::replace(&mut self.blocks[self.committed].at, now)) as f64;
-        self.round_trip += (took - self.round_trip) * ROUND_TRIP_GAIN;
+        let took = now - std::mem::replace(&mut self.blocks[self.committed].at, now);
+        self.round_trip += (took as f64 - self.round_trip) * ROUND_TRIP_GAIN;
+        self.congestion.committed(took, now);
         if self.committed == 0 {
             self.running_since = now;
         }
@@ -272,8 +299,8 @@ impl Governor {
         let own = if ran > expected + queue { own.min(0.0) } else { own };
         let lags = self.followers.lags();
         let is_lagging = lags[QUORUM..].iter().any(|lag| (LAG_MIN..LAG_MAX).contains(lag));
-        let pace =
-            if is_lagging { LAGGING_PACE + (PACE - LAGGING_PACE) * demand.pressure } else { PACE };
+        let urgency = demand.pressure.max(demand.lateness);
+        let pace = if is_lagging { LAGGING_PACE + (PACE - LAGGING_PACE) * urgency } else { PACE };
         Window { room: own - lags[QUORUM - 1], pace }
     }
 
@@ -284,6 +311,11 @@ impl Governor {
         let most = elapsed.min(QUEUE_MAX * demand.pressure).max(2.0 * self.gap(GAP));
         let paced = (self.left + elapsed * window.pace).min(most);
         paced.min(window.room.max(self.left.min(0.0) + elapsed * CLOSED_PACE))
+    }
+
+    fn has_room(&self, class: Class, work_left: f64) -> bool {
+        let may_wait = matches!(class, Class::Backlog | Class::Cancels | Class::Orders);
+        work_left > 0.0 && !(may_wait && self.congestion.is_full())
     }
 
     fn may_overdraw(&self, class: Class, window: &Window) -> bool {

@@ -7,7 +7,7 @@ use ledger::Work;
 use strum::VariantArray;
 use wire::Stamp;
 
-use super::{CLASSES, Class, Demand, Governor, Reports};
+use super::{CLASSES, Class, Demand, Governor, Reports, Size};
 
 const TICK: u64 = 50;
 /// Until then each class comes and goes, as in any real traffic, which tells their costs apart.
@@ -146,7 +146,13 @@ impl Setup {
                 }
             }
             let hurried = !waiting[Class::Proofs as usize].is_empty();
-            let demand = Demand { any: true, hurried, backlog: 0, pressure: self.pressure };
+            let demand = Demand {
+                any: true,
+                hurried,
+                pressure: self.pressure,
+                lateness: 0.0,
+                ..Demand::default()
+            };
             if governor.due(demand, now) > Some(now) {
                 continue;
             }
@@ -159,7 +165,7 @@ impl Setup {
                         if now < SETTLED { 0 } else { outcome.item_wait.max(waited) };
                 }
                 steps[class as usize] += self.item(class).0;
-                Some(self.item(class).0 as usize)
+                Some(Size { steps: self.item(class).0 as usize, bytes: 0 })
             });
             steps[Class::Background as usize] = if has_background { allowance.into() } else { 0 };
             let time = Class::VARIANTS.iter().map(|it| steps[*it as usize] * self.item(*it).1);
@@ -328,7 +334,7 @@ fn orders_that_each_meet_a_hundred_makers_get_no_more_time_than_cancels() {
         steps = [0; CLASSES];
         governor.cut(demand, now, |class| {
             matches!(class, Class::Cancels | Class::Orders).then(|| steps[class as usize] += 1)?;
-            Some(1)
+            Some(Size { steps: 1, bytes: 0 })
         });
         let [.., cancels, orders] = steps;
         governor.committed(now);

@@ -31,11 +31,11 @@ const GIVEN_MAX: f64 = 3_000_000.0;
 const REFILL: f64 = 0.1;
 
 impl Class {
-    /// Its share while every class has work. Margin depends on prices and proofs, which need little.
+    /// Its share while every class has work. Margin depends on prices and proofs, which come in bursts.
     /// Traders keep three quarters of the thread beside liquidation, and two thirds beside a lasting backlog.
     pub(super) fn weight(self) -> f64 {
         match self {
-            Self::Prices | Self::Proofs => 4.0,
+            Self::Prices | Self::Proofs => 12.0,
             Self::Backlog | Self::Cancels | Self::Orders => 3.0,
             Self::Background => 2.0,
         }

@@ -61,6 +61,10 @@ impl TimeReader {
         let text = cell.strip_suffix(" UTC").unwrap_or(cell);
         let micros = if text.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.') {
             compact_date(text).or_else(|| unix_time(text)).or_else(|| self.local(text))
+        } else if text.ends_with(']') && with_offset(text).is_none() {
+            return Err("this time names a zone but gives no offset; write it like \
+                        2025-10-10T16:30:00-04:00"
+                .to_owned());
         } else {
             with_offset(text).or_else(|| self.local(text))
         };

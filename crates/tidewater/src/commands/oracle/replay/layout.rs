@@ -73,6 +73,25 @@ pub fn find_table(text: &str) -> Option<(usize, u8)> {
     Some((headings.map_or(start, |it| it.0), separator))
 }
 
+/// Completes a row of headings that names only the time, from the rows just above it. pandas saves
+/// columns with several levels that way, such as a row of fields and a row of tickers.
+pub fn with_headings_above(first: StringRecord, above: &str, separator: u8) -> StringRecord {
+    if filled_width(&first) != 1 {
+        return first;
+    }
+    let lines = above.rsplit(['\r', '\n']).filter(|line| !line.is_empty());
+    let level = |line| split(line, separator).filter(|cells| cells.len() == first.len());
+    let mut levels = Vec::from_iter(lines.map_while(level));
+    levels.reverse();
+    let tells_columns_apart = |it: &StringRecord| it.iter().skip(2).any(|name| name != &it[1]);
+    match levels.iter().any(tells_columns_apart) {
+        true => levels.retain(tells_columns_apart),
+        false => levels.truncate(1),
+    }
+    let heading = |column| Vec::from_iter(levels.iter().map(|it| &it[column])).join(" ");
+    [first[0].to_owned()].into_iter().chain((1..first.len()).map(heading)).collect()
+}
+
 /// A line's cells, if it has several.
 fn split(line: &str, separator: u8) -> Option<StringRecord> {
     let cells = || reader(line, separator).records().next()?.ok();
@@ -125,6 +144,8 @@ pub struct Layout {
     assumes_bars: bool,
     /// Cells from here on belong to no column.
     width: usize,
+    /// A shorter row has lost a cell, and those after it may have moved to the wrong columns.
+    width_min: usize,
 }
 
 impl Layout {
@@ -177,8 +198,17 @@ impl Layout {
         }
         let width =
             named().map(|it| it.0).chain(prices.iter().map(|it| it.0)).max().unwrap_or(0) + 1;
-        let (has_headings, assumes_bars) = (true, false);
-        Ok(Self { has_headings, time, date, may_count_from_zero, prices, assumes_bars, width })
+        let width_min = width - usize::from(plain(&headings[width - 1]) == "note");
+        Ok(Self {
+            has_headings: true,
+            time,
+            date,
+            may_count_from_zero,
+            prices,
+            assumes_bars: false,
+            width,
+            width_min,
+        })
     }
 
     fn without_headings(first: &StringRecord, format: &Format) -> Result<Self, String> {
@@ -199,6 +229,7 @@ impl Layout {
             prices: vec![(column, market)],
             assumes_bars: format.column.is_none() && filled > 1,
             width: first.len(),
+            width_min: filled_width(first),
         })
     }
 
@@ -214,10 +245,16 @@ impl Layout {
         if record.iter().skip(self.width).any(|cell| !cell.is_empty()) {
             return Err("there are more cells than columns; write numbers like 1250.5".to_owned());
         }
-        match self.prices.iter().any(|(column, _)| *column < record.len()) {
-            true => Ok(()),
-            false => Err("this row ends before its price".to_owned()),
+        if self.prices.iter().all(|(column, _)| *column >= record.len()) {
+            return Err("this row ends before its price".to_owned());
         }
+        if record.len() < self.width_min {
+            let (cells, columns) = (record.len(), self.width_min);
+            return Err(format!(
+                "this row has {cells} cells for {columns} columns; give a missing value an empty cell"
+            ));
+        }
+        Ok(())
     }
 
     pub fn time_text<'a>(&self, record: &'a StringRecord) -> Cow<'a, str> {

@@ -100,7 +100,7 @@ pub fn read(path: &Path, format: &Format) -> Outcome<Table> {
     let read = File::open(path).and_then(|it| it.take(FILE_BYTES_MAX + 1).read_to_end(&mut bytes));
     let table = match read {
         Ok(size) if size as u64 > FILE_BYTES_MAX => Err("it is larger than 1 GiB".to_owned()),
-        Ok(_) => parse(&String::from_utf8_lossy(&bytes), format),
+        Ok(_) => parse(&encoding_rs::UTF_8.decode(&bytes).0, format),
         Err(error) => Err(error.to_string()),
     };
     table.map_err(|why| Failure::bad_input("bad_price_file", format!("{}: {why}", path.display())))
@@ -110,7 +110,7 @@ fn parse(text: &str, format: &Format) -> Result<Table, String> {
     let text = text.trim_start_matches('\u{feff}');
     let (start, separator) = layout::find_table(text).ok_or(
         "no line has a `time` or `date` heading, as in `time,BTC`, or starts with a time and a \
-         price; the file must be CSV in UTF-8",
+         price; the file must be CSV in UTF-8, or in UTF-16 with a byte-order mark",
     )?;
     let offset_of = |record: &csv::StringRecord| {
         start + record.position().map_or(0, |position| position.byte() as usize)
@@ -129,6 +129,7 @@ fn parse(text: &str, format: &Format) -> Result<Table, String> {
         Ok::<_, String>(None)
     };
     let (first, second) = (next_row()?.ok_or("there are no rows")?, next_row()?);
+    let first = layout::with_headings_above(first, &text[..start], separator);
     let layout = Layout::of(&first, second.as_ref(), format).map_err(|why| at((start, why)))?;
     let mut symbols = format.market.as_ref().map(|market| Symbols::new(market, &first, &layout));
     let read = (!layout.has_headings).then_some(first).into_iter().chain(second).map(Ok);

@@ -62,6 +62,56 @@ fn a_table_has_a_column_for_each_market() {
 }
 
 #[test]
+fn a_row_that_lacks_a_cell_is_refused() {
+    for (text, format) in [
+        ("time,BTC,ETH,SOL\n1,90000,4000,200\n2,4001,201\n", Format::default()),
+        ("time,open,close,volume\n1,5,6,900\n2,7,901\n", btc()),
+        ("title\n1760128200,5,9,1,6,7\n1760128260,5,9,6,7\n", btc()),
+    ] {
+        let error = read(text, &format).unwrap_err();
+        assert!(error.starts_with("line 3: this row has"), "{text:?} gave {error:?}");
+    }
+    let text = "time,price,note\n0,116955,opening\n60,116896.5\n";
+    assert_eq!(read(text, &btc()).as_deref(), Ok(CLEAN));
+}
+
+#[test]
+fn a_zone_without_an_offset_is_not_taken_for_utc() {
+    let file = |time| format!("time,price\n2025-10-10T20:30Z,116955\n{time},116896.5\n");
+    let error = read(&file("2025-10-10T16:31:00[America/New_York]"), &btc()).unwrap_err();
+    assert!(error.starts_with("line 3: this time names a zone"), "{error}");
+    let rows = read(&file("2025-10-10T16:31:00-04:00[America/New_York]"), &btc());
+    assert_eq!(rows.as_deref(), Ok(CLEAN));
+}
+
+#[test]
+fn a_file_in_utf_16_reads_like_the_clean_one() {
+    let units = "\u{feff}time\tprice\r\n0\t116955\r\n60\t116896.5\r\n".encode_utf16();
+    let clean = parse("time,price\n0,116955\n60,116896.5\n", &btc()).unwrap();
+    for bytes in [u16::to_le_bytes, u16::to_be_bytes] {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, Vec::from_iter(units.clone().flat_map(bytes))).unwrap();
+        assert!(super::read(file.path(), &btc()).unwrap().rows().eq(clean.rows()));
+    }
+}
+
+#[test]
+fn headings_may_take_several_rows() {
+    let rows = "Date,,\r\n2025-10-10 20:30,7,116955\r\n2025-10-10 20:31,8,116896.5\r\n";
+    for headings in [
+        "Price,Open,Close\r\nTicker,BTC-USD,BTC-USD\r\n",
+        "Ticker,BTC-USD,BTC-USD\nPrice,Open,Close\n",
+        "Price,Close,Close\nTicker,ETH,BTC\n",
+    ] {
+        assert_eq!(read(&format!("{headings}{rows}"), &btc()).as_deref(), Ok(CLEAN), "{headings}");
+    }
+    let two_tickers = format!("Price,Open,Close\nTicker,ETH-USD,BTC-USD\n{rows}");
+    assert!(read(&two_tickers, &btc()).unwrap_err().contains("--column"));
+    let column = Format { column: Some("Close BTC-USD".into()), ..btc() };
+    assert_eq!(read(&two_tickers, &column).as_deref(), Ok(CLEAN));
+}
+
+#[test]
 fn a_row_with_no_price_ends_the_one_before() {
     let rows = r#"0s {}, 1m {"BTC": 5}, 2m {}, 3m {"BTC": 6}"#;
     for (headings, missing) in [("time,BTC", ""), ("Date,Close", "null"), ("ts,close", "NaN")] {

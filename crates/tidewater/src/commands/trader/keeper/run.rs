@@ -6,7 +6,7 @@ use std::time::Duration;
 use client::{LienWhereabouts, Trader, Whereabouts};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
-use wire::{Amount, AssetId, Keeper, Key, LienId, LinkView, Span, Usd};
+use wire::{Amount, AssetId, Keeper, Key, LienId, LinkView, Protocol, Span, Usd};
 
 use super::plan::{Cover, Situation, TopUp, notice};
 use crate::commands::trader::arrival::Watch;
@@ -22,6 +22,7 @@ const LIENS_EVERY_MAX: Duration = Duration::from_secs(60);
 /// How long an asset is left alone once the venue has sent a top-up back, which wastes the budget.
 const RETURNED_WAIT: Duration = Duration::from_secs(600);
 const WARNING_EVERY: Duration = Duration::from_secs(60);
+/// How long the owner gets to approve a keeper again.
 const APPROVAL_NOTICE: Span = Span::hours(24);
 
 /// As the keeper: renew the owner's liens in time, and top up its margin from its free funds
@@ -114,8 +115,10 @@ impl Keeping {
             Labels::read(&client),
             timeout(READ_WAIT, async { tokio::try_join!(venue.listings(), venue.overview()) }),
         );
+        let unrenewable = unrenewable(&all, protocol, &labels);
         all.keepers.retain(|it| it.key == self.key);
         self.check_approvals(&all, &labels);
+        self.troubles.extend(unrenewable);
         let every = all.keepers.iter().map(|it| Duration::from(notice(it, protocol)) / 4);
         let every = every.min().unwrap_or(READ_WAIT).min(LIENS_EVERY_MAX);
         self.next_look = Instant::now() + every;
@@ -249,6 +252,24 @@ impl Keeping {
         self.printer.note(&data, format!("Renewed {count} on {asset} to {life}."));
         renewed
     }
+}
+
+/// Names the most urgent lien that will soon stop backing new risk, and that no keeper may renew.
+fn unrenewable(all: &Whereabouts, protocol: Protocol, labels: &Labels) -> Option<Failure> {
+    let window = protocol.span_of(protocol.backing_window());
+    let has_keeper = |asset| all.keepers.iter().any(|it| it.asset == asset);
+    let (left, lien) = (all.liens.iter())
+        .filter(|it| it.lien.is_some() && !has_keeper(it.asset))
+        .filter_map(|it| Some((Span(it.time_left?.0.saturating_sub(window.0)), it)))
+        .filter(|(left, _)| *left < APPROVAL_NOTICE)
+        .min_by_key(|(left, _)| *left)?;
+    let why = format!(
+        "no keeper is approved for {}, and lien {} backs new risk for {} at most; see `tidewater keeper approve` or `tidewater extend`",
+        labels.asset_name(lien.asset),
+        lien.id,
+        show::roughly(left)
+    );
+    Some(Failure::new("approval_missing", why))
 }
 
 fn gives_credit(link: &LinkView) -> bool {

@@ -1,0 +1,243 @@
+//! Held units, from version 4. A seizure during a reported fall is followed by a second, of what
+//! more the first would need at the reported price. Those units are their owner's until the doubt
+//! ends. The venue then keeps what the accepted price requires, and sends the rest back.
+
+use std::collections::BTreeMap;
+
+use wire::*;
+
+use super::account::Held;
+use super::links::Lean;
+use super::{Venue, take_first};
+use crate::report::{Findings, require};
+use crate::wide::{ONE, Wide, ZERO, wide};
+
+/// Work per block is bounded, but held units must not wait for this many blocks that settle none.
+const IDLE_BLOCKS_MAX: u64 = 10;
+
+#[derive(Default)]
+pub struct HeldSeizures {
+    by_id: BTreeMap<SeizureId, HeldSeizure>,
+    /// For each asset, the held units whose seizures are unconfirmed, and those in the pool.
+    in_flight: BTreeMap<AssetId, Wide>,
+    pooled: BTreeMap<AssetId, Wide>,
+    idle_blocks: u64,
+}
+
+impl HeldSeizures {
+    pub fn pooled(&self, asset: AssetId) -> Wide {
+        self.pooled.get(&asset).copied().unwrap_or(ZERO)
+    }
+
+    pub fn total(&self, asset: AssetId) -> Wide {
+        self.pooled(asset) + self.in_flight.get(&asset).copied().unwrap_or(ZERO)
+    }
+}
+
+impl Venue {
+    pub fn held_seizures(&self) -> Vec<HeldSeizure> {
+        self.held.by_id.values().copied().collect()
+    }
+
+    /// The model must already know whether the seizure is unconfirmed.
+    pub fn hold(&mut self, it: HeldSeizure) {
+        let totals = match self.seized_from.contains_key(&it.id) {
+            true => &mut self.held.in_flight,
+            false => &mut self.held.pooled,
+        };
+        *totals.entry(it.asset).or_default() += wide(it.amount);
+        self.held.by_id.insert(it.id, it);
+    }
+
+    /// The units in a pool or on their way to it that are the venue's own.
+    pub(super) fn own_units(&self, asset: AssetId) -> Wide {
+        self.stocks.of(asset).held() - self.held.total(asset)
+    }
+
+    /// The fewest units that raise `value` at `price`.
+    fn units_to_raise(&self, asset: AssetId, value: Wide, price: Price) -> Wide {
+        let fee = self.world.asset(asset).map_or(Rate::ZERO, |it| it.conversion_fee);
+        let each = wide(price.max(Price(1))) * (ONE - wide(fee));
+        let units = value.share(ONE * ONE, each);
+        units + Wide((units.share(each, ONE * ONE) < value).into())
+    }
+
+    /// The price that the reporters surely say, if that is below the price in force.
+    pub(super) fn reported_fall(&self, asset: AssetId) -> Option<Price> {
+        match self.doubts.of(Priced::Asset { asset })? {
+            Doubt::Suspect { reported } => {
+                (reported < self.world.scene.price(asset)).then_some(reported)
+            }
+            _ => None,
+        }
+    }
+
+    /// The lowest that the reporters may have said during an asset's doubt, or else its price.
+    pub(super) fn lowest_reported(&self, asset: AssetId) -> Price {
+        let price = self.world.scene.price(asset);
+        let lowest = self.doubts.lowest_since(Priced::Asset { asset }, self.now.stamp);
+        lowest.map_or(price, |lowest| lowest.min(price))
+    }
+
+    /// During a reported fall only a last seizure may be made. If the owner's claims in that asset
+    /// could pay all that is `owed` at the reported price, it takes enough of them for that.
+    pub(super) fn check_seizure_in_fall(
+        &self,
+        account: Key,
+        (claim, seizure): (&Held, &Seizure),
+        owed: Wide,
+        later: &[Event],
+        out: &mut Findings,
+    ) {
+        let Seizure { id, lien, asset, amount, value, .. } = *seizure;
+        let Some(reported) = self.reported_fall(asset).filter(|_| self.is_v4()) else { return };
+        require!(
+            out,
+            self.is_ending(claim),
+            SeizedTooMuch,
+            "{lien} was seized during a reported fall, before its last seizure was due"
+        );
+        let next = later.iter().find_map(|event| match event {
+            Event::Seizure { seizure, .. } => Some(seizure),
+            _ => None,
+        });
+        let held = next.filter(|it| (it.lien, it.reason) == (lien, SeizureReason::Held));
+        let taken = wide(amount) + held.map_or(ZERO, |it| wide(it.amount));
+        let book = self.book(account);
+        let claims = book.claims.iter().filter(|it| it.asset == asset);
+        let claimed: Wide = claims.map(|it| wide(it.amount)).sum();
+        let needed = |value| self.units_to_raise(asset, value, reported);
+        require!(
+            out,
+            taken >= needed(wide(value) - self.world.fetches(asset, Amount(1)) - book.rounding())
+                || claimed < needed(owed + book.rounding()),
+            MissedSeizure,
+            "seizure {id} raises ${value} from {taken} of asset {asset}, which is reported at {reported}"
+        );
+    }
+
+    /// A held seizure follows an ordinary one from the same lien, and takes no more than that one
+    /// would need at the reported price. A claim that a grace excuses may be held whole.
+    pub(super) fn check_held_seizure(
+        &self,
+        account: Key,
+        claim: &Held,
+        seizure: &Seizure,
+        out: &mut Findings,
+    ) -> HeldSeizure {
+        let Seizure { id, lien, asset, amount, value, .. } = *seizure;
+        let first = self.book(account).seizures.last().map(|(it, _)| it).filter(|it| {
+            (it.id.0.checked_add(1), it.lien, it.reason) == (Some(id.0), lien, SeizureReason::Lapse)
+        });
+        let (paid, raised) = first.map(|it| (it.amount, it.value)).unwrap_or_default();
+        let lowest = self.lowest_reported(asset);
+        let is_needed = wide(paid) + wide(amount)
+            <= self.units_to_raise(asset, wide(raised) + Wide(1), lowest)
+            || self.is_excused(lien, claim.expiry, Lean::Maybe);
+        let has_fallen = lowest < self.world.scene.price(asset);
+        require!(
+            out,
+            self.is_v4() && first.is_some() && value == Usd::ZERO && has_fallen && is_needed,
+            SeizedTooMuch,
+            "seizure {id} holds {amount} of {lien}, after {paid} raised ${raised}; the lowest report is {lowest}"
+        );
+        HeldSeizure { id, account, asset, amount, paid, raised }
+    }
+
+    /// A late result leaves nothing to hold.
+    pub(super) fn confirm_held(&mut self, id: SeizureId, executed: bool) {
+        if let Some(it) = self.held.by_id.remove(&id) {
+            *self.held.in_flight.entry(it.asset).or_default() -= wide(it.amount);
+            if executed {
+                self.hold(it);
+            }
+        }
+    }
+
+    pub(super) fn settle_held(
+        &mut self,
+        (account, id, asset): (Key, SeizureId, AssetId),
+        kept: Amount,
+        returned: Amount,
+        out: &mut Findings,
+    ) {
+        self.held.idle_blocks = 0;
+        let is_right = |it: &HeldSeizure| {
+            (it.account, it.asset, wide(it.amount)) == (account, asset, wide(kept) + wide(returned))
+                && !self.seized_from.contains_key(&id)
+        };
+        let Some(it) = self.held.by_id.remove(&id).filter(is_right) else {
+            return out.violate(
+                crate::Check::UnbackedPayout,
+                format_args!(
+                    "the pool did not hold {kept} + {returned} of seizure {id} for {account}"
+                ),
+            );
+        };
+        *self.held.pooled.entry(asset).or_default() -= wide(it.amount);
+        // A restored venue settles them as a statement ends, while its prices stand still.
+        let home = self.world.home(asset).unwrap_or(LedgerId::VENUE);
+        if !self.block.after_statement.contains_key(&home) || self.reported_fall(asset).is_some() {
+            self.require_running("the settling of held units", out);
+            self.require_fresh(Priced::Asset { asset }, "the settling of held units", out);
+        }
+        let [least, most] =
+            [self.world.scene.price(asset), self.lowest_reported(asset)].map(|price| {
+                let needed = self.units_to_raise(asset, wide(it.raised), price);
+                (needed - wide(it.paid)).clamp(ZERO, wide(it.amount))
+            });
+        require!(
+            out,
+            wide(kept) <= most,
+            SeizedTooMuch,
+            "{kept} of seizure {id} is kept, and the price requires {most}"
+        );
+        require!(
+            out,
+            wide(kept) >= least,
+            UnbackedPayout,
+            "{kept} of seizure {id} is kept, and the price requires {least}"
+        );
+        self.stocks.of_mut(asset).add_to_pool(ZERO, wide(kept), self.now.stamp);
+        self.block.returns.extend((returned > Amount::ZERO).then_some((account, asset, returned)));
+    }
+
+    /// Follows a payout that returns held units, and says whether it is one.
+    pub(super) fn return_held(&mut self, account: Key, payout: &Payout) -> bool {
+        let Payout { id, to, asset, amount, value, cut } = *payout;
+        let is_free = (to, value, cut) == (account, Usd::ZERO, Usd::ZERO);
+        if take_first(&mut self.block.returns, |it| is_free && *it == (to, asset, amount)).is_none()
+        {
+            return false;
+        }
+        self.stocks.of_mut(asset).pool -= wide(amount);
+        self.repairs.totals.add_paid(to, asset, amount);
+        let home = self.world.home(asset).unwrap_or(LedgerId::VENUE);
+        self.block.due.push((home, Message::Payout { payout: id, to, asset, amount }));
+        true
+    }
+
+    /// Ends a block. Notices units that were not sent back, or are still held though their price is known.
+    pub(super) fn watch_held(&mut self, out: &mut Findings) {
+        for (account, asset, amount) in std::mem::take(&mut self.block.returns) {
+            out.violate(
+                crate::Check::SeizedTooMuch,
+                format_args!("{amount} of asset {asset} was not sent back to {account}"),
+            );
+        }
+        let due = self.held.pooled.iter().find(|&(&asset, units)| {
+            *units > ZERO && self.doubts.of(Priced::Asset { asset }).is_none()
+        });
+        let Some((asset, units)) = due.filter(|_| self.sweep.pause.is_none()) else {
+            self.held.idle_blocks = 0;
+            return;
+        };
+        self.held.idle_blocks += 1;
+        require!(
+            out,
+            self.held.idle_blocks != IDLE_BLOCKS_MAX,
+            SeizedTooMuch,
+            "{units} of asset {asset} is still held, though its price is no longer in doubt"
+        );
+    }
+}

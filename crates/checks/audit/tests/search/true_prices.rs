@@ -1,0 +1,182 @@
+//! What a stale or wrong collateral price may cost, judged at the prices that really hold.
+//!
+//! A feed's price is true whether or not it is being reported. An account may cost the fund what its
+//! collateral lost while it was locked. It gains nothing by locking more after the fall.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use wire::*;
+
+use crate::backing::Scene;
+use crate::books::{Books, holding, real};
+use crate::bounds::{CENT, Change};
+
+#[derive(Default)]
+pub struct TruePrices {
+    /// Each asset's price at the last block, and now.
+    before: BTreeMap<AssetId, f64>,
+    now: BTreeMap<AssetId, f64>,
+    traders: BTreeMap<Key, Trader>,
+    /// The payouts that return held units, until their own ledgers have made them.
+    returning: BTreeSet<PayoutId>,
+}
+
+/// One account, since the venue last had the true price of all its collateral.
+#[derive(Default)]
+struct Trader {
+    /// What it may cost the fund.
+    excused: f64,
+    /// The seizures that were made at a price which was not known to be true, less what was returned.
+    bought: BTreeMap<SeizureId, Seizure>,
+    /// For each asset whose last report is too high and not yet old: the most debt that it has backed.
+    backed: BTreeMap<AssetId, f64>,
+}
+
+type Verdict = Result<(), String>;
+
+/// The price that the venue has reason to believe: none once the reports are old.
+fn reported(books: &Books, asset: AssetId) -> f64 {
+    match books.doubt(Priced::Asset { asset }) {
+        None => books.price(asset),
+        Some(Doubt::Suspect { reported }) => books.price(asset).min(real(reported.wide())),
+        Some(_) => 0.0,
+    }
+}
+
+fn after_fee(books: &Books, asset: AssetId) -> f64 {
+    1.0 - real(books.asset(asset).conversion_fee.wide())
+}
+
+impl Trader {
+    /// Its claims in an asset, with the units that the fund has bought at a price that may be wrong.
+    fn units(&self, account: &Account, asset: AssetId) -> f64 {
+        let bought = self.bought.values().filter(|it| it.asset == asset).map(|it| it.amount);
+        real((holding(account, asset) + bought.sum()).wide())
+    }
+
+    /// What it would owe if the fund had not bought those.
+    fn debt(&self, account: &Account) -> f64 {
+        real((self.bought.values().map(|it| it.value).sum::<Usd>() - account.margin.balance).0)
+    }
+}
+
+impl TruePrices {
+    /// Takes the prices that hold for the next block.
+    pub fn follow(&mut self, prices: impl Iterator<Item = (Priced, Price)>) {
+        let assets = prices.filter_map(|(of, price)| match of {
+            Priced::Asset { asset } => Some((asset, real(price.wide()))),
+            Priced::Market { .. } => None,
+        });
+        self.before = std::mem::replace(&mut self.now, assets.collect());
+    }
+
+    pub fn note_home_event(&mut self, event: &Event) {
+        if let Event::Paid { payout, .. } = event {
+            self.returning.remove(payout);
+        }
+    }
+
+    pub fn judge(&mut self, scene: &Scene, key: Key, old: &Account) -> Verdict {
+        let change = scene.change;
+        let Change { before, after, .. } = *change;
+        let (trader, account) = (self.traders.entry(key).or_default(), &after.accounts[&key]);
+        for (&asset, &was) in &self.before {
+            let fee = (after_fee(before, asset) - after_fee(after, asset)).max(0.0);
+            let lost = (was - self.now[&asset]).max(0.0) + was * fee;
+            trader.excused += trader.units(old, asset) * lost;
+        }
+        trader.excused += change.taken_back(key) + change.fees_in_breach(key);
+        for (claim, why, amount) in change.claims(key) {
+            let (asset, units) = (claim.asset, real(amount.wide()));
+            let is_sure = after.doubt(Priced::Asset { asset }).is_none();
+            let is_needed = |it: &Account| it.margin.balance < Usd::ZERO || !it.seizures.is_empty();
+            trader.excused += match why {
+                ClaimChange::Locked if is_sure && !scene.is_overdue(asset) => {
+                    units * (after.price(asset) - self.now[&asset]).max(0.0)
+                }
+                ClaimChange::WrittenOff if is_needed(old) || is_needed(account) => {
+                    units * self.now[&asset]
+                }
+                _ => 0.0,
+            };
+        }
+        self.follow_seizures(change, key)?;
+        self.costs_the_fund_no_more(after, key)
+    }
+
+    /// Notes what the fund buys. It keeps no held unit that the true price does not call for.
+    fn follow_seizures(&mut self, change: &Change, key: Key) -> Verdict {
+        let (books, trader) = (change.after, self.traders.entry(key).or_default());
+        for event in change.events {
+            match *event {
+                Event::Seizure { account, seizure, .. } if account == key => {
+                    let asset = seizure.asset;
+                    if books.doubt(Priced::Asset { asset }).is_some()
+                        || self.now[&asset] < books.price(asset)
+                    {
+                        trader.bought.insert(seizure.id, seizure);
+                    }
+                }
+                Event::SeizureSettled { seizure, executed: false, .. } => {
+                    if let Some(late) = trader.bought.remove(&seizure.id) {
+                        trader.excused += real(late.amount.wide()) * self.now[&late.asset];
+                    }
+                }
+                Event::HeldSettled { account, seizure, asset, kept, .. } if account == key => {
+                    let first = trader.bought[&SeizureId(seizure.0 - 1)];
+                    trader.bought.entry(seizure).and_modify(|it| it.amount = kept);
+                    let taken = books.worth(asset, first.amount + kept - Amount(1))
+                        * after_fee(change.before, asset);
+                    if kept > Amount::ZERO && taken > real(first.value.0) + CENT {
+                        return Err(format!("held units: {key} gave {taken} for {}", first.value));
+                    }
+                }
+                Event::Payout { account, payout }
+                    if account == key && payout.value == Usd::ZERO =>
+                {
+                    self.returning.insert(payout.id);
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn costs_the_fund_no_more(&mut self, books: &Books, key: Key) -> Verdict {
+        let (trader, account) = (self.traders.entry(key).or_default(), &books.accounts[&key]);
+        let (debt, mut worth, mut is_known) =
+            (trader.debt(account), 0.0, books.held.iter().all(|it| it.account != key));
+        for (&asset, &price) in &self.now {
+            let (units, believed) = (trader.units(account, asset), reported(books, asset));
+            worth += units * price * after_fee(books, asset);
+            is_known &= units == 0.0 && trader.excused == 0.0
+                || believed == price && books.doubt(Priced::Asset { asset }).is_none();
+            if believed > price {
+                let backed = trader.backed.entry(asset).or_default();
+                *backed = backed.max(debt.min(units * (believed - price)));
+            } else {
+                trader.excused += trader.backed.remove(&asset).unwrap_or_default();
+            }
+        }
+        if books.risk.pause.is_some() {
+            return Ok(());
+        }
+        let (cost, most) = (debt - worth, trader.excused + trader.backed.values().sum::<f64>());
+        if is_known {
+            *trader = Trader { excused: books.shortfall(account), ..Trader::default() };
+        }
+        match cost <= most + CENT + worth * 1e-12 {
+            true => Ok(()),
+            false => Err(format!("stale price: {key} costs the fund {cost}, and lost only {most}")),
+        }
+    }
+
+    /// Once every price is known and every link is back, each owner has had its held units.
+    pub fn require_all_returned(&self, books: &Books) -> Verdict {
+        let mut held = books.held.iter();
+        match held.find(|it| books.doubt(Priced::Asset { asset: it.asset }).is_none()) {
+            None if self.returning.is_empty() => Ok(()),
+            held => Err(format!("held units: {held:?} and {:?} are not back", self.returning)),
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! In lasting overload every order is run or refused at once. In a brief one, every order runs.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+use wire::Side::{Buy, Sell};
+use wire::stream::{Request, Response};
+use wire::*;
+
+use crate::rig::{PLENTY, Rig, STEP, each, keys, millis, simulate};
+use crate::watch::{wait_for, watch};
+use crate::{CANCEL_ALL, LOW_BID, WAIT_MAX, go_short, taking, trade};
+
+/// The longest wait of a checked order, and its block's.
+const ANSWER_MAX: u64 = 60 + 20;
+
+struct Answer {
+    sent: Duration,
+    wait: Duration,
+    is_cancel: bool,
+    has_run: bool,
+}
+
+/// For that many milliseconds, offers `times` what the venue can run. Every seventh batch is of cancels.
+async fn offer(rig: &Rig, signers: &[SecretKey], times: u32, span: u64) -> Vec<Answer> {
+    let (connection, began, mut calls) = (rig.connect().await, Instant::now(), vec![]);
+    for (number, signer) in (0..).zip(signers.iter().cycle()) {
+        let (sent, is_cancel) = (STEP * 50 * number / times, number % 7 == 0);
+        if sent >= millis(span) {
+            break;
+        }
+        if began.elapsed() < sent {
+            sleep(millis(1)).await;
+        }
+        let action = trade(50, if is_cancel { CANCEL_ALL } else { taking(Sell, 1, false) });
+        let call = connection.call(&Request::Submit(rig.venue.sign(signer, action).await.unwrap()));
+        calls.push(tokio::spawn(async move {
+            let has_run = match call.await.unwrap() {
+                Response::Receipt(Receipt { outcome: Ok(_), .. }) => true,
+                Response::Refused(Refusal::Overloaded) => false,
+                other => panic!("{other:?}"),
+            };
+            Answer { sent, wait: began.elapsed() - sent, is_cancel, has_run }
+        }));
+    }
+    join_all(calls).await.into_iter().map(Result::unwrap).collect()
+}
+
+#[test]
+fn at_three_times_capacity_orders_are_answered_at_once_and_every_cancel_runs() {
+    simulate(async |rig, _| {
+        let flooders = keys("flooder", 100);
+        rig.fund(&flooders, PLENTY / 100).await;
+        let later = async {
+            sleep(millis(1_200)).await;
+            watch(rig, 600).await
+        };
+        let (answers, watched) = tokio::join!(offer(rig, &flooders, 3, 1_900), later);
+        watched.require_shares(0..600, [0, 0, 38, 51]);
+        watched.require_waits(WAIT_MAX);
+        assert!(answers.iter().all(|it| it.has_run || !it.is_cancel));
+        let waits = answers.iter().filter(|it| it.sent > millis(1_200)).map(|it| it.wait);
+        let longest = waits.max().unwrap();
+        assert!(longest <= millis(ANSWER_MAX), "{longest:?}");
+    });
+}
+
+#[test]
+fn the_smallest_account_orders_cancels_and_closes_while_the_largest_are_refused() {
+    simulate(async |rig, traders| {
+        let small = keys("small", 1);
+        rig.fund(&small, 250).await;
+        go_short(rig, &small, 10).await;
+        let quiet = async {
+            sleep(millis(700)).await;
+            let connection = rig.connect().await;
+            for instruction in [LOW_BID, CANCEL_ALL, taking(Buy, 1, true)].repeat(10) {
+                let wait = wait_for(rig, &connection, &small[0], trade(1, instruction)).await;
+                assert!(wait <= millis(WAIT_MAX), "{wait:?}");
+            }
+        };
+        let (answers, ()) = tokio::join!(offer(rig, traders, 3, 1_400), quiet);
+        assert!(answers.iter().any(|it| it.sent > millis(1_300) && !it.has_run));
+    });
+}
+
+#[test]
+fn a_backlog_that_drains_within_a_second_sheds_nothing() {
+    simulate(async |rig, traders| {
+        assert!(offer(rig, traders, 3, 400).await.iter().all(|it| it.has_run));
+    });
+}
+
+#[test]
+fn strangers_who_name_a_traders_account_take_none_of_its_share() {
+    simulate(async |rig, traders| {
+        let (account, instructions) = (Some(traders[0].public()), vec![LOW_BID; 100]);
+        let (action, agent) = (Action::Trade { account, instructions }, &keys("agent", 1)[0]);
+        let approval = Action::ApproveAgent { agent: agent.public(), life: Some(Span::hours(1)) };
+        rig.prepare([(&traders[0], approval)]).await;
+        let connection = rig.connect().await;
+        let flood = rig.sign(each(&keys("stranger", 700), 700, action.clone())).await;
+        let flood =
+            Vec::from_iter(flood.into_iter().map(|it| connection.call(&Request::Submit(it))));
+        let flood = tokio::spawn(join_all(flood));
+        for _ in 0..20 {
+            let wait = wait_for(rig, &connection, agent, action.clone()).await;
+            assert!(wait <= millis(WAIT_MAX), "{wait:?}");
+        }
+        assert!(!flood.is_finished());
+    });
+}

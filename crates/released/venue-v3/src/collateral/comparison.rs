@@ -1,0 +1,307 @@
+//! Comparing a finished statement with the venue's books. Nothing here changes them.
+
+use std::collections::BTreeMap;
+
+use ledger::count_between;
+use wire::{
+    Amount, AssetId, Change, Difference, Height, Key, LedgerId, LienId, Seizure, Subject, Usd,
+};
+
+use super::statement::Stated;
+use super::supply::CAP_MAX;
+use crate::Venue;
+use crate::state::claims::Place;
+use crate::state::listings::AssetState;
+
+/// What applying a statement would do.
+pub struct Comparison {
+    /// Whether nothing was lost, so that all that was in flight can simply be sent again.
+    pub agreed: bool,
+    pub in_flight: Vec<Seizure>,
+    /// Whether the venue has a price for all that differs.
+    pub is_valued: bool,
+    pub cuts: Vec<Cut>,
+    /// The claims whose liens have expired, which are left to be written off as usual.
+    pub expired: Vec<(Place, Amount)>,
+    /// For each lien that holds more than its claim, how much of that the venue was counting for its
+    /// owner already. Those units need no room under the cap.
+    pub moved: BTreeMap<u64, Amount>,
+    /// The claims that those units leave, and how many leave each.
+    pub vacated: Vec<(Place, Amount)>,
+    /// The units of reversed seizures that turn up in a lien or a pool.
+    pub recovered: BTreeMap<AssetId, Amount>,
+    /// The undelivered payouts, if the statement agrees.
+    pub resent: Vec<(Key, AssetId, Amount)>,
+    /// Each pool once those are sent, and what more it holds that must wait for a higher cap.
+    pub pools: Vec<(AssetId, Amount, Amount)>,
+    pub differences: Vec<Difference>,
+}
+
+/// What a claim loses, in amount and in life.
+#[derive(Clone, Copy)]
+pub struct Cut {
+    pub place: Place,
+    pub amount: Amount,
+    pub expiry: Height,
+}
+
+impl Venue {
+    pub(super) fn compare(&self, ledger: LedgerId, stated: &Stated, height: Height) -> Comparison {
+        let mut comparison = Comparison {
+            agreed: true,
+            in_flight: vec![],
+            is_valued: true,
+            cuts: vec![],
+            expired: vec![],
+            moved: BTreeMap::new(),
+            vacated: vec![],
+            recovered: BTreeMap::new(),
+            resent: vec![],
+            pools: vec![],
+            differences: vec![],
+        };
+        self.compare_claims(ledger, stated, height, &mut comparison);
+        let of_totals = self.compare_totals(ledger, stated);
+        let mut owed: BTreeMap<AssetId, i128> = BTreeMap::new();
+        for (difference, units) in &of_totals {
+            *owed.entry(difference.asset).or_default() += units;
+            let is_listed = self.asset_of(ledger, difference.asset).is_some();
+            comparison.agreed &= difference.subject == Subject::Paid && *units > 0 && is_listed;
+        }
+        let assets = self.listings.assets.iter().filter(|it| it.terms.ledger == ledger);
+        let pools = Vec::from_iter(assets.map(|asset| {
+            let pool = stated.pools.get(&asset.terms.id).copied().unwrap_or_default();
+            (asset, pool, owed.get(&asset.terms.id).copied().unwrap_or_default())
+        }));
+        comparison.agreed &=
+            pools.iter().all(|(asset, pool, owed)| pool.wide() >= asset.pool.wide() + owed);
+
+        if self.version.has(Change::RepairMovesClaims) {
+            self.plan_moves(ledger, stated, &of_totals, &mut comparison);
+        }
+        for (difference, units) in of_totals {
+            match comparison.agreed {
+                true => {
+                    comparison.resent.push((difference.account, difference.asset, clamp(units)))
+                }
+                false => comparison.differences.push(difference),
+            }
+        }
+        for (asset, pool, owed) in pools {
+            self.compare_pool(asset, stated, (pool, owed), &mut comparison);
+        }
+        if self.version.has(Change::RepairNeedsPrices) {
+            let has_price = |asset| {
+                self.asset_of(ledger, asset).and_then(|it| it.pricing.known_price()).is_some()
+            };
+            let is_valued = |it: &Difference| {
+                matches!(it.subject, Subject::Claim { .. }) || has_price(it.asset)
+            };
+            comparison.is_valued = comparison.differences.iter().all(is_valued);
+        }
+        comparison
+    }
+
+    /// A claim with its seizures in flight.
+    pub(super) fn counted_on(&self, place: Place) -> Amount {
+        self.claims.amount(&place) + self.claims.seizures_on(place).map(|it| it.amount).sum()
+    }
+
+    fn asset_of(&self, ledger: LedgerId, asset: AssetId) -> Option<&AssetState> {
+        self.listings.asset(asset).ok().filter(|it| it.terms.ledger == ledger)
+    }
+
+    fn compare_claims(
+        &self,
+        ledger: LedgerId,
+        stated: &Stated,
+        height: Height,
+        comparison: &mut Comparison,
+    ) {
+        let all = (Height(0), 0)..(Height(u64::MAX), u64::MAX);
+        for (_, serial) in self.claims.calendar.between(ledger, all) {
+            let id = LienId { ledger, serial };
+            let place = self.claims.place(id).expect("every lien with an expiry has a place");
+            let (account, asset) = (self.accounts[place.account].key, place.asset);
+            comparison.in_flight.extend(self.claims.seizures_on(place));
+            let lien = stated.liens.get(&serial);
+            let lien = lien.filter(|it| (it.owner, it.asset) == (account, asset));
+            // A stated lien is live, even if this venue has forgotten the extension that kept it so.
+            if place.expiry <= height && lien.is_none() {
+                comparison.expired.push((place, self.claims.amount(&place)));
+                continue;
+            }
+            let remaining = lien.map_or(Amount::ZERO, |it| it.remaining);
+            let lasts = lien.is_some_and(|it| it.expiry >= place.expiry);
+            let booked = self.claims.amount(&place);
+            let unheard = stated.unheard.get(&serial).copied().unwrap_or_default();
+            let (counted, heard) = (self.counted_on(place), remaining - remaining.min(unheard));
+            comparison.agreed &= lasts && counted <= heard;
+
+            // Version 2 cut a claim whole if its lien expired earlier, and then admitted it anew.
+            let moves = self.version.has(Change::RepairMovesClaims) && lien.is_some();
+            let kept = if lasts || moves { booked.min(remaining) } else { Amount::ZERO };
+            let expiry = match lien {
+                Some(lien) if kept > Amount::ZERO => lien.expiry.min(place.expiry),
+                _ => place.expiry,
+            };
+            if kept < booked || expiry < place.expiry {
+                comparison.cuts.push(Cut { place, amount: booked - kept, expiry });
+            }
+            let (subject, cash) = (Subject::Claim { lien: id }, Usd::ZERO);
+            let lost = Difference { account, asset, subject, booked, stated: remaining, cash };
+            let is_shorter = !lasts && booked > Amount::ZERO;
+            if remaining < booked || is_shorter && self.version.has(Change::RepairListsAll) {
+                comparison.differences.push(lost);
+            } else if counted > heard && self.version.has(Change::RepairListsTopUps) {
+                // A seizure in flight that has run is missing from the lien, and shows in the totals.
+                let totals = &self.repairs.find(ledger).expect("a linked ledger").totals;
+                let [own, theirs] =
+                    [totals, &stated.totals].map(|it| it.get(account, asset).seized);
+                if booked > heard || own == theirs {
+                    comparison.differences.push(Difference {
+                        booked: counted,
+                        stated: heard,
+                        ..lost
+                    });
+                }
+            }
+        }
+    }
+
+    /// Follows each owner's units from where the venue counted them to where the statement has them:
+    /// from claims that it cuts or that have expired, and from seizures that never ran, to liens.
+    fn plan_moves(
+        &self,
+        ledger: LedgerId,
+        stated: &Stated,
+        of_totals: &[(Difference, i128)],
+        comparison: &mut Comparison,
+    ) {
+        let owner_at = |place: Place| (self.accounts[place.account].key, place.asset);
+        let (mut reversed, mut freed) = (BTreeMap::new(), BTreeMap::new());
+        for seizure in comparison.in_flight.iter().filter(|_| !comparison.agreed) {
+            let place = self.claims.place(seizure.lien).expect("a seized lien has a place");
+            *reversed.entry(owner_at(place)).or_insert(0) += seizure.amount.wide();
+        }
+        freed.clone_from(&reversed);
+        let cuts = comparison.cuts.iter().map(|it| (it.place, it.amount));
+        let ended = Vec::from_iter(cuts.chain(comparison.expired.iter().copied()));
+        let mut from_claims = BTreeMap::new();
+        for &(place, amount) in &ended {
+            *freed.entry(owner_at(place)).or_default() += amount.wide();
+            *from_claims.entry(owner_at(place)).or_insert(0) += amount.wide();
+        }
+        // A ledger can have forgotten only seizures that ran, and they must not overflow a sum.
+        let mut headroom =
+            Vec::from_iter(self.listings.assets.iter().map(|it| CAP_MAX.wide() - it.held()));
+        for (it, units) in of_totals.iter().filter(|(it, _)| it.subject == Subject::Seized) {
+            let Some(headroom) = headroom.get_mut(it.asset.index()) else { continue };
+            let forgotten = (-units).min(it.booked.wide()).min((*headroom).max(0));
+            *headroom -= forgotten.max(0);
+            *freed.entry((it.account, it.asset)).or_default() += forgotten;
+        }
+        // The units of seizures move first, so what stays behind is the claims'.
+        from_claims.iter_mut().for_each(|(owner, units)| *units = freed[owner].min(*units));
+        for (id, lien) in self.in_order_of_admission(ledger, stated) {
+            let owner = (lien.owner, lien.asset);
+            let place = self.claims.place(id);
+            let Some(left) = freed.get_mut(&owner) else { continue };
+            let claimed = place.map_or(Amount::ZERO, |place| match comparison.agreed {
+                true => self.counted_on(place),
+                false => self.claims.amount(&place),
+            });
+            let moved = clamp((lien.remaining.wide() - claimed.wide()).min(*left));
+            let is_theirs = place.is_none_or(|place| owner_at(place) == owner);
+            if moved > Amount::ZERO && is_theirs && self.asset_of(ledger, lien.asset).is_some() {
+                *left -= moved.wide();
+                comparison.moved.insert(id.serial, moved);
+            }
+        }
+        from_claims.iter_mut().for_each(|(owner, units)| *units -= freed[owner]);
+        for (place, amount) in ended {
+            let left = from_claims.entry(owner_at(place)).or_default();
+            let vacated = amount.min(clamp(*left));
+            *left -= vacated.wide();
+            comparison.vacated.push((place, vacated));
+        }
+        for (owner @ (_, asset), units) in reversed {
+            *comparison.recovered.entry(asset).or_default() += clamp(units - freed[&owner].max(0));
+        }
+    }
+
+    /// Each total that differs, with the units that its owner is owed for that.
+    fn compare_totals(&self, ledger: LedgerId, stated: &Stated) -> Vec<(Difference, i128)> {
+        let own = &self.repairs.find(ledger).expect("a linked ledger").totals;
+        let mut differences = vec![];
+        for (own, theirs) in own.differences(&stated.totals) {
+            let listed = self.asset_of(ledger, own.asset);
+            if listed.is_none() && !self.version.has(Change::RepairNeedsPrices) {
+                continue;
+            }
+            for (subject, booked, stated, units) in [
+                (
+                    Subject::Seized,
+                    own.seized,
+                    theirs.seized,
+                    count_between(own.seized, theirs.seized),
+                ),
+                (Subject::Paid, own.paid, theirs.paid, count_between(theirs.paid, own.paid)),
+            ] {
+                let (account, asset) = (own.owner, own.asset);
+                let cash = listed.map_or(Usd::ZERO, |listed| value_of(listed, units));
+                let difference = Difference { account, asset, subject, booked, stated, cash };
+                differences.extend((units != 0).then_some((difference, units)));
+            }
+        }
+        differences
+    }
+
+    /// Compares a pool, of which `owed` units are the owners' by the differences in their totals.
+    fn compare_pool(
+        &self,
+        asset: &AssetState,
+        stated: &Stated,
+        (pool, owed): (Amount, i128),
+        comparison: &mut Comparison,
+    ) {
+        let id = asset.terms.id;
+        let booked = asset.pool.wide() + owed;
+        // Deposits that wait for a higher cap go on waiting, and are the first to be missed.
+        let uncapped =
+            pool.wide().min(booked).max(pool.wide() - asset.supply.deposits_waiting.wide());
+        let cuts = comparison.cuts.iter().filter(|it| it.place.asset == id);
+        let cut: Amount = cuts.map(|it| it.amount).sum();
+        let is_of_asset = |serial: &u64| stated.liens.get(serial).is_some_and(|it| it.asset == id);
+        let moved = comparison.moved.iter().filter(|(serial, _)| is_of_asset(serial));
+        let moved: i128 = moved.map(|(_, amount)| amount.wide()).sum();
+        let expired = comparison.expired.iter().filter(|it| it.0.asset == id);
+        let moved = (moved - expired.map(|it| it.1.wide()).sum::<i128>()).max(0);
+        let (resent, freed) = match comparison.agreed {
+            true => (clamp(owed), Amount::ZERO),
+            false => (Amount::ZERO, cut + asset.in_flight),
+        };
+        let most = asset.pool.wide() + asset.room().wide() + freed.wide() + resent.wide();
+        let counted = clamp(uncapped.min(most - moved));
+        comparison.pools.push((id, counted - resent, pool - counted));
+        // The owners may have been paid more than the venue knew of, and no figure can be negative.
+        let lift = if self.version.has(Change::RepairListsAll) { (-booked).max(0) } else { 0 };
+        comparison.differences.extend((counted.wide() != booked).then(|| Difference {
+            account: Key::FUND,
+            asset: id,
+            subject: Subject::Pool,
+            booked: clamp(booked),
+            stated: clamp(counted.wide() + lift),
+            cash: value_of(asset, counted.wide() - booked),
+        }));
+    }
+}
+
+/// What `units`, which may be negative, are worth at the last price.
+fn value_of(asset: &AssetState, units: i128) -> Usd {
+    Usd(asset.worth(clamp(units.abs())).0 * units.signum())
+}
+
+fn clamp(units: i128) -> Amount {
+    Amount(crate::math::clamp_unsigned(units))
+}

@@ -1,0 +1,164 @@
+//! Proven messages from collateral ledgers.
+//!
+//! A ledger is believed only about its own liens and assets. A message that an honest ledger could
+//! not have sent is ignored.
+
+use ledger::Context;
+use wire::{
+    Amount, AssetId, ClaimChange, Event, Height, Key, LedgerId, LienId, Message, ReturnCause,
+};
+
+use crate::change::Changing;
+use crate::state::claims::Place;
+use crate::{ACCOUNT_CLAIMS_MAX, CLAIM_VALUE_MIN, Venue};
+
+/// What a lien holds beyond its claim.
+#[derive(Clone, Copy)]
+pub struct Addition {
+    pub added: Amount,
+    /// How much of that a repair has moved from where the venue was counting it. It is kept whatever
+    /// the supply cap, and however little it is worth.
+    pub moved: Amount,
+}
+
+impl Venue {
+    /// Applies any message but a request for a release, which runs later in the block.
+    pub(crate) fn receive(&mut self, context: &mut Context, source: LedgerId, message: &Message) {
+        if self.collect_statement(context, source, message) {
+            return;
+        }
+        match *message {
+            Message::Locked { lien, owner, asset, added, expiry } if lien.ledger == source => {
+                let addition = Addition { added, moved: Amount::ZERO };
+                self.lock(context, lien, owner, asset, addition, expiry);
+            }
+            Message::SeizureResult { seizure, executed } => {
+                self.settle_seizure(context, source, seizure, executed);
+            }
+            Message::PoolFunded { asset, amount } => self.fund_pool(context, source, asset, amount),
+            _ => {}
+        }
+    }
+
+    pub(super) fn lock(
+        &mut self,
+        context: &mut Context,
+        lien: LienId,
+        owner: Key,
+        asset: AssetId,
+        addition: Addition,
+        expiry: Height,
+    ) {
+        let listed = self.listings.asset(asset).ok();
+        let foreign = listed.is_some_and(|it| it.terms.ledger != lien.ledger);
+        let (known, LienId { ledger, serial }) = (self.claims.place(lien), lien);
+        let mismatched =
+            known.is_some_and(|it| it.asset != asset || self.accounts[it.account].key != owner);
+        // Such a lien would outlast even its ledger's retirement.
+        let is_endless = expiry == Height::NEVER;
+        if foreign
+            || mismatched
+            || is_endless
+            || owner == Key::FUND
+            || known.is_none() && addition.added == Amount::ZERO
+        {
+            return;
+        }
+        let account = known.map_or_else(|| self.accounts.open(owner), |known| known.account);
+        self.change(account, |venue, owner| {
+            let place = match known {
+                Some(known) => venue.move_claim(owner, known, expiry.max(known.expiry)),
+                None => Place { account, asset, expiry, ledger, serial },
+            };
+            venue.admit_claim(context, owner, place, addition);
+        });
+    }
+
+    /// Adds to a claim as much of `added` as can be kept, and drops the rest back to its owner.
+    fn admit_claim(
+        &mut self,
+        context: &mut Context,
+        owner: &Changing,
+        place: Place,
+        Addition { added, moved }: Addition,
+    ) {
+        let Place { account: id, asset, .. } = place;
+        let (account, lien) = (self.accounts[id].key, place.lien());
+        let resets_reserve = added > Amount::ZERO && self.listings.asset(asset).is_ok();
+        if resets_reserve {
+            self.free_reserve(id, asset);
+        }
+        let claimed = self.claims.get(&place);
+        let (amount, cause) = self.admissible(place, claimed.is_none(), added, moved);
+        let total = claimed.map_or(Amount::ZERO, |it| it.amount) + amount;
+        let claim = self.claim_view(place, total);
+        if amount > moved {
+            self.note_lock_after_fall(place, moved);
+        }
+        if amount > Amount::ZERO {
+            self.note_early_lock(place, amount);
+        }
+        if total > Amount::ZERO || added == Amount::ZERO {
+            self.replace_claim(owner, place, claimed, total);
+            self.add_unused(place, amount - moved.min(amount));
+            self.ageing.admit(&place);
+            context.emit(Event::Claim { account, claim, change: ClaimChange::Locked, amount });
+        }
+        if resets_reserve {
+            self.set_reserve(id, asset, self.listings[asset].room());
+        }
+        if amount < added {
+            let amount = added - amount;
+            context.emit(Event::LockReturned { account, claim, amount, cause });
+            context.send(lien.ledger, Message::Drop { lien, amount });
+        }
+    }
+
+    /// How much of `added` can be kept, and why any more cannot.
+    fn admissible(
+        &self,
+        place: Place,
+        is_new: bool,
+        added: Amount,
+        moved: Amount,
+    ) -> (Amount, ReturnCause) {
+        let Ok(asset) = self.listings.asset(place.asset) else {
+            return (Amount::ZERO, ReturnCause::UnlistedAsset);
+        };
+        let is_dust = |amount| {
+            let is_small =
+                asset.pricing.known_price().is_some() && asset.worth(amount) < CLAIM_VALUE_MIN;
+            is_new && is_small && moved == Amount::ZERO
+        };
+        let fitting = added.min(self.room_for_lock(place).max(moved));
+        if is_new && self.accounts[place.account].claims >= ACCOUNT_CLAIMS_MAX {
+            (Amount::ZERO, ReturnCause::TooManyClaims)
+        } else if !is_dust(fitting) {
+            (fitting, ReturnCause::SupplyCap)
+        } else if is_dust(added) {
+            (Amount::ZERO, ReturnCause::TooSmall)
+        } else {
+            (Amount::ZERO, ReturnCause::SupplyCap)
+        }
+    }
+
+    /// Moves a lien's claim and seizures to `expiry`, and returns their place.
+    pub(super) fn move_claim(&mut self, owner: &Changing, old: Place, expiry: Height) -> Place {
+        if expiry == old.expiry {
+            return old;
+        }
+        let (new, amount) = (Place { expiry, ..old }, self.claims.amount(&old));
+        let seizures: Vec<_> = self.claims.seizures_on(old).collect();
+        let reserve = self.free_reserve(old.account, old.asset);
+        let unused = self.take_unused(old, amount);
+        self.remove_seizures(owner, old, &seizures);
+        self.replace_claim(owner, old, self.claims.get(&old), Amount::ZERO);
+        self.replace_claim(owner, new, None, amount);
+        self.claims.remember(new);
+        self.add_seizures(owner, new, &seizures);
+        self.set_reserve(new.account, new.asset, reserve);
+        self.add_unused(new, unused);
+        self.ageing.admit(&new);
+        new
+    }
+}

@@ -1,0 +1,20 @@
+//! Liens as the venue sees them: `inbox` makes `claims` of them within each asset's `supply` cap,
+//! `stages` ages them, and `seizure` and `release` end them. Owners may pay their `debts` first.
+//! `payout` is the way out for gains, and `calls` supplies it. A repair's `statement` goes through
+//! a `comparison`, and `restate` applies it. `falls` values what is locked at a price in doubt.
+
+pub mod calls;
+pub mod claims;
+pub mod comparison;
+pub mod debts;
+pub mod falls;
+pub mod inbox;
+pub mod minimums;
+pub mod payout;
+pub mod release;
+pub mod requests;
+pub mod restate;
+pub mod seizure;
+pub mod stages;
+pub mod statement;
+pub mod supply;

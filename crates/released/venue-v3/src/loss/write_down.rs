@@ -1,0 +1,199 @@
+//! Write-downs, which put a deficit on those who have gains when it arises, and their repayment.
+//!
+//! Left to the cut on payouts, a deficit would fall on whoever is paid last, newcomers included.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledger::Context;
+use wire::{CashReason, Event, Rate, Span, Stamp, Usd};
+
+use super::fund::Reckoned;
+use crate::Venue;
+use crate::budget::{Budget, VISITS_PER_STEP};
+use crate::change::Changing;
+use crate::math::{mul_div_ceil, mul_div_floor, share_floor};
+use crate::state::account::{AccountId, FUND};
+use crate::state::collections::Sorted;
+
+/// A loss within this share of the pools is left to the cut on payouts, as it is not worth a pause.
+const TOLERATED: Rate = Rate(10_000);
+/// So is what rounding can cause, even when the pools are empty.
+const ROUNDING_ALLOWANCE: Usd = Usd(32);
+/// Write-downs are at least this far apart, so that a slide cannot keep the venue paused.
+const SPACING: Span = Span::seconds(60);
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct WriteDowns {
+    /// What each account has given and not had back, and the sum of that.
+    pub owed: Sorted<AccountId, Usd>,
+    pub total: Usd,
+    pub began: Stamp,
+    pub round: Option<Round>,
+    pub repayment: Option<Repayment>,
+}
+
+/// A write-down goes round all accounts twice: to add up their gains, and to take its share.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Round {
+    pub next: AccountId,
+    pub gains: Usd,
+    /// What the second round takes.
+    pub loss: Option<Usd>,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub enum Repayment {
+    Due,
+    /// The accounts from `next` on are still to get their shares of `value`, out of `owed`.
+    Paying {
+        next: AccountId,
+        value: Usd,
+        owed: Usd,
+    },
+}
+
+impl WriteDowns {
+    pub fn owed_to(&self, id: AccountId) -> Usd {
+        self.owed.get(&id).copied().unwrap_or_default()
+    }
+
+    pub fn total(&self) -> Usd {
+        self.total
+    }
+
+    pub fn is_unfinished(&self) -> bool {
+        self.round.is_some()
+    }
+
+    pub fn is_repaying(&self) -> bool {
+        self.repayment.is_some()
+    }
+
+    pub fn make_repayment_due(&mut self) {
+        if self.total > Usd::ZERO {
+            self.repayment.get_or_insert(Repayment::Due);
+        }
+    }
+
+    fn add(&mut self, id: AccountId, change: Usd) {
+        self.total += change;
+        match self.owed_to(id) + change {
+            Usd::ZERO => self.owed.remove(&id),
+            owed => self.owed.insert(id, owed),
+        };
+    }
+}
+
+/// The fund's loss, if it is large enough to write down.
+fn loss_to_write_down(fund: &Reckoned) -> Option<Usd> {
+    let tolerated = share_floor(fund.pooled, TOLERATED) + ROUNDING_ALLOWANCE;
+    Some(-fund.value).filter(|loss| *loss > tolerated)
+}
+
+impl Venue {
+    /// Starts or continues a write-down.
+    pub(crate) fn write_down(&mut self, context: &mut Context, budget: &mut Budget) {
+        let fund = &self.reckon();
+        if context.held || self.sweep.is_unfinished() {
+            return;
+        }
+        if self.pause.is_none()
+            && loss_to_write_down(fund).is_some()
+            && !self.links.in_grace()
+            && self.since(self.write_downs.began) >= SPACING
+        {
+            let round = Round { next: AccountId(1), gains: Usd::ZERO, loss: None };
+            let write_downs = &mut self.write_downs;
+            (write_downs.began, write_downs.round) = (self.now, Some(round));
+            write_downs.repayment = None;
+        }
+        let before = self.write_downs.total;
+        while let Some(round) = self.write_downs.round
+            && budget.step()
+        {
+            self.write_downs.round = self.continue_write_down(context, fund, round, budget);
+        }
+        self.balance_with_fund(context, before, CashReason::WriteDown);
+    }
+
+    /// Visits the next few accounts, and returns what is left to do.
+    fn continue_write_down(
+        &mut self,
+        context: &mut Context,
+        fund: &Reckoned,
+        mut round: Round,
+        budget: &mut Budget,
+    ) -> Option<Round> {
+        let end = self.accounts.len().min(round.next.0 + VISITS_PER_STEP as u32);
+        for id in (round.next.0..end).map(AccountId) {
+            let gain = self.last_standing(&self.accounts[id]).balance.max(Usd::ZERO);
+            match round.loss {
+                None => round.gains += gain,
+                Some(loss) if gain > Usd::ZERO => {
+                    let part = gain.min(Usd(mul_div_ceil(gain.0, loss.0, round.gains.0)));
+                    self.change_written_down(context, id, part, CashReason::WriteDown);
+                    budget.spend(1);
+                }
+                Some(_) => {}
+            }
+        }
+        if end < self.accounts.len() {
+            return Some(Round { next: AccountId(end), ..round });
+        }
+        let Round { gains, loss: None, .. } = round else { return None };
+        // A deposit may have arrived during the first round, or an outage may have begun a grace.
+        let loss =
+            loss_to_write_down(fund).filter(|_| gains > Usd::ZERO && !self.links.in_grace())?;
+        context.emit(Event::WriteDown { loss, gains });
+        Some(Round { next: AccountId(1), gains, loss: Some(loss) })
+    }
+
+    /// Starts or continues a repayment. It ends early if the fund can no longer spare it.
+    pub(crate) fn repay(&mut self, context: &mut Context, budget: &mut Budget) {
+        let Some(repayment) = self.write_downs.repayment.take() else { return };
+        let before = self.write_downs.total;
+        let spare = self.reckon().drawable() - self.awaiting_write_off();
+        let (mut next, value, owed) = match repayment {
+            Repayment::Paying { next, value, owed } => (next, value, owed),
+            Repayment::Due if spare <= Usd::ZERO => return,
+            Repayment::Due => {
+                context.emit(Event::Repayment { value: spare.min(before), owed: before });
+                (FUND, spare.min(before), before)
+            }
+        };
+        while let Some((&id, given)) = self.write_downs.owed.get_next(&next) {
+            let part = Usd(mul_div_floor(given.0, value.0, owed.0));
+            if before - self.write_downs.total + part > spare {
+                break;
+            }
+            if !budget.step() {
+                self.write_downs.repayment = Some(Repayment::Paying { next, value, owed });
+                break;
+            }
+            self.change_written_down(context, id, -part, CashReason::Repayment);
+            next = AccountId(id.0 + 1);
+        }
+        self.balance_with_fund(context, before, CashReason::Repayment);
+    }
+
+    fn change_written_down(
+        &mut self,
+        context: &mut Context,
+        id: AccountId,
+        change: Usd,
+        reason: CashReason,
+    ) {
+        if change != Usd::ZERO {
+            self.write_downs.add(id, change);
+            self.change(id, |venue, owner| venue.move_cash(context, owner, -change, reason));
+        }
+    }
+
+    /// Moves to the fund what accounts have given since the total was `before`, or the reverse.
+    fn balance_with_fund(&mut self, context: &mut Context, before: Usd, reason: CashReason) {
+        if self.write_downs.total != before {
+            self.move_cash(context, Changing::FUND, self.write_downs.total - before, reason);
+            self.review_touched(context);
+            self.reckon();
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! The queries whose answers may be long, read so that they do not hold up a block.
+
+use ledger::{Context, Reading, Rules};
+use wire::{Key, Query, View};
+
+use crate::Venue;
+use crate::preview::shown;
+use crate::state::account::AccountId;
+use crate::state::orders::Order;
+use crate::views::{book_view, list_orders, order_lists};
+
+/// An answer with no more entries than this is made at once, in about a tenth of a millisecond.
+const AT_ONCE_MAX: usize = 256;
+
+impl Venue {
+    pub(crate) fn begin_reading(&mut self, context: Context, query: &Query) -> Reading<Self> {
+        match *query {
+            Query::Account { account } if let Some(id) = self.find_large(&account) => {
+                let account = self.account_with_orders(id);
+                self.read_orders_of(id, |orders| View::Account(Box::new(account(&orders))))
+            }
+            Query::Book { market, depth } => {
+                let book = self.listings.market(market).map(|it| it.book.clone());
+                Reading::later(move || Ok(book_view(&book?, depth as usize)))
+            }
+            Query::Claims { from } => {
+                let owners = self.owners_from(from);
+                let claims =
+                    self.with_claims_of(&Vec::from_iter(owners.accounts.iter().map(|it| it.0)));
+                Reading::later(move || Ok(View::Claims(claims().claim_page(&owners))))
+            }
+            Query::Totals { peer, after } => {
+                self.repairs.read_totals(peer, after).within(|it| &mut it.repairs)
+            }
+            Query::Preview { ref account, ref action } => {
+                match self.find_large(shown(account, action)) {
+                    Some(id) => self
+                        .read_large_preview(context, id, account, action)
+                        .unwrap_or_else(|refusal| Reading::now(Err(refusal))),
+                    None => Reading::now(self.preview(context, account, action)),
+                }
+            }
+            _ => Reading::now(self.view(context, query)),
+        }
+    }
+
+    fn find_large(&self, key: &Key) -> Option<AccountId> {
+        self.accounts.find(key).filter(|id| self.has_more_than(*id, AT_ONCE_MAX))
+    }
+
+    pub(crate) fn read_orders_of(
+        &mut self,
+        id: AccountId,
+        view: impl FnOnce(Vec<Order>) -> View + Send + 'static,
+    ) -> Reading<Self> {
+        let reading = self.orders.read(order_lists(&self.accounts[id]).collect(), view);
+        reading.within(|venue| &mut venue.orders)
+    }
+
+    /// What makes, on another thread, the view of an account as it is now, given its orders.
+    pub(crate) fn account_with_orders(
+        &mut self,
+        id: AccountId,
+    ) -> impl FnOnce(&[Order]) -> wire::Account + use<> {
+        let (account, mut view) = (self.accounts[id].clone(), self.account_summary(id));
+        let claims = self.with_claims_of(&[id]);
+        move |orders| {
+            claims().list_claims(&mut view, id, &account);
+            list_orders(&mut view, &account, orders.iter());
+            view
+        }
+    }
+
+    /// What makes, on another thread, the venue as it is now, with no rows but these accounts' claims.
+    fn with_claims_of(&mut self, accounts: &[AccountId]) -> impl FnOnce() -> Self + use<> {
+        let (excerpt, mut shell) =
+            (self.claims.excerpt(accounts), table::shell(self, Self::tables));
+        move || {
+            shell.claims.adopt(excerpt);
+            shell
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! An account's claims and unconfirmed seizures in one asset, totalled by phase.
+
+use std::io;
+use std::ops::{AddAssign, Index, SubAssign};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledger::stored::{read_flag_and, write_flag_and};
+use table::RowHint;
+use wire::{Amount, AssetId, Height, Seizure, Usd};
+
+use super::collections::Inline;
+use super::links::{Links, Phase};
+use super::upgrade::same;
+
+#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Tally {
+    pub claimed: Amount,
+    /// Seized and not confirmed, and the cash that was given for it.
+    pub seized: Amount,
+    pub seized_value: Usd,
+}
+
+#[derive(Clone)]
+pub struct Holding {
+    pub asset: AssetId,
+    /// The upper height that its tallies are right for.
+    pub staged_at: Option<Height>,
+    /// No lien in it expires before this.
+    pub soonest: Height,
+    pub backing: Tally,
+    /// The tallies of the later phases, unless all are empty, as they nearly always are.
+    pub later: Option<Box<[Tally; 3]>>,
+    /// The room under the asset's cap that is kept for it. It is never more than its claims.
+    pub reserve: Amount,
+    /// The part of its claims that no position or withdrawal has come to rest on.
+    pub unused: Amount,
+    /// Where its owner's totals for this asset were last found. It only saves a search, and is not stored.
+    pub totals: RowHint,
+}
+
+/// An account's holdings, in order of asset. Most accounts have one or two.
+pub type Holdings = Inline<Holding, 2>;
+
+impl Tally {
+    pub fn claim(claimed: Amount) -> Self {
+        Self { claimed, ..Self::default() }
+    }
+
+    pub fn seizure(seizure: &Seizure) -> Self {
+        Self { claimed: Amount::ZERO, seized: seizure.amount, seized_value: seizure.value }
+    }
+
+    pub fn seizures(seizures: &[Seizure]) -> Self {
+        let mut sum = Self::default();
+        seizures.iter().for_each(|seizure| sum += Self::seizure(seizure));
+        sum
+    }
+}
+
+impl AddAssign for Tally {
+    fn add_assign(&mut self, other: Self) {
+        self.claimed += other.claimed;
+        self.seized += other.seized;
+        self.seized_value += other.seized_value;
+    }
+}
+
+impl SubAssign for Tally {
+    fn sub_assign(&mut self, other: Self) {
+        self.claimed -= other.claimed;
+        self.seized -= other.seized;
+        self.seized_value -= other.seized_value;
+    }
+}
+
+impl Holding {
+    pub fn upgraded(old: &venue_v1::collateral::holding::Holding) -> Self {
+        let (asset, staged_at, soonest) = (old.asset, old.staged_at, old.soonest);
+        let reserve = old.tallies.iter().map(|tally| tally.claimed).sum();
+        let mut holding = Self { staged_at, reserve, ..Self::empty(asset, soonest) };
+        holding.set_tallies(same(&old.tallies));
+        holding
+    }
+
+    fn empty(asset: AssetId, soonest: Height) -> Self {
+        let (backing, reserve, unused, totals) = Default::default();
+        Self { asset, staged_at: None, soonest, backing, later: None, reserve, unused, totals }
+    }
+
+    /// In order of phase.
+    pub fn tallies(&self) -> [Tally; 4] {
+        let [expiring, lapsed, overdue] = self.later.as_deref().copied().unwrap_or_default();
+        [self.backing, expiring, lapsed, overdue]
+    }
+
+    pub fn set_tallies(&mut self, [backing, later @ ..]: [Tally; 4]) {
+        self.backing = backing;
+        self.later = (later != [Tally::default(); 3]).then(|| Box::new(later));
+    }
+
+    /// Whether its link has never had a fresh echo.
+    pub fn is_pending(&self) -> bool {
+        self.staged_at.is_none()
+    }
+
+    /// The claims that give credit.
+    #[inline]
+    pub fn live(&self) -> Amount {
+        self[Phase::Backing].claimed + self[Phase::Expiring].claimed
+    }
+
+    #[inline]
+    pub fn lapsed(&self) -> Amount {
+        self[Phase::Lapsed].claimed + self[Phase::Overdue].claimed
+    }
+
+    pub fn seized_value(&self) -> Usd {
+        let later = self.later.iter().flat_map(|later| later.iter());
+        later.fold(self.backing.seized_value, |sum, tally| sum + tally.seized_value)
+    }
+
+    /// Whether the tallies are right for `upper` too. Usually every lien is far from expiry.
+    #[inline]
+    pub fn is_staged_for(&self, upper: Option<Height>, links: &Links) -> bool {
+        self.staged_at == upper
+            || (self.staged_at.is_some() && upper.is_some())
+                && self.soonest >= links.thresholds(upper.max(self.staged_at))[0]
+    }
+}
+
+/// Puts `added` in, and takes `removed` out of, the tally for a lien that expires at `expiry`.
+/// `holdings` must be staged for `upper`.
+pub(crate) fn retally(
+    holdings: &mut Holdings,
+    (asset, expiry): (AssetId, Height),
+    (upper, links): (Option<Height>, &Links),
+    added: Tally,
+    removed: Tally,
+) {
+    let index = holdings.binary_search_by_key(&asset, |it| it.asset).unwrap_or_else(|index| {
+        holdings.insert(index, Holding::empty(asset, expiry));
+        index
+    });
+    let holding = &mut holdings[index];
+    holding.staged_at = upper;
+    holding.soonest = holding.soonest.min(expiry);
+    let mut tallies = holding.tallies();
+    let tally = &mut tallies[links.phase(expiry, upper) as usize];
+    *tally += added;
+    *tally -= removed;
+    holding.set_tallies(tallies);
+    if holding.backing == Tally::default() && holding.later.is_none() {
+        holdings.remove(index);
+    }
+}
+
+impl Index<Phase> for Holding {
+    type Output = Tally;
+
+    #[inline]
+    fn index(&self, phase: Phase) -> &Tally {
+        match (phase, &self.later) {
+            (Phase::Backing, _) => &self.backing,
+            (_, Some(later)) => &later[phase as usize - 1],
+            (_, None) => {
+                &Tally { claimed: Amount::ZERO, seized: Amount::ZERO, seized_value: Usd::ZERO }
+            }
+        }
+    }
+}
+
+impl BorshSerialize for Holding {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { asset, staged_at, soonest, backing, later, reserve, unused, totals: _ } = self;
+        (asset, staged_at, soonest, backing).serialize(writer)?;
+        write_flag_and(later.is_some(), unused, writer)?;
+        later.iter().try_for_each(|later| later.serialize(writer))?;
+        reserve.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Holding {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (asset, staged_at, soonest, backing) = BorshDeserialize::deserialize_reader(reader)?;
+        let (has_later, unused) = read_flag_and(reader)?;
+        let later = has_later.then(|| BorshDeserialize::deserialize_reader(reader)).transpose()?;
+        let (reserve, totals) = (Amount::deserialize_reader(reader)?, RowHint::default());
+        Ok(Self { asset, staged_at, soonest, backing, later, reserve, unused, totals })
+    }
+}

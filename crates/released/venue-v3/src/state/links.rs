@@ -1,0 +1,300 @@
+//! What the venue knows of each collateral ledger's height, and what that makes of a claim.
+//!
+//! After an outage the upper bounds have run on, though the ledgers may have been stopped too, and
+//! top-ups are waiting. So each link has a grace, until it has delivered them and is fresh again, or
+//! for half a seizure window. A lien's replacement may be on any ledger, so a link that is back waits
+//! for the others, but only for a tenth of a window. Nothing waits for a retired ledger.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledger::Context;
+use ledger::stored::{read_flag_and, write_flag_and};
+use wire::{Bound, Change, Event, Height, LedgerId, Protocol, Refusal, Span, Stage};
+
+use super::awaited::Awaited;
+use super::staleness::Limits;
+
+/// How long after an outage liquidation waits for top-ups, and a lapse for prices. It is cut to a
+/// tenth of a short seizure window, which leaves the rest for seizures to arrive.
+const OUTAGE_WAIT: Span = Span::seconds(30);
+
+/// A relay finds a new leader, dials it and subscribes in about six round trips. A lag is two.
+const LAGS_TO_RECONNECT: u64 = 3;
+/// What an upper bound is ahead of the proven height on a link with no lag.
+const HEIGHTS_AHEAD: u64 = 2;
+
+/// How near a lien is to expiry. `Overdue` is the end of `Lapsed`: the lien may have expired.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Phase {
+    Backing,
+    Expiring,
+    Lapsed,
+    Overdue,
+}
+
+#[derive(Clone)]
+pub struct Links {
+    pub protocol: Protocol,
+    /// How far before expiry each phase but the last ends, in heights.
+    pub leads: [u64; 3],
+    /// One for each collateral ledger.
+    pub links: Vec<Link>,
+    /// Whether any link is in a grace.
+    pub in_grace: bool,
+    /// What is left of the wait that follows an outage.
+    pub outage_wait: Span,
+    pub awaited: Awaited,
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Link {
+    pub bound: Bound,
+    /// The greatest height that the ledger has signed for. Messages before it may still wait.
+    pub seen: Height,
+    /// The upper bound as this block's messages found it, before their own checkpoint lowered it.
+    pub upper_on_arrival: Option<Height>,
+    /// What is left of its grace.
+    pub grace: Span,
+}
+
+impl Links {
+    pub fn new(protocol: Protocol, collateral_ledgers: usize) -> Self {
+        Self {
+            protocol,
+            leads: [protocol.backing_window(), protocol.window(), 0],
+            links: vec![Link::default(); collateral_ledgers],
+            in_grace: false,
+            outage_wait: Span(0),
+            awaited: Awaited::default(),
+        }
+    }
+
+    pub fn grow(&mut self, collateral_ledgers: usize) {
+        self.links.resize(collateral_ledgers, Link::default());
+    }
+
+    /// Version 1 had one grace, for every link that was not fresh.
+    pub fn upgraded(old: &venue_v1::links::Links) -> Self {
+        let link = |&bound: &Bound| {
+            let grace = old.grace.filter(|_| !bound.fresh).unwrap_or_default();
+            Link { bound, grace, ..Link::default() }
+        };
+        Self { links: old.bounds.iter().map(link).collect(), ..Self::new(old.protocol, 0) }
+    }
+
+    /// Takes the bounds of a block that comes `elapsed` after the last. A restored venue's hold
+    /// counts as part of its outage, so the grace runs only from the end of that.
+    pub fn advance(&mut self, context: &mut Context, elapsed: Span, was_held: bool) {
+        let (was_down, wait) = (was_held || self.is_jump(elapsed), self.full_outage_wait());
+        for peer in &context.peers {
+            let bound = peer.bound;
+            if context.version.has(Change::AwaitedLinks) {
+                let times = (self.protocol.stale_after, self.way_back(peer.ledger));
+                let before = (self.bound(peer.ledger).fresh, was_held);
+                self.awaited.follow(context, peer, before, elapsed, times, self.stale_limits());
+                self.awaited.await_answer(peer, was_down, elapsed, wait);
+            }
+            let link = &mut self.links[peer.ledger.index() - 1];
+            let run_on = link.bound.upper.map(|it| it.plus(self.protocol.heights_ceil(elapsed)));
+            link.upper_on_arrival = run_on.max(bound.upper);
+            link.seen = peer.seen.max(bound.proven);
+            link.bound = bound;
+        }
+        let window = self.protocol.seizure_window.0;
+        let run_down = |left: Span| Span(left.0.saturating_sub(elapsed.0));
+        // Short outages do not renew the wait, or a series of them could put off lapses for ever.
+        let is_short = !was_held && elapsed < wait && context.version.has(Change::WaitsRunOut);
+        self.outage_wait = match was_down {
+            true if is_short && self.follows_outage() => self.outage_wait,
+            true => wait,
+            false => run_down(self.outage_wait),
+        };
+        self.awaited.top_ups =
+            if is_short && was_down { wait } else { run_down(self.awaited.top_ups) };
+        let all_fresh = self.links.iter().all(|it| it.bound.fresh || it.bound.is_retired());
+        self.set_graces(context, |link| {
+            let left = match link.grace {
+                Span(0) if was_down => Span(window / 2),
+                // A second outage does not renew it, or a dead link could put off lapses for ever.
+                left if was_down => left,
+                left => run_down(left),
+            };
+            let has_waited = left.0 <= window / 2 - window / 10;
+            let is_over = all_fresh || link.bound.is_retired() || link.bound.fresh && has_waited;
+            if is_over { Span(0) } else { left }
+        });
+    }
+
+    /// How long a link's relays may need to reach a new leader, going by the lag that its bound shows.
+    fn way_back(&self, ledger: LedgerId) -> Span {
+        let Bound { proven, upper, .. } = *self.bound(ledger);
+        let heights = proven.plus(HEIGHTS_AHEAD).until(upper.unwrap_or_default());
+        let lag = heights.saturating_mul(self.protocol.pace.0).min(self.protocol.stale_after.0);
+        Span(LAGS_TO_RECONNECT * lag).min(self.full_outage_wait())
+    }
+
+    /// For the rest of a block that refuses a statement, as the link itself does from the next.
+    pub fn forget_proven(&mut self, ledger: LedgerId) {
+        self.links[ledger.index() - 1].bound.proven = Height(0);
+    }
+
+    /// Ends every link's grace at the operators' word.
+    pub fn end_grace(&mut self, context: &mut Context) {
+        self.set_graces(context, |_| Span(0));
+    }
+
+    fn set_graces(&mut self, context: &mut Context, left: impl Fn(&Link) -> Span) {
+        self.in_grace = false;
+        for (ledger, link) in self.ledgers().zip(&mut self.links) {
+            let was_running = link.grace > Span(0);
+            link.grace = left(link);
+            let running = link.grace > Span(0);
+            self.in_grace |= running;
+            if running != was_running {
+                context.emit(Event::Grace { ledger, running });
+            }
+        }
+    }
+
+    /// Whether so long a gap between two blocks means that the venue was down.
+    pub fn is_jump(&self, elapsed: Span) -> bool {
+        elapsed > self.protocol.stale_after
+    }
+
+    pub fn full_outage_wait(&self) -> Span {
+        OUTAGE_WAIT.min(Span(self.protocol.seizure_window.0 / 10))
+    }
+
+    /// Whether the venue came back from an outage only moments ago.
+    pub fn follows_outage(&self) -> bool {
+        self.outage_wait > Span(0)
+    }
+
+    /// The same for one link. If it had answered since the outage before, even a short one starts its time again.
+    pub fn follows_outage_on(&self, ledger: LedgerId) -> bool {
+        self.follows_outage() || self.awaited.has_time_to_answer(ledger)
+    }
+
+    /// Whether a top-up may be waiting on a link since an outage that did not renew that time.
+    pub fn awaits_top_ups(&self) -> bool {
+        self.in_grace && self.awaited.top_ups > Span(0)
+    }
+
+    /// Whether a link is neither fresh nor awaited.
+    pub fn is_dark(&self, ledger: LedgerId) -> bool {
+        !self.bound(ledger).fresh && !self.awaited.contains(ledger)
+    }
+
+    /// A sick leader, on either ledger, leaves a link stale for under twice `stale_after`.
+    fn stale_limits(&self) -> Limits {
+        let wait = self.full_outage_wait();
+        Limits { brief: Span(2 * self.protocol.stale_after.0).min(wait), extra: wait }
+    }
+
+    /// Whether a link has gone stale so lately that it may be about to come back.
+    pub fn is_briefly_stale(&self, ledger: LedgerId) -> bool {
+        !self.bound(ledger).fresh && self.awaited.staleness(ledger).is_brief(self.stale_limits())
+    }
+
+    pub fn any_awaited(&self) -> bool {
+        self.awaited.first().is_some()
+    }
+
+    /// Refuses what must not go ahead while a link is awaited.
+    pub fn require_none_awaited(&self) -> Result<(), Refusal> {
+        self.awaited.first().map_or(Ok(()), |ledger| Err(Refusal::LinkStale { ledger }))
+    }
+
+    pub fn in_grace(&self) -> bool {
+        self.in_grace
+    }
+
+    pub fn require_grace(&self) -> Result<(), Refusal> {
+        Refusal::unless(self.in_grace, "no link is in a grace")
+    }
+
+    pub fn in_grace_on(&self, ledger: LedgerId) -> bool {
+        self.link(ledger).grace > Span(0)
+    }
+
+    pub fn ledgers(&self) -> impl Iterator<Item = LedgerId> + use<> {
+        (1..=self.links.len() as u16).map(LedgerId)
+    }
+
+    pub fn first_stale(&self) -> Option<LedgerId> {
+        self.ledgers().find(|ledger| !self.bound(*ledger).fresh)
+    }
+
+    #[inline]
+    fn link(&self, ledger: LedgerId) -> &Link {
+        &self.links[ledger.index() - 1]
+    }
+
+    #[inline]
+    pub fn bound(&self, ledger: LedgerId) -> &Bound {
+        &self.link(ledger).bound
+    }
+
+    pub fn seen(&self, ledger: LedgerId) -> Height {
+        self.link(ledger).seen
+    }
+
+    pub fn upper_on_arrival(&self, ledger: LedgerId) -> Option<Height> {
+        self.link(ledger).upper_on_arrival
+    }
+
+    /// Whether claims on `ledger` may back new risk.
+    pub fn backs_new_risk(&self, ledger: LedgerId) -> bool {
+        self.bound(ledger).fresh
+    }
+
+    /// For each phase but the last, the least expiry that is still in it or an earlier one. An
+    /// outage that nothing measured makes every claim expiring, and the later phases go by the estimate.
+    #[inline]
+    pub fn thresholds(&self, upper: Option<Height>) -> [Height; 3] {
+        let Some(upper) = upper else { return [Height(0); 3] };
+        let [backing, expiring, lapsed] = self.leads;
+        let estimate = upper.estimate();
+        [upper.plus(backing + 1), estimate.plus(expiring + 1), estimate.plus(lapsed + 1)]
+    }
+
+    /// The upper bound that seizures go by. After a power cut it is the wall clocks' estimate.
+    pub fn estimate(&self, ledger: LedgerId) -> Option<Height> {
+        self.bound(ledger).upper.map(Height::estimate)
+    }
+
+    /// The phase of a lien at `upper`. Without a bound it is `Backing`, though it counts nothing.
+    pub fn phase(&self, expiry: Height, upper: Option<Height>) -> Phase {
+        let passed = self.thresholds(upper).iter().filter(|least| expiry < **least).count();
+        [Phase::Backing, Phase::Expiring, Phase::Lapsed, Phase::Overdue][passed]
+    }
+
+    pub fn stage(&self, ledger: LedgerId, expiry: Height) -> Stage {
+        let upper = self.bound(ledger).upper;
+        match self.phase(expiry, upper) {
+            _ if upper.is_none() => Stage::Pending,
+            Phase::Backing => Stage::Backing,
+            Phase::Expiring => Stage::Expiring,
+            Phase::Lapsed | Phase::Overdue => Stage::Lapsed,
+        }
+    }
+}
+
+impl BorshSerialize for Links {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { protocol, leads, links, in_grace, outage_wait, awaited } = self;
+        (protocol, leads, links).serialize(writer)?;
+        write_flag_and(*in_grace, awaited, writer)?;
+        outage_wait.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Links {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (protocol, leads, links) = BorshDeserialize::deserialize_reader(reader)?;
+        let (in_grace, awaited) = read_flag_and(reader)?;
+        let outage_wait = Span::deserialize_reader(reader)?;
+        Ok(Self { protocol, leads, links, in_grace, outage_wait, awaited })
+    }
+}

@@ -1,0 +1,352 @@
+//! Markets and assets: their terms, prices and totals.
+
+use std::ops::{Index, IndexMut};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use table::in_parallel;
+use wire::{
+    Amount, Asset, AssetId, Doubt, FeeTier, FinePrice, MICRO, Market, MarketId, MarketStatus,
+    Price, Priced, Rate, Refusal, Side, Size, Usd,
+};
+
+use super::account::{AccountId, Accounts};
+use super::book::Book;
+use super::expiries::Expiries;
+use super::funding::Funding;
+use super::holders::Holders;
+use super::outflow::Outflow;
+use super::pricing::Pricing;
+use super::supply::Supply;
+use super::trades::Trades;
+use super::upgrade::{same, upgraded_trade};
+use crate::math::{clamp_unsigned, fine, mul_div_ceil, share_floor, worth_floor};
+
+/// How many threads rebuild the holders, which is the slowest part of indexing a loaded state.
+const INDEXING_THREADS: u32 = 6;
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Listings {
+    pub markets: Vec<MarketState>,
+    pub assets: Vec<AssetState>,
+    pub fee_tiers: Vec<FeeTier>,
+    /// Rises whenever a price, a doubt about it, funding or a term changes. It starts at one.
+    pub epoch: u64,
+    /// The epoch at which funding was last charged, or the first.
+    pub funded_at: u64,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct MarketState {
+    pub terms: Market,
+    pub status: MarketStatus,
+    pub pricing: Pricing,
+    /// The last price at which no bankrupt account had a position here. See `loss/sweep.rs`.
+    pub anchor: FinePrice,
+    pub funding: Funding,
+    pub open_interest: Size,
+    pub book: Book,
+    #[borsh(skip)]
+    pub holders: Holders,
+    pub trades: Trades,
+    /// What the fund held here at the last settlement, and has taken over since.
+    pub fund_risk: Usd,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct AssetState {
+    pub terms: Asset,
+    pub pricing: Pricing,
+    pub claimed: Amount,
+    /// The part of `claimed` that gives credit, as last announced.
+    pub credited: Amount,
+    /// `claimed`, by coarse expiry.
+    pub expiries: Expiries,
+    /// What is proven to be in the pool, less the payouts issued.
+    pub pool: Amount,
+    /// Seizures whose result has not arrived.
+    pub in_flight: Amount,
+    pub supply: Supply,
+    pub outflow: Outflow,
+}
+
+impl Listings {
+    pub fn new(markets: &[Market], assets: &[Asset]) -> Self {
+        Self {
+            markets: markets.iter().map(MarketState::new).collect(),
+            assets: assets.iter().map(AssetState::new).collect(),
+            fee_tiers: vec![],
+            epoch: 1,
+            funded_at: 1,
+        }
+    }
+
+    pub fn upgraded(venue: &venue_v1::Venue) -> Self {
+        let old = &venue.listings;
+        Self {
+            markets: old.markets.iter().map(|it| MarketState::upgraded(it, venue)).collect(),
+            assets: old.assets.iter().map(AssetState::upgraded).collect(),
+            fee_tiers: vec![],
+            epoch: old.epoch,
+            funded_at: old.epoch,
+        }
+    }
+
+    /// Lists the holders of each market afresh.
+    pub fn index_holders(&mut self, accounts: &Accounts) -> std::io::Result<()> {
+        let (count, share) = (self.markets.len(), accounts.len().div_ceil(INDEXING_THREADS));
+        let shares = in_parallel(0..INDEXING_THREADS, |thread| {
+            let ids = (thread * share..accounts.len().min((thread + 1) * share)).map(AccountId);
+            let positions = |id| accounts[id].positions().iter().map(move |it| (id, it));
+            Holders::of(count, ids.flat_map(positions))
+        });
+        let shares = shares.into_iter().collect::<std::io::Result<Vec<_>>>()?;
+        // Neighbouring markets are about as busy, so they are dealt out in turn.
+        let mut hands = Vec::from_iter((0..INDEXING_THREADS).map(|_| vec![]));
+        for (index, market) in self.markets.iter_mut().enumerate() {
+            hands[index % INDEXING_THREADS as usize].push((index, &mut market.holders));
+        }
+        in_parallel(hands, |hand| {
+            for (index, holders) in hand {
+                *holders = Holders::join(shares.iter().map(|share| &share[index]));
+            }
+        });
+        Ok(())
+    }
+
+    pub fn market(&self, market: MarketId) -> Result<&MarketState, Refusal> {
+        self.markets.get(market.index()).ok_or(Refusal::UnknownMarket { market })
+    }
+
+    pub fn asset(&self, asset: AssetId) -> Result<&AssetState, Refusal> {
+        self.assets.get(asset.index()).ok_or(Refusal::UnknownAsset { asset })
+    }
+
+    pub fn priced(&self) -> impl Iterator<Item = (Priced, &Pricing)> {
+        let markets =
+            self.markets.iter().map(|it| (Priced::Market { market: it.terms.id }, &it.pricing));
+        let assets =
+            self.assets.iter().map(|it| (Priced::Asset { asset: it.terms.id }, &it.pricing));
+        markets.chain(assets)
+    }
+
+    pub fn pricing(&self, of: Priced) -> &Pricing {
+        match of {
+            Priced::Market { market } => &self[market].pricing,
+            Priced::Asset { asset } => &self[asset].pricing,
+        }
+    }
+
+    pub fn pricings(&mut self) -> impl Iterator<Item = &mut Pricing> {
+        let markets = self.markets.iter_mut().map(|market| &mut market.pricing);
+        markets.chain(self.assets.iter_mut().map(|asset| &mut asset.pricing))
+    }
+
+    /// The refusal for something that must wait until the price `of` a listing is back, if it is
+    /// in doubt. It names the price, unless none is being reported.
+    pub fn doubt_about(&self, of: Priced) -> Option<Refusal> {
+        let (name, doubt) = match of {
+            Priced::Market { market } => (&self[market].terms.name, self[market].pricing.doubt()?),
+            Priced::Asset { asset } => (&self[asset].terms.name, self[asset].pricing.doubt()?),
+        };
+        let markets = self.markets.iter().filter(|it| it.takes_reports()).map(|it| &it.pricing);
+        let mut pricings = markets.chain(self.assets.iter().map(|it| &it.pricing));
+        Some(match doubt == Doubt::Old && pricings.all(Pricing::is_missing) {
+            true => Refusal::PricesStale,
+            false => Refusal::PriceInDoubt { name: name.clone(), doubt },
+        })
+    }
+}
+
+impl MarketState {
+    pub fn new(terms: &Market) -> Self {
+        Self {
+            terms: terms.clone(),
+            status: MarketStatus::Open,
+            pricing: Pricing::default(),
+            anchor: FinePrice::default(),
+            funding: Funding::default(),
+            open_interest: Size::ZERO,
+            book: Book::default(),
+            holders: Holders::default(),
+            trades: Trades::default(),
+            fund_risk: Usd::ZERO,
+        }
+    }
+
+    fn upgraded(old: &venue_v1::listings::MarketState, venue: &venue_v1::Venue) -> Self {
+        let held =
+            venue.accounts.list[0].positions.items.iter().find(|it| it.market == old.terms.id);
+        Self {
+            terms: old.terms.clone(),
+            status: MarketStatus::Open,
+            pricing: Pricing::at(old.feed.price),
+            anchor: fine(old.feed.price),
+            funding: Funding::upgraded(old, venue.now.since(venue.settlement.settled)),
+            open_interest: old.open_interest,
+            book: Book::default(),
+            holders: Holders::default(),
+            trades: old.trades.iter().map(upgraded_trade).collect(),
+            fund_risk: old.fund_risk.max(Usd(held.map_or(0, |it| it.cost.0.abs()))),
+        }
+    }
+
+    pub fn mark(&self) -> Price {
+        self.pricing.price
+    }
+
+    /// Whether anything may fill here, unless the venue is paused.
+    #[inline]
+    pub fn is_open(&self) -> bool {
+        !self.pricing.in_doubt() && self.status != MarketStatus::Delisted
+    }
+
+    #[inline]
+    pub fn require_open(&self) -> Result<(), Refusal> {
+        match self.status {
+            MarketStatus::Delisted => Err(Refusal::MarketDelisted),
+            _ => self.pricing.require_usable(&self.terms.name),
+        }
+    }
+
+    /// Whether it is delisted, and its final price is in force.
+    pub fn is_at_final_price(&self) -> bool {
+        self.status == MarketStatus::Delisted && !self.pricing.in_doubt()
+    }
+
+    pub fn takes_reports(&self) -> bool {
+        matches!(self.status, MarketStatus::Open | MarketStatus::ReduceOnly)
+    }
+
+    /// Whether a sweep has yet to bring the anchor to the mark.
+    pub fn is_moving(&self) -> bool {
+        self.anchor != fine(self.mark())
+    }
+
+    /// The worst price for `side` that is within both `slippage` and the band of the mark.
+    #[inline]
+    pub fn worst_price(&self, side: Side, slippage: Rate) -> Price {
+        let room = share_floor(Usd(self.mark().wide()), slippage.min(self.terms.band));
+        self.beyond_mark(side, room.0)
+    }
+
+    /// The price that is `distance` worse than the mark for `side`, or better if that is negative.
+    pub fn beyond_mark(&self, side: Side, distance: i128) -> Price {
+        let price = match side {
+            Side::Buy => self.mark().wide().saturating_add(distance),
+            Side::Sell => self.mark().wide().saturating_sub(distance),
+        };
+        Price(clamp_unsigned(price)).clamp(Price(1), Price::MAX)
+    }
+
+    /// Whether `price` is worse for `side` than any fill may be.
+    pub fn is_past_band(&self, side: Side, price: Price) -> bool {
+        !is_within(side, price, self.worst_price(side, Rate::ONE))
+    }
+}
+
+/// Whether `price` is no worse for `side` than `limit`.
+pub(crate) fn is_within(side: Side, price: Price, limit: Price) -> bool {
+    match side {
+        Side::Buy => price <= limit,
+        Side::Sell => price >= limit,
+    }
+}
+
+impl AssetState {
+    pub fn new(terms: &Asset) -> Self {
+        Self {
+            terms: terms.clone(),
+            pricing: Pricing::default(),
+            claimed: Amount::ZERO,
+            credited: Amount::ZERO,
+            expiries: Expiries::default(),
+            pool: Amount::ZERO,
+            in_flight: Amount::ZERO,
+            supply: Supply::default(),
+            outflow: Outflow::default(),
+        }
+    }
+
+    fn upgraded(old: &venue_v1::listings::AssetState) -> Self {
+        Self {
+            terms: old.terms.clone(),
+            pricing: Pricing::at(old.feed.price),
+            claimed: old.claimed,
+            credited: old.credited,
+            expiries: same(&old.expiries),
+            pool: old.pool,
+            in_flight: old.in_flight,
+            supply: Supply::upgraded(old.claimed),
+            outflow: Outflow::default(),
+        }
+    }
+
+    pub fn haircut(&self) -> Rate {
+        self.terms.haircut
+    }
+
+    /// The credit that `amount` gives.
+    #[inline]
+    pub fn credit(&self, amount: Amount) -> Usd {
+        worth_floor(amount, self.pricing.price, self.haircut())
+    }
+
+    /// The credit that `amount` gives at the price's worse value.
+    pub fn credit_low(&self, amount: Amount) -> Usd {
+        worth_floor(amount, self.pricing.low(), self.haircut())
+    }
+
+    /// What `amount`, less `discount`, would lose if the price took its worse value.
+    #[inline]
+    pub fn at_risk(&self, amount: Amount, discount: Rate) -> Usd {
+        let worth = |price| worth_floor(amount, price, discount);
+        if self.pricing.in_doubt() {
+            worth(self.pricing.price) - worth(self.pricing.low())
+        } else {
+            Usd::ZERO
+        }
+    }
+
+    /// The cash that seizing `amount` raises.
+    #[inline]
+    pub fn fetch(&self, amount: Amount) -> Usd {
+        worth_floor(amount, self.pricing.price, self.terms.conversion_fee)
+    }
+
+    /// What `amount` is worth in the pool.
+    pub fn worth(&self, amount: Amount) -> Usd {
+        worth_floor(amount, self.pricing.price, Rate::ZERO)
+    }
+
+    /// What `amount` was last worth, rounded up, if that price is in doubt. An asset that never had
+    /// a price gives no credit, and so holds nothing up.
+    pub fn unpriced(&self, amount: Amount) -> Usd {
+        match self.pricing.in_doubt() {
+            false => Usd::ZERO,
+            true => Usd(mul_div_ceil(amount.wide(), self.pricing.price.wide(), MICRO)),
+        }
+    }
+}
+
+macro_rules! indexed_by {
+    ($id:ty, $list:ident, $state:ty) => {
+        impl Index<$id> for Listings {
+            type Output = $state;
+
+            #[inline]
+            fn index(&self, id: $id) -> &$state {
+                &self.$list[id.index()]
+            }
+        }
+
+        impl IndexMut<$id> for Listings {
+            #[inline]
+            fn index_mut(&mut self, id: $id) -> &mut $state {
+                &mut self.$list[id.index()]
+            }
+        }
+    };
+}
+
+indexed_by!(MarketId, markets, MarketState);
+indexed_by!(AssetId, assets, AssetState);

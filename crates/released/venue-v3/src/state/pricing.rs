@@ -1,0 +1,219 @@
+//! One price: what its reporters say, and whether it can be relied on.
+//!
+//! Two liars are most of three reports. So while some reporters are silent, the median is taken
+//! only if nothing that they could say would move it far.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wire::{
+    Change, Doubt, MICRO, MarketStatus, Pause, Price, Rate, Refusal, Span, Stamp, VenueTerms,
+    Version,
+};
+
+use super::guard::Guard;
+use crate::math::gap;
+
+/// How far apart the lowest and the highest possible median of all reporters may be: 1%.
+const SPREAD_MAX: Rate = Rate(10_000);
+
+/// The price of one market or asset.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Pricing {
+    /// The price in force: the last accepted, except that it stands still while the venue is
+    /// paused. Zero until a majority has reported.
+    pub price: Price,
+    /// The price that was in force when the last sweep ended.
+    pub before: Price,
+    pub doubt: Option<Doubt>,
+    pub guard: Guard,
+    /// When a majority last agreed, unless the venue has stopped since.
+    pub heard: Option<Stamp>,
+    /// The latest from each reporter that has sent one.
+    pub reports: Vec<Report>,
+    /// Whether a report has arrived since the median was taken.
+    pub unread: bool,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    pub seat: u8,
+    pub price: Price,
+    pub stamp: Stamp,
+}
+
+impl Default for Pricing {
+    fn default() -> Self {
+        Self::at(Price::ZERO)
+    }
+}
+
+impl Pricing {
+    /// A price that is too old until a majority reports.
+    pub fn at(price: Price) -> Self {
+        Self {
+            price,
+            before: price,
+            doubt: Some(Doubt::Old),
+            guard: Guard::starting(price, Stamp(0)),
+            heard: None,
+            reports: vec![],
+            unread: false,
+        }
+    }
+
+    pub fn known_price(&self) -> Option<Price> {
+        (self.price > Price::ZERO).then_some(self.price)
+    }
+
+    pub fn doubt(&self) -> Option<Doubt> {
+        self.doubt
+    }
+
+    #[inline]
+    pub fn in_doubt(&self) -> bool {
+        self.doubt.is_some()
+    }
+
+    #[inline]
+    pub fn is_missing(&self) -> bool {
+        matches!(self.doubt, Some(Doubt::Old | Doubt::Halted))
+    }
+
+    /// Refuses to trade or pay at this price, which is that of `name`, while it is in doubt.
+    #[inline]
+    pub fn require_usable(&self, name: &str) -> Result<(), Refusal> {
+        match self.doubt {
+            None => Ok(()),
+            Some(Doubt::Old) => Err(Refusal::PricesStale),
+            Some(doubt) => Err(Refusal::PriceInDoubt { name: name.to_owned(), doubt }),
+        }
+    }
+
+    /// The worse value for a long or a claim.
+    pub fn low(&self) -> Price {
+        match self.doubt {
+            None => self.price,
+            Some(Doubt::Suspect { reported }) => self.price.min(reported),
+            Some(Doubt::Old | Doubt::Halted) => Price::ZERO,
+        }
+    }
+
+    /// The worse value for a short.
+    pub fn high(&self) -> Price {
+        let least = if self.is_missing() { self.price + self.price } else { self.price };
+        self.guard.suspect().map_or(least, |reported| reported.max(least))
+    }
+
+    /// What the reporters last agreed on, if the price is in doubt.
+    pub fn reported(&self) -> Price {
+        self.doubt.and(self.guard.suspect()).unwrap_or(self.price)
+    }
+
+    /// The price, or what the reporters say if that is lower.
+    pub fn reported_low(&self) -> Price {
+        self.price.min(self.reported())
+    }
+
+    /// Makes the price too old until a majority reports again.
+    pub fn forget(&mut self) {
+        self.reports.clear();
+        self.heard = None;
+        self.guard.interrupt();
+    }
+
+    /// Lets a suspect price around `price` through. Returns whether there is one.
+    pub fn confirm(&mut self, price: Price) -> bool {
+        self.guard.confirm(price)
+    }
+
+    /// The median of the reporters' latest prices, which a halt keeps from the mark.
+    pub fn last_reported(&self) -> Option<Price> {
+        let mut prices: Vec<_> = self.reports.iter().map(|report| report.price).collect();
+        prices.sort_unstable();
+        prices.get(prices.len().checked_sub(1)? / 2).copied()
+    }
+
+    /// Accepts a delisted market's last price.
+    pub fn finish_at(&mut self, price: Price, now: Stamp) {
+        self.guard = Guard::starting(price, now);
+    }
+
+    pub fn hear(&mut self, report: Report) {
+        self.reports.retain(|earlier| earlier.seat != report.seat);
+        self.reports.push(report);
+        self.unread = true;
+    }
+
+    /// Judges the median of any new reports. Returns whether it differs from the last.
+    pub fn read(&mut self, now: Stamp, terms: &VenueTerms, version: Version) -> bool {
+        let Some((median, heard)) = self.take_median(now, terms, version) else { return false };
+        let before = (self.guard.accepted, self.guard.suspect());
+        self.heard = Some(heard);
+        self.guard.judge(median, now);
+        before != (self.guard.accepted, self.guard.suspect())
+    }
+
+    /// Notes the median of a halted market, for its worse values only. Returns whether it has moved.
+    pub fn read_halted(&mut self, now: Stamp, terms: &VenueTerms, version: Version) -> bool {
+        let before = self.guard.suspect();
+        if let Some((median, _)) = self.take_median(now, terms, version) {
+            self.guard.note(median);
+            // When the market reopens, its price is old until these reports have been judged.
+            (self.heard, self.unread) = (None, true);
+        }
+        before != self.guard.suspect()
+    }
+
+    /// The median, and the stamp of the report that made a majority.
+    fn take_median(
+        &mut self,
+        now: Stamp,
+        terms: &VenueTerms,
+        version: Version,
+    ) -> Option<(Price, Stamp)> {
+        if !std::mem::take(&mut self.unread) {
+            return None;
+        }
+        self.reports.retain(|report| now.since(report.stamp) <= terms.price_age_max);
+        let majority = terms.reporters.len() / 2 + 1;
+        let decisive = self.reports.iter().nth_back(majority - 1)?;
+        let mut prices: Vec<_> = self.reports.iter().map(|report| report.price).collect();
+        prices.sort_unstable();
+        let (lowest, highest) = (prices[prices.len() - majority], prices[majority - 1]);
+        let agreed = gap(lowest, highest).wide() * MICRO <= lowest.wide() * SPREAD_MAX.wide();
+        let all_heard = prices.len() == terms.reporters.len() && version.has(Change::MedianOfAll);
+        (agreed || all_heard).then(|| (prices[(prices.len() - 1) / 2], decisive.stamp))
+    }
+
+    /// Puts the accepted price in force, and returns the old one if it differs.
+    pub fn advance(&mut self) -> Option<Price> {
+        let old = std::mem::replace(&mut self.price, self.guard.accepted);
+        (old != self.price).then_some(old)
+    }
+
+    /// Works out whether the price is in doubt, and returns whether the answer has changed.
+    pub fn assess(
+        &mut self,
+        now: Stamp,
+        age_max: Span,
+        status: MarketStatus,
+        pause: Option<Pause>,
+    ) -> bool {
+        // Reports vouch for the accepted price. A short pause may trail that, but ends no doubt.
+        let is_left_behind = self.price != self.guard.accepted
+            && pause.is_some_and(|pause| pause == Pause::Restored || self.in_doubt());
+        let is_old = self.price == Price::ZERO
+            || self.heard.is_none_or(|it| now.since(it) > age_max)
+            || is_left_behind;
+        let doubt = match status {
+            MarketStatus::Delisted if self.price == self.guard.accepted => None,
+            MarketStatus::Delisted | MarketStatus::Halted => Some(Doubt::Halted),
+            _ if is_old => Some(Doubt::Old),
+            _ => self.guard.suspect().map(|reported| Doubt::Suspect { reported }),
+        };
+        let changed = std::mem::replace(&mut self.doubt, doubt) != doubt;
+        if self.is_missing() {
+            self.guard.interrupt();
+        }
+        changed
+    }
+}

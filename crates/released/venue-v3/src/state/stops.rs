@@ -1,0 +1,265 @@
+//! The orders that one market holds off its book, and whose turn it is among those that are due.
+//!
+//! Only each account's first order is indexed by when it falls due. That account then joins a queue
+//! and has one order served a turn, so one with many stops cannot hold up another.
+//!
+//! The mark may turn back before every turn has come. The level that it reached is then remembered,
+//! and a pass queues the accounts whose stops were there at the time.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wire::{Price, Side, Stamp, Trigger};
+
+use super::account::AccountId;
+use super::book::rank;
+use super::collections::Sorted;
+use super::orders::{Order, Orders, Slot};
+
+/// What an order waits for: the mark to fall, the mark to rise, or the time of its next try.
+pub type Wait = u8;
+const WAITS: [Wait; 3] = [Side::Buy as Wait, Side::Sell as Wait, RETRY];
+const RETRY: Wait = 2;
+
+/// An order's rank in its wait, and then its arrival. The lowest falls due first.
+pub type Place = (u64, u64);
+
+/// How many levels are remembered for each wait.
+const LEVELS_MAX: usize = 64;
+/// A turn looks past this many of an account's take-profits and newer orders for a stop at such a level.
+const HIDING_MAX: usize = 64;
+/// In the encoding, this stands before `next` if `reached` comes between them.
+const REACHED_FOLLOWS: AccountId = AccountId(u32::MAX);
+
+#[derive(Clone, Default)]
+pub struct Stops {
+    pub held: Sorted<(AccountId, Wait, Place), Slot>,
+    /// For each wait, the first order of each account that is not in `queue`.
+    pub firsts: [Sorted<Place, AccountId>; WAITS.len()],
+    pub queue: Sorted<AccountId>,
+    /// Where in `queue` the next turn begins.
+    pub next: AccountId,
+    /// For a fall and for a rise.
+    pub reached: [Reached; 2],
+}
+
+/// The levels that the mark has left while turns were still to come.
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Reached {
+    /// Each level's rank, and the last arrival before the mark left it. Highest first.
+    pub levels: Vec<(u64, u64)>,
+    /// Where in `firsts` the pass has got to, until it ends.
+    pub pass: Option<Place>,
+}
+
+/// For each wait, the highest rank that is due.
+#[derive(Clone, Copy)]
+pub struct Due(pub [u64; WAITS.len()]);
+
+impl Due {
+    /// While the mark is in doubt.
+    pub const NOTHING: Self = Self([0; WAITS.len()]);
+
+    pub fn at(mark: Price, now: Stamp) -> Self {
+        Self([rank(Side::Buy, mark.0), rank(Side::Sell, mark.0), now.0])
+    }
+
+    /// Whether the mark has reached the trigger of an order on `side`.
+    pub fn reaches(&self, side: Side, trigger: Trigger) -> bool {
+        let (wait, rank) = trigger_rank(side, trigger);
+        self.covers(wait, rank)
+    }
+
+    fn covers(&self, wait: Wait, rank: u64) -> bool {
+        rank <= self.0[usize::from(wait)]
+    }
+}
+
+/// Orders that wait for a fall are ranked as bids, and those that wait for a rise as asks.
+fn trigger_rank(side: Side, trigger: Trigger) -> (Wait, u64) {
+    let (side, mark) = match trigger {
+        Trigger::Stop { mark } => (side.opposite(), mark),
+        Trigger::TakeProfit { mark } => (side, mark),
+    };
+    (side as Wait, rank(side, mark.0))
+}
+
+fn key_of(order: &Order) -> (AccountId, Wait, Place) {
+    let (wait, rank) = match (order.retry_at, order.terms.trigger) {
+        (Some(at), _) => (RETRY, at.0),
+        (None, trigger) => trigger_rank(order.terms.side, trigger.expect("it is held")),
+    };
+    (order.account, wait, (rank, order.arrival))
+}
+
+impl Stops {
+    pub fn any_order(&self) -> Option<Slot> {
+        self.held.get_min().map(|(_, slot)| *slot)
+    }
+
+    /// An order that is due already goes straight to the queue. Otherwise a stream of such orders
+    /// could stay ahead of all others in `firsts`. So does one that could hide its account from a pass.
+    pub fn hold(&mut self, order: &Order, slot: Slot, due: Due) {
+        let key @ (account, wait, (rank, _)) = key_of(order);
+        if due.covers(wait, rank) || self.is_passing() {
+            self.enqueue(account);
+        }
+        self.reindex(account, wait, |stops| stops.held.insert(key, slot));
+    }
+
+    pub fn let_go(&mut self, order: &Order) {
+        let key @ (account, wait, _) = key_of(order);
+        self.reindex(account, wait, |stops| stops.held.remove(&key));
+    }
+
+    /// The latest time that any of an account's fired orders is waiting for.
+    pub fn last_retry(&self, account: AccountId) -> Option<Stamp> {
+        let ((owner, wait, (at, _)), _) = self.held.get_prev(&(account, RETRY, (u64::MAX, 0)))?;
+        ((*owner, *wait) == (account, RETRY)).then_some(Stamp(*at))
+    }
+
+    pub fn has_turns(&self, due: Due) -> bool {
+        !self.queue.is_empty()
+            || self.is_passing()
+            || WAITS.iter().any(|wait| self.first_due(*wait, due).is_some())
+    }
+
+    fn is_passing(&self) -> bool {
+        self.reached.iter().any(|reached| reached.pass.is_some())
+    }
+
+    /// Follows the mark from `old` to `new`, so that no stop that arrived by `arrival` misses `old`.
+    pub fn leave(&mut self, old: Due, new: Due, arrival: u64) {
+        if !self.has_turns(old) {
+            return;
+        }
+        for (wait, reached) in self.reached.iter_mut().enumerate() {
+            if old.0[wait] > new.0[wait] {
+                reached.levels.retain(|(rank, _)| *rank > old.0[wait]);
+                reached.levels.truncate(LEVELS_MAX - 1);
+                reached.levels.push((old.0[wait], arrival));
+                reached.pass = Some(Place::default());
+            }
+        }
+    }
+
+    /// Queues the next account that may have a stop at a level that the mark has left.
+    fn continue_pass(&mut self, wait: usize) {
+        let Reached { levels, pass: Some(from) } = &self.reached[wait] else { return };
+        let next = self.firsts[wait].get_next(from).filter(|((rank, _), _)| *rank <= levels[0].0);
+        let next = next.map(|(place, account)| (*place, *account));
+        self.reached[wait].pass = next.map(|((rank, arrival), _)| (rank, arrival + 1));
+        next.into_iter().for_each(|(_, account)| self.enqueue(account));
+    }
+
+    fn reached_stop(&self, account: AccountId, wait: usize, orders: &Orders) -> Option<Slot> {
+        let levels = &self.reached[wait].levels;
+        let (highest, _) = *levels.first()?;
+        let key = |place| (account, wait as Wait, place);
+        let held = self.held.range(key((0, 0))..=key((highest, u64::MAX))).take(HIDING_MAX + 1);
+        let was_there =
+            |(rank, arrival): Place| levels.iter().any(|it| rank <= it.0 && arrival <= it.1);
+        let mut slots = held.filter(|((_, _, place), _)| was_there(*place)).map(|(_, slot)| *slot);
+        slots.find(|slot| matches!(orders[*slot].terms.trigger, Some(Trigger::Stop { .. })))
+    }
+
+    fn forget_served_levels(&mut self) {
+        if self.queue.is_empty() && !self.is_passing() {
+            self.reached = Default::default();
+        }
+    }
+
+    /// Queues accounts whose first order has fallen due, and returns the one whose turn it is.
+    pub fn begin_turn(&mut self, due: Due) -> Option<AccountId> {
+        for wait in WAITS {
+            self.first_due(wait, due).into_iter().for_each(|account| self.enqueue(account));
+        }
+        (0..self.reached.len()).for_each(|wait| self.continue_pass(wait));
+        self.forget_served_levels();
+        let later = self.queue.get_next(&self.next).map(|(account, ())| *account);
+        let account = later.or_else(|| self.queue.first())?;
+        self.next = AccountId(account.0 + 1);
+        Some(account)
+    }
+
+    /// An order of `account` that is due.
+    pub fn due_order(&self, account: AccountId, due: Due, orders: &Orders) -> Option<Slot> {
+        let due_now = WAITS.into_iter().find_map(|wait| {
+            let ((rank, _), slot) = self.first_of(account, wait)?;
+            due.covers(wait, rank).then_some(slot)
+        });
+        let mut waits = 0..self.reached.len();
+        due_now.or_else(|| waits.find_map(|wait| self.reached_stop(account, wait, orders)))
+    }
+
+    /// Takes `account` out of the queue, unless it has more that is due.
+    pub fn end_turn(&mut self, account: AccountId, due: Due, orders: &Orders) {
+        if self.due_order(account, due, orders).is_none() {
+            self.queue.remove(&account);
+            WAITS.into_iter().for_each(|wait| self.index(account, wait));
+            self.forget_served_levels();
+        }
+    }
+
+    fn first_due(&self, wait: Wait, due: Due) -> Option<AccountId> {
+        let ((rank, _), account) = self.firsts[usize::from(wait)].get_min()?;
+        due.covers(wait, *rank).then_some(*account)
+    }
+
+    fn first_of(&self, account: AccountId, wait: Wait) -> Option<(Place, Slot)> {
+        let ((owner, kind, place), slot) = self.held.get_next(&(account, wait, (0, 0)))?;
+        ((*owner, *kind) == (account, wait)).then_some((*place, *slot))
+    }
+
+    fn enqueue(&mut self, account: AccountId) {
+        if self.queue.insert(account, ()).is_none() {
+            WAITS.into_iter().for_each(|wait| self.unindex(account, wait));
+        }
+    }
+
+    /// Keeps `firsts` right across a `change` to one account's orders in one wait.
+    fn reindex<T>(&mut self, account: AccountId, wait: Wait, change: impl FnOnce(&mut Self) -> T) {
+        if self.queue.contains_key(&account) {
+            change(self);
+        } else {
+            self.unindex(account, wait);
+            change(self);
+            self.index(account, wait);
+        }
+    }
+
+    fn index(&mut self, account: AccountId, wait: Wait) {
+        if let Some((place, _)) = self.first_of(account, wait) {
+            self.firsts[usize::from(wait)].insert(place, account);
+        }
+    }
+
+    fn unindex(&mut self, account: AccountId, wait: Wait) {
+        if let Some((place, _)) = self.first_of(account, wait) {
+            self.firsts[usize::from(wait)].remove(&place);
+        }
+    }
+}
+
+/// Version 2 has no levels, so they are left out when there are none.
+impl BorshSerialize for Stops {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { held, firsts, queue, next, reached } = self;
+        (held, firsts, queue).serialize(writer)?;
+        if *reached != <[Reached; 2]>::default() {
+            (REACHED_FOLLOWS, reached).serialize(writer)?;
+        }
+        next.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Stops {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (held, firsts, queue, next) = BorshDeserialize::deserialize_reader(reader)?;
+        let (reached, next) = match next {
+            REACHED_FOLLOWS => BorshDeserialize::deserialize_reader(reader)?,
+            _ => (Default::default(), next),
+        };
+        Ok(Self { held, firsts, queue, next, reached })
+    }
+}

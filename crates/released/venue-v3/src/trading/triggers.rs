@@ -1,0 +1,164 @@
+//! Stops and take-profits. One that has fired is tried again and again, until it is filled, rests on
+//! the book or is cancelled, or its position is gone.
+
+use ledger::Context;
+use wire::{
+    MarketId, NewOrder, OrderChange, OrderKind, Price, Rate, Refusal, Side, Size, Span, Stamp,
+    Trigger, Usd,
+};
+
+use super::matching::change_for;
+use super::own_orders::OwnOrders;
+use crate::budget::Budget;
+use crate::math::{clamp_unsigned, share_floor};
+use crate::state::account::AccountId;
+use crate::state::listings::MarketState;
+use crate::state::orders::{Slot, Ticket};
+use crate::state::stops::Due;
+use crate::{MAKERS_ASSURED, MAKERS_MAX, Venue};
+
+/// How soon a fired order is tried again. Marks move no more often by default.
+const RETRY_AFTER: Span = Span::millis(100);
+/// The least time between tries of one account's fired orders in one market, which bounds the work
+/// that orders that can never fill go on causing.
+const RETRY_GAP: Span = Span::millis(10);
+/// A turn moves an order between several indexes, apart from the makers that it meets.
+const TURN_STEPS: usize = 2;
+
+impl Venue {
+    pub(crate) fn has_triggers_due(&self) -> bool {
+        self.listings.markets.iter().any(|market| self.has_turns(market))
+    }
+
+    fn has_turns(&self, market: &MarketState) -> bool {
+        market.is_open() && market.book.stops.has_turns(Due::at(market.mark(), self.now))
+    }
+
+    /// Markets take turns, and so do the accounts in each.
+    pub(crate) fn fire_triggers(&mut self, context: &mut Context, budget: &mut Budget) {
+        let busy = self.listings.markets.iter().filter(|market| self.has_turns(market));
+        let mut markets: std::collections::VecDeque<_> = busy.map(|it| it.terms.id).collect();
+        markets.rotate_left(markets.partition_point(|id| id.0 < self.timers.next_market));
+        while !budget.is_spent()
+            && let Some(market) = markets.pop_front()
+        {
+            self.timers.next_market = market.0 + 1;
+            self.serve_turn(context, market, budget);
+            markets.extend(self.has_turns(&self.listings[market]).then_some(market));
+        }
+    }
+
+    fn serve_turn(&mut self, context: &mut Context, market: MarketId, budget: &mut Budget) {
+        let due = Due::at(self.listings[market].mark(), self.now);
+        let stops = &mut self.listings[market].book.stops;
+        let Some(id) = stops.begin_turn(due) else { return };
+        budget.spend(TURN_STEPS);
+        if let Some(slot) = stops.due_order(id, due, &self.orders) {
+            match self.why_void(slot) {
+                Some(change) => self.cancel_order(context, slot, change),
+                None => self.try_held(context, slot, due, budget),
+            }
+        }
+        self.listings[market].book.stops.end_turn(id, due, &self.orders);
+    }
+
+    fn try_held(&mut self, context: &mut Context, slot: Slot, due: Due, budget: &mut Budget) {
+        let (id, held) = (self.orders[slot].account, self.orders[slot].ticket());
+        let NewOrder { market, side, reduce_only, trigger, .. } = held.order;
+        self.close_order(context, slot);
+        let position = self.accounts[id].net(market).reducible(side);
+        let size = if reduce_only { held.order.size.min(position) } else { held.order.size };
+        let mut rest = Ticket { fired: true, ..held.with_size(size) };
+        if size == Size::ZERO {
+            return self.announce_order(context, id, rest.view(), OrderChange::NothingToReduce);
+        }
+        // A take-profit that the mark has left would no longer take one.
+        let (rested, refusal) = match trigger {
+            Some(it @ Trigger::TakeProfit { .. }) if !due.reaches(side, it) => (None, None),
+            Some(it @ Trigger::Stop { mark }) if !held.fired && !due.reaches(side, it) => {
+                self.send_to_book(context, id, &mut rest, Some(mark), budget)
+            }
+            _ => self.send_to_book(context, id, &mut rest, None, budget),
+        };
+        let only_closes = size <= position;
+        let (after, change) = match (rested, refusal) {
+            (Some(rested), _) => (rested, Some(OrderChange::Triggered)),
+            (None, Some(refusal)) if !only_closes && !refusal.is_retryable() => {
+                (rest.with_size(Size::ZERO), Some(change_for(&refusal)))
+            }
+            (None, _) => {
+                if rest.order.size > Size::ZERO {
+                    // What was meant to close a position must not open another once that is gone.
+                    rest.order.reduce_only |= only_closes && !held.fired;
+                    self.open_order(context, id, rest);
+                }
+                (rest, progress(&held, &rest))
+            }
+        };
+        change.into_iter().for_each(|it| self.announce_order(context, id, after.view(), it));
+    }
+
+    /// Sends a fired order to the book, and takes what fills off `rest`. Returns the order if it now
+    /// rests there, and whatever stopped it. If the mark has `left` its level while it waited for its
+    /// turn, its slippage counts from that level, as it would have without the wait.
+    fn send_to_book(
+        &mut self,
+        context: &mut Context,
+        id: AccountId,
+        rest: &mut Ticket,
+        left: Option<Price>,
+        budget: &mut Budget,
+    ) -> (Option<Ticket>, Option<Refusal>) {
+        let mut order = NewOrder { trigger: None, ..rest.order };
+        if let (OrderKind::Market { slippage }, Some(level)) = (order.kind, left) {
+            order.kind =
+                OrderKind::ImmediateOrCancel { price: slipped(level, order.side, slippage) };
+        }
+        // A stop is most needed when the mark has jumped, so the band trims it and never refuses it.
+        let market = &self.listings[order.market];
+        if let OrderKind::Limit { price } | OrderKind::ImmediateOrCancel { price } = order.kind
+            && market.is_past_band(order.side, price)
+        {
+            order.kind = OrderKind::Market { slippage: market.terms.band };
+        }
+        let mut makers = Budget::new((budget.left() as u32).clamp(MAKERS_ASSURED, MAKERS_MAX));
+        let (ticket, own) = (Ticket { order, ..*rest }, OwnOrders::default());
+        let admitted = self.admit(context, id, ticket, None, own, &mut makers);
+        let ran = admitted.map(|admitted| self.run(context, id, admitted, &mut makers));
+        budget.spend(makers.spent() as usize);
+        match ran {
+            Err(refusal) => (None, Some(refusal)),
+            Ok((after, taken)) => {
+                rest.order.size -= taken.filled;
+                rest.filled += taken.filled;
+                ((after.order.size > Size::ZERO).then_some(after), taken.stopped)
+            }
+        }
+    }
+
+    /// When an order that is held again after a try has its next.
+    pub(super) fn retry_time(&self, id: AccountId, market: MarketId) -> Stamp {
+        let last = self.listings[market].book.stops.last_retry(id).unwrap_or_default();
+        self.now.after(RETRY_AFTER).max(last.after(RETRY_GAP))
+    }
+}
+
+/// The worst price for `side` within `slippage` of `level`.
+fn slipped(level: Price, side: Side, slippage: Rate) -> Price {
+    let room = share_floor(Usd(level.wide()), slippage).0;
+    let price = if side == Side::Buy { level.wide() + room } else { level.wide() - room };
+    Price(clamp_unsigned(price)).clamp(Price(1), Price::MAX)
+}
+
+/// What its owner is told of a try that did not cancel a held order, if it changed anything.
+fn progress(before: &Ticket, after: &Ticket) -> Option<OrderChange> {
+    if !before.fired {
+        Some(OrderChange::Triggered)
+    } else if after.order.size == Size::ZERO {
+        Some(OrderChange::Filled)
+    } else if after.filled > before.filled {
+        Some(OrderChange::PartlyFilled)
+    } else {
+        (after.order.size < before.order.size).then_some(OrderChange::Amended)
+    }
+}

@@ -1,0 +1,38 @@
+//! The venue alone, on generated traffic: how long its blocks and cuts take.
+//!
+//! `cargo bench -p tidewater-venue -- [tour|cascade|worst-day] [SCALE] [v3]`. The scale multiplies the
+//! traders and the rates. Blocks are a millisecond apart, every price moves five times a second, and
+//! a cut is made each second. Times are the thread's processor time, so that a busy machine adds
+//! little to them. Builds with the same rules print the same digest of all events and results.
+//!
+//! `v3` runs the frozen rules of version 3. The scenario `activation` times the move from those to version 4.
+
+mod activation;
+mod crowd;
+mod scenarios;
+mod timings;
+mod world;
+
+use wire::Version;
+
+/// As in the product.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+fn main() -> Result<(), String> {
+    let mut scenario: fn(f64, Version) = scenarios::tour;
+    let (mut scale, mut version) = (1.0, Version::CURRENT);
+    for argument in std::env::args().skip(1).filter(|it| it != "--bench") {
+        match (argument.as_str(), argument.parse()) {
+            ("tour", _) => scenario = scenarios::tour,
+            ("cascade", _) => scenario = scenarios::cascade,
+            ("worst-day", _) => scenario = scenarios::worst_day,
+            ("activation", _) => scenario = |scale, _| activation::run(scale),
+            ("v3", _) => version = Version::V3,
+            (_, Ok(number @ 0.001..=10.0)) => scale = number,
+            _ => return Err(format!("{argument} is no scenario, and no scale from 0.001 to 10")),
+        }
+    }
+    scenario(scale, version);
+    Ok(())
+}

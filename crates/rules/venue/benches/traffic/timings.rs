@@ -1,0 +1,80 @@
+//! Measuring, and printing what was measured.
+
+use std::fmt;
+use std::time::Duration;
+
+use cpu_time::ThreadTime;
+
+pub fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
+    let start = ThreadTime::now();
+    (work(), start.elapsed())
+}
+
+/// How long something took each time.
+#[derive(Clone, Default)]
+pub struct Times(pub Vec<Duration>);
+
+impl Times {
+    pub fn seconds(&self) -> f64 {
+        self.0.iter().sum::<Duration>().as_secs_f64()
+    }
+}
+
+impl fmt::Display for Times {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let mut times = self.0.clone();
+        times.sort();
+        let Some(last) = times.len().checked_sub(1) else { return write!(out, "none") };
+        let at = |share: usize| times[last * share / 100].as_secs_f64() * 1e3;
+        write!(out, "p50 {:.3} p99 {:.2} max {:.2} ms", at(50), at(99), at(100))
+    }
+}
+
+/// One phase of a scenario.
+#[derive(Clone, Default)]
+pub struct Timings {
+    pub blocks: Times,
+    pub price_blocks: Times,
+    pub sample_blocks: Times,
+    /// The executing thread's two parts of a cut: cloning the shell, and copying rows.
+    pub shells: Times,
+    pub rows: Times,
+    /// In the last cut.
+    pub shell_bytes: usize,
+    pub orders: usize,
+    pub refused: usize,
+    pub trades: usize,
+    pub breaches: usize,
+    pub seizures: usize,
+}
+
+impl Timings {
+    pub fn cut_seconds(&self) -> f64 {
+        self.shells.seconds() + self.rows.seconds()
+    }
+
+    pub fn print(&self, name: &str, seconds: usize) {
+        let Self { orders, refused, trades, breaches, seizures, .. } = *self;
+        let (blocks, cuts) = (self.blocks.seconds(), self.cut_seconds());
+        print!("{name}: busy {:.0}%", 100.0 * (blocks + cuts) / seconds as f64);
+        if orders > 0 {
+            let [blocks, cuts] = [blocks, cuts].map(|it| 1e6 * it / orders as f64);
+            print!(", {blocks:.2} µs an order and {cuts:.2} for cuts");
+        }
+        println!(
+            "\n  {orders} orders, {refused} refused, {trades} trades, {breaches} breaches, \
+             {seizures} seizures"
+        );
+        println!("  blocks           {}", self.blocks);
+        println!("  with prices      {}", self.price_blocks);
+        println!("  with samples     {}", self.sample_blocks);
+        println!("  a cut's shell    {}, {} kB", self.shells, self.shell_bytes / 1_000);
+        println!("  a cut's rows     {}", self.rows);
+    }
+}
+
+pub fn resident_megabytes() -> i64 {
+    let status = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
+    let pages = status.split(' ').nth(1).and_then(|pages| pages.parse::<i64>().ok());
+    pages.map_or(0, |pages| pages / 256)
+}

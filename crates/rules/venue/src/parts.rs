@@ -1,0 +1,162 @@
+//! The parts of the venue's state, divided by what changes them.
+//!
+//! | Part | Holds | Changed by |
+//! | --- | --- | --- |
+//! | [`Shared`] | Terms, prices, links and any pause | A block's own steps, and the operators |
+//! | [`Traders`] | Accounts, with their claims, orders and queues | Any rule about an account |
+//! | [`Books`](crate::state::books::Books) | Each market's levels, stops and holders | Orders and fills |
+//! | [`Treasury`] | Each asset's totals, the fund, and what is owed to or by the pools | Locks, seizures, releases and payouts |
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wire::{AssetId, Deployment, Pause, Stamp, VenueTerms};
+
+use crate::collateral::calls::Calls;
+use crate::collateral::requests::HomeReleases;
+use crate::collateral::stages::Ageing;
+use crate::collateral::statement::Repairs;
+use crate::loss::fund::Fund;
+use crate::loss::review::Trouble;
+use crate::loss::sweep::{Move, Swept};
+use crate::loss::watch::Watch;
+use crate::loss::write_down::WriteDowns;
+use crate::settlement::Settlement;
+use crate::state::account::{AccountId, Accounts, BadDebt};
+use crate::state::awaited::AwaitedPrices;
+use crate::state::claims::Claims;
+use crate::state::links::Links;
+use crate::state::listings::{AssetState, Listings};
+use crate::state::orders::Orders;
+use crate::state::permits::Permits;
+use crate::state::queue::Queue;
+use crate::state::totals::AssetTotals;
+use crate::trading::switches::Switches;
+
+/// What every account is judged by. Only a rule of the whole [`Venue`](crate::Venue) can change it.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Shared {
+    /// The stamp of the block being executed, or of the last.
+    pub now: Stamp,
+    pub terms: VenueTerms,
+    pub links: Links,
+    pub listings: Listings,
+    pub awaited_prices: AwaitedPrices,
+    pub pause: Option<Pause>,
+    pub current_move: Move,
+    /// Liquidations charge no fee before this.
+    pub free_until: Stamp,
+}
+
+/// All that belongs to one account or another. The fund's account is among them.
+#[derive(Clone, BorshSerialize)]
+pub(crate) struct Traders {
+    pub accounts: Accounts,
+    pub claims: Claims,
+    pub orders: Orders,
+    pub queues: Queues,
+    pub totals: AccountTotals,
+}
+
+/// The accounts that some rule has yet to get to.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Queues {
+    pub trouble: Trouble,
+    pub swept: Swept,
+    pub ageing: Ageing,
+    pub switches: Switches,
+    /// Those that may have void orders to remove.
+    pub voiding: Queue,
+    #[borsh(skip)]
+    pub watch: Watch,
+    /// Those to review before the block ends.
+    #[borsh(skip)]
+    pub touched: Vec<AccountId>,
+    /// Those to close when the block ends, if they are still empty.
+    #[borsh(skip)]
+    pub emptied: Vec<AccountId>,
+}
+
+/// Sums over all accounts. A rule about one account adds its difference, and never reads them.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct AccountTotals {
+    /// Those open now.
+    pub positions: u64,
+    /// Since founding.
+    pub breaches: u64,
+    pub bad_debt: BadDebt,
+    /// By market: the funding that rounding has kept from traders and the fund has not had yet, over
+    /// [`FINE_UNIT`](crate::math::FINE_UNIT).
+    pub funding_dust: Vec<i128>,
+}
+
+/// The collateral that the venue counts, and what it owes and is owed across the links.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Treasury {
+    pub assets: Vec<AssetTotals>,
+    pub fund: Fund,
+    pub write_downs: WriteDowns,
+    pub settlement: Settlement,
+    pub calls: Calls,
+    pub home_releases: HomeReleases,
+    pub repairs: Repairs,
+    pub counts: Counts,
+}
+
+/// Since founding.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Counts {
+    pub seizures: u64,
+    pub late_seizures: u64,
+    /// The ids last given out, which a restore from a backup moves on.
+    pub last_seizure: u64,
+    pub last_payout: u64,
+}
+
+impl Shared {
+    pub fn new(deployment: &Deployment) -> Self {
+        Self {
+            now: Stamp(0),
+            terms: deployment.venue.clone(),
+            links: Links::new(deployment.protocol, deployment.founders() - 1),
+            listings: Listings::new(&deployment.markets, &deployment.assets),
+            awaited_prices: AwaitedPrices::default(),
+            pause: None,
+            current_move: Move::default(),
+            free_until: Stamp(0),
+        }
+    }
+
+    #[inline]
+    pub fn permits(&self) -> &Permits {
+        self.links.permits()
+    }
+}
+
+impl Traders {
+    pub fn with_fund() -> Self {
+        let (claims, orders, queues, totals) = Default::default();
+        Self { accounts: Accounts::with_fund(), claims, orders, queues, totals }
+    }
+}
+
+impl BorshDeserialize for Traders {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let accounts = Accounts::deserialize_reader(reader)?;
+        let claims = Claims::read(reader, accounts.len())?;
+        let (orders, queues, totals) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { accounts, claims, orders, queues, totals })
+    }
+}
+
+impl Treasury {
+    /// Each asset's listing and totals.
+    pub fn listed<'a>(
+        &'a self,
+        shared: &'a Shared,
+    ) -> impl Iterator<Item = (&'a AssetState, &'a AssetTotals)> {
+        shared.listings.assets.iter().zip(&self.assets)
+    }
+}
+
+crate::state::indexed_by!(Treasury, AssetId, assets, AssetTotals);

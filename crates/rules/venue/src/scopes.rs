@@ -1,0 +1,131 @@
+//! What a rule may read and change. Each is a method of the narrowest scope that has all it needs.
+//!
+//! | Scope | Reads, beside [`Shared`] | Changes |
+//! | --- | --- | --- |
+//! | [`AccountRef`] | One account, and claims | Nothing |
+//! | [`AccountMut`] | Orders | One account, claims, queues and totals |
+//! | [`Traders`] | | Any account |
+//! | [`Custody`] | | Any account, and the [`Treasury`] |
+//! | [`Exchange`] | The [`Treasury`] | Any account, and the [`Books`] |
+//! | [`Venue`] | | Anything |
+//!
+//! The first two cannot reach another account or a book. A rule of theirs that needs the treasury
+//! takes it as an argument. All their others do the same in whatever order the accounts are taken.
+
+use crate::Venue;
+use crate::budget::Allowance;
+use crate::parts::{AccountTotals, Queues, Shared, Traders, Treasury};
+use crate::state::account::{Account, AccountId};
+use crate::state::books::Books;
+use crate::state::claims::Claims;
+use crate::state::holding::Holding;
+use crate::state::listings::AssetState;
+use crate::state::orders::Orders;
+use crate::state::permits::LinkStatus;
+
+/// One account, to be judged.
+#[derive(Clone, Copy)]
+pub(crate) struct AccountRef<'a> {
+    pub shared: &'a Shared,
+    pub id: AccountId,
+    pub account: &'a Account,
+    pub claims: &'a Claims,
+}
+
+/// One account, to be changed. Making it marks the account's row as written.
+pub(crate) struct AccountMut<'a> {
+    pub shared: &'a Shared,
+    pub id: AccountId,
+    pub account: &'a mut Account,
+    pub claims: &'a mut Claims,
+    pub orders: &'a Orders,
+    pub queues: &'a mut Queues,
+    pub totals: &'a mut AccountTotals,
+}
+
+/// For moving collateral and cash in and out. It has no book.
+pub(crate) struct Custody<'a> {
+    pub shared: &'a Shared,
+    pub traders: &'a mut Traders,
+    pub treasury: &'a mut Treasury,
+    pub allowance: &'a mut Allowance,
+}
+
+/// For placing orders and closing positions. It moves no collateral.
+pub(crate) struct Exchange<'a> {
+    pub shared: &'a Shared,
+    pub traders: &'a mut Traders,
+    pub books: &'a mut Books,
+    pub treasury: &'a Treasury,
+    pub allowance: &'a mut Allowance,
+}
+
+impl Venue {
+    #[inline]
+    pub(crate) fn custody(&mut self) -> Custody<'_> {
+        let Self { shared, traders, treasury, allowance, .. } = self;
+        Custody { shared, traders, treasury, allowance }
+    }
+
+    #[inline]
+    pub(crate) fn exchange(&mut self) -> Exchange<'_> {
+        let Self { shared, traders, books, treasury, allowance, .. } = self;
+        Exchange { shared, traders, books, treasury, allowance }
+    }
+}
+
+impl Traders {
+    #[inline]
+    pub fn account<'a>(&'a self, shared: &'a Shared, id: AccountId) -> AccountRef<'a> {
+        AccountRef { shared, id, account: &self.accounts[id], claims: &self.claims }
+    }
+
+    #[inline]
+    pub fn account_mut<'a>(&'a mut self, shared: &'a Shared, id: AccountId) -> AccountMut<'a> {
+        let Self { accounts, claims, orders, queues, totals } = self;
+        AccountMut { shared, id, account: &mut accounts[id], claims, orders, queues, totals }
+    }
+}
+
+/// Lets each of the wider scopes narrow itself to one account.
+macro_rules! narrows_to_an_account {
+    ($($scope:ty),*) => {$(
+        impl $scope {
+            #[inline]
+            pub(crate) fn account(&self, id: AccountId) -> AccountRef<'_> {
+                self.traders.account(&self.shared, id)
+            }
+
+            #[inline]
+            pub(crate) fn account_mut(&mut self, id: AccountId) -> AccountMut<'_> {
+                self.traders.account_mut(&self.shared, id)
+            }
+        }
+    )*};
+}
+narrows_to_an_account!(Venue, Custody<'_>, Exchange<'_>);
+
+impl<'a> AccountRef<'a> {
+    #[inline]
+    pub fn asset(&self, holding: &Holding) -> &'a AssetState {
+        &self.shared.listings[holding.asset]
+    }
+
+    #[inline]
+    pub fn link(&self, holding: &Holding) -> &'a LinkStatus {
+        &self.shared.links[self.asset(holding).terms.ledger]
+    }
+}
+
+impl AccountMut<'_> {
+    #[inline]
+    pub fn read(&self) -> AccountRef<'_> {
+        AccountRef { shared: self.shared, id: self.id, account: self.account, claims: self.claims }
+    }
+
+    #[inline]
+    pub fn reborrow(&mut self) -> AccountMut<'_> {
+        let Self { shared, id, account, claims, orders, queues, totals } = self;
+        AccountMut { shared, id: *id, account, claims, orders, queues, totals }
+    }
+}

@@ -1,0 +1,167 @@
+//! Converts the large tables of version 3, a row at a time.
+//!
+//! A part is told which rows of the old layout were written, and stores what they now hold wherever
+//! today's layout keeps it, indexes included. Rows come at different moments and any number of times,
+//! so the result must depend only on what each held last.
+
+use std::sync::Arc;
+
+use ledger::TotalsByOwner;
+use roaring::RoaringBitmap;
+use table::Follower;
+use venue_v3::collateral::statement::LinkBooks;
+use venue_v3::state as v3;
+use wire::{AssetId, Difference, Height, SeizureId, Size, Statement};
+
+use super::conversion::{account, cell, claimed, place};
+use crate::state::account::{AccountId, Accounts};
+use crate::state::claims::Claims;
+use crate::state::holders::Holders;
+use crate::state::orders::{Cell, Orders};
+
+/// An account with more claims than this is converted in pieces, so that no step takes long.
+const PIECE_CLAIMS: usize = 64;
+
+/// The part of today's state that follows from some old tables.
+pub(super) trait Part: Default + Send {
+    type Old: Send;
+    /// Names a small piece of the old state.
+    type Row: Send;
+
+    /// The rows written since the last call. The first call gives them all.
+    fn written(&mut self, old: &mut Self::Old) -> Vec<Self::Row>;
+
+    /// Converts `row` as it is now, and returns the rest of it if it is too large for one step.
+    fn convert(&mut self, old: &mut Self::Old, row: Self::Row) -> Option<Self::Row>;
+}
+
+#[derive(Default)]
+pub(super) struct AccountRows {
+    follower: Follower,
+    pub accounts: Accounts,
+    /// By market.
+    pub holders: Vec<Holders>,
+}
+
+impl Part for AccountRows {
+    type Old = v3::account::Accounts;
+    type Row = u32;
+
+    fn written(&mut self, old: &mut Self::Old) -> Vec<u32> {
+        self.follower.written(&mut old.list)
+    }
+
+    fn convert(&mut self, old: &mut Self::Old, row: u32) -> Option<u32> {
+        let id = AccountId(row);
+        let replaced = self.accounts.replace(id, account(&old.list[row]));
+        let account = &self.accounts[id];
+        let closed =
+            replaced.positions().nets().filter(|it| account.net(it.market).size == Size::ZERO);
+        for market in account.positions().nets().chain(closed).map(|it| it.market) {
+            if self.holders.len() <= market.index() {
+                self.holders.resize_with(market.index() + 1, Holders::default);
+            }
+            let (before, after) = (replaced.position(market), account.position(market));
+            self.holders[market.index()].replace(id, &before, &after);
+        }
+        None
+    }
+}
+
+#[derive(Default)]
+pub(super) struct ClaimRows {
+    claimed: Follower,
+    seized: Follower,
+    /// Above every account that had a seizure at first. Any later seizure needs a row of claims.
+    seized_from: Option<u32>,
+    pub claims: Claims,
+}
+
+impl Part for ClaimRows {
+    type Old = v3::claims::Claims;
+    /// An account's claims and seizures from this place on.
+    type Row = v3::claims::Place;
+
+    fn written(&mut self, old: &mut Self::Old) -> Vec<Self::Row> {
+        const STRIPES: u32 = <(v3::claims::Place, SeizureId) as v3::stripes::Grouped>::STRIPES;
+        let mut accounts = self.claimed.written(&mut old.claimed.0);
+        // Several accounts share a row of seizures.
+        let seized_from =
+            || old.seized.iter().map(|((at, _), _)| at.account.0 + 1).fold(0, u32::max);
+        let end = old.claimed.0.len().max(*self.seized_from.get_or_insert_with(seized_from));
+        let sharing = |row| (row..end).step_by(STRIPES as usize);
+        accounts.extend(self.seized.written(&mut old.seized.0).into_iter().flat_map(sharing));
+        accounts.sort();
+        accounts.dedup();
+        let (asset, expiry, ledger, serial) = Default::default();
+        let first = |account| v3::claims::Place { account, asset, expiry, ledger, serial };
+        accounts.into_iter().map(v3::account::AccountId).map(first).collect()
+    }
+
+    fn convert(&mut self, old: &mut Self::Old, first: Self::Row) -> Option<Self::Row> {
+        let end = v3::claims::Place { asset: AssetId(u16::MAX), expiry: Height(u64::MAX), ..first };
+        let piece_end = old.claimed.range(first..=end).nth(PIECE_CLAIMS).map(|it| it.0);
+        let last = piece_end.unwrap_or(end);
+        let claims = old.claimed.range(first..=last).map(|(at, it)| (place(at), claimed(it)));
+        let seizures = old.seized.range((first, SeizureId(0))..=(last, SeizureId(u64::MAX)));
+        let seizures = Vec::from_iter(seizures.map(|((at, _), it)| (place(at), it)));
+        self.claims.replace((place(first), place(last)), &Vec::from_iter(claims), &seizures);
+        piece_end
+    }
+}
+
+#[derive(Default)]
+pub(super) struct OrderRows {
+    follower: Follower,
+    pub orders: Orders,
+    /// The accounts that have been seen with a reduce-only order.
+    pub exit_owners: RoaringBitmap,
+}
+
+impl Part for OrderRows {
+    type Old = v3::orders::Orders;
+    type Row = u32;
+
+    fn written(&mut self, old: &mut Self::Old) -> Vec<u32> {
+        self.follower.written(&mut old.cells)
+    }
+
+    fn convert(&mut self, old: &mut Self::Old, row: u32) -> Option<u32> {
+        let cell = cell(&old.cells[row]);
+        if let Cell::Taken(order) = &cell
+            && order.terms.reduce_only
+        {
+            self.exit_owners.insert(order.account.0);
+        }
+        self.orders.replace(row, cell);
+        None
+    }
+}
+
+/// One link's totals.
+#[derive(Default)]
+pub(super) struct TotalRows {
+    follower: Follower,
+    statement: Option<Arc<(Statement, Vec<Difference>)>>,
+    pub totals: TotalsByOwner,
+}
+
+impl Part for TotalRows {
+    type Old = LinkBooks;
+    type Row = u32;
+
+    fn written(&mut self, old: &mut LinkBooks) -> Vec<u32> {
+        // A statement replaces all of the totals, and nothing else removes any.
+        if self.statement.as_ref().map(Arc::as_ptr) != old.last.as_ref().map(Arc::as_ptr) {
+            *self = Self { statement: old.last.clone(), ..Self::default() };
+        }
+        old.totals.written(&self.follower)
+    }
+
+    fn convert(&mut self, old: &mut LinkBooks, row: u32) -> Option<u32> {
+        if let Some(totals) = old.totals.in_row(row) {
+            self.totals.set(totals);
+        }
+        None
+    }
+}

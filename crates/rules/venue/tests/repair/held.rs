@@ -1,0 +1,65 @@
+//! Restores and repairs in random order, while a wrong report of a fall has Ann's units held.
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use wire::*;
+
+use crate::world::*;
+
+const SEEDS: u64 = 60;
+
+/// Ann owes $400 on a lien of 9,000. SALT is reported at 0.05, and the last seizure is about to be made.
+fn before_the_last_seizure() -> World {
+    let mut deployment = terms(1);
+    deployment.venue.settlement_interval = Span::hours(1);
+    let mut world = World::of(&deployment);
+    world.lock(ANN, 9_000, Span::seconds(50 * 60)).unwrap();
+    world.relay();
+    world.release(ANN, ANNS, 5_000).unwrap();
+    world.ann_loses();
+    world.salt_price = Price(50_000);
+    loop {
+        world.events.clear();
+        let before = world.clone();
+        world.pass(Span::seconds(1));
+        world.carry_to_home();
+        world.carry_to_venue();
+        if world.events.iter().any(|it| matches!(it, Event::Seizure { .. })) {
+            return before;
+        }
+    }
+}
+
+#[test]
+fn no_restore_gives_or_costs_the_owner_of_held_units_anything() {
+    let (start, mut returns) = (before_the_last_seizure(), 0);
+    for seed in 0..SEEDS {
+        let (mut world, mut backup) = (start.clone(), start.clone());
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        for _ in 0..random.random_range(3..16) {
+            world.pass(Span::millis(500));
+            match random.random_range(0..10) {
+                0 => world.carry_to_home(),
+                1 => world.carry_to_venue(),
+                2 => world.relay(),
+                3 => backup = world.clone(),
+                4 => world.restore_venue(&backup),
+                5 => world.restore_home(&backup),
+                6 => world.begin_repair(NO_LIMIT),
+                7 => world.repair(NO_LIMIT),
+                8 => _ = world.operate_venue(Operation::SuspendLink { peer: HOME }),
+                _ => world.salt_price = Price::whole(1),
+            }
+        }
+        world.salt_price = Price::whole(1);
+        world.relay();
+        world.repair(NO_LIMIT);
+        world.relay();
+        world.relay();
+        let units = world.free(ANN) + world.locked(ANN);
+        assert_eq!(Usd(units.wide()) + world.cash(ANN), usd(15_000 - 400), "seed {seed}");
+        world.assert_sound();
+        returns += u64::from(world.events.iter().any(|it| matches!(it, Event::HeldSettled { .. })));
+    }
+    assert!(returns > SEEDS / 4, "held units went back in only {returns} histories");
+}

@@ -1,0 +1,260 @@
+//! Outages of the venue that three reporters time, while its link is dark. Ann's lien lasts a day.
+
+use fixtures::key;
+use wire::Downtime::{Estimated, Unknown};
+use wire::*;
+
+use crate::world::*;
+
+const HOUR: i64 = 3_600;
+const LONG: i64 = 25 * HOUR;
+const KEPT: (bool, usize) = (true, 1);
+const LAPSED: (bool, usize) = (false, 1);
+
+struct Scene {
+    world: World,
+    /// How many seconds each reporter's clock is ahead of the stamps, unless it is silent.
+    leads: [Option<i64>; 3],
+}
+
+impl Scene {
+    fn new() -> Self {
+        Self::having_heard([Some(0); 3])
+    }
+
+    fn having_heard(leads: [Option<i64>; 3]) -> Self {
+        let mut scene = Self { world: World::new(), leads };
+        scene.world.ann_buys(100);
+        scene.appoint(0..3);
+        scene.wait(1);
+        scene
+    }
+
+    fn appoint(&mut self, seats: std::ops::Range<usize>) {
+        let reporters = seats.map(|seat| key("reporter", VENUE, seat).public()).collect();
+        let terms = VenueTerms { reporters, ..terms(1).venue };
+        self.world.venue.operate(Operation::SetTerms { terms }).unwrap();
+    }
+
+    fn report(&mut self, seat: usize, lead: i64) -> Signed {
+        let markets = vec![MarketPrice { market: MarketId(0), price: Price::whole(100) }];
+        let assets = vec![AssetPrice { asset: SALT, price: Price::whole(1) }];
+        let venue = &mut self.world.venue;
+        let clock = Stamp(venue.now.stamp.0.saturating_add_signed(lead.saturating_mul(1_000_000)));
+        let report =
+            Action::TimedReport { markets, assets, echo: venue.ledger.last().echo(), clock };
+        venue.sign(&key("reporter", VENUE, seat), report)
+    }
+
+    fn wait(&mut self, seconds: u64) {
+        for _ in 0..seconds {
+            self.world.venue.wait(Span::seconds(1));
+            self.world.home.wait(Span::seconds(1));
+            let leads = self.leads.into_iter().enumerate();
+            let reports = leads.filter_map(|(seat, lead)| Some(self.report(seat, lead?))).collect();
+            self.world.venue.commit(vec![], reports);
+        }
+        let saved = fixtures::saved(&self.world.venue.ledger);
+        self.world.venue.ledger = ledger::Ledger::load(&mut &saved[..]).unwrap();
+    }
+
+    /// The stamps count three seconds of it, and miss the rest.
+    fn power_cut(&mut self, downtime: Downtime, missed: i64) {
+        let World { venue, home, .. } = &mut self.world;
+        home.wait(Span::seconds(3 + missed as u64));
+        home.commit(vec![], vec![]);
+        venue.wait(Span::seconds(3));
+        venue.now.term += 1;
+        venue.commit_block(Block { downtime, ..venue.block(vec![], vec![]) });
+        self.leads = self.leads.map(|lead| Some(lead? + missed));
+    }
+
+    /// Whether Ann has any credit after `seconds`, and how many positions she has.
+    fn after(&mut self, seconds: u64) -> (bool, usize) {
+        self.wait(seconds);
+        let account = self.world.account(ANN);
+        (account.margin.credit > usd(0), account.positions.len())
+    }
+
+    /// How many heights the estimate is above the real height. It allows 36 an hour for drift, and 10 an
+    /// outage for the age of a report.
+    fn slack(&self) -> i128 {
+        let bound = self.world.venue.link(HOME).bound(&self.world.venue.now);
+        i128::from(bound.upper.unwrap().estimate().0) - i128::from(self.world.home.now.height.0)
+    }
+
+    fn relay(&mut self) {
+        for _ in 0..2 {
+            self.wait(1);
+            self.world.venue.relay_to(&mut self.world.home);
+            self.world.home.relay_to(&mut self.world.venue);
+        }
+    }
+}
+
+#[test]
+fn a_lien_that_expired_in_time_that_the_clocks_lost_gives_no_credit() {
+    for downtime in [Estimated, Unknown] {
+        let mut scene = Scene::new();
+        scene.power_cut(downtime, LONG);
+        assert_eq!(scene.world.locked(ANN), salt(0));
+        assert_eq!(scene.after(1), LAPSED);
+        assert_eq!(scene.after(30), (false, 0));
+    }
+}
+
+#[test]
+fn clocks_that_come_back_behind_close_out_no_trader_whose_link_is_late() {
+    let mut scene = Scene::new();
+    scene.power_cut(Unknown, 20);
+    assert_eq!(scene.after(60), KEPT);
+    scene.relay();
+    assert_eq!(scene.after(1), KEPT);
+}
+
+#[test]
+fn the_estimate_is_true_and_close_whatever_the_reporters_clocks_were_set_to() {
+    let mut scene = Scene::having_heard([Some(-9 * HOUR), Some(5), Some(1_000 * HOUR)]);
+    for (downtime, missed) in [(Estimated, 0), (Unknown, 7), (Estimated, HOUR)] {
+        scene.power_cut(downtime, missed);
+        scene.wait(1);
+        assert!((0..100).contains(&scene.slack()), "{}", scene.slack());
+    }
+}
+
+#[test]
+fn the_estimate_is_true_after_a_restore_from_an_old_backup() {
+    let mut scene = Scene::new();
+    let backup = scene.world.venue.clone();
+    scene.power_cut(Estimated, HOUR);
+    scene.relay();
+    scene.world.venue.restore(&backup);
+    scene.power_cut(Estimated, HOUR);
+    scene.wait(1);
+    assert!((0..100).contains(&scene.slack()), "{}", scene.slack());
+}
+
+#[test]
+fn outages_add_up_whoever_is_heard_between_them() {
+    for heard in 0..=3 {
+        let mut scene = Scene::new();
+        scene.power_cut(Estimated, 13 * HOUR);
+        scene.leads[heard..].fill(None);
+        assert_eq!(scene.after(1), KEPT);
+        scene.leads = [Some(13 * HOUR); 3];
+        scene.power_cut(Estimated, 13 * HOUR);
+        assert_eq!(scene.after(1), LAPSED);
+        assert!((0..1_000).contains(&scene.slack()), "{}", scene.slack());
+    }
+}
+
+#[test]
+fn an_outage_no_longer_counts_once_the_link_has_answered() {
+    let mut scene = Scene::new();
+    scene.power_cut(Estimated, 13 * HOUR);
+    scene.relay();
+    scene.power_cut(Estimated, 0);
+    assert_eq!(scene.after(60), KEPT);
+}
+
+#[test]
+fn one_reporter_cannot_hide_an_outage() {
+    for third in [None, Some(LONG)] {
+        let mut scene = Scene::new();
+        scene.power_cut(Estimated, LONG);
+        scene.leads = [Some(0), Some(LONG), third];
+        assert_eq!(scene.after(1), LAPSED);
+        scene.leads[0] = Some(i64::MIN);
+        assert_eq!(scene.after(1), LAPSED);
+    }
+}
+
+#[test]
+fn one_reporter_invents_an_outage_only_until_the_others_are_heard() {
+    for silence in [0, 40] {
+        let mut scene = Scene::new();
+        scene.power_cut(Estimated, 0);
+        scene.leads = [None; 3];
+        scene.wait(silence);
+        scene.leads = [Some(i64::MAX), Some(0), None];
+        assert_eq!(scene.after(29), LAPSED);
+        scene.leads[2] = Some(0);
+        assert_eq!(scene.after(60), KEPT);
+    }
+}
+
+#[test]
+fn repeated_power_cuts_do_not_renew_the_wait_for_other_reporters() {
+    let mut scene = Scene::new();
+    scene.power_cut(Estimated, LONG);
+    assert_eq!(scene.after(20), LAPSED);
+    scene.power_cut(Estimated, 0);
+    assert_eq!(scene.after(13), (false, 0));
+}
+
+#[test]
+fn time_is_not_counted_twice_when_the_venues_clocks_are_set_right() {
+    let mut scene = Scene::new();
+    scene.power_cut(Unknown, 13 * HOUR);
+    scene.wait(5);
+    scene.world.venue.wait(Span::hours(13));
+    scene.world.venue.commit(vec![], vec![]);
+    scene.leads = [Some(0); 3];
+    assert_eq!(scene.after(60), KEPT);
+}
+
+#[test]
+fn reporters_whose_clocks_went_back_with_the_venues_vouch_for_nothing() {
+    let mut scene = Scene::new();
+    scene.power_cut(Unknown, LONG);
+    scene.leads = [Some(-20); 3];
+    assert_eq!(scene.after(1), LAPSED);
+}
+
+#[test]
+fn an_outage_that_too_few_clocks_can_time_is_not_taken_for_short() {
+    let mut scene = Scene::having_heard([Some(0), None, None]);
+    scene.power_cut(Unknown, LONG);
+    assert_eq!(scene.after(0), LAPSED);
+    for downtime in [Estimated, Unknown] {
+        let mut scene = Scene::having_heard([Some(0), Some(0), None]);
+        scene.power_cut(downtime, LONG);
+        scene.leads = [None, Some(LONG), Some(LONG)];
+        assert_eq!(scene.after(1), LAPSED);
+    }
+}
+
+#[test]
+fn new_reporters_do_not_undo_what_the_old_ones_timed() {
+    let mut scene = Scene::new();
+    scene.power_cut(Estimated, LONG);
+    scene.wait(1);
+    scene.appoint(3..4);
+    let report = scene.report(3, LONG);
+    scene.world.venue.commit(vec![], vec![report]);
+    assert_eq!(scene.after(1), LAPSED);
+}
+
+#[test]
+fn a_report_from_before_a_power_cut_gives_neither_a_price_nor_a_time() {
+    let mut scene = Scene::new();
+    let held_up = Vec::from([0, 1, 2].map(|seat| scene.report(seat, 0)));
+    scene.power_cut(Estimated, LONG);
+    scene.wait(1);
+    let receipts = scene.world.venue.commit(vec![], held_up).receipts;
+    assert!(receipts.iter().all(|it| it.outcome == Err(Refusal::PricesStale)));
+    assert_eq!(scene.after(0), LAPSED);
+}
+
+#[test]
+fn a_dead_mans_switch_that_ran_out_in_time_that_the_clocks_lost_fires() {
+    for (missed, orders) in [(HOUR, 1), (3 * HOUR, 0)] {
+        let mut scene = Scene::new();
+        scene.world.order(ANN, Side::Buy, 1, 99).unwrap();
+        let switch = Action::DeadMansSwitch { account: None, after: Some(Span::hours(2)) };
+        scene.world.at_venue(ANN, switch).unwrap();
+        scene.power_cut(Estimated, missed);
+        scene.wait(1);
+        assert_eq!(scene.world.account(ANN).orders.len(), orders);
+    }
+}

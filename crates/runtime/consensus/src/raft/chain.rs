@@ -1,0 +1,32 @@
+//! The cuts that a restored state has made, on their way to becoming snapshots.
+
+use std::collections::VecDeque;
+
+use futures::future::BoxFuture;
+use openraft::type_config::alias::StoredMembershipOf;
+use store::{Part, Snapshot};
+use tokio::sync::{mpsc, watch};
+
+use crate::format::Types;
+use crate::{Cut, Cuts};
+
+type Membership = StoredMembershipOf<Types>;
+
+/// The cuts of one state, from when it is restored until it is replaced.
+pub(crate) struct Chain {
+    pub cuts: mpsc::Receiver<Cut>,
+    /// Each that has been in force since the state was restored, oldest first.
+    pub memberships: watch::Receiver<Vec<Membership>>,
+    /// What the newest cut needs, and that cut.
+    pub parts: Vec<Part>,
+    pub uncompared: VecDeque<(Snapshot, BoxFuture<'static, ()>)>,
+}
+
+impl Chain {
+    /// Goes on from `restored`. Also returns where the state machine puts its cuts.
+    pub fn new(restored: &Snapshot, memberships: watch::Receiver<Vec<Membership>>) -> (Self, Cuts) {
+        let (sender, cuts) = mpsc::channel(1);
+        let parts = restored.parts().to_vec();
+        (Self { cuts, memberships, parts, uncompared: VecDeque::new() }, Cuts(sender))
+    }
+}

@@ -1,0 +1,5 @@
+//! Brings back a replica whose disk may be old, empty or damaged.
+
+mod fencing;
+pub(crate) mod lineage;
+pub(crate) mod rejoin;

@@ -1,0 +1,6 @@
+//! Serves the other four replicas.
+
+mod answers;
+mod server;
+
+pub(crate) use server::serve;

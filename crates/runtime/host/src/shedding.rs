@@ -1,0 +1,79 @@
+//! How long an order may wait before a leader or a gateway refuses it.
+//!
+//! A queue that a burst or a slow sync has left will drain by itself, and its orders should run. In
+//! lasting overload it never drains, and only makes every answer late. CoDel (RFC 8289) tells the two
+//! apart by how long the delay lasts, and so does this. There is no I/O here, and times are microseconds.
+
+/// The longest wait. It outlasts a slow sync or a wave of breaches, and the drain that follows.
+pub const WAIT_MAX: u64 = 1_000_000;
+/// The wait for a signature check in lasting overload. It covers two of the longest blocks.
+const OVERLOAD_WAIT_MAX: u64 = 40_000;
+/// Overload is lasting once orders have been refused for this long.
+const LASTING: u64 = 1_000_000;
+/// Or at once, if this many steps of orders wait. That is over a second of a crash's orders.
+const BURST_STEPS_MAX: usize = 100_000;
+/// It is over when no order has been refused for this long.
+pub const CALM: u64 = 200_000;
+
+#[derive(Default)]
+pub struct Shedding {
+    /// The first and last refusals of the present run of them.
+    refusals: Option<(u64, u64)>,
+    is_lasting: bool,
+}
+
+impl Shedding {
+    /// That many `steps` of orders are waiting.
+    pub fn update(&mut self, steps: usize, now: u64) {
+        if self.refusals.is_some_and(|(_, last)| now - last > CALM) {
+            *self = Self::default();
+        }
+        if steps > BURST_STEPS_MAX {
+            self.refused(now);
+            self.is_lasting = true;
+        }
+    }
+
+    /// An order has been refused for want of time or of room.
+    pub fn refused(&mut self, now: u64) {
+        let first = self.refusals.map_or(now, |(first, _)| first);
+        self.refusals = Some((first, now));
+        self.is_lasting |= now - first >= LASTING;
+    }
+
+    /// How long an order may wait for its check.
+    pub fn wait_max(&self) -> u64 {
+        if self.is_lasting { OVERLOAD_WAIT_MAX } else { WAIT_MAX }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn wait_after_refusals(shedding: &mut Shedding, millis: impl Iterator<Item = u64>) -> u64 {
+        for now in millis.map(|it| it * 1_000) {
+            shedding.update(0, now);
+            shedding.refused(now);
+        }
+        shedding.wait_max()
+    }
+
+    #[test]
+    fn only_a_second_of_refusals_shortens_the_wait_and_a_calm_restores_it() {
+        let mut shedding = Shedding::default();
+        assert_eq!(wait_after_refusals(&mut shedding, (0..900).chain(1_200..2_200)), WAIT_MAX);
+        assert_eq!(wait_after_refusals(&mut shedding, 2_200..2_201), OVERLOAD_WAIT_MAX);
+        shedding.update(0, 2_401_000);
+        assert_eq!(shedding.wait_max(), WAIT_MAX);
+    }
+
+    #[test]
+    fn a_flood_shortens_it_at_once() {
+        let mut shedding = Shedding::default();
+        shedding.update(BURST_STEPS_MAX, 0);
+        assert_eq!(shedding.wait_max(), WAIT_MAX);
+        shedding.update(BURST_STEPS_MAX + 1, 0);
+        assert_eq!(shedding.wait_max(), OVERLOAD_WAIT_MAX);
+    }
+}

@@ -1,0 +1,195 @@
+//! Which version a leader's blocks have, and the commands that are too new for it.
+//!
+//! Until the operators activate a version, every block must stay readable by the release before. So
+//! the leader refuses newer commands without logging them, and that includes an activation which
+//! would fail. One that will succeed is the first command of the first block of its version. That block
+//! waits until every replica has converted its state in the background, so that it is short.
+//!
+//! The checks on replicas and reporters only protect availability. If a replica goes back to the old
+//! release just after them, it stops at the first block that it cannot read, and loses nothing.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use consensus::Seat;
+use wire::{KEYS, Key, Operation, Refusal, Span, Stamp, Version};
+
+use super::intake::Ready;
+use crate::execute::Head;
+use crate::node::Node;
+use crate::peers::Note;
+
+/// How long a proposal waits to hear from replicas and reporters, besides two paces. A new leader
+/// has heard from none.
+const WAIT_MAX: Span = Span::seconds(3);
+/// How long it waits for replicas to prepare. Clients wait 30 s for an answer.
+const PREPARATION_MAX: Span = Span::seconds(25);
+/// A reporter that has been silent for this long no longer counts as upgraded.
+const REPORTER_MEMORY: Span = Span::seconds(60);
+/// Anyone who has a signed proposal can send copies of it.
+const WAITING_MAX: usize = 16;
+
+/// Times are boot-time microseconds.
+pub struct Activation {
+    /// The version of the next block.
+    version: Version,
+    node: Arc<Node>,
+    /// When the replicas were last asked to prepare.
+    asked_at: u64,
+    waiting: Vec<Ready>,
+    /// What each seat last said.
+    answers: [Option<Answer>; KEYS],
+    /// When each reporter last reported, and the version that its program supported.
+    reports: BTreeMap<Key, (u64, Option<u16>)>,
+}
+
+#[derive(Clone, Copy)]
+struct Answer {
+    asked_at: u64,
+    /// `None` if it supports nothing newer than what it runs.
+    supports: Option<u16>,
+}
+
+impl Activation {
+    pub fn new(version: Version, node: Arc<Node>) -> Self {
+        let (waiting, answers, reports) = Default::default();
+        Self { version, node, asked_at: 0, waiting, answers, reports }
+    }
+
+    pub fn version(&self) -> Version {
+        self.version
+    }
+
+    pub fn hear(&mut self, from: Seat, asked_at: u64, supports: Option<u16>) {
+        self.answers[usize::from(from)] = Some(Answer { asked_at, supports });
+    }
+
+    /// Forgets what a seat said, because it has a new holder.
+    pub fn forget(&mut self, seat: Seat) {
+        self.answers[usize::from(seat)] = None;
+    }
+
+    /// Returns a command that the next block may hold. Any other is refused, or waits for
+    /// [`take_due`](Self::take_due).
+    pub fn admit(&mut self, ready: Ready, head: &Head) -> Option<Ready> {
+        let command = ready.command.command();
+        let is_timely = command.deadline >= head.block.stamp;
+        if command.action.is_report() && is_timely && head.reporters.contains(&command.signer) {
+            self.reports
+                .insert(command.signer, (ready.checked_at, command.request.marked_version()));
+        }
+        let Err(too_new) = self.version.require_known(&command.action) else { return Some(ready) };
+        let active = self.version.number();
+        match command.action.operation() {
+            Some(Operation::Activate { version }) if version.number() != active + 1 => {
+                ready.reply.refuse(Refusal::invalid(format_args!(
+                    "this ledger runs version {active}, so only version {} can be activated",
+                    active + 1
+                )))
+            }
+            Some(Operation::Activate { .. }) if self.waiting.len() >= WAITING_MAX => {
+                ready.reply.refuse(Refusal::Overloaded)
+            }
+            Some(Operation::Activate { .. }) => self.waiting.push(ready),
+            _ => ready.reply.refuse(too_new),
+        }
+        None
+    }
+
+    /// Raises the version if a proposal can run in a block with this `stamp`, and returns the
+    /// commands that must then begin the block. No operation may be on its way to `head`.
+    pub fn take_due(&mut self, head: &Head, stamp: Stamp, now: u64) -> Vec<Ready> {
+        self.waiting.retain(|it| {
+            let verdict = head.gate.check_activation(it.command.signed(), &head.restores, stamp);
+            verdict.map_err(|refusal| it.reply.refuse(refusal)).is_ok()
+        });
+        // They may be copies of one command, so all get the same answer.
+        let Some(first) = self.waiting.first() else { return vec![] };
+        let (next, arrived_at) = (first.command.command().action.since(), first.checked_at);
+        let mut missing = self.missing_replicas(next, arrived_at);
+        missing.extend(self.missing_reporters(next, &head.reporters, now));
+        let (mut wait, mut advice) =
+            (WAIT_MAX.0 + 2 * head.protocol.pace.0, "Start or upgrade them, and submit this again");
+        if missing.is_empty() {
+            missing = self.prepare(next, head, arrived_at, now);
+            (wait, advice) = (PREPARATION_MAX.0, "Submit this again within a minute");
+        }
+        if missing.is_empty() {
+            self.version = next;
+            return std::mem::take(&mut self.waiting);
+        }
+        if now > arrived_at + wait {
+            let refusal = Refusal::invalid(format_args!(
+                "version {} cannot be activated yet: {}. {advice}",
+                next.number(),
+                missing.join("; ")
+            ));
+            self.waiting.drain(..).for_each(|it| it.reply.refuse(refusal.clone()));
+        }
+        vec![]
+    }
+
+    /// Asks the replicas to prepare, and describes those that have not said `since` that they have.
+    fn prepare(&mut self, next: Version, head: &Head, since: u64, now: u64) -> Vec<String> {
+        let node = &self.node;
+        if now >= self.asked_at + head.protocol.pace.0 {
+            self.asked_at = now;
+            (node.prepare)(next);
+            Note::Prepare { version: next, asked_at: now }.broadcast(node);
+        }
+        let is_prepared = |seat: usize| match seat == node.config.replica.index() {
+            true => head.prepared >= next,
+            false => node.prepared_at[seat].load(Relaxed) >= since,
+        };
+        let unprepared = (0..KEYS).filter(|seat| !is_prepared(*seat));
+        unprepared.map(|seat| format!("replica {seat} has not converted its state yet")).collect()
+    }
+
+    /// A replica counts only if it has answered `since` the proposal arrived.
+    fn missing_replicas(&self, next: Version, since: u64) -> Vec<String> {
+        let (own_seat, own_version) =
+            (self.node.config.replica.0, self.node.config.options.version_max);
+        let own = Answer { asked_at: since, supports: Some(own_version.number()) };
+        let describe = |(seat, answer): (Seat, Option<Answer>)| {
+            let answer = if seat == own_seat { Some(own) } else { answer };
+            match answer.filter(|it| it.asked_at >= since) {
+                Some(it) if it.supports >= Some(next.number()) => None,
+                Some(_) => Some(format!("replica {seat} does not support it")),
+                None => Some(format!("replica {seat} does not answer the leader")),
+            }
+        };
+        (0..).zip(self.answers).filter_map(describe).collect()
+    }
+
+    /// Without a majority of upgraded reporters, the venue would have no prices.
+    fn missing_reporters(&self, next: Version, reporters: &[Key], now: u64) -> Option<String> {
+        let is_old = |key: &&Key| {
+            self.reports.get(key).is_none_or(|&(at, supports)| {
+                now > at + REPORTER_MEMORY.0 || supports < Some(next.number())
+            })
+        };
+        let old = Vec::from_iter(reporters.iter().filter(is_old).map(Key::to_string));
+        let lacks_majority = !old.is_empty() && 2 * old.len() >= reporters.len();
+        (next.changes_reports() && lacks_majority).then(|| {
+            format!(
+                "it needs a majority of the {} reporters, and these have not lately reported from \
+                 an upgraded program: {}",
+                reporters.len(),
+                old.join(", ")
+            )
+        })
+    }
+}
+
+/// The version of a term's first block, given what the replicas that answered its leader `support`.
+///
+/// A new ledger starts at the newest version that they all support. One that has run stays at its own.
+pub fn first_version(head: &Head, own: Version, support: &[Option<u16>]) -> Version {
+    let least = head.version.max(Version::LAST_AUTOMATIC);
+    if head.block.number > 0 {
+        return least;
+    }
+    let shared = support.iter().map(|it| it.unwrap_or(least.number())).fold(own.number(), u16::min);
+    Version::try_from(shared).map_or(least, |shared| shared.max(least))
+}

@@ -1,0 +1,320 @@
+//! The two queues of a command, and the signature check between them.
+//!
+//! Signatures are checked on a pool of threads. But while commands are few, they wait until their
+//! block is due, and are then checked as one batch on the leader's own task, which wakes nobody.
+//! A follower checks the pool's batches of trades at the same time, to [attest](crate::attest) them.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesOrdered;
+use futures::{FutureExt, StreamExt};
+use host::{Pending, Priority, share};
+use ledger::Trader;
+use strum::VariantArray;
+use wire::{Action, Refusal, Signed, Verified};
+
+use super::Submission;
+use super::senders::{KINDS, Kind, Senders, Ticket};
+use super::traders::Traders;
+use super::weights::Turn;
+use crate::attest::{Asked, HalfSigned};
+use crate::connection::{Connection, Reply};
+use crate::limits::{CANCEL_BYTES_ASSURED, JUNK_COST};
+use crate::metrics::{Metrics, Stage};
+use crate::node::Node;
+
+/// A signer may hold one part in this many of the room that its connection has left.
+const SIGNER_SHARE: usize = 4;
+/// Another batch starts only if this much waits for each that is running: 32 single orders. So the
+/// more processors the checks take, the larger and cheaper their batches are.
+const BATCH_BYTES_MIN: usize = 7 << 10;
+/// About 20 commands, which take less than a commit to check.
+const IN_PLACE_BYTES_MAX: usize = 4 << 10;
+/// After a larger batch, or a bad command, everything goes to the pool for this many microseconds.
+const POOL_TIME: u64 = 100_000;
+/// A larger batch is hardly cheaper for each signature, and this one takes two milliseconds.
+const BATCH_STEPS_MAX: usize = 256;
+const BATCH_BYTES_MAX: usize = BATCH_STEPS_MAX * COMMAND_BYTES_PER_STEP;
+/// A long command counts a step for each this many bytes, which bounds a block's size. A single
+/// order is just under it.
+pub const COMMAND_BYTES_PER_STEP: usize = 256;
+/// Two batches of each kind may always be checked ahead.
+const CHECKED_STEPS_MIN: usize = 2 * BATCH_STEPS_MAX;
+/// The weight of the newest check in their average time.
+const CHECK_TIME_GAIN: f64 = 0.125;
+
+/// Commands stay boxed on the leader's task, which would otherwise copy each many times.
+type Batch = Vec<Box<Signed>>;
+type Verdict = Result<Box<Verified>, Refusal>;
+
+/// A command that may go in a block.
+pub struct Ready {
+    pub command: Box<Verified>,
+    pub reply: Reply,
+    pub checked_at: u64,
+}
+
+pub struct Pipeline {
+    /// For each [`Kind`], over `unchecked` and `ready`.
+    capacity: usize,
+    batches_max: usize,
+    pub unchecked: Senders<Unchecked>,
+    /// Connections whose commands are not checked until they have waited for their junk.
+    paused: Vec<Arc<Connection>>,
+    /// In order, so that one signer's commands stay in order.
+    batches: FuturesOrdered<Pending<(Vec<Verdict>, Option<HalfSigned>)>>,
+    /// The checked batches that wait for an attestation, or behind one that does.
+    attesting: FuturesOrdered<BoxFuture<'static, Vec<Verdict>>>,
+    checking: VecDeque<Checking>,
+    /// The steps in `checking`, by the kind that they were served as.
+    checking_steps: [usize; KINDS],
+    /// The microseconds that batches have been taking.
+    check_time: f64,
+    /// No more of a kind is checked while this many of its steps are in `checking` and `ready`.
+    steps_ahead: usize,
+    /// But one more is after a block has taken some, lest a quiet sender wait for a slow queue to shrink.
+    was_taken: [bool; KINDS],
+    pub ready: Senders<Ready>,
+    /// Until then, nothing is checked in place.
+    pool_until: u64,
+    /// Whether `unchecked` has commands that wait to be checked in place.
+    has_deferred: bool,
+}
+
+pub struct Unchecked {
+    pub call: Submission,
+    /// When its deadline passes, so that it is no longer worth its check.
+    pub expires_at: u64,
+}
+
+struct Checking {
+    ticket: Ticket,
+    turn: Turn,
+    reply: Reply,
+    began: u64,
+}
+
+/// The checks that are too costly for the leader's own task.
+fn check_all(commands: Batch) -> Vec<Verdict> {
+    let check_keys = |it: Verified| it.command().action.check_recipients().map(|()| Box::new(it));
+    let commands = commands.into_iter().map(|it| *it).collect();
+    Verified::check_all(commands).into_iter().map(|it| it.and_then(check_keys)).collect()
+}
+
+/// The same verdicts, once their attestation has come or is late.
+async fn attested(
+    mut verdicts: Vec<Verdict>,
+    half: Option<HalfSigned>,
+    metrics: Arc<Metrics>,
+) -> Vec<Verdict> {
+    if let Some(half) = half {
+        match half.finish().await {
+            Some(batch) => batch.attach(verdicts.iter_mut().flatten().map(|it| &mut **it)),
+            None => _ = metrics.attestations_missed.inc(),
+        }
+    }
+    verdicts
+}
+
+impl Pipeline {
+    pub fn new(capacity: usize, batches_max: usize) -> Self {
+        Self {
+            capacity,
+            batches_max,
+            unchecked: Senders::default(),
+            paused: vec![],
+            batches: FuturesOrdered::new(),
+            attesting: FuturesOrdered::new(),
+            checking: VecDeque::new(),
+            checking_steps: [0; KINDS],
+            check_time: 0.0,
+            steps_ahead: usize::MAX,
+            was_taken: [false; KINDS],
+            ready: Senders::default(),
+            pool_until: 0,
+            has_deferred: false,
+        }
+    }
+
+    pub fn has_commands(&self) -> bool {
+        self.has_deferred || self.ready.bytes() > 0
+    }
+
+    /// What waits for room in blocks, as against for a processor to check it.
+    pub fn bytes_awaiting_blocks(&self) -> usize {
+        self.ready.bytes() + if self.has_checks() { 0 } else { self.unchecked.bytes() }
+    }
+
+    /// The steps of those `kinds` that wait for their check or their block.
+    pub fn steps(&self, kinds: &[Kind]) -> usize {
+        kinds.iter().map(|kind| self.unchecked.steps(*kind) + self.ready.steps(*kind)).sum()
+    }
+
+    /// Queues a command, or refuses it for want of room. Says whether there was room.
+    pub fn admit(&mut self, ticket: Ticket, trader: Option<Trader>, command: Unchecked) -> bool {
+        let has_room = self.has_room(&ticket);
+        match has_room {
+            true => self.unchecked.push(ticket, trader, command),
+            false => command.call.reply.refuse(Refusal::Overloaded),
+        }
+        has_room
+    }
+
+    pub fn take(&mut self, wanted: impl Fn(Kind) -> bool) -> Option<(Ticket, Ready)> {
+        let (ticket, turn, ready) = self.ready.pop(wanted)?;
+        self.ready.confirm(&ticket, turn);
+        self.was_taken[ticket.served_as as usize] = true;
+        Some((ticket, ready))
+    }
+
+    pub fn is_checking(&self) -> bool {
+        !self.batches.is_empty()
+    }
+
+    pub fn into_replies(self) -> impl Iterator<Item = Reply> {
+        let ready = self.ready.into_commands().map(|it| it.reply);
+        let checking = self.checking.into_iter().map(|it| it.reply);
+        ready.chain(checking).chain(self.unchecked.into_commands().map(|it| it.call.reply))
+    }
+
+    /// Keeps as much of each kind checked as would execute in `time`, at `step_time` for a step.
+    pub fn check_ahead(&mut self, time: f64, step_time: f64) {
+        self.steps_ahead = CHECKED_STEPS_MIN.max(((time + self.check_time) / step_time) as usize);
+    }
+
+    /// Which kinds blocks will soon need more of.
+    fn wanted(&self) -> impl Fn(Kind) -> bool + use<> {
+        let wanted: [bool; KINDS] = std::array::from_fn(|kind| {
+            let ahead = self.checking_steps[kind] + self.ready.steps(Kind::VARIANTS[kind]);
+            ahead < self.steps_ahead || self.was_taken[kind]
+        });
+        move |kind| wanted[kind as usize]
+    }
+
+    fn has_checks(&self) -> bool {
+        self.unchecked.next_kind(self.wanted()).is_some()
+    }
+
+    fn has_room(&self, Ticket { sender, kind, bytes, .. }: &Ticket) -> bool {
+        let (early, late) = (self.unchecked.held(sender, *kind), self.ready.held(sender, *kind));
+        let free = self.capacity.saturating_sub(early.in_all + late.in_all);
+        let by_connection = early.by_connection + late.by_connection;
+        let by_signer = early.by_signer + late.by_signer;
+        bytes + SIGNER_SHARE * by_signer <= share::room(by_connection, free)
+            || (*kind != Kind::Order && by_connection + bytes <= CANCEL_BYTES_ASSURED)
+    }
+
+    pub fn start_checks(&mut self, node: &Node) {
+        let restored = self.paused.extract_if(.., |it| !it.junk.is_spent());
+        self.unchecked.resume(restored.map(|it| it.id));
+        let now = node.now();
+        if self.unchecked.bytes() > IN_PLACE_BYTES_MAX {
+            self.pool_until = now + POOL_TIME;
+        }
+        let is_idle = self.batches.is_empty() && self.attesting.is_empty();
+        self.has_deferred = now >= self.pool_until && is_idle && self.has_checks();
+        while !self.has_deferred
+            && self.has_checks()
+            && self.unchecked.bytes() >= BATCH_BYTES_MAX.min(self.batches.len() * BATCH_BYTES_MIN)
+            && self.batches.len() < self.batches_max
+        {
+            let Some(commands) = self.next_batch(node) else { continue };
+            // On a machine that is short of processors, new orders wait for the work already taken on.
+            let has_orders =
+                commands.iter().any(|it| matches!(it.command.action, Action::Trade { .. }));
+            let priority = if has_orders { Priority::Low } else { Priority::Normal };
+            let asked = Asked::send(node, commands.iter().map(|it| &**it));
+            self.batches.push_back(node.host.compute_at(priority, || {
+                let verdicts = check_all(commands);
+                let half = asked.map(|it| it.sign(verdicts.iter().flatten().map(|it| &**it)));
+                (verdicts, half)
+            }));
+        }
+    }
+
+    pub fn check_deferred(&mut self, node: &Node, accounts: &Traders) -> bool {
+        let had_deferred = std::mem::take(&mut self.has_deferred);
+        if had_deferred && let Some(commands) = self.next_batch(node) {
+            self.judge(check_all(commands), node, accounts);
+        }
+        had_deferred
+    }
+
+    /// Moves commands from `unchecked` to `checking`.
+    fn next_batch(&mut self, node: &Node) -> Option<Batch> {
+        let began = node.now();
+        let (mut commands, mut oldest, mut steps) = (vec![], began, 0);
+        while steps < BATCH_STEPS_MAX
+            && let Some((ticket, turn, Unchecked { call, expires_at })) =
+                self.unchecked.pop(self.wanted())
+        {
+            if began > expires_at {
+                // Only the log could say that it never ran, since it may be a resend.
+                call.reply.refuse(Refusal::Overloaded);
+                continue;
+            }
+            oldest = oldest.min(call.arrived_at);
+            steps += ticket.steps;
+            self.checking_steps[ticket.served_as as usize] += ticket.steps;
+            self.was_taken[ticket.served_as as usize] = false;
+            self.checking.push_back(Checking { ticket, turn, reply: call.reply, began });
+            commands.push(call.signed);
+        }
+        if commands.is_empty() {
+            return None;
+        }
+        node.metrics.time(Stage::Queue, oldest, began);
+        Some(commands)
+    }
+
+    /// Takes the verdicts of the batches that have finished, and says whether any batch has moved on.
+    pub fn collect(&mut self, node: &Node, accounts: &Traders, context: &mut Context<'_>) -> bool {
+        let mut has_news = false;
+        while let Poll::Ready(Some((verdicts, half))) = self.batches.poll_next_unpin(context) {
+            self.attesting.push_back(attested(verdicts, half, node.metrics.clone()).boxed());
+            has_news = true;
+        }
+        while let Poll::Ready(Some(verdicts)) = self.attesting.poll_next_unpin(context) {
+            self.judge(verdicts, node, accounts);
+            has_news = true;
+        }
+        has_news
+    }
+
+    /// Takes the verdicts of the oldest batch.
+    fn judge(&mut self, verdicts: Vec<Verdict>, node: &Node, accounts: &Traders) {
+        let checked_at = node.now();
+        node.metrics.time(Stage::SignatureCheck, self.checking[0].began, checked_at);
+        let took = (checked_at - self.checking[0].began) as f64;
+        self.check_time += (took - self.check_time) * CHECK_TIME_GAIN;
+        for verdict in verdicts {
+            let Checking { ticket, turn, reply, .. } = self.checking.pop_front().expect("one each");
+            self.checking_steps[ticket.served_as as usize] -= ticket.steps;
+            match verdict {
+                Ok(command) => {
+                    self.unchecked.confirm(&ticket, turn);
+                    let ready = Ready { command, reply, checked_at };
+                    self.ready.push(ticket, accounts.get(&ticket.sender), ready);
+                }
+                Err(refusal) => {
+                    self.pool_until = checked_at + POOL_TIME;
+                    self.refuse(reply, refusal);
+                }
+            }
+        }
+    }
+
+    fn refuse(&mut self, reply: Reply, refusal: Refusal) {
+        let connection = &reply.connection;
+        if refusal == Refusal::BadSignature {
+            connection.junk.charge_junk(JUNK_COST);
+            if connection.junk.is_spent() && self.unchecked.pause(connection.id) {
+                self.paused.push(connection.clone());
+            }
+        }
+        reply.refuse(refusal);
+    }
+}

@@ -1,0 +1,362 @@
+//! Commands that wait their turn: cancels first, then closes, then other orders.
+//!
+//! A signer's commands on one connection stay in order, so the signer waits among the kind that its
+//! oldest command is. [`Weights`] picks between the senders of a kind. An order may be shed from any
+//! place in its sender's queue.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use foldhash::{HashMap, HashSet};
+use ledger::Trader;
+use strum::VariantArray;
+use wire::{Action, Instruction};
+
+use super::weights::{Place, Sender, Turn, Weights};
+
+/// This many senders at the front of each kind are about to run, so their oldest orders are not shed early.
+const NEXT_UP: usize = 4;
+/// How many senders of a resumed connection rejoin at a time. Its next batch may well pause it again.
+const RESUMED_AT_ONCE: usize = 256;
+/// What a step of each kind costs in turns. In blocks, each kind gets twice the steps of the next.
+/// With strict priority, anyone could stop all trading by cancelling.
+const BLOCK_COSTS: [u64; KINDS] = [1, 2, 4];
+/// Closes are seldom shed, so where checks are scarce they need more of them, or they would queue.
+const CHECK_COSTS: [u64; KINDS] = [1, 1, 4];
+/// The cost by which one kind may lead another that waits: a batch of orders.
+const LEAD_MAX: u64 = 400;
+
+pub const KINDS: usize = Kind::VARIANTS.len();
+
+#[derive(Clone, Copy, PartialEq, Eq, VariantArray)]
+pub enum Kind {
+    /// A command that [reduces risk](Action::reduces_risk) and places no order.
+    Cancel,
+    /// One that places only reduce-only orders.
+    Close,
+    Order,
+}
+
+impl Kind {
+    pub fn of(action: &Action) -> Self {
+        let places = |it: &Instruction| matches!(it, Instruction::Place { .. });
+        match action {
+            _ if !action.reduces_risk() => Self::Order,
+            Action::Trade { instructions, .. } if instructions.iter().any(places) => Self::Close,
+            _ => Self::Cancel,
+        }
+    }
+}
+
+/// What the queues need to know of a command.
+#[derive(Clone, Copy)]
+pub struct Ticket {
+    pub sender: Sender,
+    pub kind: Kind,
+    /// The kind whose turn it last had. A close with no known position waits among the orders.
+    pub served_as: Kind,
+    pub bytes: usize,
+    pub steps: usize,
+    /// When it was admitted, if it has orders and so may be shed for its wait.
+    pub waits_since: Option<u64>,
+}
+
+/// The bytes of one kind that are queued.
+#[derive(Clone, Copy, Default)]
+pub struct Held {
+    pub in_all: usize,
+    pub by_connection: usize,
+    pub by_signer: usize,
+}
+
+/// Each array has an entry for each [`Kind`].
+pub struct Senders<T> {
+    queues: HashMap<Sender, Queue<T>>,
+    weights: [Weights; KINDS],
+    /// The cost that each kind has had, and the least among those that last waited.
+    served: [u64; KINDS],
+    least_served: u64,
+    costs: [u64; KINDS],
+    /// The commands that may be shed, by their time and number.
+    orders: BTreeMap<(u64, u64), Sender>,
+    pushed: u64,
+    waits_from: u64,
+    paused: HashSet<u64>,
+    /// By connection, the senders whose turn came while it was paused.
+    passed_over: BTreeMap<u64, VecDeque<Sender>>,
+    bytes: [usize; KINDS],
+    connection_bytes: HashMap<u64, [usize; KINDS]>,
+    steps: [usize; KINDS],
+}
+
+struct Queue<T> {
+    /// Each has a number, and they rise. There is at least one.
+    commands: VecDeque<(u64, Ticket, T)>,
+    bytes: [usize; KINDS],
+    trader: Option<Trader>,
+    place: Option<(Kind, Place)>,
+    /// The number of the one close that waits however long it takes.
+    kept_close: Option<u64>,
+    last_cancel: u64,
+}
+
+impl<T> Default for Senders<T> {
+    fn default() -> Self {
+        Self {
+            queues: HashMap::default(),
+            weights: Default::default(),
+            served: [0; KINDS],
+            least_served: 0,
+            costs: BLOCK_COSTS,
+            orders: BTreeMap::new(),
+            pushed: 0,
+            waits_from: 0,
+            paused: HashSet::default(),
+            passed_over: BTreeMap::new(),
+            bytes: [0; KINDS],
+            connection_bytes: HashMap::default(),
+            steps: [0; KINDS],
+        }
+    }
+}
+
+impl<T> Senders<T> {
+    /// For commands that wait for their check, and not for a block.
+    pub fn before_check() -> Self {
+        Self { costs: CHECK_COSTS, ..Self::default() }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes.iter().sum()
+    }
+
+    /// The steps of the commands that were last served as that `kind`.
+    pub fn steps(&self, kind: Kind) -> usize {
+        self.steps[kind as usize]
+    }
+
+    pub fn held(&self, sender: &Sender, kind: Kind) -> Held {
+        Held {
+            in_all: self.bytes[kind as usize],
+            by_connection: self.connection_bytes.get(&sender.0).map_or(0, |it| it[kind as usize]),
+            by_signer: self.queues.get(sender).map_or(0, |it| it.bytes[kind as usize]),
+        }
+    }
+
+    /// Since when the oldest order that may be shed has waited.
+    pub fn oldest(&self) -> Option<u64> {
+        self.orders.first_key_value().map(|((since, _), _)| *since)
+    }
+
+    /// Orders that are pushed from now on count no wait before that `time`.
+    pub fn count_waits_from(&mut self, time: u64) {
+        self.waits_from = time;
+    }
+
+    pub fn push(&mut self, mut ticket: Ticket, trader: Option<Trader>, command: T) {
+        ticket.waits_since = ticket.waits_since.map(|since| since.max(self.waits_from));
+        let (sender, kind) = (ticket.sender, ticket.kind as usize);
+        self.pushed += 1;
+        self.bytes[kind] += ticket.bytes;
+        self.connection_bytes.entry(sender.0).or_default()[kind] += ticket.bytes;
+        self.steps[ticket.served_as as usize] += ticket.steps;
+        self.orders.extend(ticket.waits_since.map(|since| ((since, self.pushed), sender)));
+        let queue = self.queues.entry(sender).or_insert_with(|| Queue {
+            commands: VecDeque::with_capacity(1),
+            bytes: [0; KINDS],
+            trader,
+            place: None,
+            kept_close: None,
+            last_cancel: 0,
+        });
+        queue.bytes[kind] += ticket.bytes;
+        if ticket.kind == Kind::Cancel {
+            queue.last_cancel = self.pushed;
+        }
+        if let Some(number) = queue.kept_close.take_if(|kept| *kept < queue.last_cancel) {
+            let since = queue.commands[queue.index_of(number)].1.waits_since;
+            self.orders.extend(since.map(|since| ((since, number), sender)));
+        }
+        queue.commands.push_back((self.pushed, ticket, command));
+        if queue.commands.len() == 1 {
+            queue.rejoin(&mut self.weights, false);
+        }
+    }
+
+    /// Moves a sender to the share of the account that it has turned out to act for.
+    pub fn identify(&mut self, sender: &Sender, trader: Option<Trader>) {
+        if let Some(queue) = self.queues.get_mut(sender).filter(|it| it.trader != trader) {
+            queue.trader = trader;
+            queue.rejoin(&mut self.weights, false);
+        }
+    }
+
+    /// Which of the kinds that are `wanted` has the next turn.
+    pub fn next_kind(&self, wanted: impl Fn(Kind) -> bool) -> Option<Kind> {
+        let waiting = |kind: &Kind| wanted(*kind) && !self.weights[*kind as usize].is_empty();
+        Kind::VARIANTS.iter().copied().filter(waiting).min_by_key(|kind| self.start_of(*kind))
+    }
+
+    /// Whether `kind` has had more than its share beside another that waits.
+    pub fn is_ahead(&self, kind: Kind) -> bool {
+        self.next_kind(|_| true)
+            .is_some_and(|it| self.start_of(kind) >= self.start_of(it) + LEAD_MAX)
+    }
+
+    /// The next command of a kind that is `wanted`. [Confirm](Self::confirm) its turn unless it is forged.
+    pub fn pop(&mut self, wanted: impl Fn(Kind) -> bool) -> Option<(Ticket, Turn, T)> {
+        loop {
+            let kind = self.next_kind(&wanted)?;
+            let sender = self.weights[kind as usize].next().expect("the kind is waiting");
+            let least = self.start_of(self.next_kind(|_| true).unwrap_or(kind));
+            self.least_served = least.max(self.start_of(kind).saturating_sub(LEAD_MAX));
+            let queue = self.queues.get_mut(&sender).expect("it has a place");
+            let (_, place) = queue.place.expect("it was next");
+            if self.paused.contains(&sender.0) {
+                queue.place = None;
+                self.weights[kind as usize].leave(place);
+                self.passed_over.entry(sender.0).or_default().push_back(sender);
+                continue;
+            }
+            let (turn, number) = (self.weights[kind as usize].serve(place), queue.commands[0].0);
+            let (ticket, command) = self.remove(sender, number, true);
+            self.count(kind, ticket.steps);
+            return Some((Ticket { served_as: kind, ..ticket }, turn, command));
+        }
+    }
+
+    pub fn confirm(&mut self, ticket: &Ticket, turn: Turn) {
+        self.weights[ticket.served_as as usize].confirm(turn);
+    }
+
+    /// Counts further `steps` that a command turned out to cause, against its account.
+    pub fn charge(&mut self, ticket: &Ticket, trader: Option<Trader>, steps: usize) {
+        self.weights[ticket.served_as as usize].charge(ticket.sender.0, trader, steps);
+    }
+
+    /// The same against its kind.
+    pub fn charge_kind(&mut self, ticket: &Ticket, steps: usize) {
+        // The governor already holds orders to their share of time, and a debt would stop them all.
+        if ticket.served_as != Kind::Order {
+            self.count(ticket.served_as, steps);
+        }
+    }
+
+    /// Takes out the orders that have waited since before `late`, but for each sender's first close.
+    /// One that is about to run goes only if it has waited since before `too_late`.
+    pub fn shed(&mut self, late: u64, too_late: u64) -> Vec<T> {
+        let old = Vec::from_iter(self.orders.range(..(late, 0)).map(|(at, by)| (*at, *by)));
+        if old.is_empty() {
+            return vec![];
+        }
+        let first = self.weights.iter().flat_map(|it| it.first_senders().take(NEXT_UP));
+        let (next_up, mut shed) =
+            (Vec::from_iter(first.map(|it| self.queues[&it].commands[0].0)), vec![]);
+        for ((since, number), sender) in old {
+            let queue = self.queues.get_mut(&sender).expect("it has that order");
+            if queue.may_keep(number) {
+                queue.kept_close = Some(number);
+                self.orders.remove(&(since, number));
+            } else if since < too_late || !next_up.contains(&number) {
+                shed.push(self.remove(sender, number, false).1);
+            }
+        }
+        shed
+    }
+
+    /// Gives `connection` no turns until it is resumed. Returns whether that is a change.
+    pub fn pause(&mut self, connection: u64) -> bool {
+        self.paused.insert(connection)
+    }
+
+    /// Resumes these `connections`. Call it often, since their senders rejoin a few at a time.
+    pub fn resume(&mut self, connections: impl Iterator<Item = u64>) {
+        connections.for_each(|it| _ = self.paused.remove(&it));
+        self.passed_over.retain(|connection, senders| {
+            let count = if self.paused.contains(connection) { 0 } else { RESUMED_AT_ONCE };
+            for sender in senders.drain(..count.min(senders.len())) {
+                if let Some(queue) = self.queues.get_mut(&sender).filter(|it| it.place.is_none()) {
+                    queue.rejoin(&mut self.weights, false);
+                }
+            }
+            !senders.is_empty()
+        });
+    }
+
+    /// Every command, oldest first.
+    pub fn into_commands(self) -> impl Iterator<Item = T> {
+        let mut commands = Vec::from_iter(self.queues.into_values().flat_map(|it| it.commands));
+        commands.sort_unstable_by_key(|(number, ..)| *number);
+        commands.into_iter().map(|(.., command)| command)
+    }
+
+    /// Where a kind's next turn begins. One that was idle has saved nothing up.
+    fn start_of(&self, kind: Kind) -> u64 {
+        self.served[kind as usize].max(self.least_served)
+    }
+
+    fn count(&mut self, kind: Kind, steps: usize) {
+        self.served[kind as usize] = self.start_of(kind) + steps as u64 * self.costs[kind as usize];
+    }
+
+    fn remove(&mut self, sender: Sender, number: u64, is_served: bool) -> (Ticket, T) {
+        let queue = self.queues.get_mut(&sender).expect("it has that command");
+        let index = queue.index_of(number);
+        let (_, ticket, command) = queue.commands.remove(index).expect("it was just found");
+        let kind = ticket.kind as usize;
+        queue.bytes[kind] -= ticket.bytes;
+        queue.kept_close.take_if(|kept| *kept == number);
+        if index == 0 {
+            queue.rejoin(&mut self.weights, is_served);
+        }
+        if queue.commands.is_empty() {
+            self.queues.remove(&sender);
+        }
+        ticket.waits_since.inspect(|since| _ = self.orders.remove(&(*since, number)));
+        self.bytes[kind] -= ticket.bytes;
+        self.steps[ticket.served_as as usize] -= ticket.steps;
+        let by_connection = self.connection_bytes.get_mut(&sender.0).expect("it holds bytes");
+        by_connection[kind] -= ticket.bytes;
+        if *by_connection == [0; KINDS] {
+            self.connection_bytes.remove(&sender.0);
+        }
+        (ticket, command)
+    }
+}
+
+impl<T> Queue<T> {
+    fn index_of(&self, number: u64) -> usize {
+        self.commands.partition_point(|(it, ..)| *it < number)
+    }
+
+    /// A close that is kept would hold up any cancel behind it.
+    fn may_keep(&self, number: u64) -> bool {
+        self.kept_close.is_none()
+            && self.last_cancel < number
+            && self.kind_at(self.index_of(number)) == Kind::Close
+    }
+
+    /// Anyone can mark an order as reduce-only, so it is a close only with a position.
+    fn kind_at(&self, index: usize) -> Kind {
+        match self.commands[index].1.kind {
+            Kind::Close if !self.trader.is_some_and(|it| it.has_positions) => Kind::Order,
+            kind => kind,
+        }
+    }
+
+    /// Gives up its place for one that suits its oldest command, if it has any.
+    fn rejoin(&mut self, weights: &mut [Weights; KINDS], was_served: bool) {
+        let old = self.place.take();
+        // It joins before it leaves, or its flow would end, and forget the turns that it has had.
+        if let Some((_, ticket, _)) = self.commands.front() {
+            let kind = self.kind_at(0);
+            let served = old.filter(|(it, _)| was_served && *it == kind).map(|(_, place)| place);
+            let place =
+                weights[kind as usize].join(ticket.sender, self.trader, ticket.steps, served);
+            self.place = Some((kind, place));
+        }
+        old.inspect(|(kind, place)| weights[*kind as usize].leave(*place));
+    }
+}
+
+#[cfg(test)]
+mod tests;

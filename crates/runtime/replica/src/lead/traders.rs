@@ -1,0 +1,75 @@
+//! The accounts that senders act for, as last read from the state.
+//!
+//! They matter only while commands queue, so only then are they read, in batches between blocks. No
+//! command waits for that: until the answer comes, its sender is among those without an account.
+
+use std::task::{Context, Poll};
+
+use foldhash::HashMap;
+use futures::future::BoxFuture;
+use futures::stream::FuturesOrdered;
+use futures::{FutureExt, StreamExt};
+use ledger::Trader;
+use wire::Key;
+
+use super::weights::Sender;
+use crate::execute::{LiveState, Reader};
+
+/// A sender's account is read again after this many microseconds, or once this many others' have been.
+const KEPT: u64 = 1_000_000;
+const SENDERS_MAX: usize = 1 << 16;
+
+type Answers = Vec<(Sender, Option<Trader>)>;
+
+pub struct Traders {
+    reader: Reader,
+    /// Those asked about since `began`, and in the period before.
+    recent: HashMap<Sender, Option<Trader>>,
+    earlier: HashMap<Sender, Option<Trader>>,
+    began: u64,
+    /// Each with the account that it names.
+    questions: Vec<(Sender, Option<Key>)>,
+    reads: FuturesOrdered<BoxFuture<'static, Answers>>,
+}
+
+impl Traders {
+    pub fn new(reader: Reader) -> Self {
+        let (recent, earlier, began, questions, reads) = Default::default();
+        Self { reader, recent, earlier, began, questions, reads }
+    }
+
+    pub fn get(&self, sender: &Sender) -> Option<Trader> {
+        *self.recent.get(sender).or_else(|| self.earlier.get(sender))?
+    }
+
+    /// Has the next [`poll`](Self::poll) read a sender's account, unless that was done lately.
+    pub fn ask(&mut self, sender: Sender, account: Option<Key>) {
+        self.recent.entry(sender).or_insert_with(|| {
+            self.questions.push((sender, account));
+            *self.earlier.get(&sender)?
+        });
+    }
+
+    pub fn forget_old(&mut self, now: u64) {
+        if now - self.began >= KEPT || self.recent.len() >= SENDERS_MAX {
+            (self.earlier, self.began) = (std::mem::take(&mut self.recent), now);
+        }
+    }
+
+    /// The answers of the next read, if it has finished.
+    pub fn poll(&mut self, context: &mut Context<'_>) -> Option<Answers> {
+        if !self.questions.is_empty() {
+            let (reader, questions) = (self.reader.clone(), std::mem::take(&mut self.questions));
+            let read = move |state: Option<&mut (dyn LiveState + 'static)>| {
+                let answer = |(sender, account): (Sender, Option<Key>)| {
+                    (sender, state.as_ref().and_then(|it| it.trader(&sender.1, account.as_ref())))
+                };
+                questions.into_iter().map(answer).collect()
+            };
+            self.reads.push_back(async move { reader.visit(read).await }.boxed());
+        }
+        let Poll::Ready(Some(answers)) = self.reads.poll_next_unpin(context) else { return None };
+        self.recent.extend(answers.iter().copied());
+        Some(answers)
+    }
+}

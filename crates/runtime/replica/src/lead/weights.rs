@@ -1,0 +1,246 @@
+//! Whose command of one kind goes next.
+//!
+//! Keys and connections cost nothing, so shares go to accounts. Half of the turns are shared by credit,
+//! which no crowd of small accounts can take. The other half is shared equally, so the smallest account
+//! is served beside the largest. Signers with no known account have one small share between them. In
+//! it, connections take turns, and so do the signers on each.
+//!
+//! A command that is unchecked may name anyone. So it waits by its connection, and its account pays for
+//! the turn only when that is [confirmed](Weights::confirm).
+
+use foldhash::HashMap;
+use ledger::Trader;
+use wire::Key;
+
+use crate::fair::{STEP, Schedule, Slot, VirtualTime};
+
+/// Signers without an account together weigh this much for each account that waits, and at least 1.
+/// Accounts weigh 2 on average, so that is a seventeenth of the turns.
+const COMMON_WEIGHT: f64 = 1.0 / 8.0;
+/// Any order may turn out to sweep the book. So each waits as if it were this much longer, which puts
+/// credit first among equally quiet accounts. It pays only for what it does.
+const MATCHING_ASSUMED: VirtualTime = 16 * STEP;
+/// Payers that are idle and owe nothing are forgotten once there are this many, or twice the rest.
+const PAYERS_KEPT: usize = 1_024;
+
+/// A connection, and the signer that a command on it claims.
+pub type Sender = (u64, Key);
+
+/// Whose share a command uses.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Payer {
+    Account(u32),
+    Connection(u64),
+}
+
+/// A connection, and one payer on it.
+type FlowId = (u64, Payer);
+
+#[derive(Default)]
+pub struct Weights {
+    schedule: Schedule<FlowId>,
+    flows: HashMap<FlowId, Flow>,
+    payers: HashMap<Payer, Usage>,
+    payers_max: usize,
+    waiting: Totals,
+}
+
+#[derive(Default)]
+struct Flow {
+    signers: Schedule<Key>,
+    slot: Option<Slot>,
+    /// Where its last turn ended.
+    finish: VirtualTime,
+}
+
+#[derive(Default)]
+struct Usage {
+    /// Where its confirmed turns end, over all connections.
+    finish: VirtualTime,
+    flows: usize,
+    credit: u128,
+}
+
+/// Sums over the payers that are waiting.
+#[derive(Default)]
+struct Totals {
+    accounts: usize,
+    connections: usize,
+    credit: u128,
+}
+
+/// Where a sender waits.
+#[derive(Clone, Copy)]
+pub struct Place {
+    flow: FlowId,
+    slot: Slot,
+}
+
+/// A turn that a sender has had.
+#[derive(Clone, Copy)]
+pub struct Turn {
+    payer: Payer,
+    start: VirtualTime,
+    length: VirtualTime,
+}
+
+impl Payer {
+    fn of(connection: u64, trader: Option<Trader>) -> Self {
+        trader.map_or(Self::Connection(connection), |it| Self::Account(it.account))
+    }
+}
+
+fn credit_of(trader: Option<Trader>) -> u128 {
+    trader.map_or(0, |it| it.credit.0.max(0) as u128)
+}
+
+fn divide(time: VirtualTime, weight: f64) -> VirtualTime {
+    (time as f64 / weight) as VirtualTime
+}
+
+impl Totals {
+    fn common_weight(&self) -> f64 {
+        (self.accounts as f64 * COMMON_WEIGHT).max(1.0)
+    }
+
+    fn weight_of(&self, payer: Payer, credit: u128) -> f64 {
+        match payer {
+            Payer::Account(_) => {
+                1.0 + self.accounts as f64 * credit as f64 / self.credit.max(credit).max(1) as f64
+            }
+            Payer::Connection(_) => self.common_weight() / self.connections.max(1) as f64,
+        }
+    }
+
+    fn weight(&self) -> f64 {
+        let common = if self.connections > 0 { self.common_weight() } else { 0.0 };
+        (2.0 * self.accounts as f64 + common).max(1.0)
+    }
+
+    fn count_of(&mut self, payer: Payer) -> &mut usize {
+        match payer {
+            Payer::Account(_) => &mut self.accounts,
+            Payer::Connection(_) => &mut self.connections,
+        }
+    }
+}
+
+impl Weights {
+    pub fn is_empty(&self) -> bool {
+        self.flows.is_empty()
+    }
+
+    /// The sender whose turn it is, and then the first of each later flow.
+    pub fn first_senders(&self) -> impl Iterator<Item = Sender> {
+        let first = |id: FlowId| Some((id.0, self.flows[&id].signers.iter().next()?.1));
+        self.schedule.iter().filter_map(move |(_, id)| first(id))
+    }
+
+    /// Queues a sender for a command of that many `steps`. If it has just been `served`, the new turn
+    /// starts where that one ended.
+    pub fn join(
+        &mut self,
+        (connection, signer): Sender,
+        trader: Option<Trader>,
+        steps: usize,
+        served: Option<Place>,
+    ) -> Place {
+        let payer = Payer::of(connection, trader);
+        let id = (connection, payer);
+        let flow = self.flows.entry(id).or_insert_with(|| {
+            let usage = self.payers.entry(payer).or_default();
+            usage.flows += 1;
+            if usage.flows == 1 {
+                usage.credit = credit_of(trader);
+                self.waiting.credit += usage.credit;
+                *self.waiting.count_of(payer) += 1;
+            }
+            Flow::default()
+        });
+        let after = served.filter(|it| it.flow == id).map_or(0, |it| it.slot.finish);
+        let slot = flow.signers.insert(signer, after, steps as VirtualTime * STEP);
+        if flow.is_next(slot) {
+            self.reschedule(id);
+        }
+        Place { flow: id, slot }
+    }
+
+    pub fn leave(&mut self, place: Place) {
+        let flow = self.flows.get_mut(&place.flow).expect("a sender waits in it");
+        let was_next = flow.is_next(place.slot);
+        flow.signers.remove(place.slot);
+        if was_next {
+            self.reschedule(place.flow);
+        }
+    }
+
+    /// The sender whose turn it is.
+    pub fn next(&mut self) -> Option<Sender> {
+        loop {
+            let (slot, id) = self.schedule.iter().next()?;
+            if self.payers[&id.1].finish <= slot.start {
+                return self.first_senders().next();
+            }
+            // Its payer has since been charged for work on another connection, or for matching.
+            self.reschedule(id);
+        }
+    }
+
+    /// Gives the [next](Self::next) sender its turn. It must then [leave](Self::leave) its `place`.
+    pub fn serve(&mut self, place: Place) -> Turn {
+        let flow = self.flows.get_mut(&place.flow).expect("a sender waits in it");
+        let Slot { start, finish, .. } = flow.slot.expect("every flow is scheduled");
+        let work = place.slot.finish - place.slot.start;
+        let signers = flow.signers.iter().len() as VirtualTime;
+        flow.signers.advance(place.slot.start, work / signers);
+        let length = (finish - start) * work / (work + MATCHING_ASSUMED);
+        flow.finish = start + length;
+        self.schedule.advance(start, divide(work, self.waiting.weight()));
+        Turn { payer: place.flow.1, start, length }
+    }
+
+    /// Counts a turn against its payer, on all connections.
+    pub fn confirm(&mut self, Turn { payer, start, length }: Turn) {
+        let usage = self.payers.entry(payer).or_default();
+        usage.finish = usage.finish.max(start) + length;
+    }
+
+    /// Counts further `steps` that a command turned out to cause.
+    pub fn charge(&mut self, connection: u64, trader: Option<Trader>, steps: usize) {
+        let (payer, work) = (Payer::of(connection, trader), steps as VirtualTime * STEP);
+        let length = divide(work, self.waiting.weight_of(payer, credit_of(trader)));
+        self.confirm(Turn { payer, start: self.schedule.earliest(), length });
+    }
+
+    /// Gives a flow the slot for its next signer, or ends it if it has none.
+    fn reschedule(&mut self, id @ (_, payer): FlowId) {
+        let flow = self.flows.get_mut(&id).expect("it has yet to end");
+        let usage = self.payers.get_mut(&payer).expect("it has a flow");
+        flow.slot.take().inspect(|slot| self.schedule.remove(*slot));
+        let next = flow.signers.iter().next();
+        if let Some((Slot { start, finish, .. }, _)) = next {
+            let length = divide(
+                finish - start + MATCHING_ASSUMED,
+                self.waiting.weight_of(payer, usage.credit),
+            );
+            flow.slot = Some(self.schedule.insert(id, flow.finish.max(usage.finish), length));
+            return;
+        }
+        self.flows.remove(&id);
+        usage.flows -= 1;
+        if usage.flows == 0 {
+            self.waiting.credit -= usage.credit;
+            *self.waiting.count_of(payer) -= 1;
+        }
+        if self.payers.len() > self.payers_max {
+            self.payers.retain(|_, it| it.flows > 0 || it.finish > self.schedule.earliest());
+            self.payers_max = PAYERS_KEPT.max(2 * self.payers.len());
+        }
+    }
+}
+
+impl Flow {
+    fn is_next(&self, slot: Slot) -> bool {
+        self.signers.iter().next().is_some_and(|(first, _)| first == slot)
+    }
+}

@@ -1,0 +1,44 @@
+# A cheaper drill
+
+**Problem.** Load and audit took six cores in `cascade`, against a goal of three, and had to carry 500,000 orders a second. **Both goals are missed.**
+[Earlier work](load-generator-speed.md) had left flat profiles.
+
+## At full size
+
+Cores at the peak of a 24 s cut of `cascade`, on a machine of 32 threads without IFMA that ran nothing else. The replicas were the same throughout. The first and third rows alternated.
+
+| | Senders | Audit's thread | Decoding | An order's median, ms | Lock p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Before (`05bff15e`), 11 senders | 4.83, 4.97, 4.97 | 0.57, 0.57, 0.56 | | 50, 36, 38 | 313, 146, 128 |
+| The changes below (`cde4a9de`), 11 senders | 5.00 | 0.46 | 0.07 | 44 | 176 |
+| **6 senders** | 3.91, 3.96, 3.98 | 0.45, 0.47, 0.47 | 0.07 | 26, 25, 23 | 103, 101, 103 |
+| 4 senders (lost) | 3.38 | 0.49 | 0.07 | **115** | 93 |
+| 6, each waking at most every 500 µs (lost, `cde4a9de`) | 3.71 | 0.45 | 0.07 | 22 | 116 |
+
+In two runs of the third row, and in the fourth, [up to a tenth of the breach was missing](bugs/drill-loses-positions-while-loading.md).
+
+**Fewer senders is the whole gain,** a fifth of a core for each. Four are too few: orders took far longer while `sending_p99` stayed at 8 ms, so that figure does not show a full sender.
+The default is now seven, which was not timed, and leaves room for a slower host. The number of senders moves the cluster's own figures, so compare releases only under one drill, with `--program`.
+Napping saved 5% in one run, and would add up to a millisecond to every time reported.
+
+**The floor.** Signing 86,000 commands a second takes 0.8 cores on a fast host, and about twice that on this one. The kernel takes 0.8, and the audit and its readers 0.7. Nearly all the rest is spread thinly over the shipped client.
+
+## Each change
+
+| Change | Gain |
+| --- | --- |
+| A sender finds an order by its client id, keeps each trader's margin between prices, and bisects its markets | **None in `cascade`.** These were 7 to 14% of a sender in profiles of `worst-day` and `flood`, where the gain was not timed |
+| The audit keeps the sums of an account with 20 holdings or more, remembers that a book's best order is not void, hashes keys by words, and fetches orders ahead. They were timed only together | Replaying `flood` at scale 0.03: 2.95 to 2.46 s. `worst-day` at 0.1, loading included: 9.5 to 9.3 s. One run each, on a saturated host |
+| Records are decoded on a second thread, and gathered for 50 ms | 0.07 cores off the audit's thread in `cascade`, and 0.18 in `flood` at half size |
+| An account with over 64 claims has them indexed by expiry, and the patrol stops at the claim that covers the margin | Replaying one account's 150,000 claims on three ledgers, alternately: 9.9, 9.5 and 9.9 s to **0.61, 0.51 and 0.67**. A block still reads every claim while a price is in doubt, or if the margin needs them all |
+
+## What binds
+
+| Cut | Orders a second | Senders' cores | `sending_p99` | Audit's thread |
+| --- | --- | --- | --- | --- |
+| `worst-day` at scale 0.3 | 150,000 | 3.1 | 1.7 ms | 0.55 |
+| `flood` at scale 0.5, with 8 senders | 600,000 sent, 46% served | 4.2 | 2.8 ms | 0.88 |
+
+So each of 16 senders has room for its share of `flood`. The audit takes 3.7 µs an order, and keeps pace up to about 270,000 a second. Past that it checks the same, ends later, and holds the waiting records in memory.
+Its profile is flat, and mostly waits for memory. Two ways to split the venue's model were considered, and not built. By role, only the books' queues come apart, which are an eighth.
+By account, about half does, but the fund's value, conservation and the choice of counterparties need every account at one block.

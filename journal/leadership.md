@@ -1,0 +1,49 @@
+# One state machine for leadership
+
+## The problem
+
+Six loops shared locks to decide who leads. Five places resigned, with three rules for choosing a successor. They had
+[left a ledger without a leader](bugs/resigned-leader-never-stands-again.md), they let a stranger move the leadership once in 35 s,
+and they missed a leader that was slow and not dead.
+
+## What was chosen
+
+`consensus/src/leadership` takes events and returns actions, with no I/O. One loop drives it. There is one ranking of successors and one backoff.
+A model of five machines tests it from 560 seeds in about a second. It is no smaller than what it replaced, since it must still notice every earlier fault, and three more.
+
+Leading is itself work, so a leader's own figures cannot tell a slow machine from a heavy load. Each new case compares like with like.
+
+| Cause | Comparison |
+| --- | --- |
+| A slow processor | Every replica executes the same blocks, so their times compare directly |
+| A quota of processor time | Followers time round trips to the leader and to each other, at random moments |
+| A slow uplink | A follower sends what the leader sends in 0.5 s, and must be three times as quick |
+
+A client that misses the leader connects through a follower. A follower reports the leader's port as blocked only after trying it, and other peers' ports, itself.
+
+Measured once each, on a debug build and a busy machine:
+
+| Fault at the leader | Before | With the [window on bytes](bugs/full-uplink-delays-proofs.md) alone | With the handover too |
+| --- | --- | --- | --- |
+| An uplink at 70% of its need | 70 of 77 proofs over 2 s | None; a median of 488 ms | None; a median of 23 ms |
+| Long commands on 100 Mbit/s | Proofs took 1.24 s | 223 ms | 60 ms |
+| 20 ms of processor in every 100 | Orders took 0.2 s | | 29 ms |
+
+## Beside 0.2.0
+
+The old calls keep their bytes, and the three new ones wait for version 4. With three new replicas and two of 0.2.0, under load, no term ended without a fault.
+A killed leader of either kind was replaced within 0.2 s, and one with a blocked port for peers or clients in 2.4 to 3.3 s.
+
+## What failed, or was not chosen
+
+- **The leader timing its own round trips.** It asks only while it has a processor, and the answer comes within the same slice. This was reasoned, and not built.
+- **The second shortest round trip,** which is what a commit waits for. Its noise broke the streak in a seed of the model. The median did not.
+- **Timing execution over one round.** A very slow block outlasted the round, and the leader stayed. It is timed over three.
+- **Requiring a successor to keep up with a full uplink.** The news of commits waits in the same queue. In a drill the handover took 4 s.
+- **Handing over whenever the uplink is full.** With five equal uplinks, one key's long commands would move the leadership. This was reasoned, and not built.
+
+## What is left
+
+- Relays and gateways of 0.2.0 do not connect through followers. One whose own route to the leader is broken now waits until it heals.
+- While two followers still run 0.2.0, a stranger's calls to them can still move the leadership, as they report callers unchecked.
+- A trial includes TCP's slow start, so over long distances a quick follower may fail it. The leader then stays, and the window protects proofs.

@@ -1,0 +1,102 @@
+"""Keeps calls in the order that they were made, while each reads what it needs before it signs.
+
+A call joins its ledger's line as it begins, and leaves it when its command is in the outbox.
+"""
+
+import asyncio
+import itertools
+import time
+from collections import OrderedDict, defaultdict
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from .errors import unsent
+from .loops import PerLoop
+
+VENUE = 0
+
+
+class Call:
+    """A user's call that will send one command."""
+
+    def __init__(self, began: float | None = None) -> None:
+        self.began = time.monotonic() if began is None else began
+        """The `time.monotonic()` from which its command's deadline counts."""
+        self.line: _Line | None = None
+
+    def leave(self) -> None:
+        if self.line:
+            self.line.leave(self)
+
+    async def turn(self, expires: float) -> None:
+        """Waits until the calls before it have left the line.
+
+        Those that are still reading when half of this one's time has gone lose their places, so
+        that a slow read cannot keep a cancel from running.
+        """
+        assert self.line is not None
+        await self.line.turn(self, (expires - time.monotonic()) / 2)
+
+
+class _Line:
+    def __init__(self) -> None:
+        self._turns: OrderedDict[Call, asyncio.Future[None] | None] = OrderedDict()
+        self._reading: OrderedDict[Call, int] = OrderedDict()
+        """The calls that have not yet asked for their turn, with their numbers in the line."""
+        self._numbers = itertools.count()
+
+    def join(self, call: Call) -> None:
+        call.line, self._turns[call], self._reading[call] = self, None, next(self._numbers)
+
+    def leave(self, call: Call) -> None:
+        self._turns.pop(call, None)
+        self._reading.pop(call, None)
+        if (first := next(iter(self._turns.values()), None)) and not first.done():
+            first.set_result(None)
+
+    async def turn(self, call: Call, patience: float) -> None:
+        if (number := self._reading.pop(call, None)) is None:
+            raise unsent("unavailable", "a later command could not wait for what it had to read")
+        if next(iter(self._turns)) is not call:
+            loop = asyncio.get_running_loop()
+            turn = self._turns[call] = loop.create_future()
+            timer = loop.call_later(patience, self._drop_readers_before, number)
+            try:
+                await turn
+            finally:
+                timer.cancel()
+
+    def _drop_readers_before(self, number: int) -> None:
+        while (first := next(iter(self._reading), None)) and self._reading[first] < number:
+            self.leave(first)
+
+
+class CallOrder:
+    """Each ledger has its own line, so that a silent one holds up no other's commands.
+
+    A call may have to read which ledger holds its asset. So all calls for collateral ledgers first
+    pass through one common line, which they leave as soon as their ledger is known.
+    """
+
+    def __init__(self) -> None:
+        self._lines = PerLoop(lambda: defaultdict[int | None, _Line](_Line))
+
+    def join(self, call: Call, ledger: int | None) -> None:
+        """Gives `call` a place, unless it has had one. `None` is any collateral ledger."""
+        if call.line is None:
+            self._lines.get()[VENUE if ledger == VENUE else None].join(call)
+
+    @contextmanager
+    def place(self, ledger: int | None, call: Call | None = None) -> Iterator[Call]:
+        self.join(call := call or Call(), ledger)
+        try:
+            yield call
+        finally:
+            call.leave()
+
+    async def route(self, call: Call, ledger: int, expires: float) -> None:
+        """Moves `call` from the common line to that of its ledger."""
+        if ledger != VENUE:
+            await call.turn(expires)
+            call.leave()
+            self._lines.get()[ledger].join(call)

@@ -1,0 +1,111 @@
+"""An account's fills and orders, from its feed. What a snapshot skips is read from the history.
+
+Both classes may block on such a read.
+"""
+
+from collections.abc import Iterator
+
+from .. import events, models
+from ..blocking import Client
+from ..errors import Refused
+from ..feeds import Snapshot, Update
+from ..history import OnGap
+
+
+class Fills:
+    def __init__(self, client: Client, market: int | None, on_gap: OnGap) -> None:
+        self._client, self._market, self._on_gap = client, market, on_gap
+        self._at: models.BlockInfo | None = None
+
+    def after(self, item: Snapshot | Update) -> list[models.PastFill]:
+        fills, last, at = [], self._at, item.at
+        if isinstance(item, Update):
+            place = {"block": at.number, "stamp": at.stamp}
+            fields = (it["fill"] | place for it in item.events if it["type"] == "fill")
+            fills = list(map(models.PastFill.model_validate, fields))
+        elif last and last.stamp <= at.stamp:
+            missed = self._client.fills(since=last.stamp, until=at.stamp + 1, on_gap=self._on_gap)
+            fills = [it for it in missed if last.number < it.block <= at.number][::-1]
+        self._at = at
+        return [it for it in fills if self._market in (None, it.market)]
+
+
+class Orders:
+    """Events tell all about an order with no fill. Any other's sums are read from the history."""
+
+    def __init__(self, client: Client, market: int | None, on_gap: OnGap) -> None:
+        self._client, self._market, self._on_gap = client, market, on_gap
+        self._open: dict[int, models.OrderReport] = {}
+        self._at: models.BlockInfo | None = None
+
+    def after(self, item: Snapshot | Update) -> list[models.OrderReport]:
+        reports = self._changed_in(item) if isinstance(item, Update) else list(self._read_again())
+        for it in reports:
+            self._open[it.id] = it
+            if it.status != "open":
+                del self._open[it.id]
+        self._at = item.at
+        return reports
+
+    def _changed_in(self, update: Update) -> list[models.OrderReport]:
+        changed: dict[int, models.OrderReport] = {}
+        unsure: set[int] = set()
+        for event in update.parsed:
+            match event:
+                case events.Fill(fill=fill) if fill.order is not None:
+                    if self._market in (None, fill.market):
+                        unsure.add(fill.order)
+                case events.Order(order=order) if self._market in (None, order.order.market):
+                    old = changed.get(order.id) or self._open.get(order.id)
+                    changed[order.id] = _unfilled(old, event, update.at)
+                    if old.filled if old else event.change != "opened":
+                        unsure.add(order.id)
+        changed |= {id: report for id in sorted(unsure) if (report := self._read(id))}
+        return list(changed.values())
+
+    def _read(self, id: int) -> models.OrderReport | None:
+        """The history soon forgets an order that ended with no fill."""
+        try:
+            return self._client.order_status(id)
+        except Refused as refusal:
+            if refusal.code != "no_such_order":
+                raise
+            return None
+
+    def _read_again(self) -> Iterator[models.OrderReport]:
+        found = {it.id: it for it in self._client.open_orders(self._market)}
+        gaps: list[models.Gap] = []
+        if self._at:
+            ended = self._client.finished_orders(
+                self._market, since=self._at.stamp, on_gap=gaps.append
+            )
+            found |= {it.id: it for it in ended}
+        for gap in gaps:
+            self._on_gap(gap)
+        forgotten = {"status": "unknown" if gaps else "cancelled"}
+        for id in sorted(found.keys() | self._open.keys()):
+            yield found.get(id) or self._open[id].model_copy(update=forgotten)
+
+
+def _unfilled(
+    old: models.OrderReport | None, event: events.Order, at: models.BlockInfo
+) -> models.OrderReport:
+    terms = event.order.order
+    status = "open" if terms.size else "cancelled"
+    if old:
+        # An order's last event has no size, and the venue drops the trigger of one that has fired.
+        kept = {"size": terms.size or old.order.size, "trigger": terms.trigger or old.order.trigger}
+        terms = terms.model_copy(update=kept)
+    return models.OrderReport.model_validate(
+        {
+            "id": event.order.id,
+            "order": terms,
+            "status": status,
+            "change": event.change,
+            "block": at.number,
+            "placed": old.placed if old else at.stamp,
+            "updated": at.stamp,
+            "partial": False,
+            **dict.fromkeys(("filled", "notional", "fee"), 0),
+        }
+    )

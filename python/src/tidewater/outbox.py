@@ -1,0 +1,323 @@
+"""Sends one ledger's signed commands in order, and again until each has an answer.
+
+Commands leave in rounds. A round uses one gateway, which keeps the order of one socket's commands,
+so none waits for another's answer. Once a copy fails, the round sends no more, and ends when the
+rest are answered. The next round starts with the commands that failed, still in order. One that a
+later command has overtaken is left out, since another copy would run behind that one. So is an
+order that was shed, since resending it would only move the queue here.
+
+Over HTTP, which keeps no order, a round is a single command.
+"""
+
+import asyncio
+import json
+import time
+from collections import OrderedDict, deque
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass, field
+from enum import IntEnum
+
+import aiohttp
+
+from .errors import Closed, Refused, Unreachable, unsent
+from .outcomes import is_harmful_twice, opens_risk
+from .results import require_readable
+from .sockets import MESSAGE_BYTES_MAX, Socket, Sockets
+from .transport import (
+    ATTEMPT_SECONDS,
+    NO_ANSWER,
+    OF_ONE_GATEWAY,
+    Shed,
+    Transport,
+    pauses,
+    raise_problem,
+    read_json,
+)
+from .values import Json
+
+IN_FLIGHT_BYTES_MAX = 512 << 10
+"""Half of what a gateway takes from one connection, so that a burst waits here and is not shed."""
+COMMAND_BYTES_MAX = MESSAGE_BYTES_MAX - 64
+"""Leaves room for the message's other fields. A longer command goes by HTTP."""
+ELSEWHERE = (*OF_ONE_GATEWAY, "other_site", "wrong_deployment")
+"""Refusals that another gateway need not repeat."""
+
+Answer = Json | Refused
+"""What a gateway says was done, or its refusal."""
+
+
+class NotResent(Unreachable):
+    """A command has no answer and is not sent again. It was shed, or overtaken."""
+
+    def __init__(self, was_shed: bool) -> None:
+        super().__init__("it was shed or overtaken, so it was not sent again")
+        self.was_shed = was_shed
+        """Whether gateways say that they shed every copy that there has been."""
+
+
+class _Fate(IntEnum):
+    """What became of a copy. A command is overtaken if a later one's copy got further."""
+
+    TURNED_AWAY = 0
+    GIVEN_UP = 1
+    """The gateway no longer tries to pass it on, and it may have run."""
+    UNANSWERED = 2
+    DECIDED = 3
+
+
+@dataclass(eq=False)
+class _Command:
+    signed: Json
+    text: str
+    answer: asyncio.Future[tuple[str, Answer]]
+    """It is cancelled if its caller stops waiting."""
+    gives_up: float
+    expires: float
+    is_unsent: bool
+    """Whether no copy has left this process, by this call or any other."""
+    was_only_shed: bool
+    tried: set[str] = field(default_factory=set)
+    refused_by: set[str] = field(default_factory=set)
+
+    def settle(self, url: str, answer: Answer) -> None:
+        if not self.answer.done():
+            self.answer.set_result((url, answer))
+
+    def fail(self, error: Exception) -> None:
+        if not self.answer.done():
+            self.answer.set_exception(error)
+
+
+class _Copy:
+    """One command on its way to one gateway."""
+
+    def __init__(
+        self, command: _Command, url: str, others: list[str], on_end: Callable[["_Copy"], None]
+    ) -> None:
+        self.command, self._url, self._others, self._on_end = command, url, others, on_end
+        command.is_unsent = False
+        self.were_others_shed, command.was_only_shed = command.was_only_shed, False
+        self.id = 0
+        """On the socket, where later copies have higher ones."""
+        self.fate = _Fate.UNANSWERED
+        self.error: Exception | None = None
+        """Why its command needs another copy, if it does."""
+
+    def hear(self, message: Json, _: int) -> None:
+        status, body = message.get("status", 0), message.get("body")
+        try:
+            if status != 200 or not isinstance(body, dict) or "done" not in body:
+                raise_problem(status, json.dumps(body).encode(), self.were_others_shed)
+            self.accept(body["done"])
+        except Refused as refusal:
+            self.refuse(refusal, is_by_ledger=isinstance(body, dict) and "block" in body)
+        except Shed as error:
+            self.shed(error)
+        except Unreachable as error:
+            self.error, self.fate = error, _Fate.GIVEN_UP
+        self._on_end(self)
+
+    def shed(self, error: Shed) -> None:
+        self.fate, self.command.was_only_shed = _Fate.TURNED_AWAY, self.were_others_shed
+        if self.command.was_only_shed and opens_risk(self.command.signed["command"]["action"]):
+            self.command.fail(NotResent(was_shed=True))
+        else:
+            self.error = error
+
+    def lose(self, cause: Exception) -> None:
+        self.error = cause
+        self._on_end(self)
+
+    def accept(self, done: Json) -> None:
+        require_readable(self.command.signed["command"], done)
+        self.fate = _Fate.DECIDED
+        self.command.settle(self._url, done)
+
+    def refuse(self, refusal: Refused, is_by_ledger: bool = False) -> None:
+        refusal.gateway = self._url
+        self.fate = _Fate.DECIDED if is_by_ledger else _Fate.TURNED_AWAY
+        self.command.refused_by.add(self._url)
+        if refusal.code in ELSEWHERE and not self.command.refused_by.issuperset(self._others):
+            self.error = refusal
+        else:
+            self.command.settle(self._url, refusal)
+
+
+class _Round:
+    """The copies that go to one gateway, until none is in flight."""
+
+    def __init__(self, transport: Transport, url: str, changed: asyncio.Event) -> None:
+        self.url, self._transport, self._changed = url, transport, changed
+        self._socket: Socket | None = None
+        self._in_flight: OrderedDict[_Copy, None] = OrderedDict()
+        self._bytes = 0
+        self._moved_at = 0.0
+        """When the oldest copy in flight became so, by the loop's clock."""
+        self._last_id = dict.fromkeys(_Fate, 0)
+        """Of the copies that have met each fate."""
+        self.failed: list[_Copy] = []
+
+    def is_overtaken(self, copy: _Copy) -> bool:
+        return any(fate > copy.fate and id > copy.id for fate, id in self._last_id.items())
+
+    async def post(self, command: _Command, seconds: float) -> None:
+        copy = self._copy_of(command)
+
+        async def read(_: str, response: aiohttp.ClientResponse) -> None:
+            copy.accept((await read_json(response, "done"))["done"])
+
+        try:
+            await self._transport.once(
+                self.url, "/v1/commands", read, command.signed, copy.were_others_shed, seconds
+            )
+        except Refused as refusal:
+            copy.refuse(refusal)
+        except Shed as error:
+            copy.shed(error)
+        except NO_ANSWER as error:
+            copy.error = error
+        self._end(copy)
+
+    async def stream(
+        self, socket: Socket, take: Callable[[int], _Command | None], seconds: float
+    ) -> None:
+        """Sends each command that `take` gives. The oldest may go unanswered for `seconds`."""
+        self._socket, clock = socket, asyncio.get_running_loop().time
+        self._moved_at = clock()
+        while True:
+            while socket.is_open and not self.failed and (command := take(self._room())):
+                copy = self._copy_of(command)
+                copy.id = socket.command(command.text, copy)
+            if not self._in_flight:
+                return
+            if clock() >= self._moved_at + seconds:
+                # A gateway drops a closed socket's commands together. On an open one it would
+                # give them up one by one, and the last could run ahead of the first's next copy.
+                socket.end("it did not answer")
+                return
+            self._changed.clear()
+            with suppress(TimeoutError):
+                async with asyncio.timeout_at(self._moved_at + seconds):
+                    await self._changed.wait()
+
+    def _room(self) -> int:
+        return min(COMMAND_BYTES_MAX, IN_FLIGHT_BYTES_MAX - self._bytes)
+
+    def _copy_of(self, command: _Command) -> _Copy:
+        copy = _Copy(command, self.url, self._transport.others(self.url), self._end)
+        self._in_flight[copy] = None
+        self._bytes += len(command.text)
+        return copy
+
+    def _end(self, copy: _Copy) -> None:
+        if self._socket:
+            self._socket.forget(copy.id)
+        if next(iter(self._in_flight)) is copy:
+            self._moved_at = asyncio.get_running_loop().time()
+        del self._in_flight[copy]
+        self._bytes -= len(copy.command.text)
+        self._last_id[copy.fate] = max(self._last_id[copy.fate], copy.id)
+        if copy.error:
+            self.failed.append(copy)
+        self._changed.set()
+
+
+class Outbox:
+    def __init__(self, transport: Transport, sockets: Sockets) -> None:
+        self._transport, self._sockets = transport, sockets
+        self._waiting: deque[_Command] = deque()
+        self._sending: asyncio.Task[None] | None = None
+        self._changed = asyncio.Event()
+        self._urgent = asyncio.Event()
+        """Set by a new cancel or the like, which does not wait out a pause between rounds."""
+
+    def send(self, signed: Json, expires: float | None) -> asyncio.Future[tuple[str, Answer]]:
+        """Queues a command, for a gateway's address and its answer.
+
+        A new command `expires` at that `time.monotonic()`. `None` is for one that may have been
+        sent before. The error is `Refused` only if no copy has ever been sent.
+        """
+        command = _Command(
+            signed,
+            json.dumps(signed, separators=(",", ":")),
+            asyncio.get_running_loop().create_future(),
+            gives_up=time.monotonic() + self._transport.patience,
+            expires=expires or 0.0,
+            is_unsent=expires is not None,
+            was_only_shed=expires is not None,
+        )
+        if not is_harmful_twice(signed["command"]["action"]):
+            self._urgent.set()
+        self._waiting.append(command)
+        self._changed.set()
+        if self._sending is None or self._sending.done():
+            self._sending = asyncio.create_task(self._send_all())
+        return command.answer
+
+    async def _send_all(self) -> None:
+        transport, waits, url = self._transport, pauses(), self._transport.url
+        while first := self._first():
+            self._urgent.clear()
+            first.tried.add(url)
+            has_untried = not first.tried.issuperset(transport.others(url))
+            seconds = transport.share_of_patience() if has_untried else ATTEMPT_SECONDS
+            if (error := await self._send_round(url, seconds)) is None:
+                waits, url = pauses(), transport.url
+                continue
+            if transport.is_closed:
+                while self._waiting:
+                    self._waiting.popleft().fail(Closed())
+                return
+            if not isinstance(error, Refused):
+                transport.leave(url)
+                if seconds == ATTEMPT_SECONDS:
+                    self._give_up_the_late(f"{url}: {str(error) or 'it did not answer'}")
+            url = transport.after(url)
+            if self._first():
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(self._urgent.wait(), next(waits))
+
+    async def _send_round(self, url: str, seconds: float) -> Exception | None:
+        """Returns the first failure, if there was one."""
+        try:
+            socket = await self._sockets.for_commands(url, seconds)
+        except TimeoutError as error:
+            return error
+        round = _Round(self._transport, url, self._changed)
+        if first := self._first():
+            if socket and len(first.text) <= COMMAND_BYTES_MAX:
+                await round.stream(socket, self._take, seconds)
+            else:
+                await round.post(self._waiting.popleft(), seconds)
+        for copy in sorted(round.failed, key=lambda it: it.id, reverse=True):
+            if round.is_overtaken(copy):
+                copy.command.fail(NotResent(copy.command.was_only_shed))
+            else:
+                self._waiting.appendleft(copy.command)
+        return round.failed[0].error if round.failed else None
+
+    def _first(self) -> _Command | None:
+        """The next command that is still worth sending."""
+        while self._waiting:
+            first = self._waiting[0]
+            # The ledger could no longer say whether a command that is this late had run.
+            if first.is_unsent and time.monotonic() > first.expires:
+                first.fail(unsent("deadline_passed", "the call had already waited too long"))
+            if not first.answer.done():
+                return first
+            self._waiting.popleft()
+        return None
+
+    def _take(self, bytes_max: int) -> _Command | None:
+        first = self._first()
+        return self._waiting.popleft() if first and len(first.text) <= bytes_max else None
+
+    def _give_up_the_late(self, cause: str) -> None:
+        now = time.monotonic()
+        while self._waiting and self._waiting[0].gives_up <= now:
+            late = self._waiting.popleft()
+            if late.is_unsent:
+                late.fail(unsent("unavailable", f"no gateway took it ({cause})"))
+            else:
+                late.fail(NotResent(was_shed=True) if late.was_only_shed else Unreachable(cause))

@@ -1,0 +1,63 @@
+"""The table of outcomes that the Rust and TypeScript clients pass too."""
+
+import hashlib
+import json
+
+import pytest
+from nacl.signing import SigningKey
+
+from conftest import ROOT
+from stand_in import FILE, ID, KEY
+from tidewater import Client, OutcomeUnknown, Refused
+from tidewater.encoding import outcome_bytes, signing_bytes
+
+TABLE = json.loads((ROOT / "docs/outcome-cases.json").read_text())
+REPLICA, STRANGER = SigningKey(b"r" * 32), SigningKey(b"s" * 32)
+
+
+def answer(name):
+    if name == "lost":
+        return 200, {"Content-Length": 1}, b""
+    return TABLE["answers"][name]["status"], {}, json.dumps(body(name)).encode()
+
+
+def body(name):
+    return name and TABLE["answers"][name]["body"]
+
+
+def signed_outcome(command, by, receipt):
+    id = {**command, "digest": hashlib.sha256(signing_bytes(command)).hexdigest()}
+    text, signer = json.dumps(body(receipt)), REPLICA if by == "replica" else STRANGER
+    signature = signer.sign(outcome_bytes(ID, 0, id, 1, text)).signature.hex()
+    named = bytes((STRANGER if by == "stranger" else REPLICA).verify_key).hex()
+    return {"stamp": 1, "receipt": text, "replica": named, "signature": signature}
+
+
+def outcome_of(call):
+    try:
+        done = call()
+    except Refused as refusal:
+        return refusal.code
+    except OutcomeUnknown:
+        return "unknown"
+    return next(name for name in TABLE["answers"] if body(name).get("done") == done)
+
+
+@pytest.mark.parametrize("case", TABLE["cases"], ids=lambda it: it["name"])
+def test_outcome(case, gateway, file):
+    replica = f'replica = [{{ identity = "{bytes(REPLICA.verify_key).hex()}" }}]'
+    file.write_text(FILE.replace('"tidewater"', f'"tidewater", {replica}'))
+    copies, action = gateway.commands, TABLE["actions"][case["action"]]
+    gateway.answers["/v1/commands"] = lambda: answer(case["answers"][: len(copies)][-1])
+    gateway.answers["/v1/ledgers/0/outcome"] = lambda: (
+        signed_outcome(copies[0], **case["signed"]) if "signed" in case else answer("unavailable")
+    )
+    # Only where the client is meant to give up does its patience run out.
+    patience = 1 if case["outcome"] == "unknown" or case["copies"] is None else 60
+    options = {"deployment": file, "patience": patience, "trusts_gateway": "trusted" in case}
+    with Client(gateway.url, KEY, **options) as client:
+        if "saved" in case:
+            assert outcome_of(lambda: client.resend(client.sign(0, action))) == case["outcome"]
+        else:
+            assert outcome_of(lambda: client.execute(0, action)) == case["outcome"]
+    assert copies == [copies[0]] * (case["copies"] or len(copies))

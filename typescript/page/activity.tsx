@@ -1,0 +1,193 @@
+/** The account's positions, open orders and latest fills. */
+
+import { useState } from "preact/hooks";
+import { type MarketId, type OpenOrder, type Position, orders } from "../src/index.js";
+import { Amendment } from "./amendment.js";
+import { useDesk } from "./desk.js";
+import * as format from "./format.js";
+import { usePolled } from "./live.js";
+import { describe } from "./notices.js";
+import { Choice, Panel, Table } from "./parts.js";
+
+export function Activity() {
+  const { value, trouble } = useDesk().account;
+  const [tab, setTab] = useState<"positions" | "orders" | "fills">("positions");
+  const counted = (name: string, list?: unknown[]) =>
+    list?.length ? `${name} (${list.length})` : name;
+  const tabs = {
+    positions: counted("Positions", value?.positions),
+    orders: counted("Open orders", value?.orders),
+    fills: "Fills",
+  };
+  const Tab = { positions: Positions, orders: Orders, fills: Fills }[tab];
+  return (
+    <Panel
+      title="Activity"
+      area="activity"
+      trouble={trouble}
+      head={<Choice label="Show" options={tabs} value={tab} onChange={setTab} />}
+    >
+      <Tab />
+    </Panel>
+  );
+}
+
+function MarketLink({ id }: { id: MarketId }) {
+  const name = useDesk().marketOf(id)?.name ?? `market ${id}`;
+  return <a href={`#${encodeURIComponent(name)}`}>{name}</a>;
+}
+
+/** A button that sends one instruction as the account's agent. */
+function Command({
+  label,
+  title,
+  run,
+}: {
+  label: string;
+  title: string;
+  run: () => Promise<string>;
+}) {
+  const { sender, approvedUntil } = useDesk();
+  return (
+    <button
+      disabled={!approvedUntil || sender.isBusy(title)}
+      onClick={() => sender.send(title, run)}
+    >
+      {label}
+    </button>
+  );
+}
+
+function Positions() {
+  const { session, account, marketOf } = useDesk();
+  const close = async ({ market, size }: Position) => {
+    const whole = format.unsigned(size);
+    const order = orders.market(market, Number(size) < 0 ? "buy" : "sell", whole, {
+      reduce_only: true,
+    });
+    return describe(await session.client.order(order), marketOf(market), whole);
+  };
+  return (
+    <Table
+      rows={account.value?.positions}
+      id={(it) => it.market}
+      whenEmpty="No positions"
+      columns={{
+        Market: (it) => <MarketLink id={it.market} />,
+        Size: ({ size }) => (
+          <span class={format.toneOf(size)}>
+            {Number(size) < 0 ? "Short" : "Long"} {format.amount(format.unsigned(size))}
+          </span>
+        ),
+        Entry: (it) => format.price(+it.cost / +it.size, marketOf(it.market)),
+        // From the same answer as the result, so that the two agree.
+        Mark: (it) => format.price((+it.cost + +it.unrealised) / +it.size, marketOf(it.market)),
+        Unrealised: (it) => (
+          <span class={format.toneOf(it.unrealised)}>{format.gain(it.unrealised)}</span>
+        ),
+        Funding: (it) => format.gain(it.funding),
+        Liquidation: (it) => format.price(it.liquidation_price, marketOf(it.market)),
+        "": (it) => (
+          <Command
+            label="Close"
+            title={`Close ${marketOf(it.market)?.name}`}
+            run={() => close(it)}
+          />
+        ),
+      }}
+    />
+  );
+}
+
+function Orders() {
+  const { session, account, marketOf, approvedUntil } = useDesk();
+  const [amended, setAmended] = useState<OpenOrder>();
+  const cancel = async (id?: number) =>
+    describe(await session.client.order(id === undefined ? orders.cancelAll() : orders.cancel(id)));
+  const terms = ({ id, order }: OpenOrder) => [
+    format.words((order.trigger ?? order.kind).type),
+    order.reduce_only && "reduce only",
+    account.value?.fired.includes(id) && "fired",
+  ];
+  const open = account.value?.orders.toSorted((a, b) => b.id - a.id);
+  return (
+    <>
+      <Table
+        rows={open}
+        id={(it) => it.id}
+        whenEmpty="No open orders"
+        columns={{
+          Market: ({ order }) => <MarketLink id={order.market} />,
+          Left: ({ order }) => (
+            <span class={order.side}>
+              {order.side === "buy" ? "Buy" : "Sell"} {format.amount(order.size)}
+            </span>
+          ),
+          Price: ({ order: { kind, market } }) =>
+            "price" in kind ? format.price(kind.price, marketOf(market)) : "market",
+          Trigger: ({ order }) => format.price(order.trigger?.mark, marketOf(order.market)),
+          Type: (it) => terms(it).filter(Boolean).join(", "),
+          "": (it) => (
+            <>
+              <button disabled={!approvedUntil} onClick={() => setAmended(it)}>
+                Amend
+              </button>{" "}
+              <Command label="Cancel" title={`Cancel order ${it.id}`} run={() => cancel(it.id)} />
+            </>
+          ),
+        }}
+      />
+      {open && open.length > 1 && (
+        <p class="buttons">
+          <Command label="Cancel all" title="Cancel all" run={() => cancel()} />
+        </p>
+      )}
+      {amended && <Amendment open={amended} onClose={() => setAmended(undefined)} />}
+    </>
+  );
+}
+
+function Fills() {
+  const { session, marketOf, revision } = useDesk();
+  const read = async () => {
+    const params = { path: { account: session.account! }, query: { limit: 50 } };
+    const { data, response } = await session.client.api.GET("/v1/accounts/{account}/fills", {
+      params,
+    });
+    const isPartial =
+      response.headers.has("tidewater-history-only") || data!.coverage.some((it) => it.gaps.length);
+    const fills = data!.items.flatMap(({ event, id, stamp, undone }) =>
+      event.type === "fill" && !undone ? { ...event.fill, id, stamp } : [],
+    );
+    return { fills, isPartial };
+  };
+  const { value, trouble } = usePolled("fills", read, 10_000, revision);
+  if (trouble) return <p class="note warn">Fills cannot be read: {trouble}</p>;
+  return (
+    <>
+      {value?.isPartial && (
+        <p class="note warn">This gateway's history is incomplete, so fills may be missing.</p>
+      )}
+      <Table
+        rows={value?.fills}
+        id={(it) => it.id}
+        whenEmpty="No fills"
+        columns={{
+          Market: (it) => <MarketLink id={it.market} />,
+          Size: ({ size }) => (
+            <span class={format.toneOf(size)}>
+              {Number(size) < 0 ? "Sold" : "Bought"} {format.amount(format.unsigned(size))}
+            </span>
+          ),
+          Price: (it) => format.price(it.price, marketOf(it.market)),
+          Type: (it) => (it.order == null ? it.kind : it.maker ? "maker" : "taker"),
+          Realised: (it) => (
+            <span class={format.toneOf(it.realised)}>{format.gain(it.realised)}</span>
+          ),
+          Fee: (it) => format.dollars(it.fee),
+          Time: (it) => format.dateTime(it.stamp),
+        }}
+      />
+    </>
+  );
+}

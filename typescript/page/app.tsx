@@ -1,0 +1,122 @@
+import { useEffect, useState } from "preact/hooks";
+import type { ListedMarket } from "../src/index.js";
+import { Activity } from "./activity.js";
+import { Book } from "./book.js";
+import { Chart } from "./chart.js";
+import { DeskContext, useDesk, useNewDesk } from "./desk.js";
+import * as format from "./format.js";
+import { Liens } from "./liens.js";
+import { Alerts, Margin } from "./margin.js";
+import { Figures } from "./parts.js";
+import { Notices } from "./notices.js";
+import type { Session } from "./session.js";
+import { AccountMenu, Setup } from "./setup.js";
+import { Ticket } from "./ticket.js";
+
+/** The market's name is in the address, so that it can be bookmarked. */
+function useHash(): string {
+  const [hash, setHash] = useState(location.hash);
+  useEffect(() => addEventListener("hashchange", () => setHash(location.hash)), []);
+  return hash.slice(1);
+}
+
+export function App({ session }: { session: Session }) {
+  const [desk, hash] = [useNewDesk(session), useHash()];
+  const [picked, setPicked] = useState<{ market: number; price: string }>();
+  const markets = desk.listings.value?.markets.filter((it) => it.status !== "delisted");
+  const listed = markets?.find((it) => encodeURIComponent(it.market.name) === hash) ?? markets?.[0];
+  if (!markets || !listed) {
+    const { trouble } = desk.listings;
+    // Liens age, and can be renewed, while the venue is down.
+    return (
+      <DeskContext.Provider value={desk}>
+        <p class="splash">
+          {markets
+            ? "No market is open."
+            : trouble
+              ? `Waiting for the venue: ${trouble}`
+              : "Connecting…"}
+        </p>
+        {session.account && (markets ?? trouble) && <Liens />}
+        <Notices sender={desk.sender} />
+      </DeskContext.Provider>
+    );
+  }
+  const { market } = listed;
+  return (
+    <DeskContext.Provider value={desk}>
+      <Header markets={markets} listed={listed} />
+      <Setup />
+      <Alerts />
+      <main>
+        <Chart key={`chart ${market.id}`} market={market} />
+        <Book market={market} onPick={(price) => setPicked({ market: market.id, price })} />
+        <Ticket
+          key={`ticket ${market.id}`}
+          market={market}
+          picked={picked?.market === market.id ? picked : undefined}
+        />
+        {session.account && (
+          <>
+            <Activity />
+            <Liens />
+            <Margin />
+          </>
+        )}
+      </main>
+      <footer>
+        TradingView Lightweight Charts™. Copyright © 2026 TradingView, Inc.{" "}
+        <a href="https://www.tradingview.com/" rel="noreferrer">
+          tradingview.com
+        </a>{" "}
+        · <a href="licenses.txt">Licences</a>
+      </footer>
+      <Notices sender={desk.sender} />
+    </DeskContext.Provider>
+  );
+}
+
+function Header({ markets, listed }: { markets: ListedMarket[]; listed: ListedMarket }) {
+  const { prices, listings } = useDesk();
+  const { market, status, doubt } = listed;
+  const mark = format.price(prices.value?.marks.get(market.id), market);
+  const isLive = !prices.trouble && !listings.trouble;
+  const state = !isLive
+    ? "reconnecting"
+    : status !== "open"
+      ? format.words(status)
+      : doubt
+        ? `price ${doubt.type}`
+        : "live";
+  useEffect(
+    () => void (document.title = `${mark} ${market.name} · Tidewater`),
+    [mark, market.name],
+  );
+  return (
+    <header class="top">
+      <h1>Tidewater</h1>
+      <select
+        aria-label="Market"
+        value={market.name}
+        onChange={(event) => (location.hash = encodeURIComponent(event.currentTarget.value))}
+      >
+        {markets.map(({ market }) => (
+          <option key={market.id} value={market.name}>
+            {market.name}
+          </option>
+        ))}
+      </select>
+      <Figures
+        of={{
+          Mark: <strong>{mark}</strong>,
+          "Funding, 8 h": format.percent(listed.funding_rate),
+          "Open interest": `${format.amount(listed.open_interest)} ${market.name}`,
+        }}
+      />
+      <span role="status" class={state === "live" ? "badge buy" : "badge warn"}>
+        {state}
+      </span>
+      <AccountMenu />
+    </header>
+  );
+}

@@ -1,0 +1,82 @@
+/** Each lien with its time left, first to expire first. */
+
+import { type AssetId, type LienWhereabouts, microseconds } from "../src/index.js";
+import { useDesk } from "./desk.js";
+import * as format from "./format.js";
+import { Panel, Shell, Table } from "./parts.js";
+import { keeperCommand } from "./setup.js";
+
+function Stage({ claim, link_fresh, in_flight }: LienWhereabouts) {
+  if (!claim) return <span class="badge">not proven</span>;
+  if (link_fresh === false) return <span class="badge warn">link stale</span>;
+  if (in_flight?.extension) return <span class="badge warn">renewing</span>;
+  const tone = { pending: "", backing: "buy", expiring: "warn", lapsed: "sell" }[claim.stage];
+  return <span class={`badge ${tone}`}>{claim.stage}</span>;
+}
+
+export function Liens() {
+  const { session, sender, collateral, listings } = useDesk();
+  const { value } = collateral;
+  const { asset: founding = [], later } = session.client.deployment;
+  const assets = listings.value?.assets.map((it) => it.asset) ?? [
+    ...founding,
+    ...(later?.asset ?? []),
+  ];
+  const assetOf = (id: AssetId) => assets.find((it) => it.id === id);
+  const nameOf = (id: AssetId) => assetOf(id)?.name ?? `asset ${id}`;
+  const keeperOf = (asset: AssetId) => {
+    const now = value?.ledgers.find((it) => it.ledger === assetOf(asset)?.ledger)?.at?.stamp ?? 0;
+    return value?.keepers.find((it) => it.asset === asset && it.until > now);
+  };
+  const liens = value?.liens
+    .map((it) => ({ ...it, left: Number(microseconds(it.time_left ?? "0s")) }))
+    .sort((a, b) => a.left - b.left);
+  const unkept = [...new Set(liens?.map((it) => it.asset))].filter((it) => !keeperOf(it));
+  const silent = value?.ledgers.filter((it) => it.error).map((it) => `${it.name} did not answer`);
+
+  const renewal = ({ id, asset, lien }: LienWhereabouts) => {
+    const [keeper, title] = [keeperOf(asset), `Renew lien ${id}`];
+    // An asset has one keeper, so approving this browser would stop the other.
+    if (keeper && keeper.key !== session.agent)
+      return <span class="quiet">Another keeper renews it</span>;
+    const renew = async () => {
+      await session.client.extend(id, keeper!.lien_life_max);
+      return `It now lasts ${format.duration(keeper!.lien_life_max)}.`;
+    };
+    return (
+      <button
+        disabled={!keeper || !lien || sender.isBusy(title)}
+        onClick={() => sender.send(title, renew)}
+      >
+        Renew
+      </button>
+    );
+  };
+  return (
+    <Panel title="Liens" area="liens" trouble={collateral.trouble ?? silent?.join(", ")}>
+      <Table
+        rows={liens}
+        id={(it) => it.id}
+        whenEmpty={silent?.length ? "Not known" : "No liens"}
+        columns={{
+          Lien: (it) => it.id,
+          Locked: (it) => `${format.amount(it.lien?.remaining)} ${nameOf(it.asset)}`,
+          Credit: (it) => format.dollars(it.claim?.credit),
+          Stage: (it) => (value?.ledgers[0]?.at ? <Stage {...it} /> : format.NONE),
+          "Renew within": (it) => format.duration(it.renew_within),
+          "Time left": (it) => format.duration(it.time_left),
+          "": renewal,
+        }}
+      />
+      {unkept.length > 0 && !silent?.length && (
+        <div class="note">
+          <p>
+            To renew from here, run this where the owner's key is. It allows renewals and nothing
+            else.
+          </p>
+          <Shell lines={[keeperCommand(session.agent, unkept.map(nameOf))]} />
+        </div>
+      )}
+    </Panel>
+  );
+}

@@ -1,0 +1,115 @@
+/** Choosing an account, and having its owner approve this browser's key from a terminal. */
+
+import { useState } from "preact/hooks";
+import { messageOf } from "../src/errors.js";
+import { useDesk } from "./desk.js";
+import * as format from "./format.js";
+import { Shell, shellWord } from "./parts.js";
+
+function agentCommand(key: string): string {
+  return `tidewater agent ${key} --life 7days`;
+}
+
+/** With no budget, a keeper can only renew. */
+export function keeperCommand(key: string, assets: string[]): string {
+  return `tidewater keeper approve ${key} ${assets.map((it) => `${shellWord(it)}=0`).join(" ")}`;
+}
+
+export function Setup() {
+  const { session, account, approvedUntil } = useDesk();
+  if (!session.account) return <Welcome />;
+  if (!account.value || approvedUntil) return null;
+  const isEmpty = !account.value.claims.length && !Number(account.value.margin.cash);
+  return (
+    <section class="setup" aria-label="Set up">
+      <div>
+        <h2>Let this browser trade</h2>
+        <p>
+          {isEmpty && "The venue holds nothing for this account, so lock some collateral first. "}
+          Run this where the owner's key is. The browser can then place orders, but never move
+          funds.
+        </p>
+        <Shell lines={[agentCommand(session.agent)]} />
+      </div>
+    </section>
+  );
+}
+
+function Welcome() {
+  const { session } = useDesk();
+  const [name, setName] = useState("");
+  const [mistake, setMistake] = useState("");
+  const asset = shellWord(session.client.deployment.asset?.[0]?.name ?? "");
+  const open = (event: Event) => {
+    event.preventDefault();
+    session.open(name).catch((error) => setMistake(messageOf(error)));
+  };
+  // The faucet works only on a local cluster, so on any other the rest is not run.
+  const lines = [
+    "tidewater keys new",
+    `tidewater faucet ${asset} 10000 && tidewater lock ${asset} 10000 &&`,
+    `${agentCommand(session.agent)} &&`,
+    keeperCommand(session.agent, [asset]),
+    "tidewater keys show --json",
+  ];
+  return (
+    <section class="setup" aria-label="Set up">
+      <div>
+        <h2>New, on a local cluster?</h2>
+        <p>
+          Paste this into a terminal beside <code>tidewater up</code>. It gives you play money,
+          approves this browser, and prints your address.
+        </p>
+        <Shell lines={lines} />
+      </div>
+      <form onSubmit={open}>
+        <h2>Open your account</h2>
+        <p>
+          <code>tidewater keys show</code> prints its address. Your own key never comes here: this
+          browser signs with one that cannot be copied out.
+        </p>
+        <input
+          aria-label="Address"
+          placeholder="tw…"
+          required
+          autocomplete="off"
+          spellcheck={false}
+          onInput={(event) => setName(event.currentTarget.value)}
+        />
+        <button class="primary">Open account</button>
+        {mistake && (
+          <p role="alert" class="sell">
+            {mistake}
+          </p>
+        )}
+      </form>
+    </section>
+  );
+}
+
+export function AccountMenu() {
+  const { session, approvedUntil } = useDesk();
+  if (!session.account) return null;
+  return (
+    <details class="menu">
+      <summary aria-label="Account">tw{session.account.slice(0, 6)}…</summary>
+      <div>
+        <p>
+          Account <code>{session.account}</code>
+        </p>
+        {approvedUntil && (
+          <>
+            <p>
+              This browser may trade until {format.dateTime(approvedUntil)}. To stop it from
+              elsewhere:
+            </p>
+            <Shell lines={[`tidewater agent ${session.agent} --revoke`]} />
+          </>
+        )}
+        <button onClick={() => void session.signOut()}>
+          Sign out and delete this browser's key
+        </button>
+      </div>
+    </details>
+  );
+}

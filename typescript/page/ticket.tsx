@@ -1,0 +1,224 @@
+/** The form for a new order, with the venue's preview of it. */
+
+import { useEffect, useState } from "preact/hooks";
+import { messageOf } from "../src/errors.js";
+import type { Market, NewOrder, Price, Side, Trigger } from "../src/index.js";
+import { useDesk } from "./desk.js";
+import * as format from "./format.js";
+import { usePolled } from "./live.js";
+import { describe } from "./notices.js";
+import { Choice, Field, Figures, Panel } from "./parts.js";
+
+const TYPES = { market: "Market", limit: "Limit", stop: "Stop", take_profit: "Take profit" };
+const SIDES = { buy: "Buy", sell: "Sell" };
+/** A stop is for a fast market, so it may go further from the mark than other market orders. */
+const SLIPPAGE = { market: "0.01", take_profit: "0.01", stop: "0.05" };
+
+interface Draft {
+  type: keyof typeof TYPES;
+  side: Side;
+  size: string;
+  price: string;
+  trigger: string;
+  reduceOnly: boolean;
+  postOnly: boolean;
+}
+
+const BLANK: Draft = {
+  type: "market",
+  side: "buy",
+  size: "",
+  price: "",
+  trigger: "",
+  reduceOnly: false,
+  postOnly: false,
+};
+
+/** Such a trigger would trade at once, which is seldom what its author meant. */
+export function requireNotReached(
+  side: Side,
+  trigger: Trigger,
+  mark: Price | null | undefined,
+): void {
+  const firesBelow = (trigger.type === "stop") === (side === "sell");
+  if (mark && (firesBelow ? +mark <= +trigger.mark : +mark >= +trigger.mark)) {
+    const where = firesBelow ? "below" : "above";
+    throw new RangeError(
+      `It would fire at once. A ${side} ${format.words(trigger.type)} goes ${where} the mark.`,
+    );
+  }
+}
+
+function orderOf(draft: Draft, market: Market, mark: Price | null | undefined): NewOrder {
+  const { type, side, reduceOnly, postOnly } = draft;
+  const common = {
+    market: market.id,
+    side,
+    size: format.parseTyped("Size", draft.size, market.lot),
+    reduce_only: reduceOnly,
+  };
+  if (type === "limit") {
+    const price = format.parseTyped("Price", draft.price, market.tick);
+    return { ...common, kind: { type: postOnly ? "post_only" : "limit", price } };
+  }
+  const trigger =
+    type === "market"
+      ? null
+      : { type, mark: format.parseTyped("Trigger", draft.trigger, market.tick) };
+  if (trigger) requireNotReached(side, trigger, mark);
+  return { ...common, kind: { type: "market", slippage: SLIPPAGE[type] }, trigger };
+}
+
+export function Ticket({ market, picked }: { market: Market; picked?: { price: Price } }) {
+  const { session, sender, prices, approvedUntil } = useDesk();
+  const [draft, setDraft] = useState(BLANK);
+  const edit = (change: Partial<Draft>) => setDraft((it) => ({ ...it, ...change }));
+  useEffect(() => picked && edit({ type: "limit", price: picked.price }), [picked]);
+
+  const { type, side } = draft;
+  const mark = prices.value?.marks.get(market.id);
+  const isHeld = (type: Draft["type"]) => type === "stop" || type === "take_profit";
+  let order: NewOrder | undefined, mistake: string | undefined;
+  try {
+    const isFilledIn =
+      draft.size && (type === "market" || (isHeld(type) ? draft.trigger : draft.price));
+    order = isFilledIn ? orderOf(draft, market, mark) : undefined;
+  } catch (error) {
+    mistake = messageOf(error);
+  }
+
+  const title = `${SIDES[side]} ${market.name}`;
+  const submit = (event: Event) => {
+    event.preventDefault();
+    if (!order) return;
+    // A second click must not repeat an order, least of all one whose outcome is unknown.
+    edit({ size: "" });
+    sender.send(title, async () =>
+      describe(await session.client.order({ type: "place", order }), market, order.size),
+    );
+  };
+  const check = (label: string, name: "reduceOnly" | "postOnly") => (
+    <label>
+      <input
+        type="checkbox"
+        checked={draft[name]}
+        onChange={() => edit({ [name]: !draft[name] })}
+      />{" "}
+      {label}
+    </label>
+  );
+  const head = (
+    <Choice
+      label="Type"
+      options={TYPES}
+      value={type}
+      onChange={(type) => edit({ type, reduceOnly: isHeld(type) })}
+    />
+  );
+  return (
+    <Panel title="New order" area="ticket" head={head}>
+      <form onSubmit={submit}>
+        <Choice
+          label="Side"
+          look="sides"
+          options={SIDES}
+          value={side}
+          onChange={(side) => edit({ side })}
+        />
+        {type === "limit" && (
+          <Field
+            label="Price"
+            unit="USD"
+            value={draft.price}
+            onInput={(price) => edit({ price })}
+          />
+        )}
+        {isHeld(type) && (
+          <Field
+            label="Trigger"
+            unit="USD"
+            value={draft.trigger}
+            onInput={(trigger) => edit({ trigger })}
+          />
+        )}
+        <Field
+          label="Size"
+          unit={market.name}
+          value={draft.size}
+          onInput={(size) => edit({ size })}
+        />
+        <div class="checks">
+          {check("Reduce only", "reduceOnly")}
+          {type === "limit" && check("Post only", "postOnly")}
+        </div>
+        <button
+          class={`primary for-${side}`}
+          disabled={!order || !approvedUntil || sender.isBusy(title)}
+        >
+          {sender.isBusy(title) ? "Sending…" : approvedUntil ? title : "Set up to trade"}
+        </button>
+        {mistake && (
+          <p role="alert" class="sell">
+            {mistake}
+          </p>
+        )}
+        <Estimate
+          market={market}
+          order={order}
+          slippage={type === "limit" ? undefined : SLIPPAGE[type]}
+        />
+      </form>
+    </Panel>
+  );
+}
+
+function Estimate({
+  market,
+  order,
+  slippage,
+}: {
+  market: Market;
+  order?: NewOrder;
+  slippage?: string;
+}) {
+  const { session, prices, account, revision } = useDesk();
+  const source = session.account && JSON.stringify(order);
+  const { value: preview } = usePolled(
+    source,
+    () => session.client.preview([{ type: "place", order: order! }]),
+    2_000,
+    revision,
+  );
+  const result = preview?.done?.type === "traded" ? preview.done.results[0] : undefined;
+  const refusal = (result?.type === "refused" ? result.refusal : preview?.refusal) as
+    { message?: string } | undefined;
+  const after = refusal ? undefined : preview?.after;
+  const price =
+    order &&
+    ("price" in order.kind
+      ? order.kind.price
+      : (order.trigger?.mark ?? prices.value?.marks.get(market.id)));
+  const fee = (name: "taker_fee" | "maker_fee") =>
+    format.percent(Math.min(+market[name], +(account.value?.fee_tier ?? market)[name]));
+  return (
+    <>
+      {refusal && (
+        <p role="alert" class="warn">
+          It would be refused: {refusal.message}
+        </p>
+      )}
+      <Figures
+        of={{
+          "Order value": format.dollars(order && price && Number(price) * Number(order.size)),
+          "Free margin after": format.dollars(after?.margin.free),
+          "Liquidation price": format.price(
+            after?.positions.find((it) => it.market === market.id)?.liquidation_price,
+            market,
+          ),
+          ...(slippage && { "Slippage limit": format.percent(slippage) }),
+          "Taker / maker fee": `${fee("taker_fee")} / ${fee("maker_fee")}`,
+        }}
+      />
+    </>
+  );
+}

@@ -1,0 +1,58 @@
+/** What a client must know about an action in order to resend it, and to judge its answer. */
+
+import type { Action, Done, Instruction, InstructionResult } from "./schema.js";
+import { millionths } from "./values.js";
+
+const HARMLESS_TWICE = ["report", "timed_report", "extend", "dead_mans_switch", "approve_agent"];
+
+function typeOf(action: Action): Action["type"] {
+  return action.type === "keep" ? action.upkeep.type : action.type;
+}
+
+/** Whether a second such command would add to what the first did. */
+export function isHarmfulTwice(action: Action): boolean {
+  if (action.type === "trade") return action.instructions.some((it) => it.type === "place");
+  return !HARMLESS_TWICE.includes(typeOf(action));
+}
+
+/** Whether it places or changes an order that may add to a position. */
+export function opensRisk(action: Action): boolean {
+  const opens = (it: Instruction) =>
+    it.type === "place" ? !it.order.reduce_only : it.type === "amend" || it.type === "modify";
+  return action.type === "trade" && action.instructions.some(opens);
+}
+
+/** Whether `done` says that some of an order neither traded nor rests. */
+export function leavesUndone(action: Action, done: Done): boolean {
+  if (action.type !== "trade" || done.type !== "traded") return false;
+  return action.instructions.some((instruction, at) => {
+    if (instruction.type !== "place") return false;
+    const [{ trigger, kind, size }, result] = [instruction.order, done.results[at]];
+    if (result?.type !== "placed") return true;
+    const mayWait = trigger || kind.type === "limit" || kind.type === "post_only";
+    return (
+      millionths(result.filled) + (mayWait ? millionths(result.open) : 0n) !== millionths(size)
+    );
+  });
+}
+
+/** Whether `done` could be this action's result. One that could not settles nothing. */
+export function fits(action: Action, done: Done): boolean {
+  if (action.type === "trade") {
+    return (
+      done.type === "traded" &&
+      Array.isArray(done.results) &&
+      done.results.length === action.instructions.length &&
+      done.results.every(isReadable)
+    );
+  }
+  if (["lock", "top_up", "extend"].includes(typeOf(action)))
+    return done.type === "lien" && !!done.lien;
+  return typeof done.type === "string";
+}
+
+function isReadable(result: InstructionResult | null): boolean {
+  const isSize = (it: unknown) => typeof it === "string" && /^\d{1,19}(\.\d{1,6})?$/.test(it);
+  if (result?.type === "placed") return isSize(result.filled) && isSize(result.open);
+  return result?.type === "refused" ? !!result.refusal?.code : result?.type === "cancelled";
+}

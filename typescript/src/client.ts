@@ -1,0 +1,201 @@
+import { Commands, type Timing } from "./commands.js";
+import { Directory, VENUE } from "./directory.js";
+import { lienParts } from "./encoding.js";
+import { Refused } from "./errors.js";
+import { Feed, type FeedListener } from "./feeds.js";
+import { Gateways, body } from "./gateways.js";
+import { type SecretKey, publicKey } from "./keys.js";
+import type * as api from "./schema.js";
+import { Sockets } from "./sockets.js";
+import { milliseconds } from "./time.js";
+import { fromHex } from "./values.js";
+
+export interface Options extends Timing {
+  /** Signs commands. A reader needs none. */
+  key?: SecretKey;
+  /** The key or address that an agent's or a keeper's `key` acts for. */
+  account?: string;
+  /**
+   * From `tidewater init fingerprint`. With it no id that is signed comes from a gateway, and a
+   * payment or an order counts as refused only if a replica signs that.
+   */
+  fingerprint?: string;
+  /**
+   * Takes the gateway's word, which saves a round trip for each refusal. A dishonest gateway could
+   * then get an order signed twice, so turn it on only for one that you run
+   * (journal/trusting-a-gateway.md).
+   */
+  trustsGateway?: boolean;
+  /** How long one call keeps trying. The default is `"30s"`. */
+  patience?: api.Span;
+}
+
+type DoneOf<Type> = Extract<api.Done, { type: Type }>;
+
+const FOR_NO_ACCOUNT = ["mint", "report", "timed_report"];
+
+/** One trader's connection. Commands for one ledger run in the order of their calls. */
+export class Client {
+  /** Every HTTP route, typed. A call tries each gateway, and throws in place of an `error`. */
+  readonly api: Gateways["api"];
+  readonly deployment: api.Deployment;
+  readonly #sockets: Sockets;
+  readonly #commands: Commands;
+  readonly #owner: api.Key | undefined;
+  /** The account that the key acts for, unless that is its own. */
+  readonly #principal: api.Key | undefined;
+
+  private constructor(
+    private readonly gateways: Gateways,
+    private readonly directory: Directory,
+    options: Options,
+  ) {
+    const { key, account } = options;
+    this.api = gateways.api;
+    this.deployment = directory.deployment;
+    this.#sockets = new Sockets(gateways);
+    this.#commands = new Commands(gateways, this.#sockets, directory, key, options);
+    this.#owner = account ?? key?.publicKey;
+    this.#principal = account === key?.publicKey ? undefined : account;
+  }
+
+  /** Connects through the first of `urls` that answers. */
+  static async connect(urls: string | string[], options: Options = {}): Promise<Client> {
+    const { key, fingerprint, patience = "30s" } = options;
+    const { trustsGateway = !key && !fingerprint } = options;
+    if (!fingerprint && !trustsGateway) {
+      throw new TypeError("give the deployment's `fingerprint`, or `trustsGateway` if you run it");
+    }
+    const account = options.account === undefined ? undefined : await publicKey(options.account);
+    const gateways = new Gateways([urls].flat(), milliseconds(patience));
+    const directory = await Directory.read(gateways, fingerprint, trustsGateway);
+    return new Client(gateways, directory, { ...options, account });
+  }
+
+  /** Ends its feeds. A command that is under way fails with `OutcomeUnknown`. */
+  close(): void {
+    this.gateways.isClosed = true;
+    this.#sockets.close();
+  }
+
+  /** The id of the market with this name. */
+  market(name: string): api.MarketId {
+    return this.directory.find("market", name).id;
+  }
+
+  /** An asset's id, name and ledger. */
+  asset(nameOrId: string | api.AssetId): api.AssetName {
+    return this.directory.find("asset", nameOrId);
+  }
+
+  /** Runs up to 100 instructions, and returns a result for each, refused or not. */
+  async trade(instructions: api.Instruction[]): Promise<api.InstructionResult[]> {
+    const done = await this.execute(VENUE, {
+      type: "trade",
+      account: this.#principal,
+      instructions,
+    });
+    return (done as DoneOf<"traded">).results;
+  }
+
+  /** Runs one instruction, and throws `Refused` if it is. */
+  async order(
+    instruction: api.Instruction,
+  ): Promise<Exclude<api.InstructionResult, { type: "refused" }>> {
+    const result = (await this.trade([instruction]))[0]!;
+    if (result.type === "refused") throw new Refused(result.refusal);
+    return result;
+  }
+
+  /** Cancels the account's orders unless this is called again within `after`. `null` disarms it. */
+  async deadMansSwitch(after: api.Span | null): Promise<void> {
+    await this.execute(VENUE, { type: "dead_mans_switch", account: this.#principal, after });
+  }
+
+  /** Puts free funds under a new lien. They are margin once the account has a claim on it. */
+  async lock(asset: string | api.AssetId, amount: api.Amount, life: api.Span): Promise<api.Lien> {
+    const { id, ledger } = this.asset(asset);
+    return this.#keep(ledger, { type: "lock", asset: id, amount, life });
+  }
+
+  /** Adds to a lien, and with `life` makes it last at least that much longer. */
+  async topUp(lien: api.LienId, amount: api.Amount, life?: api.Span): Promise<api.Lien> {
+    return this.#keep(lienParts(lien).ledger, { type: "top_up", lien, amount, life });
+  }
+
+  /** Moves a lien's expiry to `life` from now. */
+  async extend(lien: api.LienId, life: api.Span): Promise<api.Lien> {
+    return this.#keep(lienParts(lien).ledger, { type: "extend", lien, life });
+  }
+
+  /** Signs and sends any action, and returns what was done. */
+  async execute(ledger: api.LedgerId, action: api.Action): Promise<api.Done> {
+    this.#requireAccountNamed(action);
+    return this.#commands.execute(ledger, action);
+  }
+
+  /** Makes a new command. Save the result first to be able to `resend` it after a crash. */
+  async sign(ledger: api.LedgerId, action: api.Action): Promise<api.Signed> {
+    this.#requireAccountNamed(action);
+    return this.#commands.sign(ledger, action);
+  }
+
+  /** Sends a signed command until it has a result. However often, it runs at most once. */
+  resend(signed: api.Signed): Promise<api.Done> {
+    return this.#commands.resend(signed);
+  }
+
+  async listings(): Promise<api.Listings> {
+    const { value } = await body(this.api.GET("/v1/listings"));
+    this.directory.learn(value);
+    return value;
+  }
+
+  async book(market: api.MarketId, depth = 50): Promise<api.Book> {
+    const params = { path: { market: String(market) }, query: { depth } };
+    return (await body(this.api.GET("/v1/markets/{market}/book", { params }))).value;
+  }
+
+  async account(): Promise<api.Account> {
+    return (await body(this.api.GET("/v1/accounts/{account}", this.#ofOwner()))).value;
+  }
+
+  /** Where the collateral is: free, locked, claimed or in flight. */
+  async collateral(): Promise<api.Whereabouts> {
+    return body(this.api.GET("/v1/accounts/{account}/collateral", this.#ofOwner()));
+  }
+
+  /** What `trade` would do to margin and liquidation prices. */
+  async preview(instructions: api.Instruction[]): Promise<api.Preview> {
+    const request = { ...this.#ofOwner(), body: { type: "trade" as const, instructions } };
+    return (await body(this.api.POST("/v1/accounts/{account}/preview", request))).value;
+  }
+
+  /** Gives `listener` a snapshot and then every update, in order. Call the result to stop. */
+  subscribe(topic: api.FeedTopic, listener: FeedListener, ledger = VENUE): () => void {
+    if ("account" in topic) fromHex(topic.account, 32);
+    const feed = new Feed(this.gateways, this.#sockets, ledger, topic, listener);
+    return () => feed.close();
+  }
+
+  /** For another's account, a lock, top-up or extension is sent as its keeper. */
+  async #keep(ledger: api.LedgerId, upkeep: api.Upkeep): Promise<api.Lien> {
+    const owner = this.#principal;
+    const done = await this.execute(ledger, owner ? { type: "keep", owner, upkeep } : upkeep);
+    return (done as DoneOf<"lien">).lien;
+  }
+
+  /** An action that names no account acts on its signer's, which is not the one meant. */
+  #requireAccountNamed(action: api.Action): void {
+    const isNamed = action.type === "keep" || ("account" in action && action.account);
+    if (this.#principal && !isNamed && !FOR_NO_ACCOUNT.includes(action.type)) {
+      const message = `this client acts for ${this.#principal}, and only the owner can sign that`;
+      throw new Refused({ code: "not_allowed", message });
+    }
+  }
+
+  #ofOwner(): { params: { path: { account: api.Key } } } {
+    if (!this.#owner) throw new TypeError("give the client a `key` or an `account`");
+    return { params: { path: { account: this.#owner } } };
+  }
+}

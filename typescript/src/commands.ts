@@ -1,0 +1,122 @@
+/** Signs commands, has them sent in the order of their calls, and has their outcomes decided. */
+
+import { opensRisk } from "./actions.js";
+import { Clocks } from "./clocks.js";
+import { type Directory, invalid } from "./directory.js";
+import { Refused } from "./errors.js";
+import type { Gateways } from "./gateways.js";
+import type { SecretKey } from "./keys.js";
+import { Outbox, type Report } from "./outbox.js";
+import { Outcomes } from "./outcomes.js";
+import type { Action, Done, LedgerId, Signed, Span } from "./schema.js";
+import type { Sockets } from "./sockets.js";
+import { milliseconds } from "./time.js";
+import { toHex } from "./values.js";
+
+const INSTRUCTIONS_MAX = 100;
+/** A price report that has waited longer would replace a newer one. */
+const REPORT_LIFE_MS = 2_000;
+
+export interface Timing {
+  /** How long after its call a command may run. The default is `"10s"`. */
+  deadline?: Span;
+  /** The same, if it is less, for an order that may add to a position. The default is `"3s"`. */
+  orderDeadline?: Span;
+  /** How far a gateway's clock may be ahead of this one, or of a signed time. The default is `"5s"`. */
+  clockSkewMax?: Span;
+}
+
+export class Commands {
+  readonly #outcomes: Outcomes;
+  readonly #clocks: Clocks;
+  readonly #deadlineMs: number;
+  readonly #orderDeadlineMs: number;
+  /** `queued` settles once the ledger's latest call has reached the outbox, or failed to. */
+  readonly #queues = new Map<LedgerId, { outbox: Outbox; queued: Promise<unknown> }>();
+
+  constructor(
+    private readonly gateways: Gateways,
+    private readonly sockets: Sockets,
+    private readonly directory: Directory,
+    private readonly key: SecretKey | undefined,
+    { deadline = "10s", orderDeadline = "3s", clockSkewMax = "5s" }: Timing,
+  ) {
+    this.#outcomes = new Outcomes(gateways, directory);
+    this.#clocks = new Clocks(gateways, this.#outcomes, milliseconds(clockSkewMax));
+    this.#deadlineMs = milliseconds(deadline);
+    this.#orderDeadlineMs = milliseconds(orderDeadline);
+  }
+
+  async sign(ledger: LedgerId, given: Action, expires = this.#expiry(given)): Promise<Signed> {
+    if (!this.key) throw new TypeError("this client has no key, so it can only read");
+    requireSizeInRange(given);
+    // The caller may change its own object while this call waits.
+    const action = structuredClone(given);
+    await this.directory.check(ledger, action);
+    return this.key.sign({
+      deployment: this.directory.deployment.id,
+      ledger,
+      signer: this.key.publicKey,
+      request: toHex(crypto.getRandomValues(new Uint8Array(16))),
+      deadline: await this.#clocks.stampAt(ledger, expires),
+      action,
+    });
+  }
+
+  execute(ledger: LedgerId, action: Action): Promise<Done> {
+    const expires = this.#expiry(action);
+    return this.#settle(ledger, this.sign(ledger, action, expires), expires);
+  }
+
+  resend(signed: Signed): Promise<Done> {
+    return this.#settle(signed.command.ledger, Promise.resolve(signed));
+  }
+
+  async #settle(ledger: LedgerId, signing: Promise<Signed>, expires?: number): Promise<Done> {
+    const report = await this.#sendInTurn(ledger, signing, expires);
+    try {
+      return await this.#outcomes.decide(await signing, report, expires);
+    } catch (error) {
+      // The ledger's clock may have jumped.
+      if (!(error instanceof Refused) || error.code === "deadline_passed")
+        this.#clocks.forget(ledger);
+      throw error;
+    }
+  }
+
+  /** Signatures finish in any order, so each command waits for the call before it. */
+  #sendInTurn(ledger: LedgerId, signing: Promise<Signed>, expires?: number): Promise<Report> {
+    const last = this.#queues.get(ledger);
+    const outbox = last?.outbox ?? new Outbox(this.gateways, this.sockets);
+    return new Promise((resolve, reject) => {
+      const queued = Promise.allSettled([last?.queued, signing])
+        .then(async () => resolve(outbox.send(await signing, expires)))
+        .catch(reject);
+      this.#queues.set(ledger, { outbox, queued });
+    });
+  }
+
+  #expiry(action: Action): number {
+    const isReport = action.type === "report" || action.type === "timed_report";
+    const limitMs = isReport
+      ? REPORT_LIFE_MS
+      : opensRisk(action)
+        ? this.#orderDeadlineMs
+        : Infinity;
+    return performance.now() + Math.min(this.#deadlineMs, limitMs);
+  }
+}
+
+function requireSizeInRange(action: Action): void {
+  if (action.type !== "trade") return;
+  if (!action.instructions.length) throw invalid("a trade needs an instruction");
+  if (action.instructions.length > INSTRUCTIONS_MAX) {
+    const message = `a trade holds at most ${INSTRUCTIONS_MAX} instructions; split it`;
+    throw new Refused({
+      code: "past_limit",
+      what: "instructions",
+      limit: INSTRUCTIONS_MAX,
+      message,
+    });
+  }
+}

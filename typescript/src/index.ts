@@ -1,0 +1,8 @@
+export { Client, type Options } from "./client.js";
+export { signingBytes } from "./encoding.js";
+export { FalseAnswer, OutcomeUnknown, Refused, TidewaterError, Unreachable } from "./errors.js";
+export type { FeedListener } from "./feeds.js";
+export { SecretKey, addressOf, publicKey } from "./keys.js";
+export * as orders from "./orders.js";
+export type * from "./schema.js";
+export { decimal, microseconds, millionths } from "./values.js";

@@ -1,0 +1,108 @@
+/**
+ * Decides what became of a command, by the rule in docs/outcome-cases.json.
+ *
+ * A gateway that passed a command on and called it refused would have its client sign another, and
+ * both would run. So such an answer counts only once a replica has signed it.
+ */
+
+import { isHarmfulTwice, leavesUndone } from "./actions.js";
+import type { Directory } from "./directory.js";
+import { outcomeBytes, signingBytes } from "./encoding.js";
+import { OutcomeUnknown, type Reason, Refused } from "./errors.js";
+import { type Gateways, body } from "./gateways.js";
+import { sha256, verify } from "./keys.js";
+import type { Report } from "./outbox.js";
+import type { Command, CommandId, Done, LedgerId, Signed, SignedOutcome } from "./schema.js";
+import { ATTEMPT_MS, backoffMs, sleep } from "./time.js";
+
+type Receipt = { done: Done } | { error: Reason };
+
+const SHED: Reason = {
+  code: "overloaded",
+  message: "it was shed under load, and was not sent again",
+  retryable: true,
+};
+
+export class Outcomes {
+  constructor(
+    private readonly gateways: Gateways,
+    private readonly directory: Directory,
+  ) {}
+
+  /** What was done. Otherwise this throws `Refused` or `OutcomeUnknown`. */
+  async decide(signed: Signed, report: Report, expires = 0): Promise<Done> {
+    if (report.type === "unsent") throw new Refused(report.reason);
+    if (report.type === "unknown") throw new OutcomeUnknown(signed, report.cause);
+    const { command } = signed;
+    const isBelieved = this.directory.trustsGateway || !isHarmfulTwice(command.action);
+    let receipt: Receipt | null;
+    if (report.type === "done") {
+      if (isBelieved || !leavesUndone(command.action, report.done)) return report.done;
+      receipt = await this.#receipt(command);
+    } else if (report.type === "refused") {
+      if (isBelieved) throw new Refused(report.reason);
+      receipt = await this.#receipt(command);
+    } else {
+      if (isBelieved && report.wasOnlyShed) throw new Refused(SHED);
+      receipt = await this.#finalReceipt(command, expires);
+    }
+    if (!receipt) {
+      const claim = report.type === "refused" ? report.reason.code : "that it was not done in full";
+      throw new OutcomeUnknown(signed, `the gateway says ${claim}, but no replica confirms it`);
+    }
+    if ("done" in receipt) return receipt.done;
+    const { error } = receipt;
+    if (error.code === "outcome_forgotten")
+      throw new OutcomeUnknown(signed, error.message ?? error.code);
+    const wasShed = report.type === "dropped" && report.wasOnlyShed;
+    throw new Refused(wasShed && error.code === "deadline_passed" ? SHED : error);
+  }
+
+  /** Each gateway's answer about a command, if a replica in the deployment file has signed it. */
+  async *signed(ledger: LedgerId, command: CommandId): AsyncGenerator<SignedOutcome> {
+    const { id: deployment, ledger: ledgers } = this.directory.deployment;
+    const replicas = ledgers[ledger]?.replica.map((it) => it.identity) ?? [];
+    const request = { params: { path: { ledger: String(ledger) } }, body: { command, replicas } };
+    const ask = async (url: string) => {
+      const answer = await body(
+        this.gateways.only(url).POST("/v1/ledgers/{ledger}/outcome", request),
+      );
+      const { stamp, receipt, replica, signature } = answer;
+      const bytes = outcomeBytes({ deployment, ledger, command, stamp, receipt });
+      return replicas.includes(replica) && (await verify(replica, signature, bytes)) && answer;
+    };
+    for (const url of new Set([this.gateways.current, ...this.gateways.urls])) {
+      const outcome = await ask(url).catch(() => null);
+      if (outcome) yield outcome;
+    }
+  }
+
+  /** There is none while the command may still run, or if no replica says. */
+  async #receipt(command: Command): Promise<Receipt | null> {
+    const { ledger, signer, request, deadline } = command;
+    const digest = await sha256(signingBytes(command));
+    for await (const outcome of this.signed(ledger, { signer, request, deadline, digest })) {
+      const receipt = JSON.parse(outcome.receipt) as Receipt | null;
+      if (receipt) return receipt;
+    }
+    return null;
+  }
+
+  /** A gateway still has the bytes, so one that has not run gets a receipt only once it `expires`. */
+  async #finalReceipt(command: Command, expires: number): Promise<Receipt | null> {
+    let receipt = await this.#receipt(command);
+    const waitMs = expires - performance.now();
+    if (receipt || waitMs > this.gateways.patienceMs) return receipt;
+    await sleep(waitMs);
+    const givesUp = performance.now() + Math.min(ATTEMPT_MS, this.gateways.patienceMs);
+    for (
+      let asked = 0;
+      !receipt && performance.now() < givesUp && !this.gateways.isClosed;
+      asked++
+    ) {
+      await sleep(backoffMs(asked));
+      receipt = await this.#receipt(command);
+    }
+    return receipt;
+  }
+}

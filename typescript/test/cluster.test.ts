@@ -1,0 +1,118 @@
+/** The client against a real cluster. */
+
+import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+import { after, test } from "node:test";
+import { SCHEMA_FILE, schemaOf } from "../scripts/schema.js";
+import { type Refused, SecretKey, type Signed, orders } from "../src/index.js";
+import { Cluster, eventually, patiently } from "./cluster.js";
+
+const cluster = await Cluster.start();
+after(() => cluster.stop());
+
+async function restingBid(): Promise<string> {
+  const { markets } = await (await cluster.client()).listings();
+  return (Number(markets[0]!.mark) * 0.97).toFixed(0);
+}
+
+test("the generated types are current", async () => {
+  const isCurrent = (await schemaOf(cluster.url)) === (await readFile(SCHEMA_FILE, "utf8"));
+  assert.ok(isCurrent, "the API has changed; run `npm run generate` in typescript/");
+});
+
+test("a trader locks, trades, amends, closes and releases", async () => {
+  const { client, lien } = await cluster.trader();
+  const [btc, price] = [client.market("btc"), await restingBid()];
+  const buy = orders.market(btc, "buy", "0.01");
+  await patiently(() => client.order(buy));
+  assert.equal((await client.preview([buy])).before.positions[0]?.size, "0.01");
+
+  const bid = await patiently(() => client.order(orders.limit(btc, "buy", "0.01", price)));
+  assert.ok(bid.type === "placed");
+  await patiently(() => client.order(orders.modify(bid.order, { total: "0.02" })));
+  assert.ok((await client.book(btc)).bids.some((it) => it.price === price && it.size === "0.02"));
+  await client.order(orders.cancel(bid.order));
+  await assert.rejects(
+    patiently(() => client.order(orders.limit(btc, "buy", "50", price))),
+    { code: "margin_short" },
+  );
+
+  await patiently(() => client.order(orders.market(btc, "sell", "0.01", { reduce_only: true })));
+  await patiently(() => client.execute(0, { type: "release", lien }));
+  await eventually(async () => !(await client.collateral()).liens.length);
+});
+
+test("one key is an agent and a keeper, and can move nothing out", async () => {
+  const [owner, key] = [await cluster.trader(), await SecretKey.generate()];
+  const { id: asset, ledger } = owner.client.asset("SALT");
+  const client = await cluster.client({ key, account: owner.key.publicKey });
+  await assert.rejects(client.order(orders.market(0, "buy", "0.01")), { code: "not_allowed" });
+
+  const terms = { key: key.publicKey, life: "1h", lien_life_max: "7d", budget: "5" };
+  await owner.client.execute(0, { type: "approve_agent", agent: key.publicKey, life: "1h" });
+  await owner.client.execute(ledger, { type: "approve_keeper", asset, terms });
+  await client.deadMansSwitch("1m");
+  assert.ok((await client.account()).cancel_at);
+  const toppedUp = await client.topUp(owner.lien, "5");
+  assert.equal(toppedUp.locked, "10005");
+  assert.ok((await client.extend(owner.lien, "2d")).expiry > toppedUp.expiry);
+  await assert.rejects(client.execute(0, { type: "release", lien: owner.lien }), /only the owner/);
+});
+
+test("a saved command runs once, however often it is sent", async () => {
+  const { client } = await cluster.trader();
+  const { id: asset, ledger } = client.asset("SALT");
+  const saved = JSON.stringify(
+    await client.sign(ledger, { type: "lock", asset, amount: "100", life: "24h" }),
+  );
+  const resend = () => client.resend(JSON.parse(saved) as Signed);
+  assert.deepEqual(await resend(), await resend());
+  assert.equal((await client.collateral()).liens.length, 2);
+});
+
+test("no cancel overtakes its order, and the feed has no gap, when a gateway is killed", async () => {
+  const [{ key }, price] = [await cluster.trader(), await restingBid()];
+  const doomed = await cluster.gateway();
+  const client = await cluster.client({ key }, [doomed.url, cluster.url]);
+  const changes: string[] = [];
+  client.subscribe(
+    { type: "account", account: key.publicKey },
+    {
+      snapshot: () => changes.push("snapshot"),
+      update(events) {
+        doomed.process.kill("SIGKILL");
+        for (const it of events)
+          if (it.type === "order") changes.push(`${it.change} ${it.order.id}`);
+      },
+      error: (error) => assert.equal(error.name, "Unreachable"),
+    },
+  );
+  await eventually(() => changes.length);
+  const expected = ["snapshot"];
+  const placeAndCancel = async (id: number) => {
+    const client_id = id.toString(16).padStart(32, "0");
+    const instructions = [
+      orders.limit(0, "buy", "0.001", price, { client_id }),
+      orders.cancel({ client_id }),
+    ];
+    const [placed] = (await Promise.all(instructions.map((it) => client.trade([it])))).flat();
+    return placed?.type === "placed" ? [`opened ${placed.order}`, `cancelled ${placed.order}`] : [];
+  };
+  // On a busy machine some are refused as stale.
+  await eventually(async () => {
+    const burst = await Promise.all(Array.from({ length: 50 }, (_, id) => placeAndCancel(id)));
+    return expected.push(...burst.flat()) > 200;
+  });
+  assert.deepEqual((await client.account()).orders, []);
+  await eventually(() => changes.length >= expected.length);
+  assert.deepEqual(changes, expected);
+});
+
+test("a refused read or feed says why", async () => {
+  const client = await cluster.client();
+  await assert.rejects(client.book(999), { code: "unknown_market" });
+  const refusal = await new Promise((error) =>
+    client.subscribe({ type: "book", market: 999 }, { snapshot: error, error }),
+  );
+  assert.equal((refusal as Refused).code, "unknown_market");
+});

@@ -1,0 +1,115 @@
+/** The client against a gateway that fails or lies. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Client, FalseAnswer, OutcomeUnknown, SecretKey, orders } from "../src/index.js";
+import { eventually } from "./cluster.js";
+import { StandIn } from "./stand-in.js";
+
+const ORDER = orders.limit(0, "buy", "1", "100");
+const EXIT = orders.limit(0, "sell", "1", "100", { reduce_only: true });
+
+test("commands are pipelined, and resent in order after a broken socket", async (context) => {
+  const gateway = new StandIn();
+  gateway.answer = (copy) => (copy < 49 ? undefined : copy === 49 ? "lost" : "cancelled");
+  const client = await gateway.client(context);
+  const sent = Array.from({ length: 50 }, (_, id) => orders.cancel(id));
+  await Promise.all(sent.map((it) => client.order(it)));
+  const heard = gateway.commands.flatMap(({ action }) =>
+    action.type === "trade" ? action.instructions : [],
+  );
+  assert.deepEqual(heard, [...sent, ...sent]);
+});
+
+test("a shed command is not resent behind the cancel that overtook it", async (context) => {
+  const gateway = new StandIn();
+  gateway.answer = (copy) => (copy ? "cancelled" : undefined);
+  const client = await gateway.client(context, { trustsGateway: true });
+  const exit = client.order(EXIT);
+  await client.order(orders.cancelAll());
+  const body = { error: { code: "overloaded" }, retry: "resend" };
+  gateway.socket!.send(JSON.stringify({ type: "result", id: 1, status: 429, body }));
+  await assert.rejects(exit, { code: "overloaded", retryable: true });
+  assert.equal(gateway.commands.length, 2);
+});
+
+test("a call that cannot be signed holds up no later one", async (context) => {
+  const client = await new StandIn().client(context);
+  const calls = [[ORDER], [orders.market(0, "buy", "x")], Array(101).fill(ORDER), [], [ORDER]];
+  const results = await Promise.allSettled(calls.map((it: (typeof ORDER)[]) => client.trade(it)));
+  assert.deepEqual(
+    results.map((it) => it.status === "fulfilled"),
+    [true, false, false, false, true],
+  );
+});
+
+test("an answer that does not fit its command settles nothing", async (context) => {
+  const client = await new StandIn().client(context, { patience: "0s" });
+  await assert.rejects(client.trade([ORDER, ORDER]), OutcomeUnknown);
+});
+
+test("closing the client leaves a command in flight unknown", async (context) => {
+  const gateway = new StandIn();
+  const client = await gateway.client(context);
+  gateway.answer = () => void client.close();
+  await assert.rejects(client.order(ORDER), OutcomeUnknown);
+});
+
+test("only an order that may add to a position has the short deadline", async (context) => {
+  const gateway = new StandIn();
+  const client = await gateway.client(context);
+  await Promise.all([client.order(ORDER), client.order(EXIT)]);
+  const [order, exit] = gateway.commands;
+  assert.equal(Math.round((exit!.deadline - order!.deadline) / 1e6), 10 - 3);
+});
+
+test("a clock that is ahead is believed only under a replica's signature", async (context) => {
+  const gateway = new StandIn();
+  [gateway.aheadSeconds, gateway.signed] = [3_600, { by: "replica", receipt: null }];
+  const client = await gateway.client(context);
+  await assert.rejects(client.order(ORDER), FalseAnswer);
+  assert.deepEqual(gateway.commands, []);
+  gateway.signedStamp = Date.now() * 1e3 + 3_600e6;
+  assert.equal((await client.order(ORDER)).type, "placed");
+});
+
+test("no id is signed for another name than was meant", async (context) => {
+  const gateway = new StandIn();
+  await assert.rejects(gateway.client(context, { fingerprint: "0".repeat(64) }), FalseAnswer);
+  gateway.markets = [{ id: 1, name: "LEAD" }];
+  const client = await gateway.client(context);
+  await assert.rejects(client.listings(), FalseAnswer);
+  assert.throws(() => client.market("LEAD"), /no market "LEAD"/);
+  await assert.rejects(
+    client.order(orders.market(client.market("gold"), "buy", "1")),
+    /no longer GOLD/,
+  );
+  assert.deepEqual(gateway.commands, []);
+});
+
+test("a client that signs must say whom it trusts", async (context) => {
+  await assert.rejects(new StandIn().client(context, { fingerprint: undefined }), /fingerprint/);
+  await assert.rejects(
+    Client.connect([], { key: await SecretKey.generate(), trustsGateway: true }),
+    /at least one/,
+  );
+});
+
+test("a feed that misses an update resumes from its last mark", async (context) => {
+  const [gateway, blocks] = [new StandIn(), Array<number>()];
+  (await gateway.client(context)).subscribe(
+    { type: "prices" },
+    {
+      snapshot: (_, at) => blocks.push(at.number),
+      update: (_, at) => blocks.push(at.number),
+      error: (error) => assert.match(error.message, /missing/),
+    },
+  );
+  const send = (message: object) => gateway.socket!.send(JSON.stringify(message));
+  await eventually(() => gateway.requests.some((it) => it.type === "mark"));
+  send({ type: "snapshot", id: 1, sequence: 0, at: { number: 5, stamp: 50 } });
+  send({ type: "mark", ledger: 0, block: 7, stamp: 70 });
+  send({ type: "update", id: 1, sequence: 2, at: { number: 9, stamp: 90 } });
+  const again = await eventually(() => gateway.requests.filter((it) => it.type === "subscribe")[1]);
+  assert.deepEqual([blocks, again.resume], [[5], { sequence: 0, block: 7, stamp: 70 }]);
+});

@@ -1,0 +1,289 @@
+/** The trading page, in a real browser and on a real cluster. */
+
+import assert from "node:assert/strict";
+import { execSync } from "node:child_process";
+import { once } from "node:events";
+import { readFile } from "node:fs/promises";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { basename, join } from "node:path";
+import { type TestContext, after, test } from "node:test";
+import { type Locator, type Page, chromium } from "playwright-core";
+import { parseTyped } from "../page/format.js";
+import { PAGE_FOLDER, buildPage } from "../scripts/page.js";
+import { type Listings, SecretKey, addressOf, orders } from "../src/index.js";
+import { Cluster, eventually, patiently } from "./cluster.js";
+
+const executablePath = process.env.CHROMIUM ?? execSync("command -v chromium").toString().trim();
+const [cluster, browser] = await Promise.all([
+  Cluster.start(),
+  chromium.launch({ executablePath }),
+]);
+after(() => Promise.all([cluster.stop(), browser.close()]));
+
+const button = (within: Page | Locator, name: string | RegExp) =>
+  within.getByRole("button", { name, exact: true });
+const panel = (page: Page, name: string) => page.getByRole("region", { name, exact: true });
+const field = (within: Page | Locator, name: string) => within.getByRole("textbox", { name });
+const see = (within: Page | Locator, text: string | RegExp) =>
+  within.getByText(text).first().waitFor();
+
+async function visit(context: TestContext, url = `${cluster.url}/trade`): Promise<Page> {
+  const [page, faults] = [await (await browser.newContext()).newPage(), Array<string>()];
+  page.context().setDefaultTimeout(120_000);
+  page.on("pageerror", (error) => faults.push(error.message));
+  page.on("console", (it) => /Content.Security.Policy/.test(it.text()) && faults.push(it.text()));
+  context.after(async () => {
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+    await page.context().close();
+    assert.deepEqual(faults, []);
+  });
+  await page.goto(url);
+  return page;
+}
+
+async function openAccount(page: Page, text: string): Promise<void> {
+  await field(page, "Address").fill(text);
+  await button(page, "Open account").click();
+}
+
+/** Opens a new account with collateral, and approves the browser by the command that it shows. */
+async function signIn(page: Page): ReturnType<Cluster["trader"]> {
+  const owner = await cluster.trader();
+  await openAccount(page, await addressOf(owner.key.publicKey));
+  await see(page, "Let this browser trade");
+  await cluster.shell(await panel(page, "Set up").locator("pre").innerText(), owner.file);
+  await button(page, /^Buy ./).waitFor();
+  return owner;
+}
+
+/** What the page says of a command. It is repeated while it is refused as stale, as on a busy machine. */
+function resultOf(page: Page, act: () => Promise<void>): Promise<string> {
+  return eventually(async () => {
+    await act();
+    const text = await page.getByRole("log").locator("p").innerText();
+    await button(page, "Dismiss").click();
+    return /stale|fresh|deadline/.test(text) ? undefined : text;
+  });
+}
+
+async function buy(page: Page, size: string): Promise<void> {
+  await field(page, "Size").fill(size);
+  await button(page, "Buy BTC").click();
+}
+
+test("the committed page is built from its source, and the gateway serves it", async () => {
+  for (const [name, content] of Object.entries(await buildPage())) {
+    assert.ok(content === (await readFile(join(PAGE_FOLDER, name), "utf8")), "run `npm run page`");
+    const served = await fetch(`${cluster.url}/trade/${name.replace("index.html", "")}`);
+    assert.ok(content === (await served.text()), "rebuild tidewater");
+  }
+});
+
+test("a newcomer follows the page to a first trade, and amends, closes and renews", async (context) => {
+  const page = await visit(context);
+  const printed = await cluster.shell(await panel(page, "Set up").locator("pre").innerText());
+  await openAccount(page, printed.trim().split("\n").at(-1)!);
+  await button(page, "Buy BTC").waitFor();
+  assert.match(await resultOf(page, () => buy(page, ".1")), /Filled 0.1 at [\d,.]+/);
+  const reader = await cluster.client({ account: (await cluster.run("keys", "show")).key });
+  assert.equal((await reader.account()).positions[0]?.size, "0.1");
+  await see(panel(page, "Activity"), "Long 0.1");
+
+  await page.getByRole("group", { name: "Bids" }).getByRole("button").first().click();
+  const low = Math.round(0.97 * Number(await field(page, "Price").inputValue()));
+  await field(page, "Price").fill(String(low));
+  assert.match(await resultOf(page, () => buy(page, "0.01")), /0.01 is open/);
+  await button(page, "Open orders (1)").click();
+  await resultOf(page, async () => {
+    await button(page, "Amend").click();
+    await field(page.getByRole("dialog"), "Price").fill(String(low + 1));
+    await field(page, "Total").fill("0.02");
+    await button(page, "Save").click();
+  });
+  const { size, kind } = (await reader.account()).orders[0]!.order;
+  assert.deepEqual([size, kind], ["0.02", { type: "limit", price: String(low + 1) }]);
+  assert.match(await resultOf(page, () => button(page, "Cancel").click()), /Cancelled 1 order\./);
+
+  await page.reload();
+  assert.match(await resultOf(page, () => button(page, "Close").click()), /Filled 0.1/);
+  const { positions, orders, claims } = await reader.account();
+  assert.deepEqual([positions, orders], [[], []]);
+  await button(page, "Fills").click();
+  await see(panel(page, "Activity"), "Sold 0.1");
+  await button(page, "Trades").click();
+  await see(panel(page, "Book"), "0.100");
+
+  await see(panel(page, "Liens"), "6d 23h");
+  assert.match(await resultOf(page, () => button(page, "Renew").click()), /now lasts 7d/);
+  await eventually(async () => (await reader.account()).claims[0]!.expiry > claims[0]!.expiry);
+});
+
+test("a pasted secret is refused, and the page's own key cannot be exported", async (context) => {
+  const [page, secret, sent] = [await visit(context), "5e".repeat(32), Array<string>()];
+  page.on("request", (it) => sent.push(it.url() + it.postData()));
+  await openAccount(page, secret);
+  await see(page, "Never paste a key file here");
+  const { client } = await signIn(page);
+  assert.ok(!sent.join().includes(secret));
+
+  const storedKeys = () =>
+    page.evaluate<[string, string][]>(`(async () => {
+    const result = (request) => new Promise((done) => (request.onsuccess = () => done(request.result)));
+    const store = (await result(indexedDB.open("keyval-store"))).transaction("keyval").objectStore("keyval");
+    return Promise.all((await result(store.getAll())).filter((it) => it.handle).map(async (it) =>
+      [it.publicKey, await crypto.subtle.exportKey("pkcs8", it.handle).catch((error) => error.name)]));
+  })()`);
+  const agent = (await client.account()).agents[0]!.key;
+  assert.deepEqual(await storedKeys(), [[agent, "InvalidAccessError"]]);
+
+  const other = await page.context().newPage();
+  await other.goto(page.url());
+  await other.locator("summary").click();
+  await button(other, /^Sign out/).click();
+  await see(page, "Open your account");
+  assert.notEqual((await storedKeys())[0]![0], agent);
+});
+
+test("a stop that would fire at once is not sent, and a refusal is previewed", async (context) => {
+  const page = await visit(context);
+  const { client } = await signIn(page);
+  await field(page, "Size").fill("3");
+  await see(page, /would be refused: .* of margin is needed/);
+  await button(page, "Stop").click();
+  await field(page, "Trigger").fill("90");
+  await see(page, "A buy stop goes above the mark");
+  assert.ok(await button(page, "Buy BTC").isDisabled());
+  await field(page, "Trigger").fill("900,000.00");
+  await resultOf(page, () => buy(page, "0.1"));
+  const { trigger, reduce_only } = (await client.account()).orders[0]!.order;
+  assert.deepEqual([trigger, reduce_only], [{ type: "stop", mark: "900000" }, true]);
+});
+
+test("a number is read as people type it, or refused", () => {
+  for (const typed of [" 1250.5 ", "$1,250.50", "01250.5000000"])
+    assert.equal(parseTyped("Price", typed, "0.01"), "1250.5");
+  for (const typed of ["1,000", "0,5", "1e3", "-1", ".", ""])
+    assert.throws(() => parseTyped("Price", typed, "0.01"), /a number with a point/);
+  for (const typed of ["0", "1.001", "1.0000001"])
+    assert.throws(() => parseTyped("Price", typed, "0.01"), /multiple of 0.01/);
+});
+
+test("the page does not offer to replace another keeper", async (context) => {
+  const page = await visit(context);
+  const { file } = await signIn(page);
+  await see(panel(page, "Liens"), "tidewater keeper approve");
+  await cluster.shell(
+    `tidewater keeper approve ${(await SecretKey.generate()).publicKey} SALT=5`,
+    file,
+  );
+  await see(panel(page, "Liens"), "Another keeper renews it");
+  assert.equal(await page.getByText("tidewater keeper approve").count(), 0);
+});
+
+test("a lien can be renewed while the venue does not answer", async (context) => {
+  const page = await visit(context);
+  const { file } = await signIn(page);
+  await cluster.shell(await panel(page, "Liens").locator("pre").innerText(), file);
+  await page.route(/v1\/(listings|accounts\/\w+)$/, (route) => route.fulfill({ status: 503 }));
+  await page.reload();
+  await see(page, "Waiting for the venue");
+  await see(panel(page, "Liens"), "10,000 SALT");
+  assert.match(await resultOf(page, () => button(page, "Renew").click()), /now lasts 7d/);
+});
+
+test("names stay text, in the page and in its commands", async (context) => {
+  const [page, name] = [await visit(context), "<b>$(id)</b>"];
+  await page.route("**/v1/listings", async (route) => {
+    const json = (await (await route.fetch()).json()) as { value: Listings };
+    const first = json.value.markets[0]!;
+    json.value.markets.push({ ...first, market: { ...first.market, id: 9, name } });
+    json.value.assets[0]!.asset.name = name;
+    await route.fulfill({ json });
+  });
+  await page.route("**/v1/deployment", async (route) =>
+    route.fulfill({ body: (await (await route.fetch()).text()).replace("SALT", name) }),
+  );
+  await page.reload();
+  await page.getByRole("combobox").selectOption(name);
+  await see(panel(page, "New order"), name);
+  await see(panel(page, "Set up"), "tidewater lock ASSET");
+  assert.equal(await page.locator("b").count(), 0);
+});
+
+test("a long list and a phone's width cut nothing off, and the chart draws", async (context) => {
+  const page = await visit(context);
+  const { client } = await signIn(page);
+  const low = (0.97 * Number((await client.listings()).markets[0]!.mark)).toFixed(0);
+  await Promise.all(
+    Array.from({ length: 60 }, () =>
+      patiently(() => client.order(orders.limit(0, "buy", "0.001", low))),
+    ),
+  );
+  await button(page, "Open orders (60)").click();
+  await button(page, "Show more of 60").click();
+  await button(page, "Cancel").nth(59).waitFor();
+  for (const width of [360, 768, 1_280]) {
+    await page.setViewportSize({ width, height: 800 });
+    const overflows = page
+      .locator("html, :not(.chart) > .content")
+      .evaluateAll((all) => all.filter((it) => it.scrollWidth > it.clientWidth).length);
+    assert.equal(await overflows, 0, `at ${width}`);
+  }
+  for (const interval of ["Live", "1d"]) {
+    await button(page, interval).click();
+    const picture = () =>
+      page
+        .locator("canvas")
+        .first()
+        .evaluate((it: HTMLCanvasElement) => it.toDataURL());
+    const pictures = new Set<string>();
+    await eventually(async () => pictures.add(await picture()).size > 3);
+    await panel(page, "Chart").getByText("Not current").waitFor({ state: "hidden" });
+  }
+  assert.match(
+    await resultOf(page, () => button(page, "Cancel all").click()),
+    /Cancelled 60 orders/,
+  );
+});
+
+test("it trades from the trader's own host, and settles an unknown outcome once", async (context) => {
+  const gateway = await cluster.gateway("--allow-host", "localhost");
+  const config = { gateways: [gateway.url], fingerprint: "0".repeat(64) };
+  const host = createServer((request, response) => {
+    const name = basename(request.url!) || "index.html";
+    if (name === "config.json") return void response.end(`\ufeff${JSON.stringify(config)}`);
+    response.setHeader("Content-Type", `text/${name.split(".")[1]?.replace("js", "javascript")}`);
+    void readFile(join(PAGE_FOLDER, name)).then((it) => response.end(it));
+  });
+  context.after(() => host.close());
+  await once(host.listen(0, "127.0.0.1"), "listening");
+  const page = await visit(context, `http://localhost:${(host.address() as AddressInfo).port}`);
+  await see(page, "no gateway has a deployment file with the fingerprint");
+
+  let losesResults = true;
+  await page.routeWebSocket(/feeds/, (socket) => {
+    socket.connectToServer().onMessage((message) => {
+      if (!losesResults || !message.includes('"result"')) socket.send(message);
+    });
+  });
+  await page.clock.install();
+  config.fingerprint = cluster.fingerprint;
+  await page.reload();
+  const { client } = await signIn(page);
+  // A held order is taken even while a link or a price is stale.
+  await button(page, "Stop").click();
+  await field(page, "Trigger").fill("900000");
+  await buy(page, "0.1");
+  await eventually(async () => (await client.account()).orders.length);
+  await page.clock.fastForward(13_000);
+  await see(page, "Do not repeat it yet");
+  losesResults = false;
+  await button(page, "Find out").click();
+  await see(page, "0.1 is open");
+  assert.equal((await client.account()).orders.length, 1);
+
+  gateway.process.kill("SIGKILL");
+  await see(page.getByRole("status"), "reconnecting");
+  for (const name of ["Book", "Margin", "Liens"]) await see(panel(page, name), "Not current");
+});

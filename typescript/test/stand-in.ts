@@ -1,0 +1,151 @@
+/** A stand-in for a gateway, which answers whatever a test tells it to. */
+
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { text } from "node:stream/consumers";
+import type { TestContext } from "node:test";
+import { type WebSocket, WebSocketServer } from "ws";
+import { deploymentBytes, outcomeBytes } from "../src/encoding.js";
+import { Client, type Options, SecretKey } from "../src/index.js";
+import type * as api from "../src/index.js";
+import { sha256 } from "../src/keys.js";
+import { toHex } from "../src/values.js";
+
+export interface Answer {
+  status: number;
+  body: Record<string, unknown>;
+}
+
+interface Case {
+  name: string;
+  action: string;
+  trusted?: boolean;
+  saved?: boolean;
+  answers: string[];
+  signed?: { by: string; receipt: string | null };
+  outcome: string;
+  copies: number | null;
+}
+
+export function readDoc(name: string): unknown {
+  return JSON.parse(readFileSync(new URL(`../../docs/${name}`, import.meta.url), "utf8"));
+}
+
+export const TABLE = readDoc("outcome-cases.json") as {
+  actions: Record<string, api.Action>;
+  answers: Record<string, Answer>;
+  cases: Case[];
+};
+
+const REPLICA = await SecretKey.generate();
+const STRANGER = await SecretKey.generate();
+const KEYS = Array<string>(5).fill(REPLICA.publicKey);
+const DEPLOYMENT: api.Deployment = {
+  id: "07".repeat(16),
+  protocol: { pace: "1s", stale_after: "1s", seizure_window: "1s", backlog_max: 1 },
+  venue: {
+    reporters: [],
+    price_age_max: "1s",
+    settlement_interval: "1s",
+    order_value_min: "0",
+    withdrawal_margin: "0",
+    liquidation_fee: "0",
+    fund_risk_cap: "0",
+  },
+  ledger: [
+    {
+      name: "tidewater",
+      operators: KEYS,
+      link_keys: KEYS,
+      replica: [
+        { identity: REPLICA.publicKey, peer_address: "", client_address: "", metrics_address: "" },
+      ],
+    },
+  ],
+  asset: [],
+  market: [
+    {
+      id: 0,
+      name: "BTC",
+      tick: "1",
+      lot: "1",
+      initial_margin: "1",
+      maintenance_margin: "1",
+      open_interest_cap: "1",
+      band: "1",
+      taker_fee: "0",
+      maker_fee: "0",
+    },
+  ],
+  later: { market: [{ id: 1, name: "GOLD" }] },
+};
+
+export class StandIn {
+  readonly requests: api.FeedRequest[] = [];
+  readonly commands: api.Command[] = [];
+  /** Names an answer from the table, or `lost`. Without one, the command stays unanswered. */
+  answer: (copy: number) => string | undefined = () => "placed";
+  signed?: Case["signed"];
+  signedStamp = 1;
+  aheadSeconds = 0;
+  markets: api.MarketName[] = [];
+  socket?: WebSocket;
+
+  /** A client of this gateway. Both last as long as the test. */
+  async client(context: TestContext, options: Options = {}): Promise<Client> {
+    const server = createServer((request, response) => {
+      void text(request)
+        .then((body) => this.#route(request.url!, body))
+        .then((body) => response.writeHead(body ? 200 : 503).end(JSON.stringify(body)));
+    });
+    context.after(() => server.close().closeAllConnections());
+    new WebSocketServer({ server }).on("connection", (socket) => {
+      this.socket = socket.on("message", (data: Buffer) => this.#hear(socket, data.toString()));
+    });
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+    const fingerprint = await sha256(deploymentBytes(DEPLOYMENT));
+    const client = await Client.connect(url, {
+      key: await SecretKey.generate(),
+      fingerprint,
+      ...options,
+    });
+    context.after(() => client.close());
+    return client;
+  }
+
+  #hear(socket: WebSocket, text: string): void {
+    const request = JSON.parse(text) as api.FeedRequest;
+    this.requests.push(request);
+    if (request.type !== "command") return;
+    const name = this.answer(this.commands.push(request.signed.command) - 1);
+    if (name === "lost") socket.terminate();
+    else if (name)
+      socket.send(JSON.stringify({ type: "result", id: request.id, ...TABLE.answers[name] }));
+  }
+
+  async #route(path: string, body: string): Promise<object | null> {
+    if (path === "/v1/deployment") return DEPLOYMENT;
+    if (path === "/v1/listings")
+      return { value: { markets: this.markets.map((market) => ({ market })), assets: [] } };
+    if (path.endsWith("/clock")) return { now: Date.now() * 1e3 + this.aheadSeconds * 1e6 };
+    if (!this.signed) return null;
+    const [{ by, receipt: name }, stamp] = [this.signed, this.signedStamp];
+    const { command } = JSON.parse(body) as api.OutcomeWanted;
+    const receipt = JSON.stringify(name && TABLE.answers[name]!.body);
+    const bytes = outcomeBytes({ deployment: DEPLOYMENT.id, ledger: 0, command, stamp, receipt });
+    const signature = await crypto.subtle.sign(
+      "Ed25519",
+      (by === "replica" ? REPLICA : STRANGER).handle,
+      bytes,
+    );
+    return {
+      stamp,
+      receipt,
+      replica: (by === "stranger" ? STRANGER : REPLICA).publicKey,
+      signature: toHex(signature),
+    };
+  }
+}
