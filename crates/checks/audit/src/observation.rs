@@ -112,6 +112,16 @@ impl Decoded {
         Self(observation, record)
     }
 
+    /// For a caller that has decoded `encoded` already.
+    pub fn record(ledger: LedgerId, at: Moment, encoded: Bytes, record: Record) -> Self {
+        Self(Observation::Record { ledger, at, encoded }, Some(Box::new(record)))
+    }
+
+    /// Gives up the decoded record, which takes several times the memory of its encoding.
+    pub fn into_observation(self) -> Observation {
+        self.0
+    }
+
     /// The size of its encoding, if it is a record.
     pub fn record_bytes(&self) -> Option<usize> {
         let Observation::Record { encoded, .. } = &self.0 else { return None };

@@ -23,7 +23,7 @@ pub static EMPTY: Book = Book {
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Book {
     pub cash: Wide,
-    /// By market. Only [`Book::change_holding`] may change them.
+    /// By market. Only the methods in `sums` may change them.
     pub holdings: Vec<Holding>,
     #[borsh(skip)]
     pub sums: KeptSums,

@@ -311,8 +311,15 @@ impl Valuer<'_> {
             funding: self.world.accrued_funding(holding),
             maintenance: value.abs() * wide(terms.maintenance_margin),
             initial: value.abs() * wide(terms.initial_margin),
-            with_orders: holding.exposure() * mark * wide(terms.initial_margin),
+            with_orders: self.margin_on(holding.market, holding.exposure()),
         }
+    }
+
+    /// What a holding with this exposure adds to [`Sums::with_orders`].
+    #[inline]
+    pub fn margin_on(self, market: MarketId, exposure: Wide) -> Wide {
+        let rate = self.world.market(market).map_or(Rate::ZERO, |it| it.initial_margin);
+        exposure * wide(self.scene.mark(market)) * wide(rate)
     }
 
     pub fn standing(self, book: &Book) -> Standing {

@@ -27,6 +27,7 @@ mod orders;
 mod outlook;
 mod patrol;
 mod prices;
+mod queue;
 mod repair;
 mod requests;
 mod seizures;
@@ -332,7 +333,9 @@ impl Venue {
             | Event::SeizureSettled { account, .. } => Some(account),
             _ => None,
         });
-        let books: Vec<_> = accounts.filter_map(|account| self.accounts.get(account)).collect();
+        let mut accounts = Vec::from_iter(accounts);
+        accounts.dedup();
+        let books = Vec::from_iter(accounts.into_iter().filter_map(|it| self.accounts.get(it)));
         for book in books {
             if book.kept_sums(&self.world).is_none() {
                 book.holdings.iter().for_each(|holding| _ = black_box(holding.size));

@@ -1,15 +1,13 @@
 //! The open orders, rebuilt from their events, and the queue on each side of each market.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque, hash_map};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
 use super::margin::slot;
+use super::queue::{Entry, Place, Queue};
 use crate::Map;
-
-/// An order's place on its side of the book: by price, best first, and then by time.
-type Place = (u64, u64);
 
 /// How many of a market's marks are kept, for the stops that wait for their turn.
 const MARKS_KEPT: usize = 4_096;
@@ -19,7 +17,7 @@ const MARKS_KEPT: usize = 4_096;
 pub struct Orders {
     open: Map<OrderId, Open>,
     /// For each market, the bids and then the asks.
-    queues: Vec<[BTreeMap<Place, OrderId>; 2]>,
+    queues: Vec<[Queue; 2]>,
     turns: u64,
     /// An exported state does not say which of its orders came first. They have turns up to this.
     untimed: u64,
@@ -137,6 +135,10 @@ fn marked(voided: &Map<(Key, Scope), u64>, order: Open) -> Open {
     Open { void: order.void || !voided.is_empty() && is_covered(), ..order }
 }
 
+fn is_current(open: &Map<OrderId, Open>) -> impl Fn(Entry) -> bool {
+    |(place, id)| open.get(&id).is_some_and(|it| it.place() == Some(place))
+}
+
 impl Orders {
     pub fn get(&self, id: OrderId) -> Option<Open> {
         self.open.get(&id).map(|order| marked(&self.voided, *order))
@@ -216,7 +218,7 @@ impl Orders {
     }
 
     pub fn best_open_price(&mut self, market: MarketId, side: Side) -> Option<Price> {
-        let (&(mut best, _), &(mut id)) = self.queue(market, side)?.first_key_value()?;
+        let ((mut best, _), mut id) = self.queue(market, side)?.first()?;
         if slot(&mut self.heads, market.index())[side as usize] != Some((id, self.voidings)) {
             ((best, _), id) = self.first_open(market, side, None)?;
             self.heads[market.index()][side as usize] = Some((id, self.voidings));
@@ -230,24 +232,28 @@ impl Orders {
         market: MarketId,
         side: Side,
         passed_over: Option<Key>,
-    ) -> Option<(Place, OrderId)> {
+    ) -> Option<Entry> {
         let queue = &mut self.queues.get_mut(market.index())?[side as usize];
-        let mut void = vec![];
-        let first = queue.iter().map(|(place, id)| (*place, *id)).find(|(place, id)| {
-            let it = marked(&self.voided, self.open[id]);
-            void.extend(it.void.then_some(*place));
-            !it.void && Some(it.account) != passed_over
-        });
-        void.iter().for_each(|place| _ = queue.remove(place));
+        let mut passed = vec![];
+        while let Some(entry @ (_, id)) = queue.first() {
+            let it = marked(&self.voided, self.open[&id]);
+            if !it.void && Some(it.account) != passed_over {
+                break;
+            }
+            passed.extend((!it.void).then_some(entry));
+            queue.pop(is_current(&self.open));
+        }
+        let first = queue.first();
+        passed.into_iter().for_each(|entry| queue.insert(entry));
         first
     }
 
     pub fn best_price(&self, market: MarketId, side: Side) -> Option<Price> {
-        let ((best, _), _) = self.queue(market, side)?.first_key_value()?;
-        Some(Price(rank(side, *best)))
+        let ((best, _), _) = self.queue(market, side)?.first()?;
+        Some(Price(rank(side, best)))
     }
 
-    fn queue(&self, market: MarketId, side: Side) -> Option<&BTreeMap<Place, OrderId>> {
+    fn queue(&self, market: MarketId, side: Side) -> Option<&Queue> {
         Some(&self.queues.get(market.index())?[side as usize])
     }
 
@@ -283,25 +289,36 @@ impl Orders {
             self.untold.reserved.extend(now.map(|now| (id, now)));
             return [before, now];
         }
-        let old = self.open.remove(&id).map(|order| marked(&self.voided, order));
+        let known = self.open.entry(id);
+        let old = match &known {
+            hash_map::Entry::Occupied(it) => Some(marked(&self.voided, *it.get())),
+            hash_map::Entry::Vacant(_) => None,
+        };
         // Only a smaller size at the same price keeps its place.
-        if let Some(old) =
-            old.filter(|old| old.resting_at() == new.resting_at() && size <= old.size)
-        {
+        let spot = |it: &Open| (it.market, it.side, it.resting_at());
+        if let Some(old) = old.filter(|old| spot(old) == spot(&new) && size <= old.size) {
             (new.turn, new.void) = (old.turn, old.void);
         }
         new.void |= reduce_only && old.is_some_and(|old| old.void);
         new.fired |= old.is_some_and(|old| old.fired);
         let new = is_open.then_some(new);
+        match (known, new) {
+            (known, Some(new)) => _ = known.insert_entry(new),
+            (hash_map::Entry::Occupied(known), None) => _ = known.remove(),
+            (hash_map::Entry::Vacant(_), None) => {}
+        }
         let [from, to] = [old, new].map(|it| it.and_then(|it| it.place()));
         if from != to {
-            let queue = &mut slot(&mut self.queues, market.index())[side as usize];
-            from.map(|place| queue.remove(&place));
-            to.map(|place| queue.insert(place, id));
+            if let Some((old, place)) = old.zip(from) {
+                let queue = &mut slot(&mut self.queues, old.market.index())[old.side as usize];
+                queue.remove((place, id), is_current(&self.open));
+            }
+            if let Some(place) = to {
+                slot(&mut self.queues, market.index())[side as usize].insert((place, id));
+            }
         }
         old.and_then(|it| it.exit(id)).map(|exit| self.exits.remove(&exit));
         self.exits.extend(new.and_then(|it| it.exit(id)));
-        self.open.extend(new.map(|new| (id, new)));
         [old, new].map(|it| it.and_then(|it| it.reserved()))
     }
 }

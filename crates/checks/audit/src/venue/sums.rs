@@ -3,14 +3,14 @@
 
 use std::ops::{Add, Sub};
 
-use wire::MarketId;
+use wire::{MarketId, Size};
 
 use super::account::{Book, Holding};
 use super::margin::World;
 use crate::wide::Wide;
 
 /// Fewer holdings than this are quicker to add up again.
-const HOLDINGS_MIN: usize = 20;
+const HOLDINGS_MIN: usize = 8;
 /// No sum of terms below this saturates, so taking one away again is exact.
 const TERM_MAX: Wide = Wide(1 << 100);
 
@@ -58,29 +58,76 @@ impl Book {
         market: MarketId,
         change: impl FnOnce(&mut Holding) -> T,
     ) -> T {
+        let (before, result, after) = self.change_unsummed(market, change);
+        let term = |holding| world.now().term(holding);
+        if let Some(kept) = self.kept_sums(world) {
+            self.keep(world, kept.combine(term(&before), Wide::sub).plus_exactly(term(&after)));
+        }
+        result
+    }
+
+    /// Changes the sizes of the bids and the asks in `market`, and says whether they need more margin.
+    pub fn change_orders(
+        &mut self,
+        world: &World,
+        market: MarketId,
+        change: impl FnOnce([&mut Size; 2]),
+    ) -> bool {
+        let (before, (), after) =
+            self.change_unsummed(market, |it| change([&mut it.bids, &mut it.asks]));
+        let [before, after] = [before, after].map(|it| it.exposure());
+        if let Some((at, sums)) = self.sums.as_deref_mut()
+            && *at == world.revision()
+            && before != after
+        {
+            let [old, new] = [before, after].map(|it| world.now().margin_on(market, it));
+            match new < TERM_MAX {
+                true => sums.with_orders += new - old,
+                false => self.sums = None,
+            }
+        }
+        after > before
+    }
+
+    /// Returns the holding before, what `change` gives, and the holding after.
+    #[inline]
+    fn change_unsummed<T>(
+        &mut self,
+        market: MarketId,
+        change: impl FnOnce(&mut Holding) -> T,
+    ) -> (Holding, T, Holding) {
+        let holdings = &mut self.holdings;
         let place =
-            self.holdings.binary_search_by_key(&market, |it| it.market).unwrap_or_else(|place| {
-                self.holdings.reserve_exact(1);
-                self.holdings.insert(place, Holding { market, ..Holding::default() });
+            holdings.binary_search_by_key(&market, |it| it.market).unwrap_or_else(|place| {
+                if holdings.len() == holdings.capacity() {
+                    holdings.reserve_exact(1 + holdings.len() / 4);
+                }
+                holdings.insert(place, Holding { market, ..Holding::default() });
                 place
             });
-        let before = self.holdings[place];
-        let result = change(&mut self.holdings[place]);
-        let after = self.holdings[place];
+        let before = holdings[place];
+        let result = change(&mut holdings[place]);
+        let after = holdings[place];
         if after.is_empty() {
-            self.holdings.remove(place);
+            holdings.remove(place);
         }
-        let term = |holding| world.now().term(holding);
-        let sums = match self.kept_sums(world) {
-            Some(kept) => kept.combine(term(&before), Wide::sub).plus_exactly(term(&after)),
-            None if self.holdings.len() < HOLDINGS_MIN => None,
-            None => self.holdings.iter().map(term).try_fold(Sums::default(), Sums::plus_exactly),
-        };
+        (before, result, after)
+    }
+
+    /// Keeps its sums from now on, if that is worth it. They are about to be needed.
+    pub fn keep_sums(&mut self, world: &World) {
+        if self.holdings.len() >= HOLDINGS_MIN && self.kept_sums(world).is_none() {
+            let mut terms = self.holdings.iter().map(|holding| world.now().term(holding));
+            let sums = terms.try_fold(Sums::default(), Sums::plus_exactly);
+            self.keep(world, sums);
+        }
+    }
+
+    fn keep(&mut self, world: &World, sums: Option<Sums>) {
         match sums {
             Some(sums) => **self.sums.get_or_insert_default() = (world.revision(), sums),
             None => self.sums = None,
         }
-        result
     }
 
     /// Its sums at the present marks, if they are kept.
@@ -109,7 +156,7 @@ mod tests {
                 1..50 => Size::ZERO,
                 _ => Size(number - 500_000_000),
             };
-            match random.random_range(0..12) {
+            match random.random_range(0..20) {
                 0 => *world.scene.price_mut(Priced::Market { market }) = Price(number as u64),
                 1 => world.add_funding(market, Wide(number.into())),
                 2 => {
@@ -117,6 +164,10 @@ mod tests {
                     let market = Market { initial_margin, ..Market::standard(market, "M") };
                     world.operate(&Operation::SetMarket { market })
                 }
+                3 | 4 => {
+                    _ = book.change_orders(&world, market, |[_, asks]| *asks = Size(size.0.abs()))
+                }
+                5..9 => book.keep_sums(&world),
                 _ => book.change_holding(&world, market, |it| {
                     (it.size, it.bids, it.cost) = (size, Size(size.0.abs() / 3), Wide(size.wide()))
                 }),

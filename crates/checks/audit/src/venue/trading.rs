@@ -73,15 +73,17 @@ impl Venue {
     ) -> bool {
         let [before, now] = self.orders.set(account, open, change);
         let book = self.accounts.entry(account).or_default();
-        book.change_holding(&self.world, open.order.market, |holding| {
-            let exposure = holding.exposure();
+        let grew = book.change_orders(&self.world, open.order.market, |[bids, asks]| {
             for (order, sign) in [(before, -1), (now, 1)] {
                 let Some((side, size)) = order else { continue };
-                let total = if side == Side::Buy { &mut holding.bids } else { &mut holding.asks };
+                let total = if side == Side::Buy { &mut *bids } else { &mut *asks };
                 total.0 = total.0.saturating_add(size.0 * sign).max(0);
             }
-            holding.exposure() > exposure
-        })
+        });
+        if grew {
+            book.keep_sums(&self.world);
+        }
+        grew
     }
 
     pub(super) fn void_orders(
@@ -101,9 +103,7 @@ impl Venue {
         let book = self.accounts.entry(account).or_default();
         let markets: Vec<_> = book.holdings.iter().map(|holding| holding.market).collect();
         for id in markets.into_iter().filter(|id| market.is_none_or(|market| market == *id)) {
-            book.change_holding(&self.world, id, |holding| {
-                (holding.bids, holding.asks) = Default::default()
-            });
+            book.change_orders(&self.world, id, |[bids, asks]| (*bids, *asks) = Default::default());
         }
         self.forget_if_empty(account);
     }
@@ -261,6 +261,9 @@ impl Venue {
             "{account} realised ${realised}, and should have ${result}"
         );
         book.cash += realised - fee;
+        if closed < size.abs() {
+            book.keep_sums(world);
+        }
         if after == ZERO && !book.has_positions() {
             self.lapses.forget(account);
         }

@@ -1,9 +1,10 @@
-//! The audit's two threads. One decodes records, a little ahead of the one that checks them.
+//! The audit's two threads. One gathers work, a little ahead of the one that checks it.
 //!
-//! What waits for the first is still encoded, so an audit that falls behind takes the least memory.
+//! While the audit is behind, records wait encoded to save memory, and the first thread decodes them.
 
 use std::io;
-use std::sync::mpsc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use audit::{Auditor, Decoded, Observation, SeizureCause};
@@ -16,12 +17,18 @@ const GATHER_FOR: Duration = Duration::from_millis(50);
 /// Jobs are handed on in batches of about this many bytes of records, and so many batches may wait.
 const BATCH_BYTES: usize = 1 << 20;
 const BATCHES_MAX: usize = 4;
+/// The audit is behind once this many bytes of records wait, which is a fifth of a second in a crash.
+const WAITING_BYTES_MAX: usize = 32 << 20;
 
 #[derive(Clone)]
-pub struct Auditing(mpsc::Sender<Job>);
+pub struct Auditing {
+    jobs: mpsc::Sender<Job>,
+    waiting_bytes: Arc<AtomicUsize>,
+}
 
 enum Job {
     Observe(Vec<Observation>),
+    Decoded(Decoded),
     Run(Work),
 }
 
@@ -40,13 +47,24 @@ impl Auditing {
         let mut desk = Desk { auditor: Some(auditor), causes: vec![], held: None };
         let (jobs, queue) = mpsc::channel();
         let (batches, decoded) = mpsc::sync_channel::<Vec<Work>>(BATCHES_MAX);
-        spawn("decoding", move || _ = decode(&queue, &batches))?;
+        let waiting_bytes = Arc::<AtomicUsize>::default();
+        let waiting = waiting_bytes.clone();
+        spawn("decoding", move || _ = decode(&queue, &batches, &waiting))?;
         spawn("audit", move || decoded.iter().flatten().for_each(|work| work(&mut desk)))?;
-        Ok(Self(jobs))
+        Ok(Self { jobs, waiting_bytes })
     }
 
     pub fn observe(&self, observations: Vec<Observation>) {
-        _ = self.0.send(Job::Observe(observations));
+        _ = self.jobs.send(Job::Observe(observations));
+    }
+
+    /// Every record must come this way.
+    pub fn observe_record(&self, record: Decoded) {
+        let bytes = record.record_bytes().unwrap_or_default();
+        match self.waiting_bytes.fetch_add(bytes, Relaxed) < WAITING_BYTES_MAX {
+            true => _ = self.jobs.send(Job::Decoded(record)),
+            false => self.observe(vec![record.into_observation()]),
+        }
     }
 
     /// Does `work` once all that has been observed so far is checked.
@@ -55,7 +73,7 @@ impl Auditing {
         work: impl FnOnce(&mut Desk) -> T + Send + 'static,
     ) -> T {
         let (done, result) = oneshot::channel();
-        _ = self.0.send(Job::Run(Box::new(|desk| _ = done.send(work(desk)))));
+        _ = self.jobs.send(Job::Run(Box::new(|desk| _ = done.send(work(desk)))));
         result.await.expect("the audit's threads outlive its handles")
     }
 }
@@ -93,7 +111,11 @@ fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
 }
 
 /// Returns when either neighbour has gone.
-fn decode(queue: &mpsc::Receiver<Job>, batches: &mpsc::SyncSender<Vec<Work>>) -> Option<()> {
+fn decode(
+    queue: &mpsc::Receiver<Job>,
+    batches: &mpsc::SyncSender<Vec<Work>>,
+    waiting_bytes: &AtomicUsize,
+) -> Option<()> {
     loop {
         let after_a_rest = || queue.recv().ok().inspect(|_| std::thread::sleep(GATHER_FOR));
         let first = queue.try_recv().ok().or_else(after_a_rest)?;
@@ -101,6 +123,10 @@ fn decode(queue: &mpsc::Receiver<Job>, batches: &mpsc::SyncSender<Vec<Work>>) ->
         for job in [first].into_iter().chain(queue.try_iter()) {
             batch.push(match job {
                 Job::Run(work) => work,
+                Job::Decoded(record) => {
+                    bytes += record.record_bytes().unwrap_or_default();
+                    Box::new(|desk| desk.observe(record))
+                }
                 Job::Observe(observations) => {
                     let all: Vec<_> = observations.into_iter().map(Decoded::new).collect();
                     bytes += all.iter().filter_map(Decoded::record_bytes).sum::<usize>();
@@ -112,5 +138,6 @@ fn decode(queue: &mpsc::Receiver<Job>, batches: &mpsc::SyncSender<Vec<Work>>) ->
             }
         }
         batches.send(batch).ok()?;
+        waiting_bytes.fetch_sub(bytes, Relaxed);
     }
 }

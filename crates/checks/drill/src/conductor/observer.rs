@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use audit::{Auditor, Moment, Observation, Reading};
+use audit::{Auditor, Decoded, Moment, Observation, Reading};
 use client::{At, Client, Ledger};
 use futures::future::try_join_all;
 use host::Host;
@@ -137,8 +137,9 @@ async fn follow(
                 let committed = commits.time_of(ledger.id(), record.number, Instant::now());
                 let at = Moment(host.clock.boot_micros());
                 watch.lock().record(ledger.id(), committed, &record);
-                auditing.observe(vec![Observation::Record { ledger: ledger.id(), at, encoded }]);
-                progress.send_modify(|read| *read = Ok(record.number));
+                let number = record.number;
+                auditing.observe_record(Decoded::record(ledger.id(), at, encoded, record));
+                progress.send_modify(|read| *read = Ok(number));
             }
             // A cluster that has run for long is audited from its oldest record, as far as that goes.
             Err(client::Error::Refused(Refusal::RecordsGone { oldest }))
