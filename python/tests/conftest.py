@@ -153,12 +153,18 @@ class Cluster:
         eventually(lambda: reader.listings().markets[market].mark == price)
 
     def wait_until_healthy(self):
+        def get(path):
+            with urllib.request.urlopen(f"{self.url}/v1/{path}") as answer:
+                return json.load(answer)
+
         def is_healthy():
-            with urllib.request.urlopen(self.url + "/v1/status") as answer:
-                return json.load(answer)["healthy"]
+            return get("status")["healthy"] and all(it.fresh for it in trading(reader.listings()))
 
         reader = self.client()
-        eventually(lambda: is_healthy() and all(it.fresh for it in trading(reader.listings())))
+        try:
+            eventually(is_healthy)
+        except AssertionError:
+            raise AssertionError(f"it stays unhealthy: {get('findings')}") from None
 
     @contextmanager
     def paused(self, *words, at_most=None):
