@@ -315,7 +315,7 @@ impl Link {
             own_keys: self.outbox.keys,
             peer_epoch: self.inbox.epoch,
             peer_keys: self.inbox.keys,
-            outbound: self.outbox.lane_views(now.stamp),
+            outbound: self.outbox.lane_views(now.stamp, self.retired),
             inbound: self.inbox.lanes.iter().map(|tree| tree.frontier().clone()).collect(),
             lag: self.bound.lag(now),
             bound: at_venue.then(|| self.bound(now)),

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    Certificate, Checkpoint, Cursor, Key, KeySet, LaneView, Payload, Proof, Refusal, Span, Stamp,
-    TreeHead, URGENT_LANE,
+    Certificate, Checkpoint, Cursor, Key, KeySet, LaneView, Message, Payload, Proof, Refusal, Span,
+    Stamp, TreeHead, URGENT_LANE,
 };
 
 use crate::ages::Ages;
@@ -162,11 +162,18 @@ impl Outbox {
         }
     }
 
-    pub(crate) fn lane_views(&self, now: Stamp) -> Vec<LaneView> {
-        let view = |(lane, ages): (&Lane, &Ages)| LaneView {
-            sent: lane.size(),
-            acknowledged: lane.pruned(),
-            oldest_age: ages.oldest(now),
+    /// A retired peer may be off for good, and has no use for this ledger's version. So a lane that
+    /// holds nothing else is shown as delivered.
+    pub(crate) fn lane_views(&self, now: Stamp, is_peer_retired: bool) -> Vec<LaneView> {
+        let names_version = |it: &Payload| matches!(it.message(), Ok(Message::Runs { .. }));
+        let view = |(lane, ages): (&Lane, &Ages)| {
+            let sent = lane.size();
+            match is_peer_retired && lane.messages().all(names_version) {
+                true => LaneView { sent, acknowledged: sent, oldest_age: None },
+                false => {
+                    LaneView { sent, acknowledged: lane.pruned(), oldest_age: ages.oldest(now) }
+                }
+            }
         };
         self.lanes.iter().zip(&self.ages).map(view).collect()
     }

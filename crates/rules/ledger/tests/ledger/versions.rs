@@ -68,3 +68,18 @@ fn an_activation_runs_only_in_the_first_block_of_its_version() {
         Err(Refusal::invalid("this ledger already runs version 4"))
     );
 }
+
+#[test]
+fn a_retired_ledger_that_never_heard_the_venues_version_leaves_nothing_waiting() {
+    let (mut venue, _) = pair_of_version_3();
+    let view = |venue: &Solo<Puppet>| venue.link(HOME).view(venue.ledger.last());
+    activate(&mut venue);
+    assert_eq!(view(&venue).backlog(), 1);
+
+    venue.wait(Span::seconds(60));
+    assert_eq!(venue.operate(Operation::RetireLedger { ledger: HOME }), Ok(Done::Accepted));
+    assert_eq!((view(&venue).backlog(), view(&venue).oldest_age()), (0, Span(0)));
+
+    venue.say(HOME, notes(0..1));
+    assert_ne!(view(&venue).backlog(), 0);
+}
