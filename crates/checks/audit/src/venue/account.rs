@@ -20,7 +20,7 @@ pub static EMPTY: Book = Book {
     locked_at: Stamp(0),
 };
 
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Book {
     pub cash: Wide,
     /// By market. Only the methods in `sums` may change them.
@@ -82,6 +82,11 @@ impl Book {
             && self.holdings.is_empty()
             && self.claims.is_empty()
             && self.seizures.is_empty()
+    }
+
+    pub fn holding(&self, market: MarketId) -> Holding {
+        let place = self.holdings.binary_search_by_key(&market, |it| it.market);
+        place.map_or(Holding { market, ..Holding::default() }, |place| self.holdings[place])
     }
 
     pub fn positions(&self) -> impl Iterator<Item = &Holding> {

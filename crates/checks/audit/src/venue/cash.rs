@@ -3,6 +3,7 @@
 
 use wire::*;
 
+use super::margin::Standing;
 use super::{Venue, take_first};
 use crate::Check;
 use crate::report::{Findings, require};
@@ -186,12 +187,10 @@ impl Venue {
         if self.is_v1() {
             self.require_fresh_marks(account, what, out);
         }
-        self.require_cover(
-            account,
-            what,
-            check,
-            |it| it.initial_with_orders.max(it.notional.times(share)),
-            out,
-        );
+        out.count().margin_checks += 1;
+        let needed = |it: &Standing| it.initial_with_orders.max(it.notional.times(share));
+        if let Some(lack) = self.lack(account, self.book(account), needed) {
+            lack.report(account, what, check, out);
+        }
     }
 }

@@ -12,13 +12,13 @@ use super::account::Held;
 const LISTED_MAX: usize = 64;
 
 /// In the order of their liens. They are all in the list, or all in the index.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct ClaimSet {
     list: Vec<Held>,
     index: Option<Box<Index>>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Index {
     by_lien: BTreeMap<LienId, Held>,
     by_expiry: BTreeMap<LedgerId, BTreeSet<(Height, LienId)>>,

@@ -15,6 +15,9 @@ pub struct Fees {
     period: u64,
     /// In this period, and in the one before.
     traded: [Map<Key, Traded>; 2],
+    /// From version 4: the volume of this block, which other markets may not have seen yet.
+    #[borsh(skip)]
+    unseen: Map<Key, Wide>,
 }
 
 /// Bounds on a volume. The venue forgets it when it closes an empty account, which has no event.
@@ -32,6 +35,7 @@ impl Fees {
     }
 
     pub fn advance(&mut self, now: Stamp) {
+        self.unseen.clear();
         let period = now.0 / VOLUME_PERIOD.0;
         for _ in 0..period.saturating_sub(self.period).min(2) {
             self.traded = [Map::default(), std::mem::take(&mut self.traded[0])];
@@ -57,7 +61,10 @@ impl Fees {
         std::hint::black_box(self.traded[0].get(account).map(|it| it.most));
     }
 
-    fn count(&mut self, account: Key, notional: Wide) {
+    fn count(&mut self, account: Key, notional: Wide, is_seen_at_once: bool) {
+        if !is_seen_at_once && !self.tiers.is_empty() {
+            *self.unseen.entry(account).or_default() += notional;
+        }
         let traded = self.traded[0].entry(account).or_default();
         traded.least += notional;
         traded.most += notional;
@@ -65,12 +72,16 @@ impl Fees {
 
     /// The lowest and the highest rate that the account may be due, in a market that asks `usual`.
     fn rates(&self, account: Key, usual: Rate, rate_of: fn(&FeeTier) -> Rate) -> [Rate; 2] {
-        let rate = |bound: fn(&Traded) -> Wide| {
-            let periods = self.traded.iter().map(|it| it.get(&account).map_or(ZERO, bound));
-            let is_earned = |tier: &&FeeTier| periods.clone().any(|it| it >= wide(tier.volume));
-            self.tiers.iter().filter(is_earned).map(rate_of).fold(usual, Rate::min)
-        };
-        [rate(|it| it.most), rate(|it| it.least)]
+        if self.tiers.is_empty() {
+            return [usual; 2];
+        }
+        let [this, last] =
+            self.traded.each_ref().map(|it| it.get(&account).copied().unwrap_or_default());
+        let unseen = self.unseen.get(&account).copied().unwrap_or(ZERO);
+        [this.most.max(last.most), (this.least - unseen).max(last.least)].map(|volume| {
+            let earned = self.tiers.iter().filter(|tier| volume >= wide(tier.volume));
+            earned.map(rate_of).fold(usual, Rate::min)
+        })
     }
 }
 
@@ -122,7 +133,8 @@ impl Venue {
         // Two orders that together pay no more than rounding earn no volume.
         let taker = self.block.last_taker.take();
         if !(self.is_v3() && taker.is_some() && wide(fee) + wide(paid) <= Wide(1)) {
-            taker.into_iter().chain(trader).for_each(|it| self.fees.count(it, notional));
+            let traders = taker.into_iter().chain(trader);
+            traders.for_each(|it| self.fees.count(it, notional, self.version < Version::V4));
         }
     }
 

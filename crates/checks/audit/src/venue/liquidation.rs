@@ -44,6 +44,14 @@ impl Takeovers {
     }
 }
 
+/// A forced close on the book, as it was judged when it began.
+#[derive(Clone, Copy)]
+pub struct Close {
+    account: Key,
+    in_breach: bool,
+    price_rounding: Wide,
+}
+
 /// What a fill cost its account beyond the mark. It is negative for a better price.
 fn overpaid(fill: &Fill, mark: Price) -> Wide {
     wide(fill.notional) - wide(fill.size).times(mark)
@@ -111,11 +119,17 @@ impl Venue {
         let off_book = matches!(fill.kind, FillKind::Takeover | FillKind::Deleverage);
         self.let_unused_stand_in(account);
         if self.block.closing.replace((account, off_book)) != Some((account, off_book)) {
-            self.block.in_breach = self.check_cause(account, fill.kind, out);
-            self.block.price_rounding = price_rounding(self.book(account));
-            self.patrol.note_close(account);
-            self.check_deferred_debt(account, out);
-            self.require_no_wait("a forced close", out);
+            let resumed = self.block.interruptible.get(&fill.market).copied();
+            let close = resumed.filter(|it| it.account == account && !off_book);
+            let close = close.unwrap_or_else(|| self.begin_close(account, fill.kind, out));
+            (self.block.in_breach, self.block.price_rounding) =
+                (close.in_breach, close.price_rounding);
+        }
+        if self.is_v4() && !off_book {
+            let (in_breach, price_rounding) = (self.block.in_breach, self.block.price_rounding);
+            self.block
+                .interruptible
+                .insert(fill.market, Close { account, in_breach, price_rounding });
         }
         if !self.is_v1() {
             let has_cause = self.block.in_breach || self.is_closed_for_breach(self.book(account));
@@ -161,6 +175,14 @@ impl Venue {
             -loss,
             (-least).max(ZERO)
         );
+    }
+
+    fn begin_close(&mut self, account: Key, kind: FillKind, out: &mut Findings) -> Close {
+        let in_breach = self.check_cause(account, kind, out);
+        self.patrol.note_close(account);
+        self.check_deferred_debt(account, out);
+        self.require_no_wait("a forced close", out);
+        Close { account, in_breach, price_rounding: price_rounding(self.book(account)) }
     }
 
     /// Checks why a run of closes begins, and says whether it is for a breach.

@@ -4,20 +4,11 @@
 use wire::*;
 
 use super::Venue;
+use super::arrivals::Taking;
 use super::links::Lean;
 use crate::Check;
 use crate::report::{Findings, require};
 use crate::wide::{Wide, ZERO, wide};
-
-/// An order whose receipt says that it filled at once, and whose fills have not all come yet.
-pub struct Taking {
-    id: OrderId,
-    account: Key,
-    instruction: Instruction,
-    /// What the receipt told its owner, less the fills so far.
-    size: Wide,
-    notional: Wide,
-}
 
 impl Venue {
     /// Notes the fills that a `trade` command's receipt reports.
@@ -28,7 +19,8 @@ impl Venue {
         results: &[InstructionResult],
         out: &mut Findings,
     ) {
-        for (&instruction, result) in instructions.iter().zip(results) {
+        let arrivals = self.block.arrivals.number(account, instructions.len());
+        for ((&instruction, result), arrival) in instructions.iter().zip(results).zip(arrivals) {
             let &InstructionResult::Placed { order: id, filled, notional, open, .. } = result
             else {
                 continue;
@@ -51,7 +43,14 @@ impl Venue {
             );
             if filled > Size::ZERO {
                 let (size, notional) = (wide(filled), wide(notional).abs());
-                self.block.takers.push_back(Taking { id, account, instruction, size, notional });
+                let taking = Taking { arrival, account, instruction, size, notional };
+                self.block.arrivals.expect_taker(id, taking, self.version < Version::V4);
+            }
+            if self.is_v4()
+                && matches!(instruction, Instruction::Place { order } if order.trigger.is_none())
+                && open > Size::ZERO
+            {
+                self.block.arrivals.expect_resting(id, arrival);
             }
         }
     }
@@ -130,8 +129,9 @@ impl Venue {
         let is_void = open.is_some_and(|order| order.void);
         require!(out, !is_void, WrongMatch, "order {id} filled after it was cancelled");
         let is_held = open.is_some_and(|order| order.resting_at().is_none());
-        let told = self.block.takers.front_mut().filter(|told| told.id == id);
-        let (owner, asked) = match told {
+        // A stop that fires may be amended later in the block.
+        let is_firing = is_held && self.is_v3();
+        let (owner, asked) = match self.block.arrivals.taker(id).filter(|_| !is_firing) {
             Some(told) => {
                 told.size -= size;
                 told.notional -= wide(fill.notional).abs();
@@ -144,9 +144,13 @@ impl Venue {
                     }),
                     _ => None,
                 };
-                let (owner, rest) = (told.account, (told.size, told.notional));
+                let (owner, arrival, rest) =
+                    (told.account, told.arrival, (told.size, told.notional));
+                if self.is_v4() {
+                    self.block.arrivals.reach(id, arrival, fill.market, out);
+                }
                 if rest.0 <= ZERO {
-                    self.block.takers.pop_front();
+                    self.block.arrivals.finish_taker(id);
                     let as_told = is_held || rest == (ZERO, ZERO);
                     require!(out, as_told, WrongMatch, "order {id}'s fills are not its receipt's");
                 }
@@ -247,7 +251,7 @@ impl Venue {
     }
 
     pub(super) fn check_all_filled(&self, out: &mut Findings) {
-        if let Some(Taking { id, size, .. }) = self.block.takers.front() {
+        if let Some((id, size)) = self.block.arrivals.unfilled() {
             out.violate(
                 Check::WrongMatch,
                 format_args!("order {id}'s receipt has {size} more filled than its fills"),

@@ -3,10 +3,12 @@
 
 mod account;
 mod agents;
+mod arrivals;
 mod cash;
 mod causes;
 mod claim_set;
 mod claims;
+mod cover;
 mod deferral;
 mod doubts;
 mod falls;
@@ -31,6 +33,7 @@ mod queue;
 mod repair;
 mod requests;
 mod seizures;
+mod side_by_side;
 mod stops;
 mod sums;
 mod sweep;
@@ -48,6 +51,7 @@ use wire::*;
 use self::account::Book;
 pub use self::account::Held;
 use self::agents::Agents;
+use self::arrivals::Arrivals;
 use self::cash::Asked;
 use self::causes::Past;
 pub use self::causes::SeizureCause;
@@ -62,7 +66,6 @@ use self::limits::Limits;
 use self::links::Interruptions;
 use self::liquidation::Takeovers;
 use self::margin::World;
-use self::matching::Taking;
 use self::orders::Orders;
 use self::patrol::Patrol;
 use self::prices::Reports;
@@ -172,13 +175,14 @@ struct Open {
     closing: Option<(Key, bool)>,
     /// Whether it was in breach then.
     in_breach: bool,
+    /// How far rounding may have moved what it is paid.
+    price_rounding: Wide,
+    /// The last close on the book in each market, which may go on after other markets' events.
+    interruptible: Map<MarketId, liquidation::Close>,
     last_fee: Usd,
     /// The taker of the trade whose maker comes next, if it had an order.
     last_taker: Option<Key>,
-    /// How far rounding may have moved what that account is paid.
-    price_rounding: Wide,
-    /// The orders that filled at once, in the order of their commands.
-    takers: VecDeque<Taking>,
+    arrivals: Arrivals,
     /// The orders that its commands placed or amended, while a link was awaited.
     incoming: BTreeSet<OrderId>,
     /// A resting order that has just filled, and what it should have left.
@@ -272,7 +276,7 @@ impl Venue {
                 self.fetch_ahead(&all[place..all.len().min(place + EVENTS_FETCHED_TOGETHER)]);
             }
             if events.next_if(|(_, next)| self.send_back(event, next, out)).is_none() {
-                self.apply(event, &all[place + 1..], out);
+                self.apply(event, &all[..place], &all[place + 1..], out);
             }
         }
         self.accrue(out);
@@ -283,7 +287,9 @@ impl Venue {
         if !self.is_v1() {
             self.watch_deficit(out);
         }
-        self.sweep.end_block();
+        if self.sweep.pause.is_none() {
+            self.end_sweep(out);
+        }
         self.patrol(passed, out);
         self.look_for_debtors(block.record);
         self.forget_answered_requests(block);
@@ -351,7 +357,7 @@ impl Venue {
         }
     }
 
-    fn apply(&mut self, event: &Event, later: &[Event], out: &mut Findings) {
+    fn apply(&mut self, event: &Event, earlier: &[Event], later: &[Event], out: &mut Findings) {
         match *event {
             Event::Operated { ref operation } => {
                 self.accrue(out);
@@ -382,12 +388,12 @@ impl Venue {
                 self.settle_seizure(account, seizure, executed, out)
             }
             Event::Order { account, ref order, change } => {
-                self.change_order(account, order, change, out)
+                self.change_order(account, order, change, earlier, out)
             }
             Event::Trade { market, side, price, size, kind, .. } => {
                 self.start_trade(market, side, size, price, kind, out)
             }
-            Event::Fill { account, ref fill } => self.fill(account, fill, out),
+            Event::Fill { account, ref fill } => self.fill(account, fill, earlier, out),
             Event::Funding { market, rate, per_lot, per_contract, open } => {
                 self.accrue(out);
                 match per_contract.zip(open) {
@@ -411,7 +417,7 @@ impl Venue {
                 self.note_doubt_for_falls(of, doubt);
                 self.declare_doubt(of, doubt)
             }
-            Event::Paused { pause } => self.change_pause(pause),
+            Event::Paused { pause } => self.change_pause(pause, out),
             Event::Bankruptcy { account, ref anchors, .. } => {
                 self.check_bankruptcy(account, anchors, out)
             }

@@ -33,6 +33,9 @@ pub struct Orders {
     /// The reduce-only orders, until their position ends.
     #[borsh(skip)]
     exits: BTreeSet<Exit>,
+    /// The later turn that an order has if its amendment sent it to the back, where events cannot tell.
+    #[borsh(skip)]
+    other_turns: Map<OrderId, u64>,
     /// How often orders have been made void.
     #[borsh(skip)]
     voidings: u64,
@@ -213,8 +216,24 @@ impl Orders {
     /// ahead of a resting `order`.
     pub fn ahead_of(&mut self, order: &Open, passed_over: Option<Key>) -> Option<OrderId> {
         let (price, turn) = order.place()?;
-        let (first, id) = self.first_open(order.market, order.side, passed_over)?;
-        (first.0 < price || first.1 < turn && turn > self.untimed).then_some(id)
+        loop {
+            let (first, id) = self.first_open(order.market, order.side, passed_over)?;
+            if !(first.0 < price || first.1 < turn && turn > self.untimed) {
+                return None;
+            }
+            let Some(later) = self.other_turns.remove(&id) else { return Some(id) };
+            self.open.entry(id).and_modify(|it| it.turn = later);
+            let queue = &mut self.queues[order.market.index()][order.side as usize];
+            queue.remove((first, id), is_current(&self.open));
+            queue.insert(((first.0, later), id));
+        }
+    }
+
+    /// The order that was just set may have asked for more, and so lost its place, but been cut to its position.
+    pub fn allow_last_place(&mut self, id: OrderId) {
+        if self.open.get(&id).is_some_and(|it| it.turn < self.turns) {
+            self.other_turns.insert(id, self.turns);
+        }
     }
 
     pub fn best_open_price(&mut self, market: MarketId, side: Side) -> Option<Price> {
@@ -312,6 +331,9 @@ impl Orders {
             if let Some((old, place)) = old.zip(from) {
                 let queue = &mut slot(&mut self.queues, old.market.index())[old.side as usize];
                 queue.remove((place, id), is_current(&self.open));
+                if old.reduce_only {
+                    self.other_turns.remove(&id);
+                }
             }
             if let Some(place) = to {
                 slot(&mut self.queues, market.index())[side as usize].insert((place, id));

@@ -2,6 +2,7 @@
 //! and the new, and nothing else moves until all of them have. From version 4, debts are seized meanwhile.
 
 use std::collections::BTreeMap;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
@@ -17,8 +18,7 @@ pub struct Sweep {
     pub pause: Option<Pause>,
     /// Where the anchors that are on their way to the marks started, as fine prices.
     starts: BTreeMap<MarketId, Wide>,
-    /// The account that is being closed, and its anchors.
-    bankrupt: Option<(Key, Vec<Anchor>)>,
+    bankrupt: Bankrupt,
     /// When the write-down began that this pause is for.
     pub write_down_began: Option<Stamp>,
     /// Whether it was under way in an exported state, which gives neither starts nor anchors.
@@ -28,21 +28,43 @@ pub struct Sweep {
     began: Option<Stamp>,
 }
 
+/// The accounts that are being closed, with the anchors of the positions that they have left. Up to
+/// version 3 there is one at a time. The last stays here until the sweep ends.
+#[derive(Default)]
+struct Bankrupt(BTreeMap<Key, Vec<Anchor>>);
+
+/// Release 0.2.0 saved an `Option`. This is as many of its `Some` as there are accounts, with a tag
+/// of 2 for each but the last.
+impl BorshSerialize for Bankrupt {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let mut accounts = self.0.iter();
+        let last = accounts.next_back();
+        accounts.try_for_each(|it| (2u8, it).serialize(writer))?;
+        last.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Bankrupt {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (mut accounts, mut tag) = (BTreeMap::new(), 2);
+        while tag == 2 {
+            tag = u8::deserialize_reader(reader)?;
+            if tag > 0 {
+                accounts.extend([<(Key, Vec<Anchor>)>::deserialize_reader(reader)?]);
+            }
+        }
+        Ok(Self(accounts))
+    }
+}
+
 impl Sweep {
     /// Notes that a market's anchor starts from `mark`, moved by a funding payment of `shift`.
     pub fn leave(&mut self, market: MarketId, mark: Price, shift: Wide) {
         *self.starts.entry(market).or_insert(fine(mark)) += shift;
     }
 
-    /// The anchors reach the marks in any block that does not end in a pause.
-    pub fn end_block(&mut self) {
-        if self.pause.is_none() {
-            *self = Self::default();
-        }
-    }
-
     pub fn is_under_way(&self) -> bool {
-        self.imported || self.bankrupt.is_some()
+        self.imported || !self.bankrupt.0.is_empty()
     }
 
     /// Whether a market's anchor may differ from its mark.
@@ -56,18 +78,32 @@ fn fine(price: Price) -> Wide {
 }
 
 impl Venue {
-    pub(super) fn change_pause(&mut self, pause: Option<Pause>) {
+    pub(super) fn change_pause(&mut self, pause: Option<Pause>, out: &mut Findings) {
         if self.sweep.pause.is_some() && pause.is_none() {
             self.block.resumed = true;
             // A venue that was held after a restore has not begun its sweep.
             if self.sweep.pause != Some(Pause::Restored) {
-                self.sweep = Sweep::default();
+                self.end_sweep(out);
             }
         }
         if pause == Some(Pause::WriteDown) {
             self.sweep.write_down_began.get_or_insert(self.now.stamp);
         }
         (self.sweep.pause, self.sweep.began) = (pause, pause.and(Some(self.now.stamp)));
+    }
+
+    /// The anchors reach the marks, as they do in any block that does not end in a pause.
+    pub(super) fn end_sweep(&mut self, out: &mut Findings) {
+        let Bankrupt(accounts) = std::mem::take(&mut self.sweep).bankrupt;
+        for (account, anchors) in accounts.into_iter().filter(|_| self.is_v4()) {
+            let is_open = |it: &&Anchor| self.book(account).holding(it.market).size != Size::ZERO;
+            if let Some(Anchor { market, .. }) = anchors.iter().find(is_open) {
+                out.violate(
+                    crate::Check::MissedLiquidation,
+                    format_args!("a sweep left bankrupt {account} its position in market {market}"),
+                );
+            }
+        }
     }
 
     /// A sweep lets a breach or a lapse be paid for, but not with units that were locked at a price
@@ -118,7 +154,12 @@ impl Venue {
         out: &mut Findings,
     ) {
         self.patrol.note_close(account);
-        self.sweep.bankrupt = Some((account, anchors.to_vec()));
+        let is_v4 = self.is_v4();
+        let Bankrupt(accounts) = &mut self.sweep.bankrupt;
+        if !is_v4 || accounts.len() == 1 && accounts.values().all(Vec::is_empty) {
+            accounts.clear();
+        }
+        accounts.insert(account, anchors.to_vec());
         if self.sweep.pause == Some(Pause::Restored) {
             self.require_running("a bankruptcy", out);
         }
@@ -207,11 +248,18 @@ impl Venue {
     }
 
     /// Checks the price of a bankrupt account's fill, and says whether it is part of the sweep.
-    pub(super) fn is_swept(&self, account: Key, fill: &Fill, out: &mut Findings) -> bool {
-        let bankrupt = self.sweep.bankrupt.as_ref().filter(|(bankrupt, _)| *bankrupt == account);
-        let anchor =
-            bankrupt.and_then(|(_, anchors)| anchors.iter().find(|it| it.market == fill.market));
-        let Some(&Anchor { price, .. }) = anchor else { return self.sweep.imported };
+    pub(super) fn is_swept(&mut self, account: Key, fill: &Fill, out: &mut Findings) -> bool {
+        let is_closed = self.is_v4() && fill.position == Size::ZERO;
+        let Bankrupt(accounts) = &mut self.sweep.bankrupt;
+        let has_others = accounts.len() > 1;
+        let Some(anchors) = accounts.get_mut(&account) else { return self.sweep.imported };
+        let Some(&Anchor { price, .. }) = anchors.iter().find(|it| it.market == fill.market) else {
+            return self.sweep.imported;
+        };
+        anchors.retain(|it| !is_closed || it.market != fill.market);
+        if anchors.is_empty() && has_others {
+            accounts.remove(&account);
+        }
         let due = wide(fill.size).share(Wide(price.0), ONE * FINE);
         require!(
             out,

@@ -1,11 +1,10 @@
-//! Orders and fills: trades add up, and new risk is covered.
+//! Orders and fills: trades add up, and whatever adds risk has its cover checked.
 
 use wire::*;
 
 use super::Venue;
+use super::account::{Book, Holding};
 use super::links::Lean;
-use super::liquidation::is_near_mark;
-use super::margin::{Counting, Standing};
 use super::matching::reduces;
 use super::orders::Scope;
 use crate::Check;
@@ -33,6 +32,7 @@ impl Venue {
         account: Key,
         open: &OpenOrder,
         change: OrderChange,
+        earlier: &[Event],
         out: &mut Findings,
     ) {
         self.check_order(open, out);
@@ -45,35 +45,51 @@ impl Venue {
         {
             self.require_no_wait("the cancelling of an order for a stale link", out);
         }
-        let (market, grew) = (open.order.market, self.set_order(account, open, change));
+        let market = open.order.market;
+        let (reserved, grew) = self.set_order(account, open, change);
+        let is_whole =
+            || wide(self.book(account).holding(market).size).abs() == wide(open.order.size);
+        if change == OrderChange::Amended && open.order.reduce_only && is_whole() {
+            self.orders.allow_last_place(open.id);
+        }
+        if change == OrderChange::Opened {
+            self.block.arrivals.rest(open.id, market, out);
+        }
         if matches!(change, OrderChange::Opened | OrderChange::Amended | OrderChange::Triggered) {
             self.check_uncrossed(market, out);
             self.note_premium(market);
         }
-        if grew && account != Key::FUND {
+        if !grew || account == Key::FUND {
+            return self.forget_if_empty(account);
+        }
+        out.count().margin_checks += 1;
+        let lack = |book: &Book| self.lack(account, book, |it| it.initial_with_orders);
+        let Some(found) = lack(self.book(account)) else { return };
+        // It was admitted before any market matched.
+        let was_admitted = |book: &Book| {
+            let now = book.holding(market);
+            let without = Holding { bids: reserved[0], asks: reserved[1], ..now };
+            now.exposure() <= without.exposure() || lack(book).is_none() && self.has_equity(account)
+        };
+        if !self.passes_before_reducing(account, None, earlier, was_admitted) {
             let what = if change == OrderChange::Amended { "an amendment" } else { "an order" };
-            self.require_cover(
-                account,
-                what,
-                Check::UncoveredRisk,
-                |it| it.initial_with_orders,
-                out,
-            );
-        } else {
-            self.forget_if_empty(account);
+            found.report(account, what, Check::UncoveredRisk, out);
         }
     }
 
-    /// Takes an order as it now is, and says whether that needs more margin.
+    /// Takes an order as it now is. Returns the account's bids and asks in that market before, and
+    /// whether they now need more margin.
     pub(super) fn set_order(
         &mut self,
         account: Key,
         open: &OpenOrder,
         change: OrderChange,
-    ) -> bool {
+    ) -> ([Size; 2], bool) {
         let [before, now] = self.orders.set(account, open, change);
         let book = self.accounts.entry(account).or_default();
+        let mut reserved = [Size::ZERO; 2];
         let grew = book.change_orders(&self.world, open.order.market, |[bids, asks]| {
+            reserved = [*bids, *asks];
             for (order, sign) in [(before, -1), (now, 1)] {
                 let Some((side, size)) = order else { continue };
                 let total = if side == Side::Buy { &mut *bids } else { &mut *asks };
@@ -83,7 +99,7 @@ impl Venue {
         if grew {
             book.keep_sums(&self.world);
         }
-        grew
+        (reserved, grew)
     }
 
     pub(super) fn void_orders(
@@ -129,7 +145,13 @@ impl Venue {
         self.block.fills.extend([leg(-bought, false), leg(bought, true)]);
     }
 
-    pub(super) fn fill(&mut self, account: Key, fill: &Fill, out: &mut Findings) {
+    pub(super) fn fill(
+        &mut self,
+        account: Key,
+        fill: &Fill,
+        earlier: &[Event],
+        out: &mut Findings,
+    ) {
         out.count().fills += 1;
         let is_taker = self.match_leg(fill, out);
         let forced = is_taker && fill.kind != FillKind::Order && account != Key::FUND;
@@ -149,8 +171,9 @@ impl Venue {
             }
         }
         self.check_fee(account, fill, is_taker, out);
-        if fill.kind == FillKind::Order && account != Key::FUND && reduces(fill) {
-            self.check_loss_in_doubt(account, fill, out);
+        let is_chosen = fill.kind == FillKind::Order || self.is_v4() && fill.order.is_some();
+        if is_chosen && account != Key::FUND && reduces(fill) {
+            self.check_loss(account, fill, earlier, out);
         }
         let before = self.book_fill(account, fill, out);
         let after = wide(fill.position);
@@ -164,39 +187,10 @@ impl Venue {
                 "a forced trade took {account} from {before} to {after}"
             );
             if account != Key::FUND {
-                self.require_cover(account, "a fill", Check::UncoveredRisk, |it| it.initial, out);
+                self.check_added_risk(account, fill.market, earlier, out);
                 self.use_credit(account);
             }
         }
-    }
-
-    /// A reducing fill far from the mark may not spend value that exists only at a price in doubt,
-    /// or only in a grace. It may lose no more than its share of equity at the worse values, unless
-    /// that leaves initial margin covered.
-    fn check_loss_in_doubt(&self, account: Key, fill: &Fill, out: &mut Findings) {
-        let (book, mark) = (self.book(account), self.world.scene.mark(fill.market));
-        let is_unsure = || self.has_price_in_doubt(book) || self.is_in_any_grace();
-        if !self.is_v3() || is_near_mark(fill, mark) || !is_unsure() {
-            return;
-        }
-        let (worse, standing) = (self.worse_scene(book), self.world.now().standing(book));
-        let then = self.world.under(worse.as_ref().unwrap_or(&self.world.scene));
-        let equity =
-            then.cover(book, then.standing(book).balance(), Wide(i128::MAX), Counting::Credit);
-        let closed = wide(fill.size).abs().times(mark);
-        let margin = |rate: fn(&Market) -> Rate| {
-            self.world.market(fill.market).map_or(ZERO, |it| closed.times(rate(it)))
-        };
-        let share =
-            equity.share(margin(|it| it.maintenance_margin) + Wide(2), standing.maintenance);
-        let most = share.max(equity - standing.initial + margin(|it| it.initial_margin));
-        let loss = wide(fill.notional) - wide(fill.size).times(mark);
-        require!(
-            out,
-            loss <= most + book.rounding(),
-            UncoveredRisk,
-            "{account} lost ${loss} against the mark, and at the worse values its equity is ${equity}"
-        );
     }
 
     /// Checks a fill against its trade and the other fill, and says whether it is the taker's.
@@ -270,42 +264,5 @@ impl Venue {
         self.funding_dust += dust * self.funding_rounding();
         self.compare_cash(account, fill.cash, out);
         before
-    }
-
-    /// Requires that collateral which backs new risk, with no unrealised gain, covers what is
-    /// `needed` now that `what` has happened.
-    pub(super) fn require_cover(
-        &self,
-        account: Key,
-        what: &str,
-        check: Check,
-        needed: impl Fn(&Standing) -> Wide,
-        out: &mut Findings,
-    ) {
-        out.count().margin_checks += 1;
-        let (book, now) = (self.book(account), self.world.now());
-        let standing = now.standing(book);
-        let needed = needed(&standing);
-        let worse = self.worse_scene(book);
-        let now = worse.as_ref().map_or(now, |scene| self.world.under(scene));
-        let standing = if worse.is_some() { now.standing(book) } else { standing };
-        let balance = standing.without_gain() + self.cash_due(account);
-        let added = |counting| {
-            worse.as_ref().map_or(ZERO, |it| self.added_credit(account, it, counting, Lean::Surely))
-        };
-        let cover = |counting| now.cover(book, balance - added(counting), needed, counting);
-        let is_enough = |cover| cover + book.rounding() >= needed;
-        let had = cover(Counting::Backing);
-        if is_enough(had) {
-            return;
-        }
-        let (check, links) = match is_enough(cover(Counting::BackingIfFresh)) {
-            true => (Check::StaleLink, " on fresh links"),
-            false => (check, ""),
-        };
-        out.violate(
-            check,
-            format_args!("{what} left {account} needing ${needed}, with ${had}{links}"),
-        );
     }
 }

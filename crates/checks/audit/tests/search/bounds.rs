@@ -9,6 +9,7 @@ use wire::*;
 use crate::Counts;
 use crate::backing::{Backing, Scene};
 use crate::books::{Books, holding, real};
+use crate::crowds::{ample_margin_is_never_short, risk_is_covered};
 use crate::true_prices::TruePrices;
 use crate::world::PACE;
 
@@ -130,10 +131,11 @@ impl Change<'_> {
         })
     }
 
-    /// The fees of an account's own orders if it was in breach, less every rebate in the block.
-    pub fn fees_in_breach(&self, key: Key) -> f64 {
+    /// What an account in breach could not pay of its own orders' fees, less every rebate in the block.
+    pub fn unpaid_fees(&self, key: Key) -> f64 {
         let margin = self.before.accounts.get(&key).map(|it| &it.margin);
-        if margin.is_none_or(|it| it.equity >= it.maintenance) {
+        let breaches = |it: &Event| matches!(it, Event::Breach { account, .. } if *account == key);
+        if margin.is_none_or(|it| it.equity >= it.maintenance) && !self.has(breaches) {
             return 0.0;
         }
         let kept = self.sum(|event| match event {
@@ -143,7 +145,7 @@ impl Change<'_> {
             }
             _ => None,
         });
-        kept.max(0.0)
+        kept.clamp(0.0, real(-self.after.accounts[&key].margin.equity.0).max(0.0))
     }
 
     pub fn claims(&self, key: Key) -> impl Iterator<Item = (&Claim, ClaimChange, Amount)> {
@@ -270,12 +272,35 @@ impl Bounds {
             self.traders.entry(key).or_default().note_use(&change, key, account);
             self.margin_is_backed(&change, key, old, has_room);
             self.holders_can_double(&change, key, account);
-            if !record.block.proofs.is_empty() {
+            self.crowds_change_nothing(&change, record, key, old);
+            let mut commands = record.block.commands.iter().map(|it| &it.command);
+            let asks_here =
+                commands.any(|it| it.signer == key && matches!(it.action, Action::Release { .. }));
+            if !record.block.proofs.is_empty() && !asks_here {
                 self.home_releases_keep_their_limits(&change, key);
             }
         }
         self.note_stricter_terms(&change);
         self.books = Books { in_grace: !self.graces.is_empty(), ..after };
+    }
+
+    fn crowds_change_nothing(&mut self, change: &Change, record: &Record, key: Key, old: &Account) {
+        let verdict = risk_is_covered(change, key, &change.after.accounts[&key])
+            .and_then(|()| ample_margin_is_never_short(change, record, key, old));
+        require!(self, verdict.is_ok(), "{}", verdict.unwrap_err());
+        let own = || change.fills(key).filter(|it| it.order.is_some());
+        let is_forced = change.fills(key).any(|it| it.order.is_none() && !it.maker);
+        let seen = [
+            (
+                "accounts filled in several markets",
+                own().zip(own().skip(1)).any(|(a, b)| a.market != b.market),
+            ),
+            ("forced and chosen closes together", is_forced && own().next().is_some()),
+            ("rebates", own().any(|it| it.fee < Usd::ZERO)),
+        ];
+        for (what, _) in seen.into_iter().filter(|it| it.1) {
+            *self.counts.entry(what).or_default() += 1;
+        }
     }
 
     fn margin_is_backed(&mut self, change: &Change, key: Key, old: &Account, has_room: bool) {
@@ -388,6 +413,7 @@ impl Bounds {
             Event::Payout { .. } => "payouts",
             Event::Order { change: OrderChange::Triggered, .. } => "stops fired",
             Event::Order { change: OrderChange::Amended, .. } => "amendments",
+            Event::Order { change: OrderChange::MarginShort, .. } => "makers short of margin",
             Event::Doubt { doubt: Some(_), .. } => "prices in doubt",
             Event::Paused { pause: Some(_) } => "pauses",
             Event::Operated { ref operation }
@@ -543,7 +569,9 @@ impl Bounds {
                     change: OutsideBand | MatchLimit | PricesStale | LinkStale,
                     ..
                 } => {
-                    require!(self, order.trigger.is_none(), "lost stop: {event:?}");
+                    let may_go =
+                        order.trigger.is_none() || matches!(order.kind, OrderKind::PostOnly { .. });
+                    require!(self, may_go, "lost stop: {event:?}");
                 }
                 _ => {}
             }
@@ -626,7 +654,7 @@ impl Bounds {
         let expired = change.claims(key).filter(|it| it.1 == ClaimChange::WrittenOff);
         let expired: f64 = expired.map(|(it, _, amount)| after.fetch(it.asset, amount)).sum();
         let trader = self.traders.entry(key).or_default();
-        trader.excused += fallen + expired + change.taken_back(key) + change.fees_in_breach(key);
+        trader.excused += fallen + expired + change.taken_back(key) + change.unpaid_fees(key);
         if after.risk.pause.is_none() {
             let shortfall = after.shortfall(new);
             let excused = std::mem::replace(&mut trader.excused, shortfall);

@@ -14,6 +14,7 @@ use crate::world::{PACE, World};
 
 mod collapses;
 mod crashes;
+mod crowds;
 mod faults;
 mod power_cuts;
 
@@ -66,10 +67,17 @@ pub struct Mix {
     themes: &'static [(&'static str, &'static str)],
     /// How likely faults may be to be mended after each step.
     diligence: [f64; 3],
+    /// What each history does before its steps.
+    opening: fn(&mut History),
 }
 
-pub const ATTACKS: Mix =
-    Mix { name: "no_history", kinds: KINDS, themes: &THEMES, diligence: [0.05, 0.3, 0.6] };
+pub const ATTACKS: Mix = Mix {
+    name: "no_history",
+    kinds: KINDS,
+    themes: &THEMES,
+    diligence: [0.05, 0.3, 0.6],
+    opening: |_| {},
+};
 
 /// Faults that overlap, and last until liens expire.
 pub const FAULTS: Mix = Mix {
@@ -90,6 +98,7 @@ pub const FAULTS: Mix = Mix {
         ("link lock_late renew lapse", "retire delist halt halt_and_move silence allowance"),
     ],
     diligence: [0.0, 0.1, 0.3],
+    opening: |_| {},
 };
 
 /// Collateral that collapses with its feed dead or alive, and reports that are wrong.
@@ -109,6 +118,7 @@ pub const COLLAPSES: Mix = Mix {
         ("fall_in_an_outage outage link", "halt terms"),
     ],
     diligence: [0.0, 0.15, 0.5],
+    opening: |_| {},
 };
 
 /// Power cuts in which the venue's clocks lose time, among other faults and collapses.
@@ -126,6 +136,7 @@ pub const POWER_CUTS: Mix = Mix {
         ("fall_in_silence add_cheap_units take_home", ""),
     ],
     diligence: [0.0, 0.15, 0.5],
+    opening: |_| {},
 };
 
 /// Runs of breaches and slides of over a half, with falling collateral and dark links.
@@ -138,6 +149,34 @@ pub const CRASHES: Mix = Mix {
     ],
     themes: &[("", ""), ("", "link terms halt outage allowance")],
     diligence: [0.1, 0.3, 0.6],
+    opening: |_| {},
+};
+
+/// Blocks of many commands from careless traders and their accomplices, on thin margins.
+pub const CROWDS: Mix = Mix {
+    name: "no_crowd",
+    kinds: steps![
+        spend_twice 8, close_together 4, hit_every_quote 4, melee 10, drift_apart 3, stop 2, amend 1,
+        withdraw 2, slide 1, jump 1, collapse 1, silence 1, halt 1, link 1, lapse 1, loosen 1, allowance 1
+    ],
+    themes: &[
+        ("", ""),
+        ("spend_twice", "jump collapse silence halt link lapse allowance"),
+        ("melee stop", "jump collapse silence halt link lapse"),
+        ("close_together hit_every_quote", "silence halt link lapse"),
+        ("collapse silence lapse", ""),
+    ],
+    diligence: [0.2, 0.5, 0.8],
+    opening: History::loosen,
+};
+
+/// Blocks of many commands, each compared with running them one at a time.
+pub const QUEUES: Mix = Mix {
+    name: "a_crowded_block",
+    kinds: &[],
+    themes: &[("", "")],
+    diligence: [0.0; 3],
+    opening: History::queue_up,
 };
 
 pub struct History {
@@ -156,7 +195,8 @@ impl History {
         };
         let mut history = Self::found(seed, verbose);
         let diligence = history.pick(&mix.diligence);
-        for step in steps {
+        (mix.opening)(&mut history);
+        for step in steps.iter().filter(|_| !mix.kinds.is_empty()) {
             history.rng = ChaCha8Rng::seed_from_u64(seed);
             history.rng.set_stream(step + 1);
             let (name, _, take) = mix.kinds.choose_weighted(&mut history.rng, weight).unwrap();
@@ -341,9 +381,13 @@ impl History {
         Price(if share > 1.0 { ticks.floor() } else { ticks.ceil() }.max(1.0) as u64 * tick)
     }
 
-    fn place(&mut self, trader: usize, order: NewOrder) -> (usize, Action) {
+    fn named(&mut self, order: NewOrder) -> NewOrder {
         self.orders += 1;
-        let order = NewOrder { client_id: Some(ClientOrderId(self.orders.to_be_bytes())), ..order };
+        NewOrder { client_id: Some(ClientOrderId(self.orders.to_be_bytes())), ..order }
+    }
+
+    fn place(&mut self, trader: usize, order: NewOrder) -> (usize, Action) {
+        let order = self.named(order);
         (trader, Action::Trade { account: None, instructions: vec![Instruction::Place { order }] })
     }
 

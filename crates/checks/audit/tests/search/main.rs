@@ -6,6 +6,7 @@
 mod backing;
 mod books;
 mod bounds;
+mod crowds;
 mod history;
 mod true_prices;
 mod world;
@@ -13,7 +14,9 @@ mod world;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use history::{ATTACKS, COLLAPSES, CRASHES, FAULTS, History, Mix, POWER_CUTS, STEPS};
+use history::{
+    ATTACKS, COLLAPSES, CRASHES, CROWDS, FAULTS, History, Mix, POWER_CUTS, QUEUES, STEPS,
+};
 
 const THREADS_MAX: usize = 8;
 
@@ -85,6 +88,24 @@ fn the_histories_that_once_failed_pass() {
 #[test]
 fn a_crash_stays_within_the_bounds() {
     search(&CRASHES, 12, &["liquidations on the book", "bankruptcies", "takeovers", "payouts"]);
+}
+
+#[test]
+fn no_crowd_spends_its_margin_twice() {
+    let wanted = [
+        "accounts filled in several markets",
+        "makers short of margin",
+        "forced and chosen closes together",
+        "rebates",
+        "stops fired",
+        "amendments",
+    ];
+    search(&CROWDS, 30, &wanted);
+}
+
+#[test]
+fn a_crowded_block_gives_each_trader_what_it_would_get_alone() {
+    search(&QUEUES, 30, &["accounts filled in several markets", "margin_short", "amendments"]);
 }
 
 #[test]

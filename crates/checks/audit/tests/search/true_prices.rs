@@ -85,7 +85,7 @@ impl TruePrices {
             let lost = (was - self.now[&asset]).max(0.0) + was * fee;
             trader.excused += trader.units(old, asset) * lost;
         }
-        trader.excused += change.taken_back(key) + change.fees_in_breach(key);
+        trader.excused += change.taken_back(key) + change.unpaid_fees(key);
         for (claim, why, amount) in change.claims(key) {
             let (asset, units) = (claim.asset, real(amount.wide()));
             let is_sure = after.doubt(Priced::Asset { asset }).is_none();

@@ -10,6 +10,7 @@ use wire::*;
 
 use crate::books::Books;
 use crate::bounds::Bounds;
+use crate::crowds::is_as_if_alone;
 
 pub const VENUE: LedgerId = LedgerId::VENUE;
 pub const PACE: Span = Span::seconds(5);
@@ -86,19 +87,22 @@ impl World {
 
     /// Lets `paces` pass, with a block on each running ledger in each.
     pub fn pass(&mut self, paces: u64) {
-        for _ in 0..paces {
-            self.pass_without_venue(1);
-            let is_due = self.paces.is_multiple_of(IDLE_PACES) || self.books().in_grace;
-            let mut proofs = vec![];
-            for index in 0..self.homes.len() {
-                if is_due || self.homes[index].has_mail {
-                    self.relay_to(index);
-                    proofs.extend(self.relay_from(index));
-                }
+        (0..paces).for_each(|_| self.pass_with(vec![]));
+    }
+
+    /// Lets one pace pass, and runs traders' commands in the block that brings its prices.
+    pub fn pass_with(&mut self, actions: Vec<(usize, Action)>) {
+        self.pass_without_venue(1);
+        let is_due = self.paces.is_multiple_of(IDLE_PACES) || self.books().in_grace;
+        let mut proofs = vec![];
+        for index in 0..self.homes.len() {
+            if is_due || self.homes[index].has_mail {
+                self.relay_to(index);
+                proofs.extend(self.relay_from(index));
             }
-            let report = self.sign_report();
-            self.commit_at_venue(proofs, report.into_iter().collect());
         }
+        let commands = self.sign_report().into_iter().chain(self.sign(actions)).collect();
+        self.commit_at_venue(proofs, commands);
     }
 
     /// Lets `paces` pass, with relays that carry every checkpoint that they can.
@@ -193,9 +197,26 @@ impl World {
 
     /// Runs traders' commands in one block of the venue.
     pub fn act(&mut self, actions: Vec<(usize, Action)>) {
-        let sign = |(trader, action): (usize, _)| self.venue.sign(&self.traders[trader], action);
-        let commands = actions.into_iter().map(sign).collect();
+        let commands = self.sign(actions);
         self.commit_at_venue(vec![], commands);
+    }
+
+    /// The same, and requires the results that a block for each command would give.
+    pub fn act_as_if_alone(&mut self, actions: Vec<(usize, Action)>) {
+        let (commands, mut twin) = (self.sign(actions), self.venue.clone());
+        let alone = commands.iter().flat_map(|it| twin.commit(vec![], vec![it.clone()]).receipts);
+        let alone = Vec::from_iter(alone);
+        let receipts = self.commit_at_venue(vec![], commands);
+        let keys = Vec::from_iter(self.traders.iter().map(SecretKey::public));
+        let books = [self.books(), &Books::read(&twin, &keys)];
+        if let Err(fault) = is_as_if_alone([&receipts, &alone], books) {
+            self.bounds.fault.get_or_insert(fault);
+        }
+    }
+
+    fn sign(&mut self, actions: Vec<(usize, Action)>) -> Vec<Signed> {
+        let sign = |(trader, action): (usize, _)| self.venue.sign(&self.traders[trader], action);
+        actions.into_iter().map(sign).collect()
     }
 
     pub fn operate(&mut self, operation: Operation) {
@@ -221,7 +242,7 @@ impl World {
         self.bounds.note_home_block(home.solo.id(), &record);
     }
 
-    fn commit_at_venue(&mut self, proofs: Vec<Proof>, commands: Vec<Signed>) {
+    fn commit_at_venue(&mut self, proofs: Vec<Proof>, commands: Vec<Signed>) -> Vec<Receipt> {
         let (allowance, downtime) = (self.allowance, std::mem::take(&mut self.downtime));
         let block = Block { allowance, downtime, ..self.venue.block(proofs, commands) };
         let (record, checkpoints) = self.recorder.commit(&mut self.venue, block);
@@ -235,6 +256,7 @@ impl World {
         let keys = Vec::from_iter(self.traders.iter().map(SecretKey::public));
         self.bounds.true_prices.follow(self.feeds.iter().map(|it| (it.0, it.1)));
         self.bounds.judge(&record, Books::read(&self.venue, &keys));
+        record.effects.receipts
     }
 
     /// The first bound that was passed, or else the audit's first finding.
