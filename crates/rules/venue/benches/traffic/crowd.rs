@@ -28,6 +28,8 @@ pub struct Population {
     pub size_skew: f64,
     pub trader_skew: f64,
     pub orders_per_signature: usize,
+    /// Whether shorts are enlarged to meet the longs, as in a drill. Otherwise trader 0 holds the difference.
+    pub has_even_sides: bool,
 }
 
 #[derive(Clone, Copy)]

@@ -1,6 +1,6 @@
 //! The venue alone, on generated traffic: how long its blocks and cuts take.
 //!
-//! `cargo bench -p tidewater-venue -- [tour|cascade|worst-day] [SCALE] [v3]`. The scale multiplies the
+//! `cargo bench -p tidewater-venue -- [tour|cascade|worst-day|falls] [SCALE] [v3]`. The scale multiplies the
 //! traders and the rates. Blocks are a millisecond apart, every price moves five times a second, and
 //! a cut is made each second. Times are the thread's processor time, so that a busy machine adds
 //! little to them. Builds with the same rules print the same digest of all events and results.
@@ -9,6 +9,7 @@
 
 mod activation;
 mod crowd;
+mod falls;
 mod scenarios;
 mod timings;
 mod world;
@@ -27,6 +28,7 @@ fn main() -> Result<(), String> {
             ("tour", _) => scenario = scenarios::tour,
             ("cascade", _) => scenario = scenarios::cascade,
             ("worst-day", _) => scenario = scenarios::worst_day,
+            ("falls", _) => scenario = falls::run,
             ("activation", _) => scenario = |scale, _| activation::run(scale),
             ("v3", _) => version = Version::V3,
             (_, Ok(number @ 0.001..=10.0)) => scale = number,

@@ -16,6 +16,7 @@ pub const BRIEF: Population = Population {
     size_skew: 0.6,
     trader_skew: 1.0,
     orders_per_signature: 1,
+    has_even_sides: false,
 };
 
 pub const STEADY: Traffic =
@@ -77,6 +78,7 @@ pub fn worst_day(scale: f64, version: Version) {
         size_skew: 0.8,
         trader_skew: 1.1,
         orders_per_signature: 10,
+        has_even_sides: false,
     };
     let steady = Traffic { orders_per_s: 150e3, order_mix: [50, 46, 3, 1], ..STEADY };
     let crash =

@@ -10,6 +10,7 @@ use tidewater_venue::Versioned;
 use wire::*;
 
 use crate::crowd::{Crowd, Population, Traffic, key, on_tick, size_for};
+use crate::falls::Losses;
 use crate::timings::{Times, Timings, resident_megabytes, timed};
 
 /// A day, in heights.
@@ -34,14 +35,18 @@ pub struct World {
     deployment: Deployment,
     pub crowd: Crowd,
     scale: f64,
-    blocks: usize,
+    /// Also the clock, in milliseconds.
+    pub blocks: usize,
+    pub allowance: u32,
+    pub pause: Option<Pause>,
+    pub losses: Losses,
     /// The markets, the breachers' market, and then the assets.
     prices: Vec<f64>,
     inbox: Vec<(LedgerId, Message)>,
     commands: Vec<Command>,
     serial: u64,
     digest: table::Digest,
-    current: Timings,
+    pub current: Timings,
     finished: Vec<Timings>,
 }
 
@@ -62,6 +67,9 @@ impl World {
             crowd: Crowd::new(Population { traders, breachers, resting_orders, ..population }),
             scale,
             blocks: 0,
+            allowance: ALLOWANCE,
+            pause: None,
+            losses: Losses::default(),
             prices: [vec![100.0; population.markets + 1], vec![1.0; 3]].concat(),
             inbox: vec![],
             commands: vec![],
@@ -71,14 +79,19 @@ impl World {
             finished: vec![],
         };
         let ((), took) = timed(|| world.open_accounts());
-        let Ok(View::Risk(risk)) = world.venue.query(world.context(), &Query::Risk) else {
-            unreachable!("the venue always shows its risk")
-        };
+        let risk = world.risk();
         let wanted = population.positions_each * traders as f64;
         assert!(risk.positions as f64 > 0.98 * wanted, "the venue refused the load");
         println!("{} positions loaded in {took:.2?}, {} MB", risk.positions, resident_megabytes());
         world.cut();
         world
+    }
+
+    pub fn risk(&self) -> Risk {
+        match self.venue.query(self.context(), &Query::Risk) {
+            Ok(View::Risk(risk)) => *risk,
+            _ => unreachable!("the venue always shows its risk"),
+        }
     }
 
     fn open_accounts(&mut self) {
@@ -113,6 +126,9 @@ impl World {
         let (rarity, skew) = (people.traders as f64 / trader as f64, people.size_skew);
         // The mean is $10,000.
         let credit = 10_000.0 * (1.0 - skew) * rarity.powf(skew);
+        let side = if self.crowd.random.random_bool(0.7) { Side::Buy } else { Side::Sell };
+        let is_enlarged = people.has_even_sides && side == Side::Sell;
+        let credit = if is_enlarged { credit * 0.7 / 0.3 } else { credit };
         let liens = self.crowd.about(people.liens_each);
         for _ in 0..liens {
             let ([first, second, _], tenth) =
@@ -121,7 +137,6 @@ impl World {
             self.lock(trader, asset, credit / liens as f64);
         }
         let (count, random) = (self.crowd.about(people.positions_each), &mut self.crowd.random);
-        let side = if random.random_bool(0.7) { Side::Buy } else { Side::Sell };
         let leverage = random.random_range(1.0..8.0);
         for market in index::sample(random, people.markets, count) {
             self.open_position(trader, market, side, credit * leverage / count as f64);
@@ -215,7 +230,7 @@ impl World {
             block: BlockInfo { stamp: self.now(), ..BlockInfo::default() },
             peers: self.deployment.peers_of(LedgerId::VENUE).map(peer).collect(),
             version: self.version,
-            allowance: ALLOWANCE,
+            allowance: self.allowance,
             ..Context::default()
         }
     }
@@ -242,7 +257,9 @@ impl World {
     }
 
     fn learn(&mut self, event: &Event) {
+        self.losses.learn(event);
         match event {
+            Event::Paused { pause } => self.pause = *pause,
             Event::Trade { .. } => self.current.trades += 1,
             Event::Breach { .. } => self.current.breaches += 1,
             Event::Seizure { seizure, .. } => {
@@ -269,8 +286,8 @@ impl World {
         self.current.shell_bytes = encode(&shell).len();
     }
 
-    /// Executes a millisecond of traffic, and returns how long the venue took.
-    pub fn busy_block(&mut self, traffic: Traffic, weather: Weather) -> Duration {
+    /// Adds a millisecond of traffic to the next block.
+    pub fn queue_traffic(&mut self, traffic: Traffic) {
         let batches_per_s =
             traffic.orders_per_s / self.crowd.population.orders_per_signature as f64;
         for _ in 0..self.crowd.about(batches_per_s * self.scale / 1e3) {
@@ -280,6 +297,11 @@ impl World {
         for _ in 0..self.crowd.about(traffic.lien_ops_per_s * self.scale / 1e3) {
             self.lien_operation(traffic.releases);
         }
+    }
+
+    /// Executes a millisecond of traffic, and returns how long the venue took.
+    pub fn busy_block(&mut self, traffic: Traffic, weather: Weather) -> Duration {
+        self.queue_traffic(traffic);
         let has_prices = self.blocks % 200 == 100;
         let has_samples = self.blocks.is_multiple_of(BLOCKS_PER_SAMPLE);
         if has_prices {
@@ -339,6 +361,7 @@ impl World {
     }
 
     pub fn print_totals(&self) {
+        self.losses.print(self.risk().fund_value);
         let sum = |part: fn(&Timings) -> f64| self.finished.iter().map(part).sum::<f64>();
         println!(
             "in all: {} orders, {:.2} s in blocks and {:.2} s in cuts, digest {}",
