@@ -8,7 +8,6 @@ use wire::{FillKind, MICRO, MarketId, Price, Rate, Side, Size, Span, Usd};
 
 use super::backstop::Closing;
 use crate::budget::Budget;
-use crate::margin::Staged;
 use crate::math::{lots_floor, magnitude, mul_div_floor, share_ceil, share_floor, value_floor};
 use crate::parts::Shared;
 use crate::scopes::{AccountRef, Exchange};
@@ -115,19 +114,26 @@ impl Exchange<'_> {
         size: Size,
         price: Price,
     ) -> Usd {
-        let liquidated = kind == FillKind::Liquidation;
-        if liquidated && self.shared.now < self.shared.free_until {
-            return Usd::ZERO;
-        }
-        self.traders.staged(self.shared, id).affordable_fee(liquidated, market, size, price)
+        let standing = self.account_mut(id).current_standing();
+        self.account(id).closing_fee(&standing, kind, market, size, price)
     }
 }
 
-impl Staged<'_> {
-    /// The fee never takes the account past its bankruptcy price, nor a `liquidated` one below zero equity.
-    fn affordable_fee(&self, liquidated: bool, market: MarketId, size: Size, price: Price) -> Usd {
-        let (standing, mark) = (self.last_standing(), self.shared.listings[market].mark());
-        if liquidated && self.is_short_only_in_the_dark(&standing) {
+impl AccountRef<'_> {
+    /// The fee for a forced trade of a signed `size`. It never takes the account past its bankruptcy
+    /// price, nor a liquidated one below zero equity.
+    pub(crate) fn closing_fee(
+        &self,
+        standing: &Standing,
+        kind: FillKind,
+        market: MarketId,
+        size: Size,
+        price: Price,
+    ) -> Usd {
+        let (liquidated, mark) =
+            (kind == FillKind::Liquidation, self.shared.listings[market].mark());
+        let is_waived = self.shared.now < self.shared.free_until;
+        if liquidated && (is_waived || self.is_short_only_in_the_dark(standing)) {
             return Usd::ZERO;
         }
         // The rest of the account keeps its share, as it may close at the same price.
@@ -139,11 +145,9 @@ impl Staged<'_> {
         let left = (spare + value_floor(size, mark) - value_floor(size, price)).max(Usd::ZERO);
         let fee =
             share_ceil(value_floor(magnitude(size), price), self.shared.terms.liquidation_fee);
-        if liquidated { fee } else { self.without_dark_lapses(&standing, fee) }.min(left)
+        if liquidated { fee } else { self.without_dark_lapses(standing, fee) }.min(left)
     }
-}
 
-impl AccountRef<'_> {
     /// An order for `size` of `position`, within the band and no worse than the bankruptcy price,
     /// if the book has anything within the band.
     fn forced_order(
