@@ -1,5 +1,5 @@
-//! Accounts. Each keeps totals and not lists of its orders and claims, so that judging it costs
-//! the same however many it has.
+//! Accounts. Each keeps totals of its orders and claims, so that judging it costs the same however
+//! many it has.
 
 use std::hash::Hash;
 use std::io;
@@ -7,12 +7,13 @@ use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use table::{Listed, Lookup, Table};
-use wire::{Agent, AssetId, Key, MarketId, OrderChange, Stamp, Usd};
+use wire::{Agent, AssetId, Key, MarketId, OrderChange, OrderRef, Size, Stamp, Usd};
 
 use super::breaches::Breaches;
 use super::collections::{ByMarket, PerMarket, Sorted};
 use super::holding::{Holding, Holdings};
 use super::listings::Listings;
+use super::open_orders::{Chain, OpenOrders, Slot};
 use super::orders::{Order, Purpose};
 use super::positions::Positions;
 use super::stake::{Exposure, NetPosition, Position, Quote, Stake};
@@ -36,6 +37,7 @@ pub(crate) struct Account {
     quotes: ByMarket<Quote, 1>,
     /// Its reduce-only orders, by market and purpose.
     exits: Vec<Quote>,
+    orders: OpenOrders,
     pub holdings: Holdings,
     /// Void orders are not among them, though they stay in their quote until they are removed.
     pub open_orders: u32,
@@ -89,6 +91,7 @@ impl Account {
             positions: Positions::default(),
             quotes: ByMarket::default(),
             exits: vec![],
+            orders: OpenOrders::default(),
             holdings: Holdings::default(),
             open_orders: 0,
             claims: 0,
@@ -107,6 +110,17 @@ impl Account {
 
     pub fn positions(&self) -> &Positions {
         &self.positions
+    }
+
+    #[inline]
+    pub fn orders(&self) -> &OpenOrders {
+        &self.orders
+    }
+
+    /// At least the number of markets in which it has orders.
+    #[inline]
+    pub fn quote_count(&self) -> usize {
+        self.quotes.len() + self.exits.len()
     }
 
     pub fn quotes(&self) -> impl Iterator<Item = &Quote> {
@@ -129,6 +143,7 @@ impl Account {
         self.positions.warm_sizes();
         self.positions.warm_bases();
         self.quotes.warm();
+        self.orders.warm();
     }
 
     /// Warms the lists that judging it will read.
@@ -235,7 +250,62 @@ impl Account {
         self.positions.set(position);
     }
 
-    pub fn set_quote(&mut self, quote: Quote, listings: &Listings) {
+    /// Keeps an order, which is open unless it arrived before its quote was voided.
+    pub fn add_order(&mut self, order: Order, listings: &Listings) {
+        let mut quote = self.quote_of(&order);
+        self.orders.insert(&mut quote.orders, order);
+        quote.count(&order);
+        let is_open = u32::from(quote.why_void(order.arrival).is_none());
+        quote.open += is_open;
+        self.open_orders += is_open;
+        self.set_quote(quote, listings);
+    }
+
+    /// Puts `new`, which has the same arrival, in place of an order. It is gone if nothing is left of it.
+    pub fn change_order(&mut self, slot: Slot, new: Order, listings: &Listings) {
+        let mut quote = self.quote_of(&new);
+        quote.discount(&self.orders[slot]);
+        if new.terms.size > Size::ZERO {
+            quote.count(&new);
+            self.orders[slot] = new;
+            return self.set_quote(quote, listings);
+        }
+        self.orders.remove(&mut quote.orders, slot);
+        let was_open = u32::from(quote.why_void(new.arrival).is_none());
+        quote.open -= was_open;
+        self.open_orders -= was_open;
+        self.set_quote(quote, listings);
+        if self.orders.is_sparse() {
+            self.pack_orders();
+        }
+    }
+
+    /// Makes its order of that id what `order` is, whether or not it has one.
+    pub fn put_order(&mut self, order: Order, listings: &Listings) {
+        if let Some(slot) = self.orders.find(OrderRef::Id(order.id)) {
+            let old = self.orders[slot];
+            if old.arrival == order.arrival {
+                return self.change_order(slot, order, listings);
+            }
+            self.change_order(slot, old.with_size(Size::ZERO), listings);
+        }
+        if order.terms.size > Size::ZERO {
+            self.add_order(order, listings);
+        }
+    }
+
+    /// Gives back the room of orders that have gone.
+    fn pack_orders(&mut self) {
+        let old = std::mem::take(&mut self.orders);
+        for quote in self.quotes.items_mut().iter_mut().chain(&mut self.exits) {
+            for order in old.walk(std::mem::replace(&mut quote.orders, Chain::default())) {
+                self.orders.insert(&mut quote.orders, *order);
+            }
+        }
+    }
+
+    #[inline]
+    fn set_quote(&mut self, quote: Quote, listings: &Listings) {
         if quote.purpose != Purpose::Trade {
             return self.set_exit(quote);
         }
@@ -255,11 +325,9 @@ impl Account {
     }
 
     /// Voids the open orders of the quotes that `covers` picks, and returns how many there were.
-    /// They all arrived `before` a number.
     pub fn void_quotes(
         &mut self,
         covers: impl Fn(&Quote) -> bool,
-        before: u64,
         change: OrderChange,
         listings: &Listings,
     ) -> u32 {
@@ -267,25 +335,29 @@ impl Account {
         for place in 0..trading + self.exits.len() {
             let quote = *self.quotes[..].get(place).unwrap_or_else(|| &self.exits[place - trading]);
             if covers(&quote) {
-                self.void_quote(quote, before, change, listings);
+                self.void_quote(quote, u64::MAX, change, listings);
             }
         }
         open - self.open_orders
     }
 
-    /// The same for one quote.
+    /// The same for the orders of one quote that arrived `before` a number. Later ones must be reduce-only.
     pub fn void_quote(
         &mut self,
         mut quote: Quote,
         before: u64,
         change: OrderChange,
         listings: &Listings,
-    ) {
-        if quote.open > 0 {
-            self.open_orders -= quote.open;
-            quote.void(before, change);
-            self.set_quote(quote, listings);
-        }
+    ) -> u32 {
+        let open = self.orders.walk_back(quote.orders).take(quote.open as usize);
+        let Some((later, last)) = (0..).zip(open).find(|(_, it)| it.arrival < before) else {
+            return 0;
+        };
+        let voided = quote.open - later;
+        quote.void(last.arrival + 1, later, change);
+        self.open_orders -= voided;
+        self.set_quote(quote, listings);
+        voided
     }
 
     /// How much more margin its orders would reserve with `quote` in place of its own.

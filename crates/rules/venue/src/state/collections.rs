@@ -206,6 +206,11 @@ impl<T: PerMarket, const N: usize> ByMarket<T, N> {
         self.items.warm();
     }
 
+    /// Their markets must stay as they are.
+    pub fn items_mut(&mut self) -> &mut [T] {
+        &mut self.items
+    }
+
     /// Returns what a search for its market gave before.
     #[inline]
     pub fn set(&mut self, item: T) -> Result<usize, usize> {

@@ -3,16 +3,11 @@
 //! The least keys are in one short list, which is searched and changed without following a pointer.
 //! The rest overflow into a tree, so that no write moves more than that list.
 
-use std::io;
-
-use borsh::{BorshDeserialize, BorshSerialize};
-
 use super::collections::Sorted;
 
 /// Enough for the levels of a busy book, and little enough to move in a fraction of a microsecond.
 const NEAR_MAX: usize = 256;
 
-/// It is encoded as an ordered map.
 #[derive(Clone)]
 pub(crate) struct Ladder<V> {
     /// The least key is last. It is empty only if `far` is.
@@ -29,23 +24,28 @@ impl<V> Default for Ladder<V> {
     }
 }
 
-impl<V: Copy + Default> Ladder<V> {
+impl<V: Clone + Default> Ladder<V> {
     #[inline]
-    pub fn first(&self) -> Option<(u64, V)> {
-        self.near.last().copied().zip(self.values.last().copied())
+    pub fn first_key(&self) -> Option<u64> {
+        self.near.last().copied()
+    }
+
+    #[inline]
+    pub fn first(&self) -> Option<(u64, &V)> {
+        self.first_key().zip(self.values.last())
     }
 
     /// The first entry whose key is `key` or above.
-    pub fn first_from(&self, key: u64) -> Option<(u64, V)> {
+    pub fn first_from(&self, key: u64) -> Option<(u64, &V)> {
         match self.near.partition_point(|held| *held >= key) {
-            0 => self.far.get_next(&key).map(|(key, value)| (*key, *value)),
-            count => Some((self.near[count - 1], self.values[count - 1])),
+            0 => self.far.get_next(&key).map(|(key, value)| (*key, value)),
+            count => Some((self.near[count - 1], &self.values[count - 1])),
         }
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (u64, V)> {
+    pub fn iter(&self) -> impl Iterator<Item = (u64, &V)> {
         let near = self.near.iter().zip(&self.values).rev();
-        near.chain(self.far.iter()).map(|(key, value)| (*key, *value))
+        near.chain(self.far.iter()).map(|(key, value)| (*key, value))
     }
 
     /// Starts fetching what a search reads.
@@ -103,27 +103,13 @@ impl<V: Copy + Default> Ladder<V> {
     #[cold]
     fn rebalance(&mut self) {
         if self.near.is_empty() {
-            let least = Vec::from_iter(self.iter().take(NEAR_MAX / 2));
-            (self.near, self.values) = least.into_iter().rev().unzip();
-            self.near.iter().for_each(|key| _ = self.far.remove(key));
+            self.near.extend(self.far.keys().take(NEAR_MAX / 2));
+            self.near.reverse();
+            self.values.extend(self.near.iter().filter_map(|key| self.far.remove(key)));
         } else {
             let most = ..NEAR_MAX / 8;
             self.far.extend(self.near.drain(most).zip(self.values.drain(most)));
         }
-    }
-}
-
-impl<V: Copy + Default + BorshSerialize> BorshSerialize for Ladder<V> {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        Vec::from_iter(self.iter()).serialize(writer)
-    }
-}
-
-impl<V: Copy + Default + BorshDeserialize> BorshDeserialize for Ladder<V> {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let mut ladder = Self { far: Sorted::deserialize_reader(reader)?, ..Self::default() };
-        ladder.rebalance();
-        Ok(ladder)
     }
 }
 
@@ -150,13 +136,11 @@ mod tests {
                     keep
                 });
                 map.extend(keep.then_some((key, value)));
-                let from = |key| map.range(key..).next().map(|(key, value)| (*key, *value));
+                let from = |key| map.range(key..).next().map(|(key, value)| (*key, value));
                 assert_eq!((ladder.first(), ladder.first_from(key)), (from(0), from(key)));
             }
             overflowed.push(!ladder.far.is_empty());
-            let stored = borsh::to_vec(&ladder).unwrap();
-            assert_eq!(stored, borsh::to_vec(&map).unwrap());
-            ladder = borsh::from_slice(&stored).unwrap();
+            assert!(ladder.iter().eq(map.iter().map(|(key, value)| (*key, value))));
         }
         assert_eq!(overflowed, [false, true, true, false]);
     }

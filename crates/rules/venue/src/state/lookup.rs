@@ -3,19 +3,13 @@
 use std::hash::{BuildHasher, Hash};
 
 use table::Spread;
-use wire::{LienId, OrderId, SeizureId};
+use wire::{LienId, SeizureId};
 
 const RUN: u64 = 64;
 
 /// Numbers that are given out in order share neighbouring buckets, in runs of [`RUN`].
 #[derive(Clone)]
 pub(crate) struct InRuns;
-
-impl Spread<OrderId> for InRuns {
-    fn spread(id: &OrderId, hasher: &impl BuildHasher) -> u64 {
-        in_runs(hasher, (), id.0)
-    }
-}
 
 impl Spread<SeizureId> for InRuns {
     fn spread(id: &SeizureId, hasher: &impl BuildHasher) -> u64 {

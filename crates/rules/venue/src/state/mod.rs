@@ -1,8 +1,8 @@
 //! How the venue's state is laid out. Nothing here imports a rule, or the [`Venue`](crate::Venue).
 //!
-//! An `account` has a `stake` in each market and a `holding` in each asset, which sum up its `orders`
+//! An `account` has a `stake` in each market and a `holding` in each asset, which sum up its `open_orders`
 //! and `claims`. The `listings` give each market and asset its terms and `pricing`. Among the `books`,
-//! a market's `book` has its `stops`, `holders` and `trades`. An asset's `totals` have its `expiries`,
+//! a market's `book` has its `depth`, `stops`, `holders` and `trades`. An asset's `totals` have its `expiries`,
 //! `supply` and `outflow`. The `links` bound each ledger's height, and decide a block's `permits`.
 //! The rest are containers.
 
@@ -37,6 +37,7 @@ pub(crate) mod breaches;
 pub(crate) mod calendar;
 pub(crate) mod claims;
 pub(crate) mod collections;
+pub(crate) mod depth;
 pub(crate) mod expiries;
 pub(crate) mod funding;
 mod guard;
@@ -44,9 +45,11 @@ pub(crate) mod held;
 pub(crate) mod holders;
 pub(crate) mod holding;
 mod ladder;
+pub(crate) mod level;
 pub(crate) mod links;
 pub(crate) mod listings;
 mod lookup;
+pub(crate) mod open_orders;
 pub(crate) mod orders;
 pub(crate) mod outflow;
 pub(crate) mod permits;

@@ -8,8 +8,9 @@ use wire::{FinePrice, MarketId, OrderChange, Price, Side, Size, Usd};
 
 use super::collections::PerMarket;
 use super::listings::MarketState;
-use super::orders::{Chain, Purpose};
-use crate::math::{fine_value_floor, magnitude, mul_div_ceil, share_ceil, value_ceil, value_floor};
+use super::open_orders::Chain;
+use super::orders::{Order, Purpose};
+use crate::math::{FINE_UNIT, mul_remainder, fine_value_floor, magnitude, mul_div_ceil, share_ceil, value_ceil, value_floor};
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Position {
@@ -95,8 +96,17 @@ impl Position {
     }
 
     /// What one long contract has been paid since funding was last moved to cash.
-    pub fn funding_per_contract(&self, market: &MarketState) -> FinePrice {
+    #[inline]
+    fn funding_per_contract(&self, market: &MarketState) -> FinePrice {
         FinePrice(self.funded_to.0 - market.funding.index.0)
+    }
+
+    /// What rounding keeps of its accrued funding, over [`FINE_UNIT`], if any has accrued.
+    #[inline]
+    pub fn funding_dust(&self, market: &MarketState) -> Option<i128> {
+        let each = self.funding_per_contract(market);
+        (each != FinePrice(0) && self.size != Size::ZERO)
+            .then(|| mul_remainder(self.size.wide(), each.0, FINE_UNIT))
     }
 
     /// Returns the accrued funding, which the caller moves to cash.
@@ -179,11 +189,11 @@ impl Quote {
         Self { market, purpose, ..Self::default() }
     }
 
-    /// Voids all its orders, which arrived `before` a number.
-    pub fn void(&mut self, before: u64, change: OrderChange) {
+    /// Voids its orders that arrived `before` a number. The `later` ones must reserve no margin.
+    pub fn void(&mut self, before: u64, later: u32, change: OrderChange) {
         let (void_before, void_change) = (before, Some(change));
         let empty = Self::empty(self.market, self.purpose);
-        *self = Self { orders: self.orders, void_before, void_change, ..empty };
+        *self = Self { orders: self.orders, open: later, void_before, void_change, ..empty };
     }
 
     pub fn why_void(&self, arrival: u64) -> Option<OrderChange> {
@@ -199,6 +209,28 @@ impl Quote {
         let notional = value_ceil(magnitude(size), price);
         self.sizes[side as usize] += size;
         self.notionals[side as usize] += if size > Size::ZERO { notional } else { -notional };
+    }
+
+    /// Counts one of its orders in its reserve, if that is an open one that reserves margin.
+    #[inline]
+    pub fn count(&mut self, order: &Order) {
+        self.reserve_for(order, order.terms.size);
+    }
+
+    /// The opposite. An order is always counted whole, so that rounding leaves nothing behind.
+    #[inline]
+    pub fn discount(&mut self, order: &Order) {
+        self.reserve_for(order, -order.terms.size);
+    }
+
+    #[inline]
+    fn reserve_for(&mut self, order: &Order, size: Size) {
+        if let Some(price) = order.resting_price()
+            && !order.terms.reduce_only
+            && self.why_void(order.arrival).is_none()
+        {
+            self.reserve(order.terms.side, size, price);
+        }
     }
 
     /// What `position` would need beyond its own initial margin if all bids, or all asks, filled.

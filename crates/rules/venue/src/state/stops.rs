@@ -7,12 +7,12 @@
 //! and a pass queues the accounts whose stops were there at the time.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{Price, Side, Stamp, Trigger};
+use wire::{OrderId, Price, Side, Span, Stamp, Trigger};
 
 use super::account::AccountId;
-use super::book::rank;
 use super::collections::Sorted;
-use super::orders::{Order, Orders, Slot};
+use super::depth::rank;
+use super::orders::Order;
 
 /// What an order waits for: the mark to fall, the mark to rise, or the time of its next try.
 type Wait = u8;
@@ -22,6 +22,12 @@ const RETRY: Wait = 2;
 /// An order's rank in its wait, and then its arrival. The lowest falls due first.
 type Place = (u64, u64);
 
+/// How soon a fired order is tried again. Marks move no more often by default.
+const RETRY_AFTER: Span = Span::millis(100);
+/// The least time between tries of one account's fired orders in one market, which bounds the work
+/// that orders that can never fill go on causing.
+const RETRY_GAP: Span = Span::millis(10);
+
 /// How many levels are remembered for each wait.
 const LEVELS_MAX: usize = 64;
 /// A turn looks past this many of an account's take-profits and newer orders for a stop at such a level.
@@ -29,7 +35,7 @@ const HIDING_MAX: usize = 64;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Stops {
-    held: Sorted<(AccountId, Wait, Place), Slot>,
+    held: Sorted<(AccountId, Wait, Place), Held>,
     /// For each wait, the first order of each account that is not in `queue`.
     firsts: [Sorted<Place, AccountId>; WAITS.len()],
     queue: Sorted<AccountId>,
@@ -37,6 +43,13 @@ pub(crate) struct Stops {
     next: AccountId,
     /// For a fall and for a rise.
     reached: [Reached; 2],
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Held {
+    pub id: OrderId,
+    /// Whether it is a stop, and not a take-profit.
+    pub is_stop: bool,
 }
 
 /// The levels that the mark has left while turns were still to come.
@@ -80,36 +93,47 @@ fn trigger_rank(side: Side, trigger: Trigger) -> (Wait, u64) {
     (side as Wait, rank(side, mark.0))
 }
 
-fn key_of(order: &Order) -> (AccountId, Wait, Place) {
+impl Held {
+    pub fn of(order: &Order) -> Self {
+        Self { id: order.id, is_stop: matches!(order.terms.trigger, Some(Trigger::Stop { .. })) }
+    }
+}
+
+fn key_of(account: AccountId, order: &Order) -> (AccountId, Wait, Place) {
     let (wait, rank) = match (order.retry_at, order.terms.trigger) {
         (Some(at), _) => (RETRY, at.0),
         (None, trigger) => trigger_rank(order.terms.side, trigger.expect("it is held")),
     };
-    (order.account, wait, (rank, order.arrival))
+    (account, wait, (rank, order.arrival))
 }
 
 impl Stops {
-    pub fn any_order(&self) -> Option<Slot> {
-        self.held.get_min().map(|(_, slot)| *slot)
+    pub fn any_order(&self) -> Option<(AccountId, OrderId)> {
+        self.held.get_min().map(|((account, ..), held)| (*account, held.id))
     }
 
     /// An order that is due already goes straight to the queue. Otherwise a stream of such orders
     /// could stay ahead of all others in `firsts`. So does one that could hide its account from a pass.
-    pub fn hold(&mut self, order: &Order, slot: Slot, due: Due) {
-        let key @ (account, wait, (rank, _)) = key_of(order);
+    pub fn hold(&mut self, account: AccountId, order: &Order, due: Due) {
+        let key @ (_, wait, (rank, _)) = key_of(account, order);
         if due.covers(wait, rank) || self.is_passing() {
             self.enqueue(account);
         }
-        self.reindex(account, wait, |stops| stops.held.insert(key, slot));
+        self.reindex(account, wait, |stops| stops.held.insert(key, Held::of(order)));
     }
 
-    pub fn let_go(&mut self, order: &Order) {
-        let key @ (account, wait, _) = key_of(order);
+    pub fn let_go(&mut self, account: AccountId, order: &Order) {
+        let key @ (_, wait, _) = key_of(account, order);
         self.reindex(account, wait, |stops| stops.held.remove(&key));
     }
 
+    /// When an account's order that is held again after a try has its next.
+    pub fn retry_time(&self, account: AccountId, now: Stamp) -> Stamp {
+        now.after(RETRY_AFTER).max(self.last_retry(account).unwrap_or_default().after(RETRY_GAP))
+    }
+
     /// The latest time that any of an account's fired orders is waiting for.
-    pub fn last_retry(&self, account: AccountId) -> Option<Stamp> {
+    fn last_retry(&self, account: AccountId) -> Option<Stamp> {
         let ((owner, wait, (at, _)), _) = self.held.get_prev(&(account, RETRY, (u64::MAX, 0)))?;
         ((*owner, *wait) == (account, RETRY)).then_some(Stamp(*at))
     }
@@ -148,15 +172,14 @@ impl Stops {
         next.into_iter().for_each(|(_, account)| self.enqueue(account));
     }
 
-    fn reached_stop(&self, account: AccountId, wait: usize, orders: &Orders) -> Option<Slot> {
+    fn reached_stop(&self, account: AccountId, wait: usize) -> Option<OrderId> {
         let levels = &self.reached[wait].levels;
         let (highest, _) = *levels.first()?;
         let key = |place| (account, wait as Wait, place);
-        let held = self.held.range(key((0, 0))..=key((highest, u64::MAX))).take(HIDING_MAX + 1);
+        let mut held = self.held.range(key((0, 0))..=key((highest, u64::MAX))).take(HIDING_MAX + 1);
         let was_there =
             |(rank, arrival): Place| levels.iter().any(|it| rank <= it.0 && arrival <= it.1);
-        let mut slots = held.filter(|((_, _, place), _)| was_there(*place)).map(|(_, slot)| *slot);
-        slots.find(|slot| matches!(orders[*slot].terms.trigger, Some(Trigger::Stop { .. })))
+        held.find(|((_, _, place), it)| it.is_stop && was_there(*place)).map(|(_, it)| it.id)
     }
 
     fn forget_served_levels(&mut self) {
@@ -179,18 +202,18 @@ impl Stops {
     }
 
     /// An order of `account` that is due.
-    pub fn due_order(&self, account: AccountId, due: Due, orders: &Orders) -> Option<Slot> {
+    pub fn due_order(&self, account: AccountId, due: Due) -> Option<OrderId> {
         let due_now = WAITS.into_iter().find_map(|wait| {
-            let ((rank, _), slot) = self.first_of(account, wait)?;
-            due.covers(wait, rank).then_some(slot)
+            let ((rank, _), id) = self.first_of(account, wait)?;
+            due.covers(wait, rank).then_some(id)
         });
         let mut waits = 0..self.reached.len();
-        due_now.or_else(|| waits.find_map(|wait| self.reached_stop(account, wait, orders)))
+        due_now.or_else(|| waits.find_map(|wait| self.reached_stop(account, wait)))
     }
 
     /// Takes `account` out of the queue, unless it has more that is due.
-    pub fn end_turn(&mut self, account: AccountId, due: Due, orders: &Orders) {
-        if self.due_order(account, due, orders).is_none() {
+    pub fn end_turn(&mut self, account: AccountId, due: Due) {
+        if self.due_order(account, due).is_none() {
             self.queue.remove(&account);
             WAITS.into_iter().for_each(|wait| self.index(account, wait));
             self.forget_served_levels();
@@ -202,9 +225,9 @@ impl Stops {
         due.covers(wait, *rank).then_some(*account)
     }
 
-    fn first_of(&self, account: AccountId, wait: Wait) -> Option<(Place, Slot)> {
-        let ((owner, kind, place), slot) = self.held.get_next(&(account, wait, (0, 0)))?;
-        ((*owner, *kind) == (account, wait)).then_some((*place, *slot))
+    fn first_of(&self, account: AccountId, wait: Wait) -> Option<(Place, OrderId)> {
+        let ((owner, kind, place), held) = self.held.get_next(&(account, wait, (0, 0)))?;
+        ((*owner, *kind) == (account, wait)).then_some((*place, held.id))
     }
 
     fn enqueue(&mut self, account: AccountId) {

@@ -2,12 +2,23 @@
 
 use wire::{Agent, Done, Key, Outcome, Refusal, Span};
 
+use super::deposits::check_deposit;
 use crate::parts::{Shared, Traders};
+use crate::scopes::AccountRef;
 use crate::state::account::AccountId;
 use crate::{AGENT_LIFE_MAX, AGENTS_MAX};
 
 pub(super) fn no_account() -> Refusal {
     Refusal::invalid("the account has no collateral here; lock some and wait for its credit")
+}
+
+impl AccountRef<'_> {
+    /// Whether `signer` may trade for it.
+    #[inline]
+    pub(super) fn allows(&self, signer: &Key) -> bool {
+        let is_agent = |it: &Agent| it.key == *signer && self.shared.now < it.until;
+        self.account.key == *signer || self.account.agents.iter().any(is_agent)
+    }
 }
 
 impl Traders {
@@ -21,10 +32,7 @@ impl Traders {
         let Some(owner) = account.filter(|owner| *owner != signer) else {
             return Ok(self.accounts.find(signer));
         };
-        let approves = |id: &AccountId| {
-            self.accounts[*id].agents.iter().any(|it| it.key == *signer && shared.now < it.until)
-        };
-        self.accounts.find(owner).filter(approves).map(Some).ok_or(Refusal::NotAllowed)
+        self.accounts.find(owner).filter(|id| self.account(shared, *id).allows(signer)).map(Some).ok_or(Refusal::NotAllowed)
     }
 
     pub(crate) fn approve_agent(
@@ -44,7 +52,8 @@ impl Traders {
                 "an agent's life must be positive and at most 366 days",
             )?;
             Refusal::unless_within("agents", agents.len() + 1, AGENTS_MAX)?;
-            self.staged(shared, id).check_deposit(agents.len() + 1)?;
+            let worth = self.account_mut(shared, id).current_standing().accepted_solvency();
+            check_deposit(agents.len() + 1, worth)?;
             agents.push(Agent { key, until: shared.now.after(life) });
         }
         self.accounts[id].agents = agents;

@@ -2,19 +2,20 @@
 
 use std::collections::BTreeSet;
 
-use ledger::Context;
 use wire::{NewOrder, OrderChange, OrderKind, OrderRef, Price, Refusal, Size, Trigger};
 
-use super::entry::{Answer, placed};
+use super::admission::{Admission, Answer};
 use super::form::{check_limit, check_size, trigger_mark};
+use super::incoming::{Halt, Running, placed};
+use super::matcher::Matcher;
 use super::matching::{Offer, Taken, Taker, change_for};
 use super::own_orders::OwnOrders;
 use crate::budget::Budget;
 use crate::oracle::check_price;
-use crate::scopes::Exchange;
 use crate::state::account::AccountId;
-use crate::state::listings::is_within;
-use crate::state::orders::{Slot, Ticket, limit_of};
+use crate::state::listings::{MarketState, is_within};
+use crate::state::open_orders::Slot;
+use crate::state::orders::{Order, Ticket, limit_of};
 
 /// What is to change. `total` counts what has filled.
 #[derive(Clone, Copy)]
@@ -24,110 +25,114 @@ pub(super) struct Changes {
     pub trigger: Option<Price>,
 }
 
-impl Exchange<'_> {
+impl Admission<'_, '_> {
     /// Sets the price, and the size left to `size`. Its sender may not have known of the fills so
     /// far, so the order never trades more in all than the larger of `size` and what it was for.
-    pub(super) fn amend(
-        &mut self,
-        context: &mut Context,
-        id: AccountId,
-        order: OrderRef,
-        (price, size): (Price, Size),
-    ) -> Answer {
-        let slot = self.find_open(context, id, order).ok_or(Refusal::UnknownOrder)?;
-        let Ticket { order, filled, .. } = self.traders.orders[slot].ticket();
-        check_size(size, &self.shared.listings[order.market])?;
+    pub(super) fn amend(&mut self, order: OrderRef, price: Price, size: Size) -> Answer {
+        let slot = self.find_open(order)?.ok_or(Refusal::UnknownOrder)?;
+        let Ticket { order, filled, .. } = self.owner.account.orders()[slot].ticket();
+        check_size(size, &self.owner.shared.listings[order.market])?;
         let total = (filled + size).min(size.max(filled + order.size));
         let old_price = limit_of(order.kind).or(order.trigger.map(trigger_mark));
         let price = Some(price).filter(|_| old_price != Some(price));
-        self.change_order(context, slot, Changes { price, total: Some(total), trigger: None })
+        self.change_order(slot, Changes { price, total: Some(total), trigger: None })
     }
 
-    pub(super) fn modify(
-        &mut self,
-        context: &mut Context,
-        id: AccountId,
-        order: OrderRef,
-        changes: Changes,
-    ) -> Answer {
+    pub(super) fn modify(&mut self, order: OrderRef, changes: Changes) -> Answer {
         let Changes { price, total, trigger } = changes;
         Refusal::unless(
             price.is_some() || total.is_some() || trigger.is_some(),
             "name a price, a total size or a trigger to change",
         )?;
-        let slot = self.find_open(context, id, order).ok_or(Refusal::UnknownOrder)?;
-        let market = &self.shared.listings[self.traders.orders[slot].terms.market];
+        let slot = self.find_open(order)?.ok_or(Refusal::UnknownOrder)?;
+        let market = &self.owner.shared.listings[self.owner.account.orders()[slot].terms.market];
         total.map_or(Ok(()), |total| check_size(total, market))?;
-        self.change_order(context, slot, changes)
+        self.change_order(slot, changes)
     }
 
-    fn change_order(&mut self, context: &mut Context, slot: Slot, changes: Changes) -> Answer {
-        let (id, old) = (self.traders.orders[slot].account, self.traders.orders[slot].ticket());
-        let new = Ticket { order: self.changed(&old, changes)?, ..old };
-        let nothing = Taken::default();
-        if new.order.size <= Size::ZERO {
-            self.cancel_order(context, slot, OrderChange::Cancelled);
+    /// Only a change that sends the order to the back of a queue needs its turn at the market.
+    fn change_order(&mut self, slot: Slot, changes: Changes) -> Answer {
+        let (shared, old) = (self.owner.shared, self.owner.account.orders()[slot]);
+        let (market, size) = (old.terms.market, old.terms.size);
+        let order = changed(&old.ticket(), changes, &shared.listings[market])?;
+        let (new, nothing) = (Ticket { order, ..old.ticket() }, Taken::default());
+        if order.size <= Size::ZERO {
+            self.cancel(slot, OrderChange::Cancelled);
             return Ok(placed(&new.with_size(Size::ZERO), &nothing));
         }
-        self.account(id).check_value(&new)?;
-        let (after, taken) = if new.with_size(old.order.size).order == old.order
-            && new.order.size <= old.order.size
-        {
-            self.shrink_order(context, slot, old.order.size - new.order.size);
-            (new, nothing)
-        } else if new.order.trigger.is_some() {
-            self.close_order(context, slot);
-            self.open_order(context, id, new);
-            (new, nothing)
+        self.check_value(&new)?;
+        if new.with_size(size).order == old.terms && order.size <= size {
+            self.owner.shrink_order(&mut self.out.requests, slot, order.size);
+            self.announce(&new, OrderChange::Amended);
+        } else if order.trigger.is_some() {
+            self.owner.shrink_order(&mut self.out.requests, slot, Size::ZERO);
+            let retry = || self.books[market].stops.retry_time(self.owner.id, shared.now);
+            self.hold(Order::new(new, self.arrival(), new.fired.then(retry)));
+            self.announce(&new, OrderChange::Amended);
         } else {
-            self.on_demand(id, |exchange, budget| {
-                let own = OwnOrders::spared();
-                let admitted = exchange.admit(context, id, new, Some(slot), own, budget)?;
-                exchange.close_order(context, slot);
-                Ok::<_, Refusal>(exchange.run(context, id, admitted, budget))
-            })?
-        };
-        let change = match &taken.stopped {
-            Some(refusal) => change_for(refusal),
-            None if after.order.size == Size::ZERO => OrderChange::Filled,
-            None => OrderChange::Amended,
-        };
-        self.announce_order(context, id, after.view(), change);
-        Ok(placed(&after, &taken))
+            self.send(new, Some(&old))?;
+        }
+        Ok(placed(&new, &nothing))
+    }
+}
+
+impl Matcher<'_> {
+    /// Takes an order off the book for `new`, less what it has filled since that was admitted. If that
+    /// leaves nothing, it is cancelled.
+    pub(super) fn replace(
+        &mut self,
+        id: AccountId,
+        new: Ticket,
+        limit: Price,
+        budget: &mut Budget,
+    ) -> Result<Option<Running>, Halt> {
+        let old = self.order(id, new.id).filter(|it| self.why_void(id, it).is_none());
+        let old = old.ok_or(Refusal::UnknownOrder)?;
+        let size = new.order.size + new.filled - old.filled;
+        if size <= Size::ZERO {
+            self.cancel_order(id, &old, OrderChange::Cancelled);
+            return Ok(None);
+        }
+        let new = Ticket { filled: old.filled, ..new.with_size(size) };
+        let running = self.prepare(id, new, limit, Some(&old), OwnOrders::spared(), budget)?;
+        self.close_order(id, &old);
+        Ok(Some(running))
     }
 
-    /// Refuses to replace the order in `old` by `taker` if that would fail at its first fill, or
-    /// stop where either side is spared. Its rest could not stay across that maker's price.
+    /// Refuses to replace `old` by `taker` if that would fail at its first fill, or stop where either
+    /// side is spared. Its rest could not stay across that maker's price.
     pub(super) fn look_ahead(
         &mut self,
-        old: Slot,
+        old: &Order,
         taker: &Taker,
         own: &OwnOrders,
         budget: &mut Budget,
-    ) -> Result<(), Refusal> {
-        let mut next =
-            own.next(&self.books[taker.market], &self.traders.orders, taker.side.opposite());
+    ) -> Result<(), Halt> {
+        let mut next = own.next(&self.book.depth, taker.side.opposite());
         let (mut wanted, mut seen, mut owners) = (taker.size, 0, BTreeSet::new());
-        while let Some((price, slot)) = next.filter(|it| is_within(taker.side, it.0, taker.limit))
+        while let Some(maker) = next.filter(|it| is_within(taker.side, it.price, taker.limit))
             && wanted > Size::ZERO
         {
-            match self.offer(taker, wanted, slot, price) {
-                Ok(Offer { deal, .. }) => {
-                    if let Err(refusal) =
-                        self.without_reserve(old, |exchange| exchange.check_taker(&deal))
-                    {
-                        if seen == 0 {
-                            return Err(refusal);
-                        }
-                        self.require_not_spared(old, change_for(&refusal))?;
+            match self.offer(taker, wanted, &maker, &self.order_of(&maker)) {
+                Ok(Offer { deal, is_contested, .. }) => {
+                    self.participant_mut(taker.id).stake.quote.discount(old);
+                    let verdict = self.check_taker(&deal);
+                    self.participant_mut(taker.id).stake.quote.count(old);
+                    match verdict {
+                        // It must be sure of that fill before it gives up its order.
+                        Ok(true) => return Err(Halt::Contested),
+                        Ok(false) if is_contested => return Err(Halt::Contested),
+                        Ok(false) => {}
+                        Err(refusal) if seen == 0 => return Err(refusal.into()),
+                        Err(refusal) => self.require_not_spared(taker.id, change_for(&refusal))?,
                     }
                     // An owner's first fill may leave it no position or margin for the others.
                     match owners.insert(deal.maker.id) {
                         true => wanted -= deal.size,
-                        false => self.require_not_spared(slot, OrderChange::LinkStale)?,
+                        false => self.require_not_spared(deal.maker.id, OrderChange::LinkStale)?,
                     }
                 }
-                Err(change) => self.require_not_spared(slot, change)?,
+                Err(change) => self.require_not_spared(maker.order.account, change)?,
             }
             if !self.spares_makers() {
                 break;
@@ -135,29 +140,16 @@ impl Exchange<'_> {
             // The match needs as many steps again.
             seen += 1;
             if seen > 1 && !budget.step() || budget.left() < seen {
-                return Err(Refusal::MarketBusy);
+                return Err(self.out_of_steps(Refusal::MarketBusy));
             }
-            next = self.books[taker.market].after(&self.traders.orders, slot, price);
+            next = self.book.depth.after(&maker);
         }
         Ok(())
     }
-
-    /// Runs `check` as if the order in `slot` reserved no margin.
-    fn without_reserve<T>(&mut self, slot: Slot, check: impl FnOnce(&mut Self) -> T) -> T {
-        let order = self.traders.orders[slot];
-        let before = self.traders.accounts[order.account].quote(order.terms.market);
-        let mut quote = before;
-        if let Some(price) = order.resting_price().filter(|_| !order.terms.reduce_only) {
-            quote.reserve(order.terms.side, -order.terms.size, price);
-        }
-        self.traders.accounts[order.account].set_quote(quote, &self.shared.listings);
-        let result = check(self);
-        self.traders.accounts[order.account].set_quote(before, &self.shared.listings);
-        result
-    }
+}
 
     /// The order with `changes` made. Its size is not positive if the new total has filled already.
-    fn changed(&self, old: &Ticket, changes: Changes) -> Result<NewOrder, Refusal> {
+    fn changed(old: &Ticket, changes: Changes, market: &MarketState) -> Result<NewOrder, Refusal> {
         let mut order = old.order;
         order.size = changes.total.map_or(order.size, |total| total - old.filled);
         if let Some(price) = changes.price.filter(|price| limit_of(order.kind) != Some(*price)) {
@@ -167,7 +159,7 @@ impl Exchange<'_> {
                 OrderKind::PostOnly { .. } => OrderKind::PostOnly { price },
                 OrderKind::Market { .. } => return Err(Refusal::invalid(NO_PRICE)),
             };
-            check_limit(price, &self.shared.listings[order.market])?;
+            check_limit(price, market)?;
         }
         if let Some(mark) = changes.trigger {
             check_price(mark)?;
@@ -180,7 +172,6 @@ impl Exchange<'_> {
         Refusal::unless(old.fired || shortfall(&order) <= shortfall(&old.order), CANNOT_FILL)?;
         Ok(order)
     }
-}
 
 /// How far the mark must move from a held order's trigger before its price can fill. A post-only
 /// order is meant to wait.

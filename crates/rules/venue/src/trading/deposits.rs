@@ -4,10 +4,8 @@
 use ledger::Context;
 use wire::{OrderChange, Refusal, Usd};
 
-use crate::margin::Staged;
-use crate::scopes::{AccountMut, Exchange};
+use crate::scopes::AccountMut;
 use crate::standing::Standing;
-use crate::state::account::AccountId;
 use crate::{ACCOUNT_ORDERS_MAX, VENUE_ORDERS_MAX};
 
 /// For each order or agent. Filling the venue with orders then takes $1.5 million.
@@ -24,26 +22,18 @@ pub(crate) fn order_deposit(open: u32) -> Usd {
     if open > FEW_ORDERS { deposit(open as usize) } else { Usd::ZERO }
 }
 
-impl Exchange<'_> {
-    /// Refuses unless the account may have one more open order.
-    pub(super) fn check_room(&mut self, id: AccountId) -> Result<(), Refusal> {
-        let open = self.traders.accounts[id].open_orders as usize + 1;
-        Refusal::unless_within("open orders", open, ACCOUNT_ORDERS_MAX)?;
-        Refusal::unless_within(
-            "orders at the venue",
-            self.traders.orders.len() + 1,
-            VENUE_ORDERS_MAX,
-        )?;
-        self.traders.staged(self.shared, id).check_deposit(open)
-    }
+/// Refuses unless an account may have so many `open` orders, and the venue so many `in_all`.
+#[inline]
+pub(super) fn check_room(open: usize, in_all: usize) -> Result<(), Refusal> {
+    Refusal::unless_within("open orders", open, ACCOUNT_ORDERS_MAX)?;
+    Refusal::unless_within("orders at the venue", in_all, VENUE_ORDERS_MAX)
 }
 
-impl Staged<'_> {
-    /// Refuses unless the account is worth the deposit for `count` orders, or for that many agents.
-    pub(super) fn check_deposit(&self, count: usize) -> Result<(), Refusal> {
-        let (needed, available) = (deposit(count), self.last_standing().accepted_solvency());
-        if available < needed { Err(Refusal::MarginShort { needed, available }) } else { Ok(()) }
-    }
+/// Refuses unless an account that is `worth` so much has the deposit for `count` orders, or agents.
+#[inline]
+pub(super) fn check_deposit(count: usize, worth: Usd) -> Result<(), Refusal> {
+    let needed = deposit(count);
+    if worth < needed { Err(Refusal::MarginShort { needed, available: worth }) } else { Ok(()) }
 }
 
 impl AccountMut<'_> {

@@ -1,75 +1,66 @@
 //! A reduce-only order belongs to one position. The fill that closes or flips that position voids the
 //! order, so it cannot close the next one, even in the same block.
 
-use ledger::Context;
-use wire::{MarketId, OrderChange, Side, Size};
+use std::cmp::Reverse;
+
+use wire::{OrderChange, Side, Size};
 
 use super::fills::Deal;
-use crate::scopes::{AccountMut, Exchange};
+use super::matcher::Matcher;
 use crate::state::account::AccountId;
-use crate::state::orders::{List, Purpose, Slot};
+use crate::state::orders::{Order, Purpose};
 
 /// An entry is looked for among this many of an account's newest orders in a market. That bounds the
 /// work of a fill, and an account with more is quoting.
 const ENTRIES_MAX: usize = 16;
 
-impl Exchange<'_> {
+impl Matcher<'_> {
     /// Ends the exits of each position that `deal` has just closed. Returns how many orders it removed.
     #[inline]
-    pub(super) fn end_exits(&mut self, context: &mut Context, deal: &Deal) -> usize {
+    pub(super) fn end_exits(&mut self, deal: &Deal, places: [usize; 2]) -> usize {
         let mut removed = 0;
-        for (party, side) in deal.legs() {
-            let account = &self.traders.accounts[party.id];
-            let past_zero = || side.signed(account.net(deal.market).size);
-            if account.has_exits() && (Size::ZERO..deal.size).contains(&past_zero()) {
-                let [_, was_protected] = [false, true].map(|is_protective| {
-                    self.account_mut(party.id)
-                        .void_exits(deal.market, Purpose::Exit { side, is_protective })
-                });
-                if was_protected {
-                    removed += self.cancel_entries(context, party.id, deal.market, side.opposite());
+        for (place, (party, side)) in places.into_iter().zip(deal.legs()) {
+            let participant = &mut self.sheet.participants[place];
+            let past_zero = side.signed(participant.stake.position.size);
+            if (Size::ZERO..deal.size).contains(&past_zero) {
+                let since = std::mem::replace(&mut participant.exits_ended[side as usize], self.arrival);
+                if self.was_protected(party.id, side, since) {
+                    removed += self.cancel_entries(party.id, side.opposite());
                 }
             }
         }
         removed
     }
 
-    /// Cancels the partly filled orders on `side`, whose rest would open the position again with no stop.
-    fn cancel_entries(
-        &mut self,
-        context: &mut Context,
-        id: AccountId,
-        market: MarketId,
-        side: Side,
-    ) -> usize {
+    /// Whether the account had a stop or a take-profit on `side`, which has arrived `since` a number.
+    #[inline]
+    fn was_protected(&self, id: AccountId, side: Side, since: u64) -> bool {
         let account = &self.traders.accounts[id];
-        let is_entry = |slot: &Slot| {
-            let order = &self.traders.orders[*slot];
-            order.terms.side == side
-                && order.filled > Size::ZERO
-                && account.why_void(order).is_none()
-        };
-        let newest = self.traders.orders.walk_back(List::Account, account.quote(market).orders);
-        let entries = Vec::from_iter(newest.take(ENTRIES_MAX).filter(is_entry));
-        entries.iter().for_each(|slot| self.cancel_order(context, *slot, OrderChange::Cancelled));
-        entries.len()
-    }
-}
-
-impl AccountMut<'_> {
-    /// Returns whether there were any. They are removed later, as a match may be going through the book.
-    fn void_exits(&mut self, market: MarketId, purpose: Purpose) -> bool {
-        let before = self.orders.count + 1;
-        let quote = self.account.quote_for(market, purpose);
-        if quote.open > 0 {
-            self.account.void_quote(
-                quote,
-                before,
-                OrderChange::NothingToReduce,
-                &self.shared.listings,
-            );
-            self.queues.voiding.add(self.id);
+        account.has_exits() && {
+            let quote = account.quote_for(self.id(), Purpose::Exit { side, is_protective: true });
+            let open = account.orders().walk_back(quote.orders).take(quote.open as usize);
+            let mut ended = open.take_while(|it| it.arrival >= since);
+            ended.any(|it| it.arrival < self.arrival && self.order(id, it.id).is_some())
         }
-        quote.open > 0
+    }
+
+    /// Cancels the partly filled orders on `side`, whose rest would open the position again with no stop.
+    fn cancel_entries(&mut self, id: AccountId, side: Side) -> usize {
+        let account = &self.traders.accounts[id];
+        let recorded = account.orders().walk_back(account.quote(self.id()).orders);
+        let unchanged = recorded.filter(|it| self.changed_order(id, it.id).is_none());
+        let changed = self.participant(id).into_iter().flat_map(|it| it.orders.iter().rev());
+        let counts = |it: &&Order| {
+            it.arrival < self.arrival && it.terms.size > Size::ZERO && !it.terms.reduce_only
+        };
+        let mut newest = Vec::from_iter(unchanged.filter(counts).take(ENTRIES_MAX).copied());
+        newest.extend(changed.filter(counts).take(ENTRIES_MAX));
+        newest.sort_by_key(|it| Reverse(it.arrival));
+        newest.truncate(ENTRIES_MAX);
+        newest.retain(|it| {
+            it.terms.side == side && it.filled > Size::ZERO && account.why_void(it).is_none()
+        });
+        newest.iter().for_each(|order| self.cancel_order(id, order, OrderChange::Cancelled));
+        newest.len()
     }
 }

@@ -3,9 +3,10 @@
 
 use wire::{FeeTier, FillKind, Market, Price, Rate, Size, Usd, Volume};
 
+use super::matcher::Matcher;
 use super::matching::Taker;
 use crate::math::{share_ceil, value_floor};
-use crate::scopes::{AccountRef, Exchange};
+use crate::scopes::AccountRef;
 use crate::state::account::{AccountId, FUND};
 
 pub(crate) struct Rates {
@@ -27,30 +28,34 @@ impl Rates {
 
 impl<'a> AccountRef<'a> {
     pub(crate) fn fee_tier(&self) -> Option<&'a FeeTier> {
-        self.shared.listings.fee_tiers.iter().rfind(|tier| {
-            let Volume { this_period, last_period } = self.account.volume.at(self.shared.now);
-            tier.volume <= this_period.max(last_period)
-        })
+        self.fee_tier_after(|| Usd::ZERO)
+    }
+
+    /// Its tier once it has `traded` so much more.
+    #[inline]
+    fn fee_tier_after(&self, traded: impl FnOnce() -> Usd) -> Option<&'a FeeTier> {
+        let tiers = Some(&self.shared.listings.fee_tiers).filter(|it| !it.is_empty())?;
+        let Volume { this_period, last_period } = self.account.volume.at(self.shared.now);
+        let volume = last_period.max(this_period + traded());
+        tiers.iter().rfind(|tier| tier.volume <= volume)
     }
 }
 
-impl Exchange<'_> {
+impl Matcher<'_> {
     /// The taker's fee and the maker's.
-    pub(super) fn fees(
-        &mut self,
-        taker: &Taker,
-        maker: AccountId,
-        size: Size,
-        price: Price,
-    ) -> (Usd, Usd) {
+    #[inline]
+    pub(super) fn fees(&self, taker: &Taker, maker: AccountId, size: Size, price: Price) -> (Usd, Usd) {
         let notional = value_floor(size, price);
-        let rates =
-            |id| Rates::of(&self.shared.listings[taker.market].terms, self.account(id).fee_tier());
+        let rates = |id| {
+            let traded = || self.participant(id).map_or(Usd::ZERO, |it| it.traded);
+            Rates::of(&self.market.terms, self.account(id).fee_tier_after(traded))
+        };
         let maker_fee = share_ceil(notional, rates(maker).maker);
-        let taker_fee = match taker.kind {
-            FillKind::Order if taker.id != FUND => share_ceil(notional, rates(taker.id).taker),
+        let Taker { id, kind, market, side, .. } = *taker;
+        let taker_fee = match kind {
+            FillKind::Order if id != FUND => share_ceil(notional, rates(id).taker),
             FillKind::Liquidation | FillKind::Lapse => {
-                self.closing_fee(taker.id, taker.kind, taker.market, taker.side.signed(size), price)
+                self.account(id).closing_fee(&self.standing(id), kind, market, side.signed(size), price)
             }
             _ => Usd::ZERO,
         };

@@ -1,15 +1,12 @@
-//! Settling a trade, on the book or off it. What one side pays, the other side and the fund receive.
+//! Making a trade, on the book or off it. What one side pays, the other side and the fund receive.
 
-use ledger::Context;
 use wire::{
-    ClientOrderId, Event, Fill, FillKind, MarketId, OrderId, Price, Side, Size, Trade, TradeId, Usd,
+    CashReason, ClientOrderId, Event, Fill, FillKind, MarketId, OrderId, Price, Side, Size, Usd,
 };
 
-use crate::change::Changing;
-use crate::scopes::{AccountMut, Exchange};
+use super::matcher::Matcher;
 use crate::state::account::{AccountId, FUND};
 use crate::state::holders::entry_rank;
-use crate::state::stake::Position;
 
 /// A trade that both sides have been cleared for. `size` and `notional` are not negative.
 pub(crate) struct Deal {
@@ -57,57 +54,66 @@ impl Deal {
     }
 }
 
-impl Exchange<'_> {
-    /// Settles a trade off the book.
-    pub(crate) fn settle_deal(&mut self, context: &mut Context, deal: &Deal) {
-        self.fill_both_sides(context, deal);
-        self.end_exits(context, deal);
+impl Matcher<'_> {
+    /// Makes a trade off the book.
+    pub(crate) fn settle_deal(&mut self, deal: &Deal) {
+        let places = self.fill_both_sides(deal);
+        self.end_exits(deal, places);
     }
 
-    /// The caller must then call [`end_exits`](Self::end_exits).
-    pub(super) fn fill_both_sides(&mut self, context: &mut Context, deal: &Deal) {
+    /// Returns the places of the two participants, which the caller must pass to [`end_exits`](Self::end_exits).
+    pub(super) fn fill_both_sides(&mut self, deal: &Deal) -> [usize; 2] {
         let Deal { market, kind, side, size, price, .. } = *deal;
-        for (party, _) in deal.legs() {
-            self.account_mut(party.id).pay_funding(context, market);
+        let places = deal.legs().map(|(party, _)| self.join(party.id));
+        places.into_iter().for_each(|place| self.pay_funding(place));
+        self.sheet.trades.push(self.events.len() as u32);
+        self.events.push(Event::Trade { id: None, market, side, price, size, kind });
+        for (place, (party, side)) in places.into_iter().zip(deal.legs()) {
+            self.sheet.fees += party.fee;
+            self.fill(place, deal, party, side);
         }
-        self.traders.orders.trades += 1;
-        let trade = TradeId(self.traders.orders.trades);
-        let (id, stamp) = (Some(trade), self.shared.now);
-        context.emit(Event::Trade { id, market, side, price, size, kind });
-        for leg @ (party, _) in deal.legs() {
-            self.traders.accounts[FUND].cash += party.fee;
-            let [before, after] =
-                self.account_mut(party.id).change(|owner| owner.fill(context, deal, trade, leg));
-            self.books[market].follow(party.id, &before, &after);
-        }
-        self.books[market].trades.push(Trade { id, stamp, side, price, size, kind });
+        places
     }
-}
 
-impl Changing<'_> {
-    /// Settles the account's side of a deal, and returns its position before and after.
-    fn fill(
-        &mut self,
-        context: &mut Context,
-        deal: &Deal,
-        trade: TradeId,
-        (party, side): (&Party, Side),
-    ) -> [Position; 2] {
-        let AccountMut { shared, account, totals, .. } = self.reborrow();
+    /// Moves the funding that has accrued on a participant's position to its cash.
+    #[inline]
+    fn pay_funding(&mut self, place: usize) {
+        let (market, position) = (self.id(), &mut self.sheet.participants[place].stake.position);
+        let Some(dust) = position.funding_dust(self.market) else { return };
+        let change = position.take_funding(self.market);
+        self.sheet.funding_dust.push((market, dust));
+        let (account, cash) = self.move_cash(place, change);
+        self.events.push(Event::Cash { account, reason: CashReason::Funding { market }, change, cash });
+    }
+
+    /// Changes a participant's cash. Returns its key and its cash, which the next event must name.
+    #[inline]
+    fn move_cash(&mut self, place: usize, change: Usd) -> (wire::Key, Usd) {
+        let participant = &mut self.sheet.participants[place];
+        if participant.id == FUND {
+            participant.cash += std::mem::take(&mut self.sheet.fees);
+        }
+        participant.cash += change;
+        participant.cash_events.push(self.events.len() as u32);
+        (self.traders.accounts[participant.id].key, participant.cash)
+    }
+
+    #[inline]
+    fn fill(&mut self, place: usize, deal: &Deal, party: &Party, side: Side) {
+        let participant = &mut self.sheet.participants[place];
         let (size, notional) = (side.signed(deal.size), deal.cost(side));
-        let before = account.position(deal.market);
-        let mut after =
-            Position { funded_to: shared.listings[deal.market].funding.index, ..before };
+        let (before, after) = (participant.stake.position, &mut participant.stake.position);
+        after.funded_to = self.market.funding.index;
         let realised = after.trade(size, notional);
-        after.rank = entry_rank(&after);
-        totals.positions += u64::from(after.size != Size::ZERO);
-        totals.positions -= u64::from(before.size != Size::ZERO);
-        account.set_position(after, &shared.listings);
-        account.cash += realised - party.fee;
+        after.rank = entry_rank(after);
+        let position = after.size;
+        self.book.follow(party.id, &before, after);
+        participant.has_added_risk |= deal.size > before.net().reducible(side);
         if party.order.is_some() && !deal.is_free() {
-            account.volume.add(deal.notional, shared.now);
+            participant.traded += deal.notional;
         }
 
+        let (account, cash) = self.move_cash(place, realised - party.fee);
         let fill = Fill {
             market: deal.market,
             kind: deal.kind,
@@ -115,18 +121,14 @@ impl Changing<'_> {
             maker: side != deal.side,
             size,
             price: deal.price,
-            trade: Some(trade),
+            trade: None,
             client_id: party.order.and_then(|(_, client_id)| client_id),
             notional,
             fee: party.fee,
             realised,
-            position: after.size,
-            cash: account.cash,
+            position,
+            cash,
         };
-        context.emit(Event::Fill { account: account.key, fill });
-        if deal.size > before.net().reducible(side) {
-            self.use_credit();
-        }
-        [before, after]
+        self.events.push(Event::Fill { account, fill });
     }
 }

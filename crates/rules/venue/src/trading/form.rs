@@ -1,10 +1,16 @@
-//! Checks on an order's numbers. They are refused when out of range or off the grid, never rounded.
+//! Checks on an order that need no book. Its numbers are refused when out of range or off the grid, never rounded.
 
 use wire::{MarketStatus, NewOrder, OrderKind, Price, Rate, Refusal, Side, Size, Trigger};
 
+use crate::math::value_floor;
 use crate::oracle::check_price;
+use crate::parts::Shared;
 use crate::state::listings::MarketState;
-use crate::state::orders::limit_of;
+use crate::state::orders::{Ticket, limit_of};
+use crate::state::stake::{NetPosition, Quote};
+
+/// The most that may rest at one price, or on one side for one account.
+pub(super) const RESTING_MAX: Size = Size(10 * Size::MAX.0);
 
 pub(super) fn check_form(order: &NewOrder, market: &MarketState) -> Result<(), Refusal> {
     if market.status == MarketStatus::Delisted {
@@ -44,4 +50,63 @@ pub(super) fn check_limit(price: Price, market: &MarketState) -> Result<(), Refu
 pub(super) fn trigger_mark(trigger: Trigger) -> Price {
     let (Trigger::Stop { mark } | Trigger::TakeProfit { mark }) = trigger;
     mark
+}
+
+#[inline]
+pub(super) fn can_rest(order: &NewOrder) -> bool {
+    matches!(order.kind, OrderKind::Limit { .. } | OrderKind::PostOnly { .. })
+}
+
+/// The worst price that `order` may fill at, if the market can take it now.
+#[inline]
+pub(super) fn limit_for(order: &NewOrder, market: &MarketState) -> Result<Price, Refusal> {
+    market.require_open()?;
+    let limit = match order.kind {
+        OrderKind::Market { slippage } => market.worst_price(order.side, slippage),
+        priced => limit_of(priced).expect("every other kind has a price"),
+    };
+    if market.is_past_band(order.side, limit) {
+        let [low, high] = [Side::Sell, Side::Buy].map(|it| market.worst_price(it, Rate::ONE));
+        return Err(Refusal::OutsideBand { low, high });
+    }
+    Ok(limit)
+}
+
+/// An order is judged with what it has filled, and not again once it has fired.
+#[inline]
+pub(super) fn check_value(
+    shared: &Shared,
+    Ticket { order, filled, fired, .. }: &Ticket,
+    position: impl FnOnce() -> NetPosition,
+) -> Result<(), Refusal> {
+    let price = limit_of(order.kind).or(order.trigger.map(trigger_mark));
+    let price = price.unwrap_or(shared.listings[order.market].mark());
+    let minimum = shared.terms.order_value_min;
+    let closes = || order.size == position().reducible(order.side);
+    if !fired && value_floor(order.size + *filled, price) < minimum && !closes() {
+        return Err(Refusal::OrderTooSmall { minimum });
+    }
+    Ok(())
+}
+
+/// Adds an order to `quote`. It needs initial margin unless, with the others on its side, it only reduces.
+#[inline]
+pub(super) fn needs_margin(
+    order: &NewOrder,
+    limit: Price,
+    quote: &mut Quote,
+    position: NetPosition,
+    market: &MarketState,
+) -> Result<bool, Refusal> {
+    // What cannot rest is judged at the mark here, and at its real prices as it fills.
+    quote.reserve(order.side, order.size, if can_rest(order) { limit } else { market.mark() });
+    if quote.size(order.side) > RESTING_MAX {
+        return Err(Refusal::out_of_range("size of the account's orders"));
+    }
+    let reducing = if can_rest(order) { quote.size(order.side) } else { order.size };
+    let adds_risk = reducing > position.reducible(order.side);
+    if adds_risk && market.status == MarketStatus::ReduceOnly {
+        return Err(Refusal::MarketReduceOnly);
+    }
+    Ok(adds_risk)
 }

@@ -1,23 +1,17 @@
 //! Meeting resting orders in price-time order. Both sides are checked again at every fill: a maker
 //! that fails is cancelled and matching goes on, and a taker that fails stops.
 
-use ledger::Context;
-use wire::{FillKind, MarketId, MarketStatus, OrderChange, Price, Rate, Refusal, Side, Size, Usd};
+use wire::{FillKind, MarketId, MarketStatus, OrderChange, Price, Refusal, Side, Size, Usd};
 
 use super::fills::{Deal, OrderIds, Party};
+use super::matcher::{Contested, Matcher};
 use super::own_orders::OwnOrders;
 use crate::budget::Budget;
-use crate::margin::Staged;
-use crate::math::{magnitude, mul_div_ceil, share_floor, value_floor};
-use crate::parts::Treasury;
-use crate::scopes::Exchange;
+use crate::math::value_floor;
 use crate::state::account::AccountId;
+use crate::state::depth::Maker;
 use crate::state::listings::is_within;
-use crate::state::orders::Slot;
-
-/// Ordinary bids lie a little under the mark. So an account whose worth is unsure may still close
-/// this far from it.
-pub(crate) const NEAR_MARK: Rate = Rate(2_500);
+use crate::state::orders::Order;
 
 /// A close for a lapse passes over at most this many of its account's own orders.
 const OWN_ORDERS_PASSED_MAX: usize = 64;
@@ -46,13 +40,7 @@ pub(super) struct Offer {
     pub deal: Deal,
     /// Whether it may fill only because that reduces its owner's position.
     pub only_reduces: bool,
-}
-
-/// On what ground a fill is allowed.
-#[derive(PartialEq)]
-enum Ground {
-    Margin,
-    Reducing,
+    pub is_contested: bool,
 }
 
 /// What an order's owner is told when `refusal` takes the order away.
@@ -70,89 +58,93 @@ pub(super) fn change_for(refusal: &Refusal) -> OrderChange {
     }
 }
 
-impl Exchange<'_> {
+impl Matcher<'_> {
+    /// Adds what `taker` can fill to `taken`, and so goes on from where it was contested.
     pub(crate) fn take(
         &mut self,
-        context: &mut Context,
         taker: &Taker,
+        taken: &mut Taken,
         budget: &mut Budget,
-    ) -> Taken {
-        self.take_past(context, taker, &mut OwnOrders::default(), budget)
+    ) -> Result<(), Contested> {
+        self.take_past(taker, &mut OwnOrders::default(), taken, budget)
     }
 
     pub(super) fn take_past(
         &mut self,
-        context: &mut Context,
         taker: &Taker,
         own: &mut OwnOrders,
+        taken: &mut Taken,
         budget: &mut Budget,
-    ) -> Taken {
-        let mut taken = Taken::default();
-        while taken.filled < taker.size
-            && let Some((price, slot)) = self.next_maker(taker, own)
-            && is_within(taker.side, price, taker.limit)
+    ) -> Result<(), Contested> {
+        while taken.stopped.is_none()
+            && taken.filled < taker.size
+            && let Some(maker) = self.next_maker(taker, own)
+            && is_within(taker.side, maker.price, taker.limit)
         {
-            if !budget.step() {
+            if budget.is_spent() {
+                if taker.order.is_some() && !self.is_alone() {
+                    return Err(Contested);
+                }
                 taken.stopped = Some(own.out_of_steps());
                 break;
             }
             let wanted = taker.size - taken.filled;
-            let next = self.warm_maker(slot, price, wanted);
-            let deal = match self.offer(taker, wanted, slot, price) {
-                Ok(Offer { deal, .. }) => deal,
-                Err(change) if own.pass((price, slot), change) => continue,
-                Err(change) => match self.remove_maker(context, slot, change) {
-                    Ok(()) => continue,
-                    Err(refusal) => {
-                        taken.stopped = Some(refusal);
-                        break;
+            self.traders.warm_maker(self.shared, self.book, &maker, self.id(), wanted);
+            let order = self.order_of(&maker);
+            match self.offer(taker, wanted, &maker, &order) {
+                Ok(Offer { deal, is_contested, .. }) => match self.check_taker(&deal) {
+                    Ok(is_taker_contested) if is_contested || is_taker_contested => return Err(Contested),
+                    Ok(_) => {
+                        self.cancel_own_orders(own);
+                        budget.spend(self.fill_maker(&deal, &order));
+                        taken.filled += deal.size;
+                        taken.notional += deal.notional;
                     }
+                    Err(refusal) => taken.stopped = Some(refusal),
                 },
-            };
-            if let Err(refusal) = self.check_taker(&deal) {
-                taken.stopped = Some(refusal);
-                break;
+                Err(change) if own.pass(maker, change) => {}
+                Err(change) => taken.stopped = self.remove_maker(&maker, &order, change).err(),
             }
-            next.inspect(|next| self.traders.accounts.warm_row(self.traders.orders[*next].account));
-            self.cancel_own_orders(context, own);
-            self.fill_both_sides(context, &deal);
-            self.traders.orders[slot].filled += deal.size;
-            let order = self.shrink_order(context, slot, deal.size);
-            let done = order.order.size == Size::ZERO;
-            let change = if done { OrderChange::Filled } else { OrderChange::PartlyFilled };
-            self.announce_order(context, deal.maker.id, order, change);
-            budget.spend(self.end_exits(context, &deal));
-            taken.filled += deal.size;
-            taken.notional += deal.notional;
+            budget.spend(1);
         }
-        taken
+        Ok(())
+    }
+
+    /// Makes a trade with a resting `order`. Returns how many other orders that removed.
+    fn fill_maker(&mut self, deal: &Deal, order: &Order) -> usize {
+        let places = self.fill_both_sides(deal);
+        let left = order.terms.size - deal.size;
+        let after = Order { filled: order.filled + deal.size, ..order.with_size(left) };
+        self.shrink_order(deal.maker.id, order, after);
+        let change = if left == Size::ZERO { OrderChange::Filled } else { OrderChange::PartlyFilled };
+        self.announce_order(deal.maker.id, after.view(), change);
+        self.end_exits(deal, places)
     }
 
     /// The best resting order that `taker` may meet. A lapse cancels none of its account's orders.
-    fn next_maker(&self, taker: &Taker, own: &OwnOrders) -> Option<(Price, Slot)> {
-        let book = &self.books[taker.market];
-        let best = own.next(book, &self.traders.orders, taker.side.opposite());
+    #[inline]
+    fn next_maker(&self, taker: &Taker, own: &OwnOrders) -> Option<Maker> {
+        let best = own.next(&self.book.depth, taker.side.opposite());
         if taker.kind != FillKind::Lapse {
             return best;
         }
-        let makers = std::iter::successors(best, |(price, slot)| {
-            book.after(&self.traders.orders, *slot, *price)
-        });
-        let is_open_and_own =
-            |slot| self.traders.orders[slot].account == taker.id && self.why_void(slot).is_none();
-        makers.take(OWN_ORDERS_PASSED_MAX + 1).find(|(_, slot)| !is_open_and_own(*slot))
+        let makers = std::iter::successors(best, |maker| self.book.depth.after(maker));
+        let is_open_and_own = |maker: &Maker| {
+            maker.order.account == taker.id && self.why_void(taker.id, &self.order_of(maker)).is_none()
+        };
+        makers.take(OWN_ORDERS_PASSED_MAX + 1).find(|maker| !is_open_and_own(maker))
     }
 
     /// Cancels a resting order that could not fill, unless it is spared.
     pub(super) fn remove_maker(
         &mut self,
-        context: &mut Context,
-        slot: Slot,
+        maker: &Maker,
+        order: &Order,
         change: OrderChange,
     ) -> Result<(), Refusal> {
-        self.require_not_spared(slot, change)?;
-        self.set_aside_void_after(slot);
-        self.cancel_order(context, slot, change);
+        self.require_not_spared(maker.order.account, change)?;
+        self.set_aside_void_after(maker);
+        self.cancel_order(maker.order.account, order, change);
         Ok(())
     }
 
@@ -167,12 +159,12 @@ impl Exchange<'_> {
     /// price, a link that has just gone stale, or the debts that a survey has yet to count.
     pub(super) fn require_not_spared(
         &self,
-        slot: Slot,
+        owner: AccountId,
         change: OrderChange,
     ) -> Result<(), Refusal> {
         if change == OrderChange::LinkStale {
             let stale =
-                self.account(self.traders.orders[slot].account).briefly_stale_link(self.treasury);
+                self.account(owner).briefly_stale_link(self.treasury);
             stale.map_or(Ok(()), |ledger| Err(Refusal::LinkStale { ledger }))?;
         }
         if matches!(change, OrderChange::LinkStale | OrderChange::PricesStale) {
@@ -180,7 +172,7 @@ impl Exchange<'_> {
             if self.shared.awaited_prices.any() {
                 return Err(Refusal::PricesStale);
             }
-            let cash = self.traders.accounts[self.traders.orders[slot].account].cash;
+            let cash = self.participant(owner).map_or(self.traders.accounts[owner].cash, |it| it.cash);
             let may_get_cash =
                 self.treasury.fund.survey.is_blind() && self.treasury.cash_share().of(cash) < cash;
             if may_get_cash {
@@ -194,125 +186,61 @@ impl Exchange<'_> {
         Ok(())
     }
 
-    /// The deal that the order in `slot` can do for up to `wanted`, or why it must be cancelled.
+    /// The deal that a resting `order` can do for up to `wanted`, or why it must be cancelled.
     pub(super) fn offer(
         &mut self,
         taker: &Taker,
         wanted: Size,
-        slot: Slot,
-        price: Price,
+        maker: &Maker,
+        order: &Order,
     ) -> Result<Offer, OrderChange> {
-        let (maker, market) = (self.traders.orders[slot], &self.shared.listings[taker.market]);
-        if let Some(change) = self.why_void(slot) {
+        let (owner, side, price) = (maker.order.account, maker.side, maker.price);
+        if let Some(change) = self.why_void(owner, order) {
             return Err(change);
         }
-        if maker.account == taker.id {
+        if owner == taker.id {
             return Err(OrderChange::SelfTrade);
         }
-        if market.is_past_band(maker.terms.side, price) {
+        if self.market.is_past_band(side, price) {
             return Err(OrderChange::OutsideBand);
         }
-        let mut size = wanted.min(maker.terms.size);
-        if maker.terms.reduce_only {
-            let position = self.traders.accounts[maker.account].net(taker.market);
-            size = size.min(position.reducible(maker.terms.side));
+        let mut size = wanted.min(order.terms.size);
+        if order.terms.reduce_only {
+            size = size.min(self.net(owner).reducible(side));
             if size == Size::ZERO {
                 return Err(OrderChange::NothingToReduce);
             }
         }
-        let notional = value_floor(size, price);
-        let (taker_fee, maker_fee) = self.fees(taker, maker.account, size, price);
+        let (taker_fee, maker_fee) = self.fees(taker, owner, size, price);
         let deal = Deal {
             market: taker.market,
             kind: taker.kind,
             side: taker.side,
             size,
             price,
-            notional,
+            notional: value_floor(size, price),
             taker: Party { id: taker.id, order: taker.order, fee: taker_fee },
-            maker: Party {
-                id: maker.account,
-                order: Some((maker.id, maker.terms.client_id)),
-                fee: maker_fee,
-            },
+            maker: Party { id: owner, order: Some((order.id, order.terms.client_id)), fee: maker_fee },
         };
-        let reserved = !maker.terms.reduce_only;
-        let owner = self.traders.staged(self.shared, maker.account);
-        let verdict =
-            owner.check_fill(self.treasury, &deal, &deal.maker, maker.terms.side, reserved);
-        let ground = verdict.map_err(|refusal| change_for(&refusal))?;
-        let must_reduce = ground == Ground::Reducing
-            || self.shared.listings[taker.market].status == MarketStatus::ReduceOnly;
-        let only_reduces = !reserved || must_reduce;
-        Ok(Offer { deal, only_reduces })
+        let is_reserved = !order.terms.reduce_only;
+        let cleared = self.clear(&deal, &deal.maker, side, is_reserved).map_err(|it| change_for(&it))?;
+        let must_reduce = cleared.only_reduces || self.market.status == MarketStatus::ReduceOnly;
+        Ok(Offer { deal, only_reduces: !is_reserved || must_reduce, is_contested: cleared.is_contested })
     }
 
-    pub(super) fn check_taker(&mut self, deal: &Deal) -> Result<(), Refusal> {
+    /// Returns whether the taker's side of `deal` is contested.
+    pub(super) fn check_taker(&mut self, deal: &Deal) -> Result<bool, Refusal> {
         if deal.taker.order.is_none() {
-            return Ok(());
+            return Ok(false);
         }
-        let market = &self.shared.listings[deal.market];
-        let growth: Size = (deal.legs().iter())
-            .map(|(party, side)| {
-                let held = self.traders.accounts[party.id].net(deal.market).size;
-                (held + side.signed(deal.size)).max(Size::ZERO) - held.max(Size::ZERO)
-            })
-            .sum();
-        if growth > Size::ZERO
-            && self.books[deal.market].open_interest + growth > market.terms.open_interest_cap
-        {
+        let room = self.market.terms.open_interest_cap - self.book.open_interest;
+        let growth = deal.legs().into_iter().map(|(party, side)| {
+            let held = self.net(party.id).size;
+            (held + side.signed(deal.size)).max(Size::ZERO) - held.max(Size::ZERO)
+        });
+        if deal.size > room && growth.sum::<Size>() > room.max(Size::ZERO) {
             return Err(Refusal::OpenInterestCap);
         }
-        let taker = self.traders.staged(self.shared, deal.taker.id);
-        taker.check_fill(self.treasury, deal, &deal.taker, deal.side, false).map(drop)
-    }
-}
-
-impl Staged<'_> {
-    /// A fill must leave initial margin covered, or else reduce the position without giving away
-    /// what the rest of the account needs. `reserved` says whether the order reserves margin.
-    fn check_fill(
-        &self,
-        treasury: &Treasury,
-        deal: &Deal,
-        party: &Party,
-        side: Side,
-        reserved: bool,
-    ) -> Result<Ground, Refusal> {
-        let (exposure, market) =
-            (self.account.exposure(&self.shared.listings), &self.shared.listings[deal.market]);
-        let before = self.account.stake(deal.market);
-        let reduces = magnitude(deal.size) <= before.position.net().reducible(side);
-        if !reduces && market.status == MarketStatus::ReduceOnly {
-            return Err(Refusal::MarketReduceOnly);
-        }
-        let mut after = before;
-        let funding = after.position.take_funding(market);
-        let realised = after.position.trade(side.signed(deal.size), deal.cost(side));
-        if reserved {
-            after.quote.reserve(side, -deal.size, deal.price);
-        }
-        let cash = self.account.cash + funding + realised - party.fee;
-        let then = exposure - before.exposure(market) + after.exposure(market);
-        let Err(refusal) = self.check_new_risk(treasury, cash, &then) else {
-            return Ok(Ground::Margin);
-        };
-
-        if !reduces {
-            return Err(refusal);
-        }
-        let standing = self.last_standing();
-        let change = cash + then.funding + then.unrealised - standing.balance;
-        let keeps_ratio = |equity: Usd| {
-            (equity + change).0
-                >= mul_div_ceil(equity.0, then.maintenance.0, exposure.maintenance.0)
-        };
-        let size = side.signed(deal.size);
-        let loss = value_floor(size, deal.price) - value_floor(size, market.mark());
-        let is_near = standing.is_unsure() && loss <= share_floor(deal.notional, NEAR_MARK);
-        let is_allowed = loss <= Usd::ZERO
-            || keeps_ratio(standing.worse_equity())
-            || is_near && standing.solvency() + change >= Usd::ZERO;
-        if is_allowed { Ok(Ground::Reducing) } else { Err(refusal) }
+        Ok(self.clear(deal, &deal.taker, deal.side, false)?.is_contested)
     }
 }

@@ -1,19 +1,34 @@
-//! Orders: `entry` admits them, `matching` meets them with the book, and `fills` settles trades.
-//! `triggers` does the same for those that are held as stops, and `voiding` cancels many at once.
-//! `exits` ends reduce-only orders with their position.
+//! Orders. A block's commands run in `rounds` of three phases, each of which divides among threads.
+//!
+//! 1. Accounts check their instructions (`admission`), and send `requests` to the markets.
+//! 2. In a `pass` of the markets, each one's `matcher` meets `incoming` orders with its book
+//!    (`matching`). It only reads accounts, so it is `clearing` that keeps markets from spending the
+//!    same margin, and `fills` and `resting` note what each `participant` is left with.
+//! 3. Accounts take that over (`settling`).
+//!
+//! `triggers` fires the orders that are held as stops, `voiding` cancels many at once, and `exits`
+//! ends reduce-only orders with their position.
 
+mod admission;
 pub(crate) mod agents;
 mod amendment;
+mod clearing;
 pub(crate) mod deposits;
-mod depth;
-pub(crate) mod entry;
 mod exits;
 pub(crate) mod fees;
+mod fillable;
 pub(crate) mod fills;
 mod form;
+mod incoming;
+pub(crate) mod matcher;
 pub(crate) mod matching;
 mod own_orders;
-pub(crate) mod resting;
+mod participant;
+pub(crate) mod pass;
+mod requests;
+mod resting;
+pub(crate) mod rounds;
+mod settling;
 pub(crate) mod switches;
 mod triggers;
-pub(crate) mod voiding;
+mod voiding;

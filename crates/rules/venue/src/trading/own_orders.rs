@@ -1,19 +1,17 @@
 //! An order cancels the orders of its own account that it meets. A refused order must change nothing
 //! for that account, so it passes over them until it fills or rests.
 
-use ledger::Context;
-use wire::{OrderChange, Price, Refusal, Side};
+use wire::{OrderChange, Refusal, Side};
 
+use super::matcher::Matcher;
 use crate::MAKERS_MAX;
-use crate::scopes::Exchange;
-use crate::state::book::Book;
-use crate::state::orders::{Orders, Slot};
+use crate::state::depth::{Depth, Maker};
 
 /// The orders of its own account that an incoming order has met. By default they go at once.
 #[derive(Default)]
 pub(super) struct OwnOrders {
     are_spared: bool,
-    passed: Vec<(Price, Slot)>,
+    passed: Vec<Maker>,
 }
 
 impl OwnOrders {
@@ -24,15 +22,15 @@ impl OwnOrders {
 
     /// The best order on `side` that has not been passed over.
     #[inline]
-    pub fn next(&self, book: &Book, orders: &Orders, side: Side) -> Option<(Price, Slot)> {
+    pub fn next(&self, depth: &Depth, side: Side) -> Option<Maker> {
         match self.passed.last() {
-            None => book.best(side),
-            Some(&(price, slot)) => book.after(orders, slot, price),
+            None => depth.best(side),
+            Some(passed) => depth.after(passed),
         }
     }
 
     /// Passes over an order that would be cancelled for `change`, if it is one to spare.
-    pub fn pass(&mut self, maker: (Price, Slot), change: OrderChange) -> bool {
+    pub fn pass(&mut self, maker: Maker, change: OrderChange) -> bool {
         let is_spared = self.are_spared && change == OrderChange::SelfTrade;
         self.passed.extend(is_spared.then_some(maker));
         is_spared
@@ -46,12 +44,12 @@ impl OwnOrders {
     }
 }
 
-impl Exchange<'_> {
+impl Matcher<'_> {
     /// Must be called before an order fills or rests.
     #[inline]
-    pub(super) fn cancel_own_orders(&mut self, context: &mut Context, own: &mut OwnOrders) {
-        for (_, slot) in std::mem::take(own).passed {
-            self.cancel_order(context, slot, OrderChange::SelfTrade);
+    pub(super) fn cancel_own_orders(&mut self, own: &mut OwnOrders) {
+        for maker in std::mem::take(own).passed {
+            self.cancel_order(maker.order.account, &self.order_of(&maker), OrderChange::SelfTrade);
         }
     }
 }

@@ -2,11 +2,11 @@
 //! the book or is cancelled, or its position is gone.
 
 use ledger::Context;
-use wire::{
-    MarketId, NewOrder, OrderChange, OrderKind, Price, Rate, Refusal, Side, Size, Span, Stamp,
-    Trigger, Usd,
-};
+use wire::{NewOrder, OrderChange, OrderKind, Price, Rate, Refusal, Side, Size, Stamp, Trigger, Usd};
 
+use super::form::limit_for;
+use super::incoming::Halt;
+use super::matcher::Matcher;
 use super::matching::change_for;
 use super::own_orders::OwnOrders;
 use crate::budget::Budget;
@@ -16,15 +16,10 @@ use crate::scopes::Exchange;
 use crate::state::account::AccountId;
 use crate::state::books::Books;
 use crate::state::listings::MarketState;
-use crate::state::orders::{Slot, Ticket};
+use crate::state::orders::{Order, Ticket};
 use crate::state::stops::Due;
 use crate::{MAKERS_ASSURED, MAKERS_MAX};
 
-/// How soon a fired order is tried again. Marks move no more often by default.
-const RETRY_AFTER: Span = Span::millis(100);
-/// The least time between tries of one account's fired orders in one market, which bounds the work
-/// that orders that can never fill go on causing.
-const RETRY_GAP: Span = Span::millis(10);
 /// A turn moves an order between several indexes, apart from the makers that it meets.
 const TURN_STEPS: usize = 2;
 
@@ -53,44 +48,47 @@ impl Exchange<'_> {
             && let Some(market) = markets.pop_front()
         {
             self.books.next_to_fire = market.0 + 1;
-            self.serve_turn(context, market, budget);
+            self.in_market(context, market, |matcher| matcher.serve_turn(budget));
             if self.books.has_turns(&self.shared.listings[market], self.shared.now) {
                 markets.push_back(market);
             }
         }
     }
+}
 
-    fn serve_turn(&mut self, context: &mut Context, market: MarketId, budget: &mut Budget) {
-        let due = Due::at(self.shared.listings[market].mark(), self.shared.now);
-        let stops = &mut self.books[market].stops;
-        let Some(id) = stops.begin_turn(due) else { return };
+impl Matcher<'_> {
+    /// The market must be alone.
+    fn serve_turn(&mut self, budget: &mut Budget) {
+        let due = Due::at(self.market.mark(), self.shared.now);
+        let Some(id) = self.book.stops.begin_turn(due) else { return };
         budget.spend(TURN_STEPS);
-        if let Some(slot) = stops.due_order(id, due, &self.traders.orders) {
-            match self.why_void(slot) {
-                Some(change) => self.cancel_order(context, slot, change),
-                None => self.try_held(context, slot, due, budget),
+        if let Some(order) = self.book.stops.due_order(id, due) {
+            let order = self.order(id, order).expect("its owner has it");
+            match self.why_void(id, &order) {
+                Some(change) => self.cancel_order(id, &order, change),
+                None => self.try_held(id, &order, due, budget),
             }
         }
-        self.books[market].stops.end_turn(id, due, &self.traders.orders);
+        self.book.stops.end_turn(id, due);
     }
 
-    fn try_held(&mut self, context: &mut Context, slot: Slot, due: Due, budget: &mut Budget) {
-        let (id, held) = (self.traders.orders[slot].account, self.traders.orders[slot].ticket());
-        let NewOrder { market, side, reduce_only, trigger, .. } = held.order;
-        self.close_order(context, slot);
-        let position = self.traders.accounts[id].net(market).reducible(side);
+    fn try_held(&mut self, id: AccountId, order: &Order, due: Due, budget: &mut Budget) {
+        let held = order.ticket();
+        let NewOrder { side, reduce_only, trigger, .. } = held.order;
+        self.close_order(id, order);
+        let position = self.net(id).reducible(side);
         let size = if reduce_only { held.order.size.min(position) } else { held.order.size };
         let mut rest = Ticket { fired: true, ..held.with_size(size) };
         if size == Size::ZERO {
-            return self.announce_order(context, id, rest.view(), OrderChange::NothingToReduce);
+            return self.announce_order(id, rest.view(), OrderChange::NothingToReduce);
         }
         // A take-profit that the mark has left would no longer take one.
         let (rested, refusal) = match trigger {
             Some(it @ Trigger::TakeProfit { .. }) if !due.reaches(side, it) => (None, None),
             Some(it @ Trigger::Stop { mark }) if !held.fired && !due.reaches(side, it) => {
-                self.send_to_book(context, id, &mut rest, Some(mark), budget)
+                self.send_to_book(id, &mut rest, Some(mark), budget)
             }
-            _ => self.send_to_book(context, id, &mut rest, None, budget),
+            _ => self.send_to_book(id, &mut rest, None, budget),
         };
         let only_closes = size <= position;
         let (after, change) = match (rested, refusal) {
@@ -102,12 +100,12 @@ impl Exchange<'_> {
                 if rest.order.size > Size::ZERO {
                     // What was meant to close a position must not open another once that is gone.
                     rest.order.reduce_only |= only_closes && !held.fired;
-                    self.open_order(context, id, rest);
+                    self.open_order(id, rest);
                 }
                 (rest, progress(&held, &rest))
             }
         };
-        change.into_iter().for_each(|it| self.announce_order(context, id, after.view(), it));
+        change.into_iter().for_each(|it| self.announce_order(id, after.view(), it));
     }
 
     /// Sends a fired order to the book, and takes what fills off `rest`. Returns the order if it now
@@ -115,7 +113,6 @@ impl Exchange<'_> {
     /// turn, its slippage counts from that level, as it would have without the wait.
     fn send_to_book(
         &mut self,
-        context: &mut Context,
         id: AccountId,
         rest: &mut Ticket,
         left: Option<Price>,
@@ -127,31 +124,33 @@ impl Exchange<'_> {
                 OrderKind::ImmediateOrCancel { price: slipped(level, order.side, slippage) };
         }
         // A stop is most needed when the mark has jumped, so the band trims it and never refuses it.
-        let market = &self.shared.listings[order.market];
+        let market = self.market;
         if let OrderKind::Limit { price } | OrderKind::ImmediateOrCancel { price } = order.kind
             && market.is_past_band(order.side, price)
         {
             order.kind = OrderKind::Market { slippage: market.terms.band };
         }
         let mut makers = Budget::new((budget.left() as u32).clamp(MAKERS_ASSURED, MAKERS_MAX));
-        let (ticket, own) = (Ticket { order, ..*rest }, OwnOrders::default());
-        let admitted = self.admit(context, id, ticket, None, own, &mut makers);
-        let ran = admitted.map(|admitted| self.run(context, id, admitted, &mut makers));
+        let mut run = || {
+            let limit = limit_for(&order, market)?;
+            if !order.reduce_only {
+                self.check_margin(id, &order, limit)?;
+            }
+            let (ticket, own) = (Ticket { order, ..*rest }, OwnOrders::default());
+            let mut running = self.prepare(id, ticket, limit, None, own, &mut makers)?;
+            Ok((self.run(&mut running, &mut makers)?, running.taken))
+        };
+        let ran = run();
         budget.spend(makers.spent() as usize);
         match ran {
-            Err(refusal) => (None, Some(refusal)),
+            Err(Halt::Contested) => unreachable!("stops fire while their market is alone"),
+            Err(Halt::Refused(refusal)) => (None, Some(refusal)),
             Ok((after, taken)) => {
                 rest.order.size -= taken.filled;
                 rest.filled += taken.filled;
                 ((after.order.size > Size::ZERO).then_some(after), taken.stopped)
             }
         }
-    }
-
-    /// When an order that is held again after a try has its next.
-    pub(super) fn retry_time(&self, id: AccountId, market: MarketId) -> Stamp {
-        let last = self.books[market].stops.last_retry(id).unwrap_or_default();
-        self.shared.now.after(RETRY_AFTER).max(last.after(RETRY_GAP))
     }
 }
 

@@ -7,12 +7,15 @@
 //! that to most of the void ones in its way.
 
 use ledger::Context;
-use wire::{Event, MarketId, OrderChange, OrderRef};
+use wire::{Event, MarketId, OrderChange};
 
+use super::matcher::Matcher;
+use super::requests::Requests;
 use crate::budget::Budget;
 use crate::scopes::{AccountMut, Exchange};
 use crate::state::account::AccountId;
-use crate::state::orders::{List, Slot};
+use crate::state::depth::Maker;
+use crate::state::orders::Order;
 use crate::state::stake::Quote;
 
 /// How many orders an account has removed in one turn. Its pages are warm after the first.
@@ -34,7 +37,7 @@ impl AccountMut<'_> {
                 && !(change == OrderChange::DeadMansSwitch && quote.purpose.is_protective())
         };
         let voided =
-            self.account.void_quotes(covers, self.orders.count + 1, change, &self.shared.listings);
+            self.account.void_quotes(covers, change, &self.shared.listings);
         if voided > 0 {
             context.emit(Event::OrdersVoided { account: self.account.key, market, change });
         }
@@ -42,39 +45,63 @@ impl AccountMut<'_> {
     }
 
     /// Voids its orders in every market, and queues them for removal.
-    pub(super) fn void_all_orders(&mut self, context: &mut Context, change: OrderChange) {
+    pub(crate) fn void_all_orders(&mut self, context: &mut Context, change: OrderChange) {
         if self.void(context, None, change) > 0 {
-            self.queues.voiding.add(self.id);
+            self.note(|queues, id| queues.voiding.add(id));
         }
     }
-}
 
-impl Exchange<'_> {
-    /// Voids an account's orders, and returns how many were open. It removes as many as `budget` allows.
+    /// Voids its orders, and returns how many were open. It removes as many as `budget` allows.
     pub(super) fn void_orders(
         &mut self,
         context: &mut Context,
-        id: AccountId,
+        requests: &mut Requests,
         market: Option<MarketId>,
         change: OrderChange,
         budget: &mut Budget,
     ) -> u32 {
-        let voided = self.account_mut(id).void(context, market, change);
-        if voided > 0 && !self.remove_void(context, id, budget) {
-            self.traders.queues.voiding.add(id);
+        let voided = self.void(context, market, change);
+        if voided > 0 && !self.remove_void(context, requests, budget) {
+            self.note(|queues, id| queues.voiding.add(id));
         }
         voided
     }
 
+    /// Removes one void order of an account that is adding an order. So however fast it places and
+    /// cancels, it never has more than its limit, open and void together.
+    #[inline]
+    pub(super) fn make_room(&mut self, context: &mut Context, requests: &mut Requests) {
+        self.remove_void(context, requests, &mut Budget::new(1));
+    }
+
+    /// Removes its void orders, and returns whether the last of them is gone.
+    #[inline]
+    fn remove_void(&mut self, context: &mut Context, requests: &mut Requests, budget: &mut Budget) -> bool {
+        while self.account.orders().len() > self.account.open_orders {
+            if !budget.step() {
+                return false;
+            }
+            let void = self.account.quotes().find_map(|quote| {
+                let oldest = quote.orders.first?;
+                Some((oldest, quote.why_void(self.account.orders()[oldest].arrival)?))
+            });
+            let (slot, change) = void.expect("an order that is not open is void");
+            self.cancel_order(context, requests, slot, change);
+        }
+        true
+    }
+}
+
+impl Exchange<'_> {
     /// Voids the orders of an account that is being closed, and removes the first few.
-    pub(crate) fn clear_orders(
-        &mut self,
-        context: &mut Context,
-        id: AccountId,
-        budget: &mut Budget,
-    ) {
-        budget.lend(REMOVALS_PER_TURN, |turn| {
-            self.void_orders(context, id, None, OrderChange::Liquidation, turn)
+    pub(crate) fn clear_orders(&mut self, context: &mut Context, id: AccountId, budget: &mut Budget) {
+        if self.traders.accounts[id].open_orders == 0 {
+            return;
+        }
+        self.edit_orders(context, id, |owner, context, requests| {
+            budget.lend(REMOVALS_PER_TURN, |turn| {
+                owner.void_orders(context, requests, None, OrderChange::Liquidation, turn)
+            })
         });
     }
 
@@ -83,72 +110,46 @@ impl Exchange<'_> {
             && let Some(id) = self.traders.queues.voiding.pop()
         {
             let left = budget.left();
-            if !budget.lend(REMOVALS_PER_TURN, |turn| self.remove_void(context, id, turn)) {
+            let is_done = self.edit_orders(context, id, |owner, context, requests| {
+                budget.lend(REMOVALS_PER_TURN, |turn| owner.remove_void(context, requests, turn))
+            });
+            if !is_done {
                 self.traders.queues.voiding.add(id);
             }
             budget.spend(usize::from(budget.left() == left));
         }
     }
+}
 
-    /// Removes one void order of an account that is adding an order. So however fast it places and
-    /// cancels, it never has more than its limit, open and void together.
-    pub(super) fn make_room(&mut self, context: &mut Context, id: AccountId) {
-        if self.traders.queues.voiding.contains(id) {
-            self.remove_void(context, id, &mut Budget::new(1));
+impl Matcher<'_> {
+    /// Takes the void orders that follow `maker` out of its level. The caller must then remove that
+    /// one, which announces the level's size.
+    pub(super) fn set_aside_void_after(&mut self, maker: &Maker) {
+        let behind = self.book.depth.behind(maker).take(SET_ASIDE_MAX);
+        let behind = behind.map(|it| (it, self.order_of(&it)));
+        let is_voided = |(it, order): &(Maker, Order)| self.why_voided(it.order.account, order).is_some();
+        for (maker, order) in Vec::from_iter(behind.take_while(is_voided)) {
+            self.book.depth.shrink(&maker, maker.order.size);
+            self.put_order(maker.order.account, Some(&order), Order { is_set_aside: true, ..order });
         }
     }
 
-    /// Removes an account's void orders, and returns whether the last of them is gone.
-    fn remove_void(&mut self, context: &mut Context, id: AccountId, budget: &mut Budget) -> bool {
-        loop {
-            let void = self.traders.accounts[id].quotes().find_map(|quote| {
-                let oldest = quote.orders.first?;
-                Some((oldest, quote.why_void(self.traders.orders[oldest].arrival)?))
-            });
-            let Some((slot, change)) = void else { return true };
-            if !budget.step() {
-                return false;
-            }
-            self.cancel_order(context, slot, change);
-        }
-    }
-
-    /// Takes the void orders that follow the resting one in `slot` out of its level. The caller must then
-    /// remove that one, which announces the level's size.
-    pub(super) fn set_aside_void_after(&mut self, slot: Slot) {
-        let is_voided = |slot: &Slot| {
-            let order = &self.traders.orders[*slot];
-            self.traders.accounts[order.account].why_void(order).is_some()
-        };
-        let after = |slot: &Slot| self.traders.orders.after(List::Level, *slot);
-        let run =
-            std::iter::successors(after(&slot), after).take(SET_ASIDE_MAX).take_while(is_voided);
-        let (run, order) = (Vec::from_iter(run), self.traders.orders[slot]);
-        if let Some(price) = order.resting_price().filter(|_| !run.is_empty()) {
-            let book = &mut self.books[order.terms.market];
-            book.set_aside(&mut self.traders.orders, &run, order.terms.side, price);
-        }
-    }
-
-    /// Why an order must not fill, if it is only waiting to be removed.
-    pub(crate) fn why_void(&self, slot: Slot) -> Option<OrderChange> {
-        let order = &self.traders.orders[slot];
-        let account = &self.traders.accounts[order.account];
-        let is_due = account.cancel_at.is_some_and(|at| at <= self.shared.now)
+    /// Why an account's order must not fill, if it is only waiting to be removed.
+    #[inline]
+    pub(super) fn why_void(&self, id: AccountId, order: &Order) -> Option<OrderChange> {
+        let is_due = self.traders.accounts[id].cancel_at.is_some_and(|at| at <= self.shared.now)
             && !order.purpose().is_protective();
-        account.why_void(order).or(is_due.then_some(OrderChange::DeadMansSwitch))
+        self.why_voided(id, order).or(is_due.then_some(OrderChange::DeadMansSwitch))
     }
 
-    /// The account's open order of that name. A void one is removed, so that its client id is free.
-    pub(super) fn find_open(
-        &mut self,
-        context: &mut Context,
-        id: AccountId,
-        order: OrderRef,
-    ) -> Option<Slot> {
-        let slot = self.traders.orders.find(id, order)?;
-        let Some(change) = self.why_void(slot) else { return Some(slot) };
-        self.cancel_order(context, slot, change);
-        None
+    /// The same, but for a switch that has yet to fire.
+    #[inline]
+    fn why_voided(&self, id: AccountId, order: &Order) -> Option<OrderChange> {
+        let has_ended = || {
+            let ended = self.participant(id).map(|it| it.exits_ended[order.terms.side as usize]);
+            ended.is_some_and(|before| order.arrival < before)
+        };
+        let why = self.traders.accounts[id].why_void(order);
+        why.or((order.terms.reduce_only && has_ended()).then_some(OrderChange::NothingToReduce))
     }
 }

@@ -5,64 +5,61 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledger::Context;
-use wire::{FillKind, Key, MICRO, MarketId, NewOrder, OrderChange, Price, Refusal, Side, Size};
+use wire::{FillKind, Key, MICRO, OrderChange, Price, Side, Size};
 
+use super::incoming::Halt;
+use super::matcher::Matcher;
 use super::matching::{Offer, Taker};
 use super::own_orders::OwnOrders;
 use crate::MAKERS_MAX;
 use crate::budget::Budget;
 use crate::funding::IMPACT_NOTIONAL;
 use crate::math::mul_div_ceil;
-use crate::scopes::Exchange;
 use crate::state::account::{AccountId, FUND};
+use crate::state::depth::Maker;
 use crate::state::listings::is_within;
-use crate::state::orders::Slot;
+use crate::state::orders::Order;
 
-impl Exchange<'_> {
-    /// What the order in `slot` could do for `id`, or why it would be cancelled instead.
+impl Matcher<'_> {
+    /// What a resting `order` could do for `id`, or why it would be cancelled instead.
     fn fillable(
         &mut self,
         id: AccountId,
-        slot: Slot,
-        price: Price,
+        maker: &Maker,
+        order: &Order,
         wanted: Size,
     ) -> Result<Offer, OrderChange> {
-        let NewOrder { market, side, .. } = self.traders.orders[slot].terms;
         let taker = Taker {
             id,
             order: None,
             kind: FillKind::Order,
-            market,
-            side: side.opposite(),
+            market: self.id(),
+            side: maker.side.opposite(),
             size: wanted,
-            limit: price,
+            limit: maker.price,
         };
-        self.offer(&taker, wanted, slot, price)
+        self.offer(&taker, wanted, maker, order)
     }
 
     /// Whether an order would meet one that can fill. Makers in its way that could not are cancelled.
     pub(super) fn would_fill(
         &mut self,
-        context: &mut Context,
-        id: AccountId,
-        order: &NewOrder,
-        limit: Price,
+        taker: &Taker,
         own: &mut OwnOrders,
         budget: &mut Budget,
-    ) -> Result<bool, Refusal> {
-        while let Some((price, slot)) =
-            own.next(&self.books[order.market], &self.traders.orders, order.side.opposite())
-            && is_within(order.side, price, limit)
+    ) -> Result<bool, Halt> {
+        while let Some(maker) = own.next(&self.book.depth, taker.side.opposite())
+            && is_within(taker.side, maker.price, taker.limit)
         {
-            let Err(change) = self.fillable(id, slot, price, order.size) else {
+            let order = self.order_of(&maker);
+            let Err(change) = self.fillable(taker.id, &maker, &order, taker.size) else {
                 return Ok(true);
             };
             if !budget.step() {
-                return Err(own.out_of_steps());
+                return Err(self.out_of_steps(own.out_of_steps()));
             }
-            if !own.pass((price, slot), change) {
-                self.remove_maker(context, slot, change)?;
+            if !own.pass(maker, change) {
+                self.remove_maker(&maker, &order, change)?;
             }
         }
         Ok(false)
@@ -72,27 +69,23 @@ impl Exchange<'_> {
     /// much. It looks only if the best price is beyond the mark, as no other gives a premium.
     pub(crate) fn impact_price(
         &mut self,
-        context: &mut Context,
-        market: MarketId,
         side: Side,
         topping_up: &BTreeSet<Key>,
         budget: &mut Budget,
     ) -> Option<Price> {
-        let (mark, lot) =
-            (self.shared.listings[market].mark(), self.shared.listings[market].terms.lot);
-        let mut next = self.books[market].best(side);
-        next = next.filter(|(best, _)| !is_within(side, *best, mark));
+        let (mark, lot) = (self.market.mark(), self.market.terms.lot);
+        let mut next = self.book.depth.best(side).filter(|it| !is_within(side, it.price, mark));
         let (mut left, mut size, mut cost) = (IMPACT_NOTIONAL.0 * MICRO, 0, 0);
         let mut reduced = BTreeMap::new();
         for _ in 0..MAKERS_MAX {
-            let (price, slot) = next?;
+            let maker = next?;
             budget.spend(1);
-            next = self.books[market].after(&self.traders.orders, slot, price);
-            let owner = self.traders.orders[slot].account;
+            next = self.book.depth.after(&maker);
+            let (price, owner, order) = (maker.price, maker.order.account, self.order_of(&maker));
             let needed = mul_div_ceil(left, 1, price.wide());
             let wanted = Size(needed.min(Size::MAX.wide()) as i64).max(lot);
             // The fund has no resting orders, so it stands for any other account.
-            let (mut firm, only_reduces) = match self.fillable(FUND, slot, price, wanted) {
+            let (mut firm, only_reduces) = match self.fillable(FUND, &maker, &order, wanted) {
                 Ok(offer) => (offer.deal.size, offer.only_reduces),
                 // These pass by themselves, and nobody has asked to trade.
                 Err(OrderChange::LinkStale | OrderChange::PricesStale) => continue,
@@ -103,13 +96,13 @@ impl Exchange<'_> {
                     continue;
                 }
                 Err(change) => {
-                    self.cancel_order(context, slot, change);
+                    self.cancel_order(owner, &order, change);
                     continue;
                 }
             };
             // One position stands behind all of an account's orders that only reduce it.
             if only_reduces {
-                let position = self.traders.accounts[owner].net(market).reducible(side);
+                let position = self.net(owner).reducible(side);
                 let unused = reduced.entry(owner).or_insert(position);
                 firm = firm.min(*unused);
                 *unused -= firm;

@@ -1,0 +1,376 @@
+//! One account's orders, each on the list of its market and purpose.
+//!
+//! Adding, finding or removing one takes constant time. The first few are in one short list. The rest
+//! are in indexed pages that a clone shares, so that a large account is quick to copy.
+
+use std::hash::{BuildHasher, Hash};
+use std::io;
+use std::num::NonZeroU32;
+use std::ops::{Index, IndexMut};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::quality::RandomState;
+use hashbrown::HashTable;
+use table::prefetch;
+use triomphe::Arc;
+use wire::{OrderId, OrderRef};
+
+use super::orders::Order;
+
+/// Searching this many is quicker than keeping an index.
+const FIRST_MAX: usize = 8;
+/// A write after a clone copies this many, which is 2 KB.
+const PAGE: usize = 16;
+
+/// Where an account keeps an order. It holds until the account next loses one.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Slot(NonZeroU32);
+
+/// It counts from one, which makes an optional slot no larger.
+impl Slot {
+    fn at(place: usize) -> Self {
+        Self(NonZeroU32::MIN.saturating_add(place as u32))
+    }
+
+    #[inline]
+    fn place(self) -> usize {
+        self.0.get() as usize - 1
+    }
+}
+
+/// The ends of a list, oldest first, or the two neighbours of an order in one.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Chain {
+    pub first: Option<Slot>,
+    pub last: Option<Slot>,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+enum Cell {
+    Taken { order: Order, neighbours: Chain },
+    Vacant { next: Option<Slot> },
+}
+
+/// It is encoded as a list of its cells, and the first that is vacant.
+#[derive(Clone, Default)]
+pub(crate) struct OpenOrders {
+    first: Vec<Cell>,
+    rest: Option<Arc<Pages>>,
+    vacant: Option<Slot>,
+    len: u32,
+}
+
+#[derive(Clone, Default)]
+struct Pages {
+    pages: Vec<Arc<[Cell; PAGE]>>,
+    /// Hashes and slots. They keep the hash, so that growing reads no order.
+    by_id: HashTable<(u32, Slot)>,
+    by_client_id: HashTable<(u32, Slot)>,
+    hasher: RandomState,
+}
+
+/// A table takes its tags from a hash's high bits, and its places from the low.
+#[inline]
+fn widen(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
+}
+
+impl Pages {
+    #[inline]
+    fn hash(&self, key: impl Hash) -> u32 {
+        self.hasher.hash_one(key) as u32
+    }
+
+    #[inline]
+    fn candidates(&self, name: OrderRef) -> impl Iterator<Item = Slot> {
+        let (index, hash) = match name {
+            OrderRef::Id(id) => (&self.by_id, self.hash(id)),
+            OrderRef::ClientId(id) => (&self.by_client_id, self.hash(id)),
+        };
+        index.iter_hash(widen(hash)).filter(move |it| it.0 == hash).map(|it| it.1)
+    }
+
+    /// Calls `change` with each index that lists `order`, and its hash there.
+    #[inline]
+    fn reindex(&mut self, order: &Order, change: impl Fn(&mut HashTable<(u32, Slot)>, u32)) {
+        let (id, client_id) = (self.hash(order.id), order.terms.client_id.map(|it| self.hash(it)));
+        change(&mut self.by_id, id);
+        client_id.into_iter().for_each(|hash| change(&mut self.by_client_id, hash));
+    }
+}
+
+impl Cell {
+    #[inline]
+    fn order(&self) -> Option<&Order> {
+        if let Cell::Taken { order, .. } = self { Some(order) } else { None }
+    }
+
+    #[inline]
+    fn is_named(&self, name: OrderRef) -> bool {
+        self.order().is_some_and(|order| match name {
+            OrderRef::Id(id) => order.id == id,
+            OrderRef::ClientId(id) => order.terms.client_id == Some(id),
+        })
+    }
+}
+
+impl OpenOrders {
+    /// How many there are, void ones included.
+    #[inline]
+    pub fn len(&self) -> u32 {
+        self.len
+    }
+
+    /// In no particular order.
+    pub fn iter(&self) -> impl Iterator<Item = &Order> {
+        self.cells().filter_map(Cell::order)
+    }
+
+    #[inline]
+    pub fn find(&self, name: OrderRef) -> Option<Slot> {
+        let paged = self.rest.as_ref().and_then(|rest| {
+            rest.candidates(name).find(|slot| self.cell(*slot).is_named(name))
+        });
+        paged.or_else(|| self.first.iter().position(|cell| cell.is_named(name)).map(Slot::at))
+    }
+
+    #[inline]
+    pub fn get(&self, id: OrderId) -> Option<&Order> {
+        self.find(OrderRef::Id(id)).map(|slot| &self[slot])
+    }
+
+    /// Keeps an order on a list, which is in order of arrival.
+    pub(super) fn insert(&mut self, ends: &mut Chain, order: Order) {
+        let (mut before, mut after) = (ends.last, None);
+        while let Some(later) = before.filter(|slot| self[*slot].arrival > order.arrival) {
+            (before, after) = (self.neighbours(later).first, before);
+        }
+        let slot = self.vacant.unwrap_or_else(|| self.grow());
+        let taken = Cell::Taken { order, neighbours: Chain { first: before, last: after } };
+        let Cell::Vacant { next } = std::mem::replace(self.cell_mut(slot), taken) else {
+            unreachable!("the list of vacant cells holds no order")
+        };
+        self.vacant = next;
+        self.link(ends, before, Some(slot));
+        self.link(ends, Some(slot), after);
+        self.count(&order, slot);
+    }
+
+    pub(super) fn remove(&mut self, ends: &mut Chain, slot: Slot) {
+        let vacant = Cell::Vacant { next: self.vacant.replace(slot) };
+        let Cell::Taken { order, neighbours } = std::mem::replace(self.cell_mut(slot), vacant)
+        else {
+            unreachable!("the order is gone")
+        };
+        self.link(ends, neighbours.first, neighbours.last);
+        self.len -= 1;
+        if slot.place() >= FIRST_MAX {
+            self.pages_mut().reindex(&order, |index, hash| {
+                let entry = index.find_entry(widen(hash), |it| it.1 == slot);
+                entry.ok().expect("a paged order is indexed").remove();
+            });
+        }
+    }
+
+    /// Whether so much room is vacant that the orders should be moved to a new set.
+    #[inline]
+    pub(super) fn is_sparse(&self) -> bool {
+        self.len == 0 || self.rest.is_some() && 8 * (self.len as usize) < self.room()
+    }
+
+    pub fn walk(&self, ends: Chain) -> impl Iterator<Item = &Order> {
+        std::iter::successors(ends.first, |slot| self.neighbours(*slot).last).map(|it| &self[it])
+    }
+
+    /// Newest first.
+    pub fn walk_back(&self, ends: Chain) -> impl Iterator<Item = &Order> {
+        std::iter::successors(ends.last, |slot| self.neighbours(*slot).first).map(|it| &self[it])
+    }
+
+    /// Warms what a search reads first.
+    #[inline]
+    pub fn warm(&self) {
+        prefetch(self.first.as_slice());
+        self.rest.as_ref().inspect(|rest| prefetch::<Pages>(rest));
+    }
+
+    /// Warms the order of that name, after [`warm`](Self::warm).
+    #[inline]
+    pub fn warm_name(&self, name: OrderRef) {
+        let slot = self.rest.as_ref().and_then(|rest| rest.candidates(name).next());
+        slot.inspect(|slot| self.warm_slot(*slot));
+    }
+
+    #[inline]
+    pub fn warm_slot(&self, slot: Slot) {
+        prefetch(self.cell(slot));
+    }
+
+    fn cells(&self) -> impl Iterator<Item = &Cell> {
+        let pages = self.rest.iter().flat_map(|rest| &rest.pages);
+        self.first.iter().chain(pages.flat_map(|page| page.iter()))
+    }
+
+    fn room(&self) -> usize {
+        self.first.len() + self.rest.as_ref().map_or(0, |rest| PAGE * rest.pages.len())
+    }
+
+    /// Adds vacant cells when there are none, and returns the first.
+    fn grow(&mut self) -> Slot {
+        let room = self.room();
+        if room < FIRST_MAX {
+            self.first.reserve_exact(room.next_power_of_two().max(1) - room + 1);
+            self.first.push(Cell::Vacant { next: None });
+        } else {
+            let next = |place| (place + 1 < PAGE).then(|| Slot::at(room + place + 1));
+            let page = std::array::from_fn(|place| Cell::Vacant { next: next(place) });
+            self.pages_mut().pages.push(Arc::new(page));
+        }
+        Slot::at(room)
+    }
+
+    #[inline]
+    fn count(&mut self, order: &Order, slot: Slot) {
+        self.len += 1;
+        if slot.place() >= FIRST_MAX {
+            self.pages_mut().reindex(order, |index, hash| {
+                index.insert_unique(widen(hash), (hash, slot), |it| widen(it.0));
+            });
+        }
+    }
+
+    /// Makes `after` follow `before`. Either may be an end of the list.
+    #[inline]
+    fn link(&mut self, ends: &mut Chain, before: Option<Slot>, after: Option<Slot>) {
+        match before {
+            Some(before) => self.taken_mut(before).1.last = after,
+            None => ends.first = after,
+        }
+        match after {
+            Some(after) => self.taken_mut(after).1.first = before,
+            None => ends.last = before,
+        }
+    }
+
+    #[inline]
+    fn neighbours(&self, slot: Slot) -> Chain {
+        let Cell::Taken { neighbours, .. } = self.cell(slot) else { unreachable!("it is gone") };
+        *neighbours
+    }
+
+    #[inline]
+    fn taken_mut(&mut self, slot: Slot) -> (&mut Order, &mut Chain) {
+        let Cell::Taken { order, neighbours } = self.cell_mut(slot) else {
+            unreachable!("the order is gone")
+        };
+        (order, neighbours)
+    }
+
+    #[inline]
+    fn cell(&self, slot: Slot) -> &Cell {
+        match (slot.place().checked_sub(FIRST_MAX), &self.rest) {
+            (Some(place), Some(rest)) => &rest.pages[place / PAGE][place % PAGE],
+            _ => &self.first[slot.place()],
+        }
+    }
+
+    #[inline]
+    fn cell_mut(&mut self, slot: Slot) -> &mut Cell {
+        match slot.place().checked_sub(FIRST_MAX) {
+            Some(at) => &mut Arc::make_mut(&mut self.pages_mut().pages[at / PAGE])[at % PAGE],
+            None => &mut self.first[slot.place()],
+        }
+    }
+
+    #[inline]
+    fn pages_mut(&mut self) -> &mut Pages {
+        Arc::make_mut(self.rest.get_or_insert_default())
+    }
+}
+
+impl Index<Slot> for OpenOrders {
+    type Output = Order;
+
+    #[inline]
+    fn index(&self, slot: Slot) -> &Order {
+        self.cell(slot).order().expect("the order is kept")
+    }
+}
+
+impl IndexMut<Slot> for OpenOrders {
+    #[inline]
+    fn index_mut(&mut self, slot: Slot) -> &mut Order {
+        self.taken_mut(slot).0
+    }
+}
+
+impl BorshSerialize for OpenOrders {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.room() as u32).serialize(writer)?;
+        self.cells().try_for_each(|cell| cell.serialize(writer))?;
+        self.vacant.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for OpenOrders {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut orders = Self::default();
+        for place in 0..u32::deserialize_reader(reader)? as usize {
+            let (cell, slot) = (Cell::deserialize_reader(reader)?, Slot::at(place));
+            if place == orders.room() {
+                orders.grow();
+            }
+            *orders.cell_mut(slot) = cell;
+            cell.order().inspect(|order| orders.count(order, slot));
+        }
+        Ok(Self { vacant: BorshDeserialize::deserialize_reader(reader)?, ..orders })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::{RngExt, SeedableRng};
+    use wire::{ClientOrderId, MarketId, NewOrder, OrderKind, Price, Side, Size};
+
+    use super::super::orders::Ticket;
+    use super::*;
+
+    fn client_id(arrival: u64) -> ClientOrderId {
+        ClientOrderId(u128::from(arrival).to_le_bytes())
+    }
+
+    fn order(arrival: u64) -> Order {
+        let kind = OrderKind::Limit { price: Price(1) };
+        let order = NewOrder::new(MarketId(0), Side::Buy, Size(1), kind);
+        let order = NewOrder { client_id: Some(client_id(arrival)), ..order };
+        let ticket = Ticket { id: OrderId(arrival), order, filled: Size::ZERO, fired: false };
+        Order::new(ticket, arrival, None)
+    }
+
+    #[test]
+    fn they_stay_in_order_of_arrival_through_clones_and_loads() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let (mut orders, mut ends) = (OpenOrders::default(), Chain::default());
+        let mut kept = BTreeMap::new();
+        for most in [4, 20, 300] {
+            let (clone, cloned) = (orders.clone(), borsh::to_vec(&orders).unwrap());
+            for _ in 0..2_000 {
+                let arrival = random.random_range(0..most);
+                let slot = orders.find(OrderRef::Id(OrderId(arrival)));
+                assert!(slot == orders.find(OrderRef::ClientId(client_id(arrival))));
+                assert_eq!(slot.is_some(), kept.remove(&arrival).is_some());
+                match slot {
+                    Some(slot) => orders.remove(&mut ends, slot),
+                    None => orders.insert(&mut ends, *kept.entry(arrival).or_insert(order(arrival))),
+                }
+            }
+            assert_eq!(borsh::to_vec(&clone).unwrap(), cloned);
+            orders = borsh::from_slice(&borsh::to_vec(&orders).unwrap()).unwrap();
+            assert!(orders.walk(ends).map(|it| &it.arrival).eq(kept.keys()));
+            assert!(orders.walk_back(ends).map(|it| &it.arrival).eq(kept.keys().rev()));
+            assert_eq!(orders.len() as usize, kept.len());
+        }
+    }
+}

@@ -1,0 +1,356 @@
+//! An account's instructions, up to where they need a market.
+//!
+//! An order that may rest is recorded as if it had, so that it reserves its margin and holds its
+//! client id. If it does only rest, there is nothing to settle.
+
+use ledger::Context;
+use smallvec::SmallVec;
+use wire::{
+    Action, Done, Event, Instruction, InstructionResult, MarketId, NewOrder, OrderChange, OrderId,
+    OrderRef, Outcome, Price, Refusal, Size, Usd,
+};
+
+use super::amendment::Changes;
+use super::clearing::Grant;
+use super::deposits::{check_deposit, check_room};
+use super::form::{can_rest, check_form, check_value, limit_for, needs_margin};
+use super::incoming::placed;
+use super::matching::Taken;
+use super::requests::{Edit, Incoming, Requests, Source};
+use super::rounds::Backlog;
+use crate::MAKERS_ASSURED;
+use crate::budget::Budget;
+use crate::math::{gap, share_ceil, value_ceil};
+use crate::parts::{Shared, Treasury};
+use crate::scopes::AccountMut;
+use crate::state::books::Books;
+use crate::state::listings::is_within;
+use crate::state::open_orders::Slot;
+use crate::state::orders::{Order, Ticket, limit_of};
+use crate::state::stake::Exposure;
+
+/// The counts as a round begins. An instruction's id and arrival follow them by its place in the block.
+pub(super) struct Round {
+    pub ids: u64,
+    pub arrivals: u64,
+    pub kept: u64,
+}
+
+/// What a shard of accounts has made of its commands.
+#[derive(Default)]
+pub(super) struct Admitted {
+    pub requests: Requests,
+    /// By command. One that waits has the results of its first instructions.
+    pub outcomes: Vec<(u32, Outcome)>,
+    /// By command: the steps that a `cancel_all` took.
+    pub removals: Vec<(u32, Budget)>,
+    /// In order of account.
+    pub grants: Vec<Grant>,
+    pub added_orders: i64,
+}
+
+/// Why an instruction does not run now.
+pub(super) enum NotNow {
+    Refused(Refusal),
+    /// It depends on one that is in flight, and waits for the next round.
+    Waits,
+}
+
+pub(super) type Answer = Result<InstructionResult, NotNow>;
+
+/// What an account has sent to the markets in this round.
+#[derive(Default)]
+pub(super) struct InFlight {
+    markets: SmallVec<[MarketId; 16]>,
+    /// The markets where its position is likely to change.
+    filling: SmallVec<[MarketId; 8]>,
+    pub amended: SmallVec<[OrderId; 2]>,
+    /// The margin that is kept back for the worst that those orders could need beyond their reserves.
+    granted: Usd,
+    /// More margin than they could free.
+    may_free: Usd,
+}
+
+pub(super) struct Admission<'a, 'b> {
+    pub owner: AccountMut<'b>,
+    pub context: &'a mut Context,
+    treasury: &'a Treasury,
+    pub books: &'a Books,
+    round: &'a Round,
+    pub out: &'a mut Admitted,
+    pub in_flight: InFlight,
+    source: Source,
+    /// What backs its new risk, and what it is worth. No instruction changes those before it settles.
+    available: Option<Usd>,
+    worth: Option<Usd>,
+    orders_before: u32,
+}
+
+impl From<Refusal> for NotNow {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
+    }
+}
+
+impl Admitted {
+    pub fn with_room(steps: usize) -> Self {
+        let mut admitted = Self::default();
+        admitted.requests.list.reserve(steps);
+        admitted.requests.routes.reserve(steps);
+        admitted
+    }
+}
+
+/// The result of an instruction from a key that has no account.
+pub(super) fn answer_stranger(shared: &Shared, instruction: &Instruction) -> InstructionResult {
+    let answer = || match *instruction {
+        Instruction::CancelAll { market } => {
+            market.map(|market| shared.listings.market(market)).transpose()?;
+            Ok(InstructionResult::Cancelled { orders: 0 })
+        }
+        Instruction::Place { order } => {
+            let market = shared.listings.market(order.market)?;
+            check_form(&order, market)?;
+            let notional = value_ceil(order.size, limit_of(order.kind).unwrap_or(market.mark()));
+            let needed = share_ceil(notional, market.terms.initial_margin);
+            Err(Refusal::MarginShort { needed, available: Usd::ZERO })
+        }
+        _ => Err(Refusal::UnknownOrder),
+    };
+    answer().unwrap_or_else(|refusal| InstructionResult::Refused { refusal })
+}
+
+impl<'a, 'b> Admission<'a, 'b> {
+    #[inline]
+    pub fn new(
+        owner: AccountMut<'b>,
+        context: &'a mut Context,
+        treasury: &'a Treasury,
+        books: &'a Books,
+        round: &'a Round,
+        out: &'a mut Admitted,
+    ) -> Self {
+        let (in_flight, source, available, worth) = Default::default();
+        let orders_before = owner.account.orders().len();
+        Self { owner, context, treasury, books, round, out, in_flight, source, available, worth, orders_before }
+    }
+
+    /// Takes commands off `backlog` until it is empty, or the next must wait.
+    pub fn run(mut self, backlog: &mut Backlog) {
+        while let [next, rest @ ..] = backlog.commands
+            && let Action::Trade { account, instructions } = next.action
+        {
+            if account.is_some() && !self.owner.read().allows(next.signer) {
+                self.out.outcomes.push((next.command, Err(Refusal::NotAllowed)));
+                backlog.commands = rest;
+                continue;
+            }
+            let mut results = Vec::with_capacity(instructions.len());
+            for (instruction, index) in instructions.iter().zip(0..).skip(backlog.done) {
+                self.source = Source { command: next.command, instruction: index };
+                self.out.requests.place = next.place + index;
+                results.push(match self.instruct(instruction) {
+                    Ok(result) => result,
+                    Err(NotNow::Refused(refusal)) => InstructionResult::Refused { refusal },
+                    Err(NotNow::Waits) => break,
+                });
+            }
+            backlog.done += results.len();
+            self.out.outcomes.push((next.command, Ok(Done::Traded { results })));
+            if backlog.done < instructions.len() {
+                break;
+            }
+            (backlog.commands, backlog.done) = (rest, 0);
+        }
+        self.out.added_orders += self.added_orders();
+        if let InFlight { filling, granted, .. } = &self.in_flight
+            && (!filling.is_empty() || *granted > Usd::ZERO)
+        {
+            self.out.grants.push(Grant { account: self.owner.id, markets: filling.len(), total: *granted });
+        }
+    }
+
+    fn added_orders(&self) -> i64 {
+        i64::from(self.owner.account.orders().len()) - i64::from(self.orders_before)
+    }
+
+    pub fn arrival(&self) -> u64 {
+        self.round.arrivals + 1 + u64::from(self.out.requests.place)
+    }
+
+    fn instruct(&mut self, instruction: &Instruction) -> Answer {
+        self.owner.fire_switch_if_due(self.context);
+        match *instruction {
+            Instruction::Place { order } => self.place(order),
+            Instruction::Cancel { order } => {
+                let slot = self.find_open(order)?.ok_or(Refusal::UnknownOrder)?;
+                self.cancel(slot, OrderChange::Cancelled);
+                Ok(InstructionResult::Cancelled { orders: 1 })
+            }
+            Instruction::CancelAll { market } => self.cancel_all(market),
+            Instruction::Amend { order, price, size } => self.amend(order, price, size),
+            Instruction::Modify { order, price, total, trigger } => {
+                self.modify(order, Changes { price, total, trigger })
+            }
+        }
+    }
+
+    /// The account's open order of that name. A void one is removed, so that its client id is free.
+    #[inline]
+    pub fn find_open(&mut self, name: OrderRef) -> Result<Option<Slot>, NotNow> {
+        let Some(slot) = self.owner.account.orders().find(name) else { return Ok(None) };
+        let order = &self.owner.account.orders()[slot];
+        let is_new = order.arrival > self.round.arrivals && order.terms.trigger.is_none();
+        if is_new || self.in_flight.amended.contains(&order.id) {
+            return Err(NotNow::Waits);
+        }
+        let Some(change) = self.owner.account.why_void(order) else { return Ok(Some(slot)) };
+        self.cancel(slot, change);
+        Ok(None)
+    }
+
+    #[inline]
+    pub fn cancel(&mut self, slot: Slot, change: OrderChange) {
+        self.owner.cancel_order(self.context, &mut self.out.requests, slot, change);
+    }
+
+    pub fn announce(&mut self, order: &Ticket, change: OrderChange) {
+        self.context.emit(Event::Order { account: self.owner.account.key, order: order.view(), change });
+    }
+
+    fn cancel_all(&mut self, market: Option<MarketId>) -> Answer {
+        market.map(|market| self.owner.shared.listings.market(market)).transpose()?;
+        if self.in_flight.markets.iter().any(|it| market.is_none_or(|market| market == *it)) {
+            return Err(NotNow::Waits);
+        }
+        let (mut budget, change) = (Budget::new(MAKERS_ASSURED), OrderChange::Cancelled);
+        let requests = &mut self.out.requests;
+        let orders = self.owner.void_orders(self.context, requests, market, change, &mut budget);
+        self.out.removals.push((self.source.command, budget));
+        Ok(InstructionResult::Cancelled { orders })
+    }
+
+    fn place(&mut self, order: NewOrder) -> Answer {
+        let market = self.owner.shared.listings.market(order.market)?;
+        check_form(&order, market)?;
+        if let Some(client_id) = order.client_id
+            && self.find_open(OrderRef::ClientId(client_id))?.is_some()
+        {
+            return Err(Refusal::ClientIdInUse.into());
+        }
+        self.owner.make_room(self.context, &mut self.out.requests);
+        let id = OrderId(self.round.ids + 1 + u64::from(self.out.requests.place));
+        let ticket = Ticket { id, order, filled: Size::ZERO, fired: false };
+        if order.trigger.is_some() {
+            self.check_value(&ticket)?;
+            self.check_room()?;
+            self.hold(Order::new(ticket, self.arrival(), None));
+            self.announce(&ticket, OrderChange::Opened);
+        } else {
+            self.send(ticket, None)?;
+        }
+        Ok(placed(&ticket, &Taken::default()))
+    }
+
+    pub fn hold(&mut self, order: Order) {
+        self.owner.account.add_order(order, &self.owner.shared.listings);
+        self.out.requests.edit(order.terms.market, Edit::Hold(self.owner.id, Box::new(order)));
+    }
+
+    /// Checks a well-formed order as if `replaced` were gone, and sends it to its market. The market
+    /// cuts a reduce-only one to the position that it finds.
+    #[inline]
+    pub fn send(&mut self, ticket: Ticket, replaced: Option<&Order>) -> Result<(), NotNow> {
+        let (shared, order) = (self.owner.shared, &ticket.order);
+        let market = &shared.listings[order.market];
+        let limit = limit_for(order, market)?;
+        let best = self.books[order.market].depth.best_price(order.side.opposite());
+        let may_fill = !can_rest(order) || best.is_some_and(|it| is_within(order.side, it, limit));
+        let (mut extra, mut spare) = (Usd::ZERO, Usd::ZERO);
+        if !order.reduce_only {
+            self.check_value(&ticket)?;
+            (extra, spare) = self.check_margin(order, limit, replaced)?;
+        }
+        let (arrival, is_recorded) = (self.arrival(), replaced.is_none() && can_rest(order));
+        let grant = if is_recorded {
+            self.check_room()?;
+            self.owner.account.add_order(Order::new(ticket, arrival, None), &shared.listings);
+            Usd::ZERO
+        } else {
+            let slippage = || value_ceil(order.size, gap(limit, market.mark()));
+            extra.max(Usd::ZERO) + if can_rest(order) { Usd::ZERO } else { slippage().min(spare) }
+        };
+
+        let in_flight = &mut self.in_flight;
+        in_flight.markets.push(order.market);
+        in_flight.granted += grant;
+        if let Some(old) = replaced {
+            in_flight.amended.push(old.id);
+            in_flight.may_free += value_ceil(old.terms.size, market.mark());
+        }
+        if may_fill {
+            in_flight.filling.push(order.market);
+            if is_recorded || self.owner.account.net(order.market).reducible(order.side) > Size::ZERO {
+                in_flight.may_free += value_ceil(order.size, market.mark());
+            }
+        }
+        let (account, source, is_amendment) = (self.owner.id, self.source, replaced.is_some());
+        let incoming =
+            Incoming { account, ticket, limit, arrival, is_amendment, grant, source, progress: None };
+        self.out.requests.send(incoming, may_fill);
+        Ok(())
+    }
+
+    #[inline]
+    pub fn check_value(&self, ticket: &Ticket) -> Result<(), NotNow> {
+        let market = ticket.order.market;
+        let verdict = check_value(self.owner.shared, ticket, || self.owner.account.net(market));
+        verdict.map_err(|refusal| self.unless_filling(market, refusal))
+    }
+
+    /// A refusal that goes by a position must wait for the orders that may change it.
+    fn unless_filling(&self, market: MarketId, refusal: Refusal) -> NotNow {
+        if self.in_flight.filling.contains(&market) { NotNow::Waits } else { refusal.into() }
+    }
+
+    /// Returns how much more margin the order needs, and what is then spare, unless it only reduces.
+    #[inline]
+    fn check_margin(
+        &mut self,
+        order: &NewOrder,
+        limit: Price,
+        replaced: Option<&Order>,
+    ) -> Result<(Usd, Usd), NotNow> {
+        let listings = &self.owner.shared.listings;
+        let (market, account) = (&listings[order.market], &self.owner.account);
+        let mut quote = account.quote(order.market);
+        replaced.inspect(|old| quote.discount(old));
+        let needs = needs_margin(order, limit, &mut quote, account.net(order.market), market);
+        let is_filling = self.in_flight.filling.contains(&order.market);
+        if !needs.map_err(|it| self.unless_filling(order.market, it))? && !is_filling {
+            return Ok((Usd::ZERO, Usd::ZERO));
+        }
+        let (extra, treasury) = (account.extra_reserve(&quote, listings), self.treasury);
+        let available = *self.available.get_or_insert_with(|| self.owner.staged().available(treasury));
+        let exposure = self.owner.account.exposure(listings);
+        let spare = available - exposure.required() - extra;
+        if spare >= self.in_flight.granted {
+            return Ok((extra, spare - self.in_flight.granted));
+        }
+        if is_filling || spare + self.in_flight.may_free >= Usd::ZERO {
+            return Err(NotNow::Waits);
+        }
+        let then = Exposure { reserved: exposure.reserved + extra, ..exposure };
+        let staged = self.owner.staged();
+        Err(staged.check_new_risk(treasury, staged.account.cash, &then).expect_err("it is short").into())
+    }
+
+    /// Refuses unless the account may have one more open order.
+    #[inline]
+    fn check_room(&mut self) -> Result<(), Refusal> {
+        let open = self.owner.account.open_orders as usize + 1;
+        check_room(open, self.round.kept.saturating_add_signed(self.added_orders()) as usize + 1)?;
+        let worth = || self.owner.current_standing().accepted_solvency();
+        check_deposit(open, *self.worth.get_or_insert_with(worth))
+    }
+}

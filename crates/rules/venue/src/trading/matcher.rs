@@ -1,0 +1,206 @@
+//! One market during a pass. It changes its own book, and only reads accounts.
+//!
+//! It sees each account as the pass found it, with its own changes laid over that. They are kept on a
+//! [`Sheet`] until the accounts settle.
+
+use foldhash::HashMap;
+use wire::{Event, MarketId, OrderId, Usd};
+
+use super::clearing::Grant;
+use super::participant::Participant;
+use super::requests::{Edit, Reply};
+use crate::budget::{Allowance, Budget};
+use crate::parts::{Shared, Traders, Treasury};
+use crate::scopes::AccountRef;
+use crate::standing::Standing;
+use crate::state::account::AccountId;
+use crate::state::book::Book;
+use crate::state::listings::MarketState;
+use crate::state::orders::Order;
+use crate::state::stake::{NetPosition, Position};
+
+/// What a market cannot decide while others are matching. It is tried again once it is alone.
+#[derive(Debug)]
+pub(crate) struct Contested;
+
+pub(crate) struct Matcher<'a> {
+    pub shared: &'a Shared,
+    pub treasury: &'a Treasury,
+    pub market: &'a MarketState,
+    pub book: &'a mut Book,
+    pub(super) traders: &'a Traders,
+    pub(super) company: Company<'a>,
+    pub(super) events: &'a mut Vec<Event>,
+    pub(super) sheet: &'a mut Sheet,
+    /// Where this market's participants begin on the sheet.
+    pub(super) first_participant: usize,
+    /// The arrival of the order that is being matched, or one that is later than all.
+    pub(super) arrival: u64,
+}
+
+/// Whether other markets are matching too.
+pub(super) enum Company<'a> {
+    Alone(&'a mut Allowance),
+    Shared {
+        markets: usize,
+        grants: &'a [Grant],
+        allowance: &'a Allowance,
+        /// How many more makers this market's orders may meet, not counting each one's first.
+        quota: u32,
+    },
+}
+
+/// What some markets have done in a pass, in their order.
+#[derive(Default)]
+pub(super) struct Sheet {
+    pub participants: Vec<Participant>,
+    /// The accounts and places of those that must settle, so that sorting them reads little.
+    pub changed: Vec<(AccountId, u32)>,
+    by_account: HashMap<(MarketId, AccountId), u32>,
+    /// Where each changed order is among its participant's.
+    by_order: HashMap<OrderId, u32>,
+    /// The places of the trades' events, which are not numbered yet.
+    pub trades: Vec<u32>,
+    /// What the fund has earned since it last took part.
+    pub fees: Usd,
+    pub funding_dust: Vec<(MarketId, i128)>,
+    /// The makers that orders have met, while their markets were not alone.
+    pub charges: Vec<(AccountId, Budget)>,
+    pub replies: Vec<Reply>,
+}
+
+impl<'a> Matcher<'a> {
+    #[inline]
+    pub fn id(&self) -> MarketId {
+        self.market.terms.id
+    }
+
+    pub fn is_alone(&self) -> bool {
+        matches!(self.company, Company::Alone(_))
+    }
+
+    /// An account as the pass found it.
+    #[inline]
+    pub fn account(&self, id: AccountId) -> AccountRef<'a> {
+        self.traders.account(self.shared, id)
+    }
+
+    #[inline]
+    pub fn position(&self, id: AccountId) -> Position {
+        match self.participant(id) {
+            Some(it) => it.stake.position,
+            None => self.traders.accounts[id].position(self.id()),
+        }
+    }
+
+    /// Quicker than the whole [`position`](Self::position).
+    #[inline]
+    pub fn net(&self, id: AccountId) -> NetPosition {
+        match self.participant(id) {
+            Some(it) => it.stake.position.net(),
+            None => self.traders.accounts[id].net(self.id()),
+        }
+    }
+
+    /// An account's standing with this market's fills.
+    pub fn standing(&self, id: AccountId) -> Standing {
+        let account = self.account(id);
+        let mut standing = account.with_staged(|it| it.last_standing());
+        if let Some(it) = self.participant(id).filter(|it| it.has_filled()) {
+            let before = account.account.position(self.id()).exposure(self.market);
+            standing.exposure = standing.exposure - before + it.stake.position.exposure(self.market);
+            standing.balance = it.cash + standing.exposure.funding + standing.exposure.unrealised;
+        }
+        standing
+    }
+
+    /// Ends the market's part in the pass.
+    #[inline]
+    pub(super) fn finish(self) {
+        let Sheet { participants, changed, .. } = self.sheet;
+        let own = participants[self.first_participant..].iter().zip(self.first_participant as u32..);
+        changed.extend(own.filter(|it| it.0.has_changed()).map(|(it, place)| (it.id, place)));
+    }
+
+    #[inline]
+    pub(super) fn edit(&mut self, edit: &Edit) {
+        edit.make(self.shared, self.market.terms.id, self.book, self.events);
+    }
+
+    #[inline]
+    pub(super) fn participant(&self, id: AccountId) -> Option<&Participant> {
+        if self.sheet.participants.len() == self.first_participant {
+            return None;
+        }
+        let place = self.sheet.by_account.get(&(self.id(), id))?;
+        Some(&self.sheet.participants[*place as usize])
+    }
+
+    /// The place on the sheet of an account, which is added if it has none.
+    #[inline]
+    pub(super) fn join(&mut self, id: AccountId) -> usize {
+        let (market, Sheet { participants, by_account, .. }) = (self.id(), &mut *self.sheet);
+        let place = by_account.entry((market, id)).or_insert_with(|| {
+            participants.push(Participant::new(id, &self.traders.accounts[id], market));
+            participants.len() as u32 - 1
+        });
+        *place as usize
+    }
+
+    #[inline]
+    pub(super) fn participant_mut(&mut self, id: AccountId) -> &mut Participant {
+        let place = self.join(id);
+        &mut self.sheet.participants[place]
+    }
+
+    /// An account's order as it now is, unless it is gone.
+    #[inline]
+    pub(super) fn order(&self, account: AccountId, id: OrderId) -> Option<Order> {
+        let order = self.changed_order(account, id);
+        let order = order.or_else(|| self.traders.accounts[account].orders().get(id));
+        order.copied().filter(|it| it.terms.size.0 > 0)
+    }
+
+    #[inline]
+    pub(super) fn changed_order(&self, account: AccountId, id: OrderId) -> Option<&Order> {
+        let place = self.sheet.by_order.get(&id)?;
+        Some(&self.participant(account)?.orders[*place as usize])
+    }
+
+    /// Notes that an account's order, which was `old` if it had it, is now `new`. The book is not told.
+    #[inline]
+    pub(super) fn put_order(&mut self, account: AccountId, old: Option<&Order>, new: Order) {
+        let place = self.join(account);
+        let Participant { stake, orders, .. } = &mut self.sheet.participants[place];
+        old.inspect(|old| stake.quote.discount(old));
+        stake.quote.count(&new);
+        let place = *self.sheet.by_order.entry(new.id).or_insert(orders.len() as u32);
+        match orders.get_mut(place as usize) {
+            Some(order) => *order = new,
+            None => orders.push(new),
+        }
+    }
+
+    /// The makers that an account's next order may meet. Unless it is alone, it may need more.
+    #[inline]
+    pub(super) fn budget_for(&self, id: AccountId) -> Budget {
+        match &self.company {
+            Company::Alone(allowance) => allowance.budget_for(id),
+            Company::Shared { allowance, quota, .. } => {
+                Budget::new(allowance.assured_to(id).min(1 + quota))
+            }
+        }
+    }
+
+    #[inline]
+    pub(super) fn charge(&mut self, id: AccountId, budget: Budget) {
+        match &mut self.company {
+            Company::Alone(allowance) => allowance.charge_account(id, &budget),
+            Company::Shared { .. } if budget.spent() == 0 => {}
+            Company::Shared { quota, .. } => {
+                *quota = quota.saturating_sub(budget.spent() - 1);
+                self.sheet.charges.push((id, budget));
+            }
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! What accounts ask of markets. An account changes its own records at once, and the book follows.
+
+use ledger::Context;
+use wire::{Event, InstructionResult, MarketId, OrderChange, Price, Size, Usd};
+
+use super::incoming::Progress;
+use super::pass::{Job, Route};
+use crate::parts::{Shared, Traders};
+use crate::scopes::{AccountMut, Exchange};
+use crate::state::account::AccountId;
+use crate::state::book::Book;
+use crate::state::depth::Maker;
+use crate::state::open_orders::Slot;
+use crate::state::orders::{Order, Ticket};
+use crate::state::stops::Due;
+
+/// An order that is likely to fill takes about as long as this many that only rest.
+const TAKER_STEPS: u8 = 5;
+
+pub(super) enum Request {
+    Edit(MarketId, Edit),
+    Incoming(Incoming),
+}
+
+/// A change that cannot fail or trade. A market makes these before it meets any order, since the
+/// margin that they free may have been spent.
+pub(super) enum Edit {
+    Shrink { maker: Maker, by: Size },
+    Hold(AccountId, Box<Order>),
+    LetGo(AccountId, Box<Order>),
+}
+
+/// An order that has passed its account's checks.
+pub(super) struct Incoming {
+    pub account: AccountId,
+    pub ticket: Ticket,
+    pub limit: Price,
+    pub arrival: u64,
+    /// Whether it replaces the order with its id.
+    pub is_amendment: bool,
+    /// The margin that was kept back for it.
+    pub grant: Usd,
+    pub source: Source,
+    /// How far it had got when it was contested.
+    pub progress: Option<Box<Progress>>,
+}
+
+/// Which instruction of which command.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Source {
+    pub command: u32,
+    pub instruction: u32,
+}
+
+/// An instruction's result, unless it is only that its order rests, and the makers that it met.
+pub(super) struct Reply {
+    pub source: Source,
+    pub result: InstructionResult,
+    pub steps: u32,
+}
+
+/// Requests in the order in which they were made. Their routes are kept apart, so that sorting
+/// them reads little.
+#[derive(Default)]
+pub(super) struct Requests {
+    pub list: Vec<Request>,
+    pub routes: Vec<Route>,
+    /// The place in the block of the instruction that is making them.
+    pub place: u32,
+}
+
+impl Requests {
+    #[inline]
+    pub fn edit(&mut self, market: MarketId, edit: Edit) {
+        // One instruction may let an order go and hold it again, and the sort keeps that order.
+        self.routes.push(Route { market, is_late: false, steps: 1, place: self.place });
+        self.list.push(Request::Edit(market, edit));
+    }
+
+    #[inline]
+    pub fn send(&mut self, order: Incoming, may_fill: bool) {
+        let (market, steps) = (order.ticket.order.market, if may_fill { TAKER_STEPS } else { 1 });
+        self.routes.push(Route { market, is_late: true, steps, place: self.place });
+        self.list.push(Request::Incoming(order));
+    }
+}
+
+impl Job for Request {
+    const WARM_STAGES: usize = 6;
+
+    fn market(&self) -> MarketId {
+        match self {
+            Self::Edit(market, _) => *market,
+            Self::Incoming(it) => it.ticket.order.market,
+        }
+    }
+
+    #[inline]
+    fn warm(&self, stage: usize, book: &Book, traders: &Traders, shared: &Shared) {
+        match self {
+            Self::Edit(_, Edit::Shrink { maker, .. }) => book.warm(stage, maker.side, maker.price),
+            Self::Edit(..) => {}
+            Self::Incoming(Incoming { account, ticket, limit, .. }) => {
+                traders.warm_order(shared, stage, book, *account, &ticket.order, *limit);
+            }
+        }
+    }
+}
+
+impl Edit {
+    #[inline]
+    pub fn make(&self, shared: &Shared, market: MarketId, book: &mut Book, events: &mut Vec<Event>) {
+        match self {
+            Self::Shrink { maker, by } => {
+                let size = book.depth.shrink(maker, *by);
+                events.push(Event::Level { market, side: maker.side, price: maker.price, size });
+            }
+            Self::Hold(account, order) => {
+                let due = Due::at(shared.listings[market].mark(), shared.now);
+                book.stops.hold(*account, order, due);
+            }
+            Self::LetGo(account, order) => book.stops.let_go(*account, order),
+        }
+    }
+
+    /// What the book must do when an account's `order` is left with `size`.
+    #[inline]
+    pub fn for_shrinking(account: AccountId, order: &Order, size: Size) -> Option<Self> {
+        let is_let_go = size == Size::ZERO && order.terms.trigger.is_some();
+        match Maker::of(account, order) {
+            Some(maker) => Some(Self::Shrink { maker, by: order.terms.size - size }),
+            None => is_let_go.then(|| Self::LetGo(account, Box::new(*order))),
+        }
+    }
+}
+
+impl AccountMut<'_> {
+    /// Leaves an order with `size`, and returns it. The caller announces it.
+    #[inline]
+    pub(super) fn shrink_order(&mut self, requests: &mut Requests, slot: Slot, size: Size) -> Order {
+        let order = self.account.orders()[slot];
+        if let Some(edit) = Edit::for_shrinking(self.id, &order, size) {
+            requests.edit(order.terms.market, edit);
+        }
+        self.account.change_order(slot, order.with_size(size), &self.shared.listings);
+        if self.account.claims == 0 && !self.account.has_orders() {
+            self.touch();
+        }
+        order.with_size(size)
+    }
+
+    #[inline]
+    pub(super) fn cancel_order(
+        &mut self,
+        context: &mut Context,
+        requests: &mut Requests,
+        slot: Slot,
+        change: OrderChange,
+    ) {
+        let order = self.shrink_order(requests, slot, Size::ZERO).view();
+        context.emit(Event::Order { account: self.account.key, order, change });
+    }
+}
+
+impl Exchange<'_> {
+    /// Lets `work` remove an account's orders outside a round.
+    pub(super) fn edit_orders<T>(
+        &mut self,
+        context: &mut Context,
+        id: AccountId,
+        work: impl FnOnce(&mut AccountMut, &mut Context, &mut Requests) -> T,
+    ) -> T {
+        let (mut requests, mut owner) = (Requests::default(), self.account_mut(id));
+        let before = i64::from(owner.account.orders().len());
+        let result = work(&mut owner, context, &mut requests);
+        let added = i64::from(owner.account.orders().len()) - before;
+        self.traders.orders.add(added);
+        for request in requests.list {
+            let Request::Edit(market, edit) = request else { unreachable!("it only removes") };
+            edit.make(self.shared, market, &mut self.books[market], &mut context.events);
+        }
+        result
+    }
+}

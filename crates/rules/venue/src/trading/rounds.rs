@@ -1,0 +1,240 @@
+//! Running a block's commands, in as many rounds as they need.
+//!
+//! Each account's commands run in order. One that depends on what the markets will make of an earlier
+//! one waits for the next round, with all that follow it. Most blocks need only one.
+
+use ledger::Context;
+use wire::{Action, Done, InstructionResult, Key, Outcome, Refusal};
+
+use super::admission::{Admission, Admitted, Round, answer_stranger};
+use super::requests::{Reply, Request, Source};
+use crate::Venue;
+use crate::scopes::Exchange;
+use crate::shards::{ForAccount, Shard};
+use crate::state::WARM_BATCH;
+use crate::state::account::AccountId;
+
+/// A command, and what has come of it so far.
+pub(crate) struct Pending<'a> {
+    pub signer: &'a Key,
+    pub action: &'a Action,
+    pub outcome: Option<Outcome>,
+    /// The resting orders that it met or removed, and the claims that it seized.
+    pub steps: u32,
+}
+
+/// A command of an open account.
+#[derive(Clone, Copy)]
+pub(super) struct Queued<'a> {
+    account: AccountId,
+    pub command: u32,
+    /// The place of its first instruction among all those of the block.
+    pub place: u32,
+    pub signer: &'a Key,
+    pub action: &'a Action,
+}
+
+/// The commands of one account that have yet to run.
+#[derive(Clone, Copy)]
+pub(super) struct Backlog<'a> {
+    account: AccountId,
+    pub commands: &'a [Queued<'a>],
+    /// How many instructions of the first have run.
+    pub done: usize,
+    steps: u32,
+}
+
+impl ForAccount for Backlog<'_> {
+    fn account(&self) -> AccountId {
+        self.account
+    }
+
+    fn steps(&self) -> usize {
+        self.steps as usize
+    }
+}
+
+impl<'a> Pending<'a> {
+    pub fn new(signer: &'a Key, action: &'a Action) -> Self {
+        Self { signer, action, outcome: None, steps: 0 }
+    }
+
+    /// The key of the account that it is for.
+    fn owner(&self) -> &'a Key {
+        match self.action {
+            Action::Trade { account, .. } | Action::DeadMansSwitch { account, .. } => {
+                account.as_ref().unwrap_or(self.signer)
+            }
+            _ => self.signer,
+        }
+    }
+
+    fn results(&mut self) -> &mut Vec<InstructionResult> {
+        match self.outcome.get_or_insert(Ok(Done::Traded { results: vec![] })) {
+            Ok(Done::Traded { results }) => results,
+            _ => unreachable!("only a trade that is allowed has results"),
+        }
+    }
+}
+
+fn instruction_count(action: &Action) -> u32 {
+    if let Action::Trade { instructions, .. } = action { instructions.len() as u32 } else { 0 }
+}
+
+impl Venue {
+    /// Gives an outcome to each of the traders' `commands` that has none.
+    pub(crate) fn run_in_rounds(&mut self, context: &mut Context, commands: &mut [Pending]) {
+        let (queued, places) = self.queue(context, commands);
+        let mut has_others = queued.iter().any(|it| !matches!(it.action, Action::Trade { .. }));
+        let mut backlogs = Vec::from_iter(queued.chunk_by(|a, b| a.account == b.account).map(|own| {
+            let steps = own.iter().map(|it| 1 + instruction_count(it.action)).sum();
+            Backlog { account: own[0].account, commands: own, done: 0, steps }
+        }));
+        let ids = self.traders.orders.ids;
+        self.traders.orders.ids += u64::from(places);
+        while !backlogs.is_empty() {
+            if has_others {
+                self.run_others(context, commands, &mut backlogs);
+            }
+            let counts = &mut self.traders.orders;
+            let round = Round { ids, arrivals: counts.arrivals, kept: counts.kept };
+            counts.arrivals += u64::from(places);
+            backlogs = self.exchange().run_round(context, &round, commands, &mut backlogs);
+            has_others &= !backlogs.is_empty();
+        }
+    }
+
+    /// Sorts commands by account, and counts their instructions. Those of no account run at once.
+    fn queue<'a>(
+        &mut self,
+        context: &mut Context,
+        commands: &mut [Pending<'a>],
+    ) -> (Vec<Queued<'a>>, u32) {
+        let (mut queued, mut place) = (Vec::with_capacity(commands.len()), 0);
+        for (batch, first) in commands.chunks_mut(WARM_BATCH).zip((0..).step_by(WARM_BATCH)) {
+            self.traders.accounts.warm_keys(batch.iter().map(Pending::owner));
+            for (it, command) in batch.iter_mut().zip(first..).filter(|it| it.0.outcome.is_none()) {
+                let Pending { signer, action, .. } = *it;
+                match self.traders.accounts.find(it.owner()) {
+                    Some(account) => {
+                        queued.push(Queued { account, command, place, signer, action });
+                        place += instruction_count(action);
+                    }
+                    None => self.run_alone(context, it),
+                }
+            }
+        }
+        queued.sort_unstable_by_key(|it| (it.account, it.command));
+        (queued, place)
+    }
+
+    /// Runs the commands that are not trades and are next for their accounts, in the block's order.
+    fn run_others(
+        &mut self,
+        context: &mut Context,
+        commands: &mut [Pending],
+        backlogs: &mut Vec<Backlog>,
+    ) {
+        let mut ready = vec![];
+        backlogs.retain_mut(|Backlog { commands: own, .. }| {
+            while let [next, rest @ ..] = own
+                && !matches!(next.action, Action::Trade { .. })
+            {
+                ready.push(next.command);
+                *own = rest;
+            }
+            !own.is_empty()
+        });
+        ready.sort_unstable();
+        ready.into_iter().for_each(|place| self.run_alone(context, &mut commands[place as usize]));
+    }
+
+    /// Runs a command that sends nothing to a market.
+    fn run_alone(&mut self, context: &mut Context, command: &mut Pending) {
+        let before = self.allowance.matching_steps();
+        command.outcome = Some(match command.action {
+            Action::Trade { .. } if command.owner() != command.signer => Err(Refusal::NotAllowed),
+            Action::Trade { instructions, .. } => {
+                let results = instructions.iter().map(|it| answer_stranger(&self.shared, it));
+                Ok(Done::Traded { results: results.collect() })
+            }
+            action => self.act(context, command.signer, action),
+        });
+        command.steps = self.allowance.matching_steps() - before;
+    }
+}
+
+impl Exchange<'_> {
+    /// Returns the commands that must wait for another round.
+    fn run_round<'a>(
+        &mut self,
+        context: &mut Context,
+        round: &Round,
+        commands: &mut [Pending],
+        backlogs: &mut [Backlog<'a>],
+    ) -> Vec<Backlog<'a>> {
+        let (treasury, books) = (self.treasury, &*self.books);
+        let admit = |shard: &mut Shard, context: &mut Context, backlogs: &mut [Backlog<'a>]| {
+            let mut admitted = Admitted::with_room(backlogs.iter().map(Backlog::steps).sum());
+            for batch in backlogs.chunks_mut(WARM_BATCH) {
+                shard.warm_senders(batch.iter().map(|it| (it.account, it.instructions())), books);
+                for backlog in batch {
+                    let owner = shard.account_mut(backlog.account);
+                    Admission::new(owner, context, treasury, books, round, &mut admitted).run(backlog);
+                }
+            }
+            admitted
+        };
+        let mut shards = self.traders.in_shards(context, self.shared, backlogs, admit);
+
+        let (mut jobs, mut grants) = (vec![], vec![]);
+        jobs.reserve(shards.iter().map(|it| it.requests.list.len()).sum());
+        for shard in &mut shards {
+            self.traders.orders.add(shard.added_orders);
+            grants.append(&mut shard.grants);
+            jobs.extend(shard.requests.routes.iter().copied().zip(&mut shard.requests.list));
+            for (command, outcome) in shard.outcomes.drain(..) {
+                let command = &mut commands[command as usize];
+                match outcome {
+                    Ok(Done::Traded { results }) if command.outcome.is_some() => {
+                        command.results().extend(results);
+                    }
+                    outcome => command.outcome = Some(outcome),
+                }
+            }
+            for (command, budget) in &shard.removals {
+                self.allowance.count_matching(budget);
+                commands[*command as usize].steps += budget.spent();
+            }
+        }
+
+        let replies = self.run_pass(context, jobs, &grants, |matcher, request| match request {
+            Request::Edit(_, edit) => {
+                matcher.edit(edit);
+                Ok(())
+            }
+            Request::Incoming(order) => matcher.receive(order),
+        });
+        for Reply { source: Source { command, instruction }, result, steps } in replies {
+            let command = &mut commands[command as usize];
+            command.results()[instruction as usize] = result;
+            command.steps += steps;
+        }
+        backlogs.iter().filter(|it| !it.commands.is_empty()).map(Backlog::shortened).collect()
+    }
+}
+
+impl<'a> Backlog<'a> {
+    fn instructions(&self) -> impl Iterator<Item = &'a wire::Instruction> + Clone + use<'a> {
+        let lists = self.commands.iter().map(|it| match it.action {
+            Action::Trade { instructions, .. } => instructions.as_slice(),
+            _ => &[],
+        });
+        lists.flatten().skip(self.done)
+    }
+
+    /// After a round, in which it has run some of its steps. Counting them again could take long.
+    fn shortened(&self) -> Self {
+        Self { steps: self.steps.div_ceil(2), ..*self }
+    }
+}
