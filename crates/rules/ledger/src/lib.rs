@@ -23,6 +23,7 @@ mod receipts;
 mod recovery;
 mod results;
 mod rules;
+mod shards;
 pub mod stored;
 mod totals;
 mod versions;

@@ -3,6 +3,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use runner::Runner;
 use table::Listed;
 use wire::{
     BlockInfo, Bound, Command, Deployment, Downtime, Event, FreezeCause, Height, LedgerId, Message,
@@ -130,6 +131,8 @@ pub struct Context {
     pub peers: Vec<Peer>,
     /// The halves of repairs that have run in this block, before its proofs.
     pub repairs: Vec<Repair>,
+    /// Runs the shards of the block's phases. It differs between replicas, and changes no result.
+    pub runner: Runner,
     pub events: Vec<Event>,
     pub sent: Vec<(LedgerId, Message)>,
 }

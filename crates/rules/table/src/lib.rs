@@ -9,7 +9,7 @@
 //! - [`Changes`], which does the same for the rows that must be saved, and encodes them;
 //! - a [`Pin`], through which a slow reader finds any row as it was.
 //!
-//! A [`Follower`] learns only which rows were written.
+//! A [`Follower`] learns only which rows were written. Runs of rows can be [`Lent`] to other threads.
 //!
 //! A table that is not listed is part of the shell: still right, but cloned each time. A listed
 //! table must never be replaced by another. This crate knows nothing of ledgers.
@@ -20,6 +20,7 @@ mod changes;
 mod encoded;
 mod follower;
 mod hashes;
+mod lent;
 mod listed;
 mod load;
 mod lookup;
@@ -33,6 +34,7 @@ pub use capture::{Capture, Pin, Rows};
 pub use changes::{Batch, Changes, Contents};
 pub use follower::Follower;
 pub use hashes::{Digest, RowHashes, hash_of};
+pub use lent::{Lent, Writes};
 pub use listed::{Listed, shell, trial};
 pub use load::{in_parallel, load, require};
 pub use lookup::{Lookup, Scattered, Spread, Value};

@@ -9,7 +9,7 @@ use foldhash::HashMap;
 
 use crate::bits::{Bits, Part};
 use crate::encoded::Encoder;
-use crate::prefetch;
+use crate::{Writes, prefetch};
 
 /// Rows are allocated this many at a time and never move, so growing never pauses a block.
 pub(crate) const CHUNK: usize = 512;
@@ -26,6 +26,13 @@ impl<T: Clone + Default + Send + 'static> Row for T {}
 pub struct Table<T> {
     chunks: Vec<Box<[T; CHUNK]>>,
     len: u32,
+    tracking: Tracking<T>,
+    /// Starts fetching what a row points to.
+    pub(crate) warm_lists: fn(&T),
+}
+
+/// Who must hear of a table's writes.
+pub(crate) struct Tracking<T> {
     /// False until it is first read or loaded, which an index never is. Meanwhile every row counts as
     /// dirty, and writes skip the bits.
     is_tracked: bool,
@@ -38,8 +45,6 @@ pub struct Table<T> {
     /// Each follower's ticket, and the rows written since it last asked.
     followers: Vec<(Weak<()>, Bits)>,
     undo: Option<Box<Undo<T>>>,
-    /// Starts fetching what a row points to.
-    pub(crate) warm_lists: fn(&T),
 }
 
 /// Names a reader. Once it is dropped, tables keep nothing more for that reader.
@@ -73,35 +78,70 @@ struct Undo<T> {
     rows: HashMap<u32, T>,
 }
 
+impl<T> Default for Tracking<T> {
+    fn default() -> Self {
+        let (settled, dirty, readers, followers) = Default::default();
+        Self { is_tracked: false, settled, dirty, readers, followers, undo: None }
+    }
+}
+
+impl<T: Row> Tracking<T> {
+    #[inline]
+    pub fn must_note(&self, row: u32) -> bool {
+        self.undo.is_some() || (self.is_tracked && !self.settled.contains(row))
+    }
+
+    pub fn needs_old(&self, row: u32) -> bool {
+        self.undo.is_some() || self.readers.iter().any(|reader| reader.owed.contains(row))
+    }
+
+    #[inline(never)]
+    fn before_write(&mut self, row: u32, old: &T) {
+        self.keep_old(row, old);
+        self.note_write(row);
+    }
+
+    fn keep_old(&mut self, row: u32, old: &T) {
+        self.readers.retain(|reader| reader.ticket.strong_count() > 0);
+        for reader in &mut self.readers {
+            if reader.owed.remove(row) {
+                reader.copy(row, old);
+            }
+        }
+        if let Some(undo) = &mut self.undo {
+            undo.rows.entry(row).or_insert_with(|| old.clone());
+        }
+    }
+
+    fn note_write(&mut self, row: u32) {
+        self.followers.retain(|(ticket, _)| ticket.strong_count() > 0);
+        self.followers.iter_mut().for_each(|(_, written)| written.insert(row));
+        self.dirty.insert(row);
+        self.settled.insert(row);
+    }
+}
+
 impl<T> Default for Table<T> {
     fn default() -> Self {
-        let (chunks, settled, dirty, readers, followers) = Default::default();
-        Self {
-            chunks,
-            len: 0,
-            is_tracked: false,
-            settled,
-            dirty,
-            readers,
-            followers,
-            undo: None,
-            warm_lists: |_| (),
-        }
+        Self { chunks: vec![], len: 0, tracking: Tracking::default(), warm_lists: |_| () }
     }
 }
 
 /// A clone copies every row, and owes the original's readers nothing.
 impl<T: Row> Clone for Table<T> {
     fn clone(&self) -> Self {
-        let (is_tracked, dirty) = (self.is_tracked, self.dirty.clone());
-        Self { is_tracked, dirty, ..Self::of(self.chunks.clone(), self.len) }
+        let mut clone = Self::of(self.chunks.clone(), self.len);
+        clone.tracking.is_tracked = self.tracking.is_tracked;
+        clone.tracking.dirty = self.tracking.dirty.clone();
+        clone
     }
 }
 
 impl<T: Row> Table<T> {
     /// A table with no dirty row.
     pub(crate) fn of(chunks: Vec<Box<[T; CHUNK]>>, len: u32) -> Self {
-        let mut table = Self { chunks, len, is_tracked: true, ..Self::default() };
+        let mut table = Self { chunks, len, ..Self::default() };
+        table.tracking.is_tracked = true;
         table.grow_bits();
         table
     }
@@ -113,9 +153,9 @@ impl<T: Row> Table<T> {
 
     fn grow_bits(&mut self) {
         let room = (self.chunks.len() * CHUNK) as u32;
-        self.settled.grow(room);
-        self.dirty.grow(room);
-        self.followers.iter_mut().for_each(|(_, written)| written.grow(room));
+        self.tracking.settled.grow(room);
+        self.tracking.dirty.grow(room);
+        self.tracking.followers.iter_mut().for_each(|(_, written)| written.grow(room));
     }
 
     pub fn len(&self) -> u32 {
@@ -148,31 +188,25 @@ impl<T: Row> Table<T> {
         prefetch(&self[row]);
     }
 
-    #[inline(never)]
-    fn before_write(&mut self, row: u32) {
-        let old = at(&self.chunks, row);
-        self.readers.retain(|reader| reader.ticket.strong_count() > 0);
-        for reader in &mut self.readers {
-            if reader.owed.remove(row) {
-                reader.copy(row, old);
-            }
+    pub(crate) fn rows_and_tracking(&mut self) -> (&mut [Box<[T; CHUNK]>], &Tracking<T>) {
+        (&mut self.chunks, &self.tracking)
+    }
+
+    /// Learns what was written to rows that it had lent.
+    pub fn take_back(&mut self, writes: Writes<T>) {
+        for (row, old) in writes.old {
+            self.tracking.keep_old(row, &old);
         }
-        self.followers.retain(|(ticket, _)| ticket.strong_count() > 0);
-        self.followers.iter_mut().for_each(|(_, written)| written.insert(row));
-        if let Some(undo) = &mut self.undo {
-            undo.rows.entry(row).or_insert_with(|| old.clone());
-        }
-        self.dirty.insert(row);
-        self.settled.insert(row);
+        writes.rows.into_iter().for_each(|row| self.tracking.note_write(row));
     }
 
     pub(crate) fn begin_trial(&mut self) {
-        assert!(self.undo.is_none(), "trials do not nest");
-        self.undo = Some(Box::new(Undo { len: self.len, rows: HashMap::default() }));
+        assert!(self.tracking.undo.is_none(), "trials do not nest");
+        self.tracking.undo = Some(Box::new(Undo { len: self.len, rows: HashMap::default() }));
     }
 
     pub(crate) fn undo_trial(&mut self) {
-        let Undo { len, rows } = *self.undo.take().expect("a trial is running");
+        let Undo { len, rows } = *self.tracking.undo.take().expect("a trial is running");
         rows.into_iter().for_each(|(row, old)| self[row] = old);
         self.len = len;
     }
@@ -186,7 +220,7 @@ impl<T: Row> Table<T> {
     /// Owes `ticket` the dirty rows, which are then clean, and `part` of the others. Returns those.
     pub(crate) fn owe_changes(&mut self, ticket: &Ticket, encoder: Encoder<T>, part: Part) -> Bits {
         self.track();
-        let owed = std::mem::take(&mut self.dirty).with(part).below(self.len);
+        let owed = std::mem::take(&mut self.tracking.dirty).with(part).below(self.len);
         self.grow_bits();
         self.owe(ticket, owed.clone(), Some(encoder));
         owed
@@ -195,33 +229,33 @@ impl<T: Row> Table<T> {
     /// The rows written since `ticket` last asked, or every row if it never has.
     pub(crate) fn take_written(&mut self, ticket: &Ticket) -> Bits {
         self.track();
-        self.settled.clear();
+        self.tracking.settled.clear();
         let ticket = Arc::downgrade(&ticket.0);
-        let place = self.followers.iter().position(|it| it.0.ptr_eq(&ticket));
-        let written = place.map_or_else(|| Bits::all(self.len), |it| self.followers.remove(it).1);
-        self.followers.push((ticket, Bits::default()));
+        let place = self.tracking.followers.iter().position(|it| it.0.ptr_eq(&ticket));
+        let written = place.map_or_else(|| Bits::all(self.len), |it| self.tracking.followers.remove(it).1);
+        self.tracking.followers.push((ticket, Bits::default()));
         self.grow_bits();
         written.below(self.len)
     }
 
     fn track(&mut self) {
-        if !std::mem::replace(&mut self.is_tracked, true) {
-            self.dirty = Bits::all(self.len);
+        if !std::mem::replace(&mut self.tracking.is_tracked, true) {
+            self.tracking.dirty = Bits::all(self.len);
             self.grow_bits();
         }
     }
 
     fn owe(&mut self, ticket: &Ticket, owed: Bits, encoder: Option<Encoder<T>>) {
-        self.settled.clear();
-        self.readers.retain(|reader| reader.ticket.strong_count() > 0);
+        self.tracking.settled.clear();
+        self.tracking.readers.retain(|reader| reader.ticket.strong_count() > 0);
         let ticket = Arc::downgrade(&ticket.0);
-        self.readers.push(Reader { ticket, owed, encoder, copied: vec![] });
+        self.tracking.readers.push(Reader { ticket, owed, encoder, copied: vec![] });
     }
 
     /// Hands over the rows that writes have copied for `ticket`, and up to `more` others that it is
     /// owed, which are taken off `more`. Returns `None` if this table has never heard of `ticket`.
     pub(crate) fn hand_over(&mut self, ticket: &Ticket, more: &mut usize) -> Option<Vec<(u32, T)>> {
-        let reader = self.readers.iter_mut().find(|it| it.has(ticket))?;
+        let reader = self.tracking.readers.iter_mut().find(|it| it.has(ticket))?;
         let rows = Vec::from_iter(std::iter::from_fn(|| reader.owed.pop()).take(*more));
         *more -= rows.len();
         rows.iter().for_each(|row| prefetch(at(&self.chunks, *row)));
@@ -234,7 +268,7 @@ impl<T: Row> Table<T> {
 
     /// The buffers that are full of rows encoded for `ticket`, and the last one too if it `is_done`.
     pub(crate) fn take_encoded(&mut self, ticket: &Ticket, is_done: bool) -> Vec<Vec<u8>> {
-        let reader = self.readers.iter_mut().find(|it| it.has(ticket));
+        let reader = self.tracking.readers.iter_mut().find(|it| it.has(ticket));
         let encoder = reader.and_then(|it| it.encoder.as_mut()).expect("it is owed changes");
         if is_done {
             encoder.seal();
@@ -260,8 +294,8 @@ impl<T> Index<u32> for Table<T> {
 impl<T: Row> IndexMut<u32> for Table<T> {
     #[inline]
     fn index_mut(&mut self, row: u32) -> &mut T {
-        if self.undo.is_some() || (self.is_tracked && !self.settled.contains(row)) {
-            self.before_write(row);
+        if self.tracking.must_note(row) {
+            self.tracking.before_write(row, at(&self.chunks, row));
         }
         &mut self.chunks[row as usize / CHUNK][row as usize % CHUNK]
     }
