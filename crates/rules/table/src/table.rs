@@ -232,7 +232,8 @@ impl<T: Row> Table<T> {
         self.tracking.settled.clear();
         let ticket = Arc::downgrade(&ticket.0);
         let place = self.tracking.followers.iter().position(|it| it.0.ptr_eq(&ticket));
-        let written = place.map_or_else(|| Bits::all(self.len), |it| self.tracking.followers.remove(it).1);
+        let written =
+            place.map_or_else(|| Bits::all(self.len), |it| self.tracking.followers.remove(it).1);
         self.tracking.followers.push((ticket, Bits::default()));
         self.grow_bits();
         written.below(self.len)

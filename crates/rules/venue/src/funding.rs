@@ -113,8 +113,8 @@ impl AccountMut<'_> {
         if each == FinePrice(0) || position.size == Size::ZERO {
             return;
         }
-        self.totals.funding_dust[market.index()] +=
-            mul_remainder(position.size.wide(), each.0, FINE_UNIT);
+        self.totals
+            .add_funding_dust(market, mul_remainder(position.size.wide(), each.0, FINE_UNIT));
         let accrued = position.take_funding(listed);
         self.account.set_position(position, &self.shared.listings);
         self.neutral().move_cash(context, accrued, CashReason::Funding { market });

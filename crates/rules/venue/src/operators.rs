@@ -76,7 +76,7 @@ impl Venue {
         self.shared.listings.epoch += 1;
         // The watch is right only about accounts that have been reviewed since they changed.
         self.review_touched(context);
-        self.recheck(true);
+        self.recheck(context, true);
         self.review_touched(context);
         self.custody().reckon();
         Ok(Done::Accepted)

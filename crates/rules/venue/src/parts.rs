@@ -10,7 +10,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{AssetId, Deployment, Pause, Stamp, VenueTerms};
+use wire::{AssetId, Deployment, MarketId, Pause, Stamp, VenueTerms};
 
 use crate::collateral::calls::Calls;
 use crate::collateral::requests::HomeReleases;
@@ -146,6 +146,30 @@ impl BorshDeserialize for Traders {
         let claims = Claims::read(reader, accounts.len())?;
         let (orders, queues, totals) = BorshDeserialize::deserialize_reader(reader)?;
         Ok(Self { accounts, claims, orders, queues, totals })
+    }
+}
+
+impl AccountTotals {
+    pub fn add_funding_dust(&mut self, market: MarketId, dust: i128) {
+        if self.funding_dust.len() <= market.index() {
+            self.funding_dust.resize(market.index() + 1, 0);
+        }
+        self.funding_dust[market.index()] += dust;
+    }
+
+    /// The totals that a shard starts from. It has no dust, which is long and seldom changes.
+    pub fn for_shard(&self) -> Self {
+        Self { funding_dust: vec![], ..*self }
+    }
+
+    /// Adds the differences that a shard has made.
+    pub fn follow_shard(&mut self, before: &Self, after: &Self) {
+        self.positions = self.positions + after.positions - before.positions;
+        self.breaches += after.breaches - before.breaches;
+        self.bad_debt.certain += after.bad_debt.certain - before.bad_debt.certain;
+        self.bad_debt.doubtful += after.bad_debt.doubtful - before.bad_debt.doubtful;
+        self.bad_debt.unpriced += after.bad_debt.unpriced - before.bad_debt.unpriced;
+        self.funding_dust.iter_mut().zip(&after.funding_dust).for_each(|(all, own)| *all += own);
     }
 }
 

@@ -14,10 +14,11 @@
 
 use crate::Venue;
 use crate::budget::Allowance;
-use crate::parts::{AccountTotals, Queues, Shared, Traders, Treasury};
+use crate::notes::Queued;
+use crate::parts::{AccountTotals, Shared, Traders, Treasury};
 use crate::state::account::{Account, AccountId};
 use crate::state::books::Books;
-use crate::state::claims::Claims;
+use crate::state::claim_rows::ClaimRows;
 use crate::state::holding::Holding;
 use crate::state::listings::AssetState;
 use crate::state::orders::Orders;
@@ -29,7 +30,7 @@ pub(crate) struct AccountRef<'a> {
     pub shared: &'a Shared,
     pub id: AccountId,
     pub account: &'a Account,
-    pub claims: &'a Claims,
+    pub claims: &'a dyn ClaimRows,
 }
 
 /// One account, to be changed. Making it marks the account's row as written.
@@ -37,9 +38,10 @@ pub(crate) struct AccountMut<'a> {
     pub shared: &'a Shared,
     pub id: AccountId,
     pub account: &'a mut Account,
-    pub claims: &'a mut Claims,
+    pub claims: &'a mut dyn ClaimRows,
     pub orders: &'a Orders,
-    pub queues: &'a mut Queues,
+    /// In a shard they are as its phase found them. They change only by [`note`](Self::note).
+    pub queues: Queued<'a>,
     pub totals: &'a mut AccountTotals,
 }
 
@@ -83,6 +85,7 @@ impl Traders {
     #[inline]
     pub fn account_mut<'a>(&'a mut self, shared: &'a Shared, id: AccountId) -> AccountMut<'a> {
         let Self { accounts, claims, orders, queues, totals } = self;
+        let queues = Queued::Now(queues);
         AccountMut { shared, id, account: &mut accounts[id], claims, orders, queues, totals }
     }
 }
@@ -126,6 +129,7 @@ impl AccountMut<'_> {
     #[inline]
     pub fn reborrow(&mut self) -> AccountMut<'_> {
         let Self { shared, id, account, claims, orders, queues, totals } = self;
-        AccountMut { shared, id: *id, account, claims, orders, queues, totals }
+        let queues = queues.reborrow();
+        AccountMut { shared, id: *id, account, claims: *claims, orders, queues, totals }
     }
 }

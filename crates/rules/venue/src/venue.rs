@@ -66,6 +66,7 @@ impl Rules for Venue {
         inbox: &[(LedgerId, Message)],
         commands: &[&Command],
     ) -> Vec<Outcome> {
+        self.expect_work(context, inbox, commands);
         self.events.append(&mut context.events);
         std::mem::swap(&mut self.events, &mut context.events);
 
@@ -88,14 +89,16 @@ impl Rules for Venue {
             context,
             if self.was_stopped(context, elapsed) { Span(0) } else { elapsed },
         );
-        let rechecked = self.recheck(before != self.conditions());
-        self.run_task(Task::Breaches, |it, budget| it.traders.continue_round(&it.shared, budget));
+        let rechecked = self.recheck(context, before != self.conditions());
+        self.run_task(Task::Breaches, |it, budget| {
+            it.traders.continue_round(context, &it.shared, budget)
+        });
         self.custody().survey(elapsed);
 
         // Then top-ups, before anyone is found in breach.
         self.receive_all(context, inbox);
         self.run_task(Task::Stages, |it, budget| it.custody().age_claims(context, budget));
-        self.run_task(Task::Revisits, |it, budget| it.traders.revisit_watched(&it.shared, budget));
+        self.run_task(Task::Revisits, |it, budget| it.traders.revisit_watched(budget));
         self.review_touched(context);
         self.custody().reckon();
 

@@ -16,6 +16,7 @@ use crate::loss::watch::Moves;
 use crate::math::worth_floor;
 use crate::parts::Shared;
 use crate::scopes::{AccountMut, AccountRef};
+use crate::state::claim_rows::Amendment;
 use crate::state::claims::Place;
 use crate::state::holding::Holding;
 use crate::state::listings::AssetState;
@@ -48,7 +49,7 @@ impl AccountRef<'_> {
     /// What it held of `asset` before a lock that no report has vouched for, if there was one.
     #[inline]
     pub(crate) fn before_fall(&self, asset: &AssetState) -> Option<Amount> {
-        self.claims.before_falls.units(asset.terms.id, &self.account.key)
+        self.claims.rare().before_falls.units(asset.terms.id, &self.account.key)
     }
 
     /// How many of its `units` keep the old price.
@@ -125,7 +126,8 @@ impl AccountMut<'_> {
                 .account
                 .holding(place.asset)
                 .map_or(Amount::ZERO, |it| it.live() + it.lapsed());
-            self.claims.before_falls.note_lock(place.asset, self.account.key, held + moved, now);
+            let (asset, owner, units) = (place.asset, self.account.key, held + moved);
+            self.claims.amend(Amendment::LockAfterFall { asset, owner, units, now });
         }
     }
 }
@@ -141,7 +143,7 @@ impl Venue {
             .listings
             .assets
             .iter()
-            .filter(|it| self.traders.claims.before_falls.any_in(it.terms.id));
+            .filter(|it| self.traders.claims.rare.before_falls.any_in(it.terms.id));
         let before = noted.map(|it| (it.terms.id, it.pricing.reported_low(), sure_since(it)));
         let (before, overdue_after) = (Vec::from_iter(before), self.shared.overdue_after());
         update(self);
@@ -149,7 +151,7 @@ impl Venue {
             let asset = &self.shared.listings[id];
             if sure_since(asset) > was_sure_since {
                 let is_vouched_for = |lock| asset.pricing.was_heard_within(overdue_after, lock);
-                self.traders.claims.before_falls.forget(id, is_vouched_for);
+                self.traders.claims.rare.before_falls.forget(id, is_vouched_for);
             }
             let (new, mut moves) = (asset.pricing.reported_low(), Moves::default());
             if new < old {

@@ -103,7 +103,7 @@ impl Changing<'_> {
         if total > Amount::ZERO || added == Amount::ZERO {
             self.replace_claim(treasury, place, claimed, total);
             self.add_unused(place, amount - moved.min(amount));
-            self.queues.ageing.admit(&place);
+            self.have_aged(place);
             context.emit(Event::Claim { account, claim, change: ClaimChange::Locked, amount });
         }
         if resets_reserve {
@@ -167,7 +167,7 @@ impl Changing<'_> {
         self.add_seizures(treasury, new, &seizures);
         self.set_reserve(treasury, new.asset, reserve);
         self.add_unused(new, unused);
-        self.queues.ageing.admit(&new);
+        self.have_aged(new);
         new
     }
 }

@@ -15,6 +15,7 @@ use crate::math::{amount_ceil, worth_floor};
 use crate::parts::{Shared, Treasury};
 use crate::scopes::{AccountRef, Custody};
 use crate::state::account::AccountId;
+use crate::state::claim_rows::Amendment;
 use crate::state::claims::Place;
 use crate::state::holding::Holding;
 use crate::state::links::Phase;
@@ -274,7 +275,10 @@ impl Changing<'_> {
         let (account, mut figures) = (self.account.key, None);
         if seizure.reason != SeizureReason::Held {
             figures = Some(self.read().figures(&self.read().last_standing(), Some(place.asset)));
-            self.claims.before_falls.note_seizure(place.asset, account, amount);
+            if self.read().before_fall(&self.shared.listings[place.asset]).is_some() {
+                let (asset, owner) = (place.asset, account);
+                self.claims.amend(Amendment::SeizureAfterFall { asset, owner, amount });
+            }
         }
         context.emit(Event::Seizure { account, seizure, figures });
         self.add_seizures(treasury, place, &[seizure]);

@@ -42,15 +42,20 @@ impl Ageing {
     pub fn is_behind(&self) -> bool {
         self.behind
     }
-
-    /// Makes sure that a new claim will be written off, even if it has expired already.
-    pub(super) fn admit(&mut self, place: &Place) {
-        let cursor = &mut self.cursors[place.ledger.index() - 1][EXPIRED];
-        *cursor = (*cursor).min((place.expiry, place.serial));
-    }
 }
 
 impl AccountMut<'_> {
+    /// Makes sure that a new claim will be written off, even if it has expired already.
+    pub(super) fn have_aged(&mut self, place: Place) {
+        let (ledger, date) = (place.ledger.index() - 1, (place.expiry, place.serial));
+        if date < self.queues.ageing.cursors[ledger][EXPIRED] {
+            self.note(move |queues, _| {
+                let cursor = &mut queues.ageing.cursors[ledger][EXPIRED];
+                *cursor = (*cursor).min(date);
+            });
+        }
+    }
+
     /// Brings an account's tallies up to this block's bounds, and returns how many expiries that
     /// added up, if it has many claims or unconfirmed seizures.
     #[inline]

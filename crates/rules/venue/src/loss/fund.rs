@@ -316,7 +316,7 @@ impl Custody<'_> {
             let had_claims = old.ledgers >> place & 1 == 1 && !bound.is_retired();
             aim.ledgers |= u64::from(!bound.fresh && (has_claims || had_claims)) << place;
             aim.prices |= asset.pricing.low() < asset.pricing.price
-                && (has_claims || self.traders.claims.before_falls.any_in(asset.terms.id));
+                && (has_claims || self.traders.claims.rare.before_falls.any_in(asset.terms.id));
         }
         if aim != self.treasury.fund.survey.aim {
             self.treasury.fund.survey = Survey { aim, ..Survey::default() };
@@ -357,7 +357,7 @@ impl AccountMut<'_> {
     pub(super) fn count_bad_debt(&mut self, standing: &Standing) {
         let (old, (new, is_recovering)) = (self.account.bad_debt, self.read().bad_debt(standing));
         if is_recovering {
-            self.queues.swept.recovering.add(self.id);
+            self.note(|queues, id| queues.swept.recovering.add(id));
         }
         if old != new {
             self.totals.bad_debt.certain += new.certain - old.certain;

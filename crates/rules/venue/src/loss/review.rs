@@ -11,10 +11,10 @@ use ledger::Context;
 use wire::{Event, Stamp, Usd};
 
 use super::liquidation::Need;
-use super::watch::{Threshold, Watch};
+use super::watch::{GROUP, Threshold, Watch};
 use crate::Venue;
 use crate::budget::Budget;
-use crate::parts::{Shared, Traders};
+use crate::parts::{Queues, Shared, Traders};
 use crate::scopes::AccountMut;
 use crate::standing::Standing;
 use crate::state::WARM_BATCH;
@@ -28,6 +28,12 @@ const ROUND_STRIDE: u32 = 64;
 /// The steps that a round gets in a price's own block, however small the allowance. They are
 /// enough for 4,096 accounts of which 512 are in breach.
 const ROUND_FIRST_STEPS: u32 = 4_096 / ROUND_STRIDE + 512;
+
+/// A search takes about a microsecond for this many accounts, with the few that it must judge.
+const SEARCHED_PER_STEP: usize = 64;
+/// The threads that arm a loaded state, and the fewest accounts that are worth starting one for.
+const ARMING_THREADS: u32 = 6;
+const ARMED_PER_THREAD_MIN: u32 = 4_096;
 
 /// The accounts that the venue has work to do on.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -62,7 +68,7 @@ impl Trouble {
 impl Venue {
     /// Rechecks when something has `changed`, and once a `pace` for those who wait for the book.
     /// Returns whether it did. A pause puts it off, as the end of one counts as a change.
-    pub(crate) fn recheck(&mut self, changed: bool) -> bool {
+    pub(crate) fn recheck(&mut self, context: &Context, changed: bool) -> bool {
         // A search is charged for all that it finds, so it must find the same with any watch.
         self.traders.queues.touched.iter().for_each(|id| self.traders.queues.watch.suspect(*id));
         let due = changed
@@ -77,16 +83,16 @@ impl Venue {
             (self.traders.queues.touched.len(), &mut Budget::new(ROUND_FIRST_STEPS));
         if !self.sweep.is_searching() {
             self.traders.find_past(
+                context,
                 &self.shared,
                 Threshold::Bankruptcy,
                 0..self.traders.accounts.len(),
-                usize::MAX,
             );
         }
         let bankrupt = self.traders.queues.touched.len() - before;
         if changed {
             self.traders.queues.trouble.unseen = self.traders.accounts.len();
-            self.traders.continue_round(&self.shared, round);
+            self.traders.continue_round(context, &self.shared, round);
         }
         self.allowance.take_first(bankrupt + round.spent() as usize);
         true
@@ -100,95 +106,131 @@ impl Venue {
 
 impl Traders {
     /// Looks for breaches among the accounts that have not been seen since prices moved.
-    pub(crate) fn continue_round(&mut self, shared: &Shared, budget: &mut Budget) {
+    pub(crate) fn continue_round(
+        &mut self,
+        context: &Context,
+        shared: &Shared,
+        budget: &mut Budget,
+    ) {
         let accounts = self.accounts.len();
         while let Trouble { next, unseen: unseen @ 1.., .. } = self.queues.trouble
             && !budget.is_spent()
         {
-            let count =
-                (budget.left().min(16) as u32 * ROUND_STRIDE).min(unseen).min(accounts - next);
-            let before = self.queues.touched.len();
-            let passed =
-                self.find_past(shared, Threshold::Breach, next..next + count, budget.left()) - next;
-            budget
-                .spend(passed.div_ceil(ROUND_STRIDE) as usize + self.queues.touched.len() - before);
+            let (left, before) = (budget.left(), self.queues.touched.len());
+            let count = (left as u32).saturating_mul(ROUND_STRIDE).min(unseen).min(accounts - next);
+            let mut passed = count;
+            let steps = |passed: u32, found| passed.div_ceil(ROUND_STRIDE) as usize + found;
+            for id in self.search(context, shared, Threshold::Breach, next..next + count, left) {
+                let found = self.queues.touched.len() - before;
+                if found > 0 && steps(id.0 - next, found) >= left {
+                    passed = id.0 - next;
+                    break;
+                }
+                self.queues.touched.push(id);
+                if found + 1 == left {
+                    passed = id.0 + 1 - next;
+                    break;
+                }
+            }
+            budget.spend(steps(passed, self.queues.touched.len() - before));
             self.queues.trouble.unseen -= passed;
             self.queues.trouble.next = (next + passed) % accounts;
         }
     }
 
-    /// Touches up to `most` of the accounts `among` that are past `line`. Returns how far it got.
+    /// Has all the accounts `among` that are past `line` reviewed.
     pub(super) fn find_past(
         &mut self,
+        context: &Context,
+        shared: &Shared,
+        line: Threshold,
+        among: Range<u32>,
+    ) {
+        let mut found = self.search(context, shared, line, among, usize::MAX);
+        self.queues.touched.append(&mut found);
+    }
+
+    /// The first `most` of the accounts `among` that are past `line`. Other suspects are armed again.
+    fn search(
+        &mut self,
+        context: &Context,
         shared: &Shared,
         line: Threshold,
         among: Range<u32>,
         most: usize,
-    ) -> u32 {
-        let (end, mut found) = (among.end, 0);
-        for batch in self.queues.watch.suspects(line, among).chunks(WARM_BATCH) {
-            self.accounts.warm(batch, &shared.listings);
-            for id in batch {
-                found += usize::from(self.touch_if_past(shared, *id, line));
-                if found == most {
-                    return id.0 + 1;
+    ) -> Vec<AccountId> {
+        self.queues.watch.cover(self.accounts.len());
+        let shards = context.runner.shards(among.len() / SEARCHED_PER_STEP);
+        let length = (among.len().div_ceil(shards) + GROUP).next_multiple_of(GROUP) as u32;
+        let starts = (among.start - among.start % GROUP as u32..among.end).step_by(length as usize);
+        let parts = starts.map(|start| start.max(among.start)..among.end.min(start + length));
+        let mut found = runner::concat(context.runner.run(parts.collect(), |part| {
+            let mut found = vec![];
+            for batch in self.queues.watch.suspects(line, part).chunks(WARM_BATCH) {
+                if found.len() < most {
+                    self.accounts.warm(batch, &shared.listings);
+                    found.extend(batch.iter().filter(|id| self.is_past(shared, **id, line)));
                 }
             }
-        }
-        end
+            found
+        }));
+        found.truncate(most);
+        found
     }
 
-    fn touch_if_past(&mut self, shared: &Shared, id: AccountId, line: Threshold) -> bool {
+    fn is_past(&self, shared: &Shared, id: AccountId, line: Threshold) -> bool {
         let standing = self.account(shared, id).last_standing();
         let past =
             slack(id, &self.accounts[id], &standing, line).is_some_and(|slack| slack < Usd::ZERO);
-        if past {
-            self.account_mut(shared, id).count_bad_debt(&standing);
-            self.queues.touched.push(id);
-        } else {
-            arm(&mut self.queues.watch, id, &self.accounts[id], &standing);
+        if !past {
+            arm(&self.queues.watch, id, &self.accounts[id], &standing);
         }
         past
     }
 
     /// Judges every account once, so that the first block after loading need not.
     pub(crate) fn arm_all(&mut self, shared: &Shared) {
-        for id in (0..self.accounts.len()).map(AccountId) {
-            let standing = self.account(shared, id).last_standing();
-            arm(&mut self.queues.watch, id, &self.accounts[id], &standing);
-        }
+        let accounts = self.accounts.len();
+        self.queues.watch.cover(accounts);
+        let share = accounts.div_ceil(ARMING_THREADS).max(ARMED_PER_THREAD_MIN);
+        table::in_parallel((0..accounts).step_by(share as usize), |first| {
+            let ids = Vec::from_iter((first..accounts.min(first + share)).map(AccountId));
+            for batch in ids.chunks(WARM_BATCH) {
+                self.accounts.warm(batch, &shared.listings);
+                for &id in batch {
+                    let standing = self.account(shared, id).last_standing();
+                    arm(&self.queues.watch, id, &self.accounts[id], &standing);
+                }
+            }
+        });
     }
 
-    /// Touches the next of the accounts that were in trouble when prices last moved.
-    pub(crate) fn revisit_watched(&mut self, shared: &Shared, budget: &mut Budget) {
-        while self.queues.trouble.due > 0 && budget.step() {
-            if budget.spent() as usize % WARM_BATCH == 1 {
-                self.accounts
-                    .warm(&self.queues.trouble.watched.ahead(budget.left() + 1), &shared.listings);
-            }
-            self.queues.trouble.due -= 1;
-            match self.queues.trouble.watched.pop() {
-                Some(id) => self.account_mut(shared, id).touch(),
-                None => self.queues.trouble.due = 0,
+    /// Has the next of the accounts reviewed that were in trouble when prices last moved.
+    pub(crate) fn revisit_watched(&mut self, budget: &mut Budget) {
+        let Queues { trouble, touched, .. } = &mut self.queues;
+        while trouble.due > 0 && budget.step() {
+            trouble.due -= 1;
+            match trouble.watched.pop() {
+                Some(id) => touched.push(id),
+                None => trouble.due = 0,
             }
         }
     }
 
     pub(crate) fn review_touched(&mut self, context: &mut Context, shared: &Shared) {
-        while !self.queues.touched.is_empty() {
-            self.queues.touched.sort_unstable();
-            self.queues.touched.dedup();
-            // A review may touch more accounts, which wait for the next pass.
-            let count = self.queues.touched.len();
-            for place in 0..count {
-                if count > WARM_BATCH && place % WARM_BATCH == 0 {
-                    let batch = &self.queues.touched[place..count.min(place + WARM_BATCH)];
-                    self.accounts.warm(batch, &shared.listings);
-                }
-                self.account_mut(shared, self.queues.touched[place]).review(context);
-            }
-            self.queues.touched.drain(..count);
+        if self.queues.touched.is_empty() {
+            return;
         }
+        let mut touched = std::mem::take(&mut self.queues.touched);
+        touched.sort_unstable();
+        touched.dedup();
+        self.each_account(context, shared, &mut touched, |owner, context, _| {
+            owner.review(context);
+            owner.review_if_touched(context);
+        });
+        debug_assert!(self.queues.touched.is_empty());
+        touched.clear();
+        self.queues.touched = touched;
     }
 }
 
@@ -200,12 +242,23 @@ impl AccountMut<'_> {
             self.account.remember_exposure(&self.shared.listings);
             let standing = self.read().last_standing();
             self.count_bad_debt(&standing);
-            self.queues.touched.push(self.id);
+            self.queues.touched().push(self.id);
+        }
+    }
+
+    /// Reviews the account now if it has just been touched, while its row is at hand.
+    pub(crate) fn review_if_touched(&mut self, context: &mut Context) {
+        let id = self.id;
+        while self.queues.touched().last() == Some(&id) {
+            while self.queues.touched().pop_if(|it| *it == id).is_some() {}
+            self.review(context);
         }
     }
 
     fn review(&mut self, context: &mut Context) {
+        self.queues.watch.warm(self.id);
         let standing = self.current_standing();
+        self.count_bad_debt(&standing);
         self.enforce_deposits(context, &standing);
         let (breached, bankrupt) = (standing.in_breach(), standing.shortfall() > Usd::ZERO);
         if breached && !self.account.breached {
@@ -221,28 +274,31 @@ impl AccountMut<'_> {
         let is_excused = standing.excused_equity() >= standing.exposure.maintenance;
         let waiting = in_trouble && !is_excused;
         let was_waiting = self.account.waiting;
-        self.queues.trouble.in_breach += u64::from(waiting);
-        self.queues.trouble.in_breach -= u64::from(was_waiting);
+        match (was_waiting, waiting) {
+            (false, true) => self.note(|queues, _| queues.trouble.in_breach += 1),
+            (true, false) => self.note(|queues, _| queues.trouble.in_breach -= 1),
+            _ => {}
+        }
         (self.account.breached, self.account.waiting, self.account.bankrupt) =
             (breached, waiting, bankrupt);
         if self.account.is_empty() {
-            self.queues.emptied.push(self.id);
+            self.note(|queues, id| queues.emptied.push(id));
         }
         if self.review_lapses(&standing) || in_trouble || standing.has_lapsed {
-            self.queues.trouble.watched.add(self.id);
+            self.note(|queues, id| queues.trouble.watched.add(id));
         } else if was_waiting {
-            self.queues.trouble.watched.remove(self.id);
+            self.note(|queues, id| queues.trouble.watched.remove(id));
         }
-        arm(&mut self.queues.watch, self.id, self.account, &standing);
+        arm(&self.queues.watch, self.id, self.account, &standing);
         match self.read().need(&standing) {
-            Some(Need::Seize) => self.queues.trouble.seizing.add(self.id),
-            Some(_) => self.queues.trouble.closing.add(self.id),
+            Some(Need::Seize) => self.note(|queues, id| queues.trouble.seizing.add(id)),
+            Some(_) => self.note(|queues, id| queues.trouble.closing.add(id)),
             None => {}
         }
     }
 }
 
-fn arm(watch: &mut Watch, id: AccountId, account: &Account, standing: &Standing) {
+fn arm(watch: &Watch, id: AccountId, account: &Account, standing: &Standing) {
     let parts = (account.positions().len() + account.holdings.len()) as i128;
     let rounding = Usd(parts * ROUNDING_ALLOWANCE);
     let gross = standing.exposure.notional + standing.exposure.maintenance + standing.fetch;
@@ -274,6 +330,7 @@ fn the_first_block_after_a_load_need_not_value_every_account() {
     let mut venue = Venue::found(&fixtures::deployment(1), wire::LedgerId::VENUE);
     (1..=100).for_each(|byte| _ = venue.traders.accounts.open(wire::Key([byte; 32])));
     let suspects = |venue: &mut Venue| {
+        venue.traders.queues.watch.cover(101);
         venue.traders.queues.watch.suspects(Threshold::Bankruptcy, 1..101).len()
     };
     assert_eq!(suspects(&mut venue), 100);

@@ -145,17 +145,20 @@ impl AccountMut<'_> {
     /// Gives the account its place in the queue, or takes it out. `solvency` is at the marks.
     pub(super) fn queue_for_sweep(&mut self, solvency: Usd) {
         let mut fraction = self.read().runs_out(solvency);
-        self.queues.swept.awaiting.remove(&self.id);
-        if fraction.take_if(|_| self.read().awaits_price_of_added_units()).is_some() {
-            self.queues.swept.awaiting.add(self.id);
-        }
-        let progress = self.shared.current_move.progress;
-        self.queues.swept.place(self.id, fraction.map(|it| it.between(progress, WHOLE_WAY)));
+        let awaits = fraction.take_if(|_| self.read().awaits_price_of_added_units()).is_some();
+        let reach = fraction.map(|it| it.between(self.shared.current_move.progress, WHOLE_WAY));
+        self.note(move |queues, id| {
+            match awaits {
+                true => queues.swept.awaiting.add(id),
+                false => _ = queues.swept.awaiting.remove(&id),
+            }
+            queues.swept.place(id, reach);
+        });
     }
 
     pub(crate) fn note_lock_in_sweep(&mut self) {
         if self.shared.current_move.is_unfinished {
-            self.queues.swept.relocked.add(self.id);
+            self.note(|queues, id| queues.swept.relocked.add(id));
         }
     }
 
@@ -176,8 +179,8 @@ impl AccountMut<'_> {
     pub(crate) fn count_seizure_in_sweep(&mut self, seizure: &Seizure) {
         let asset = &self.shared.listings[seizure.asset];
         if self.shared.current_move.is_unfinished && asset.pricing.before != asset.pricing.price {
-            *self.queues.swept.realised.entry(self.id).or_default() +=
-                asset.gain_in_move(seizure.amount);
+            let gain = asset.gain_in_move(seizure.amount);
+            self.note(move |queues, id| *queues.swept.realised.entry(id).or_default() += gain);
         }
     }
 }
@@ -234,7 +237,7 @@ impl Venue {
         {
             let end = self.traders.accounts.len().min(next + (16 * VISITS_PER_STEP) as u32);
             let before = self.traders.queues.touched.len();
-            self.traders.find_past(&self.shared, Threshold::Bankruptcy, next..end, usize::MAX);
+            self.traders.find_past(context, &self.shared, Threshold::Bankruptcy, next..end);
             budget.spend(16 + self.traders.queues.touched.len() - before);
             self.review_touched(context);
             self.sweep.search = (end < self.traders.accounts.len()).then_some(end);

@@ -9,6 +9,8 @@
 //! part of a snapshot, and a clone starts empty. A replica fills it when it has loaded a state.
 
 use std::ops::Range;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use wire::{MarketId, Price, Rate, Usd};
 
@@ -25,7 +27,7 @@ const OUTLIER_RATIO: u64 = 4;
 const OUTLIER_MIN: u64 = WHOLE / 400;
 
 /// A search passes over this many accounts at once if none of them is due.
-const GROUP: usize = 32;
+pub(super) const GROUP: usize = 32;
 
 /// What an account must not be carried past unseen.
 #[derive(Clone, Copy)]
@@ -41,12 +43,13 @@ pub(crate) struct Watch {
     alarms: [Alarms; 2],
 }
 
+/// Shards arm their own accounts side by side. No two may search the same group at once.
 #[derive(Default)]
 struct Alarms {
     /// For each account, the reading at which it must be looked at again.
-    each: Vec<u64>,
+    each: Vec<AtomicU64>,
     /// For each group of accounts, a reading that none of theirs is before.
-    soonest: Vec<u64>,
+    soonest: Vec<AtomicU64>,
 }
 
 /// One block's relative moves.
@@ -78,34 +81,29 @@ fn relative_ceil(old: Price, new: Price) -> u64 {
 }
 
 impl Alarms {
-    /// Makes room for so many accounts. New ones are due.
+    /// An account that it has no room for is due, and stays so.
     #[inline]
-    fn cover(&mut self, accounts: usize) {
-        if accounts > self.each.len() {
-            self.soonest.resize(accounts.div_ceil(GROUP), 0);
-            self.each.resize(self.soonest.len() * GROUP, 0);
+    fn set(&self, id: AccountId, change: impl FnOnce(u64) -> u64) {
+        let Some(own) = self.each.get(id.0 as usize) else { return };
+        let (alarm, soonest) = (change(own.load(Relaxed)), &self.soonest[id.0 as usize / GROUP]);
+        own.store(alarm, Relaxed);
+        if alarm < soonest.load(Relaxed) {
+            soonest.fetch_min(alarm, Relaxed);
         }
     }
 
-    #[inline]
-    fn set(&mut self, id: AccountId, change: impl FnOnce(u64) -> u64) {
-        let place = id.0 as usize;
-        self.cover(place + 1);
-        self.each[place] = change(self.each[place]);
-        self.soonest[place / GROUP] = self.soonest[place / GROUP].min(self.each[place]);
-    }
-
-    fn due(&mut self, reading: u64, among: Range<u32>) -> Vec<AccountId> {
+    fn due(&self, reading: u64, among: Range<u32>) -> Vec<AccountId> {
         let (start, end) = (among.start as usize, among.end as usize);
-        self.cover(end);
         let mut due = vec![];
         for group in start / GROUP..end.div_ceil(GROUP) {
-            if self.soonest[group] <= reading {
-                let alarms = &self.each[group * GROUP..][..GROUP];
-                self.soonest[group] = alarms.iter().copied().fold(u64::MAX, u64::min);
-                let ids = alarms.iter().zip((group * GROUP) as u32..);
-                let ids = ids.filter(|(alarm, id)| **alarm <= reading && among.contains(id));
-                due.extend(ids.map(|(_, id)| AccountId(id)));
+            if self.soonest[group].load(Relaxed) <= reading {
+                let alarms = self.each[group * GROUP..][..GROUP].iter().map(|it| it.load(Relaxed));
+                let mut soonest = u64::MAX;
+                for (alarm, id) in alarms.zip((group * GROUP) as u32..) {
+                    soonest = soonest.min(alarm);
+                    due.extend((alarm <= reading && among.contains(&id)).then_some(AccountId(id)));
+                }
+                self.soonest[group].store(soonest, Relaxed);
             }
         }
         due
@@ -113,6 +111,16 @@ impl Alarms {
 }
 
 impl Watch {
+    /// Makes room for so many accounts. New ones are due.
+    #[inline]
+    pub fn cover(&mut self, accounts: u32) {
+        let groups = (accounts as usize).div_ceil(GROUP);
+        for alarms in self.alarms.iter_mut().filter(|it| it.soonest.len() < groups) {
+            alarms.soonest.resize_with(groups, Default::default);
+            alarms.each.resize_with(groups * GROUP, Default::default);
+        }
+    }
+
     pub fn charge(&mut self, moves: &Moves, books: &mut Books) {
         let mut steps: Vec<_> = moves.markets.iter().map(|(_, step)| *step).collect();
         steps.resize(books.markets.len(), 0);
@@ -150,8 +158,9 @@ impl Watch {
         self.alarms = Default::default();
     }
 
-    /// Those `among` some accounts whose slack above `line` may be used up, in order.
-    pub fn suspects(&mut self, line: Threshold, among: Range<u32>) -> Vec<AccountId> {
+    /// Those `among` some accounts whose slack above `line` may be used up, in order. It must
+    /// [cover](Self::cover) them.
+    pub fn suspects(&self, line: Threshold, among: Range<u32>) -> Vec<AccountId> {
         self.alarms[line as usize].due(self.odometer, among)
     }
 
@@ -163,7 +172,7 @@ impl Watch {
 
     /// Leaves an account alone until prices could have cost it `slack`, or with `None`, until it
     /// is armed again.
-    pub fn arm(&mut self, id: AccountId, line: Threshold, slack: Option<Usd>, gross: Usd) {
+    pub fn arm(&self, id: AccountId, line: Threshold, slack: Option<Usd>, gross: Usd) {
         let tolerance = |slack: Usd| match slack > Usd::ZERO {
             true => clamp_unsigned(mul_div_floor(slack.0, WHOLE.into(), (gross + slack).0)),
             false => 0,
@@ -175,9 +184,11 @@ impl Watch {
 
 #[test]
 fn exactly_the_accounts_that_are_due_are_found_in_and_across_groups() {
-    let mut alarms = Alarms::default();
+    let mut watch = Watch::default();
+    watch.cover(102);
+    let alarms = &watch.alarms[0];
     (0..100).for_each(|id| alarms.set(AccountId(id), |_| 10));
-    let mut due_after = |changes: &[(u32, u64)], reading, among| {
+    let due_after = |changes: &[(u32, u64)], reading, among| {
         changes.iter().for_each(|(id, alarm)| alarms.set(AccountId(*id), |_| *alarm));
         Vec::from_iter(alarms.due(reading, among).iter().map(|id| id.0))
     };

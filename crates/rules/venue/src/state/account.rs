@@ -133,7 +133,7 @@ impl Account {
 
     /// Warms the lists that judging it will read.
     #[inline]
-    fn warm_standing(&self, listings: &Listings) {
+    pub fn warm_standing(&self, listings: &Listings) {
         self.holdings.warm();
         if self.memo.0 != listings.epoch {
             self.positions.warm_sizes();
@@ -353,6 +353,11 @@ pub(crate) struct Accounts {
 impl Accounts {
     pub fn tables(&mut self) -> [Listed<'_>; 2] {
         [Listed::stored_with_lists(&mut self.list, Account::warm_lists), self.ids.listed()]
+    }
+
+    /// For lending to shards, which neither open nor close accounts.
+    pub fn rows(&mut self) -> &mut Table<Account> {
+        &mut self.list
     }
 
     pub fn reindex(&mut self) -> io::Result<()> {

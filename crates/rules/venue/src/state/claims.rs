@@ -3,7 +3,7 @@
 //! A claim is what was proven locked, less every `Seize` and `Drop` issued. A lien is remembered
 //! for as long as it has a claim or an unconfirmed seizure.
 
-use std::ops::{Bound, Range, RangeBounds};
+use std::ops::{Bound, Deref, DerefMut, RangeBounds};
 use std::{io, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,16 +11,14 @@ use table::{Listed, Lookup};
 use wire::{Amount, AssetId, Height, LedgerId, LienId, Seizure, SeizureId, Stage};
 
 use super::account::AccountId;
-use super::before_fall::BeforeFalls;
 use super::calendar::Calendar;
-use super::holding::Tally;
+use super::claim_rows::{
+    Amendment, CLAIMS_IN_ROW, ClaimRows, ClaimedRow, IndexChange, Rare, SeizedRow,
+};
 use super::lookup::InRuns;
 use super::stripes::{Excerpt, Grouped, LIST_MAX, Stripes};
 use super::sums::Sums;
 use super::totals::AssetTotals;
-
-/// Most accounts have no more claims than this.
-const CLAIMS_IN_ROW: usize = 3;
 
 /// An account with this many claims surely has them added up by expiry. One with fewer may too.
 pub(crate) const SUMMED_FROM: u32 = LIST_MAX as u32 + 1;
@@ -44,23 +42,21 @@ pub(crate) struct Claimed {
 
 #[derive(Clone, Default, BorshSerialize)]
 pub(crate) struct Claims {
-    claimed: Stripes<Place, Claimed, CLAIMS_IN_ROW>,
-    seized: Stripes<(Place, SeizureId), Seizure, 1>,
-    pub before_falls: BeforeFalls,
+    pub(super) claimed: Stripes<Place, Claimed, CLAIMS_IN_ROW>,
+    pub(super) seized: Stripes<(Place, SeizureId), Seizure, 0>,
+    pub rare: Rare,
     #[borsh(skip)]
     places: Lookup<LienId, Place, InRuns>,
     #[borsh(skip)]
     seized_places: Lookup<SeizureId, (Place, SeizureId), InRuns>,
     #[borsh(skip)]
     pub calendar: Calendar,
-    #[borsh(skip)]
-    sums: Sums,
 }
 
 /// Some accounts' claims and seizures, as they were at one moment.
 pub(crate) struct ClaimsExcerpt(
     Excerpt<Place, Claimed, CLAIMS_IN_ROW>,
-    Excerpt<(Place, SeizureId), Seizure, 1>,
+    Excerpt<(Place, SeizureId), Seizure, 0>,
 );
 
 impl Place {
@@ -69,7 +65,7 @@ impl Place {
     }
 
     /// The places of an account's liens in one asset that expire within `expiries`.
-    fn span(
+    pub(super) fn span(
         account: AccountId,
         asset: AssetId,
         expiries: impl RangeBounds<Height>,
@@ -100,8 +96,7 @@ impl Grouped for Place {
 }
 
 impl Grouped for (Place, SeizureId) {
-    /// Few accounts have an unconfirmed seizure at once.
-    const STRIPES: u32 = 1 << 15;
+    const STRIPES: u32 = u32::MAX;
 
     fn group(&self) -> u32 {
         self.0.group()
@@ -113,8 +108,7 @@ impl Claims {
     pub fn read(reader: &mut impl io::Read, accounts: u32) -> io::Result<Self> {
         let claimed = Stripes::read(reader, accounts)?;
         let seized = Stripes::read(reader, accounts)?;
-        let before_falls = BeforeFalls::deserialize_reader(reader)?;
-        Ok(Self { claimed, seized, before_falls, ..Self::default() })
+        Ok(Self { claimed, seized, rare: Rare::deserialize_reader(reader)?, ..Self::default() })
     }
 
     pub fn tables(&mut self) -> [Listed<'_>; 5] {
@@ -133,7 +127,7 @@ impl Claims {
         let mut places = Vec::from_iter(seized.filter(|place| self.get(place).is_none()));
         places.dedup();
         places.extend(self.claimed.iter().map(|(place, _)| place));
-        self.sums = Sums::default();
+        self.rare.sums = Sums::default();
         places.iter().for_each(|place| self.sum_if_large(place.account));
         thread::scope(|scope| {
             let dates = places.iter().map(|it| (it.ledger, (it.expiry, it.serial)));
@@ -146,6 +140,12 @@ impl Claims {
         })
     }
 
+    /// Gives each of so many accounts its rows.
+    pub fn cover(&mut self, accounts: u32) {
+        self.claimed.cover(accounts);
+        self.seized.cover(accounts);
+    }
+
     pub fn excerpt(&self, accounts: &[AccountId]) -> ClaimsExcerpt {
         let groups = accounts.iter().map(|account| account.0);
         ClaimsExcerpt(self.claimed.excerpt(groups.clone()), self.seized.excerpt(groups))
@@ -155,11 +155,6 @@ impl Claims {
     pub fn adopt(&mut self, ClaimsExcerpt(claimed, seized): ClaimsExcerpt) {
         self.claimed.adopt(claimed);
         self.seized.adopt(seized);
-    }
-
-    pub fn warm(&self, accounts: &[AccountId]) {
-        self.claimed.warm(accounts.iter().map(|account| account.0));
-        self.seized.warm(accounts.iter().map(|account| account.0));
     }
 
     pub fn warm_expiries(&self, expiries: &[(LedgerId, Height)]) {
@@ -178,133 +173,10 @@ impl Claims {
         self.places.get(&lien, |place| place.lien())
     }
 
-    pub fn get(&self, place: &Place) -> Option<Claimed> {
-        self.claimed.get(place)
-    }
-
-    pub fn amount(&self, place: &Place) -> Amount {
-        self.get(place).map_or(Amount::ZERO, |claimed| claimed.amount)
-    }
-
-    /// An account's claims in one asset that expire within `expiries`, earliest first.
-    pub fn of(
-        &self,
-        account: AccountId,
-        asset: AssetId,
-        expiries: impl RangeBounds<Height>,
-    ) -> impl Iterator<Item = (Place, Amount)> {
-        let (first, last) = Place::span(account, asset, expiries);
-        self.claimed.range(first..=last).map(|(place, claimed)| (place, claimed.amount))
-    }
-
-    pub fn seizures_of(
-        &self,
-        account: AccountId,
-        asset: AssetId,
-        expiries: impl RangeBounds<Height>,
-    ) -> impl Iterator<Item = (Place, Seizure)> {
-        self.seizures_between(Place::span(account, asset, expiries))
-    }
-
-    pub fn seizures_on(&self, place: Place) -> impl Iterator<Item = Seizure> {
-        self.seizures_between((place, place)).map(|(_, seizure)| seizure)
-    }
-
-    fn seizures_between(
-        &self,
-        (first, last): (Place, Place),
-    ) -> impl Iterator<Item = (Place, Seizure)> {
-        let range = (first, SeizureId(0))..=(last, SeizureId(u64::MAX));
-        self.seized.range(range).map(|((place, _), seizure)| (place, seizure))
-    }
-
-    /// All of an account's claims and seizures in one asset that expire within `expiries`, and how
-    /// many entries were read for that.
-    pub fn tally(&self, id: AccountId, asset: AssetId, expiries: Range<Height>) -> (Tally, usize) {
-        let (mut sum, mut count) = (Tally::default(), 0);
-        let add = |tally| {
-            sum += tally;
-            count += 1;
-        };
-        if self.sums.covers(id) {
-            self.sums.add_up((id, asset), expiries, add);
-        } else {
-            self.tallies_between(Place::span(id, asset, expiries)).map(|it| it.1).for_each(add);
-        }
-        (sum, count)
-    }
-
-    fn tallies_between(&self, span: (Place, Place)) -> impl Iterator<Item = (Place, Tally)> {
-        let claims = self.claimed.range(span.0..=span.1);
-        let seizures = self.seizures_between(span).map(|(place, it)| (place, Tally::seizure(&it)));
-        claims.map(|(place, it)| (place, Tally::claim(it.amount))).chain(seizures)
-    }
-
-    /// Keeps the sums in step with a change that has been made at `place`.
-    fn resum(&mut self, place: Place, added: Tally, removed: Tally) {
-        match self.sums.covers(place.account) {
-            true => self.sums.change(place, added, removed),
-            false => self.sum_if_large(place.account),
-        }
-    }
-
-    fn sum_if_large(&mut self, id: AccountId) {
-        if (self.claimed.is_large(id.0) || self.seized.is_large(id.0)) && !self.sums.covers(id) {
-            let [first, last] = [0, u16::MAX].map(|asset| Place::span(id, AssetId(asset), ..));
-            for (place, tally) in Vec::from_iter(self.tallies_between((first.0, last.1))) {
-                self.sums.change(place, tally, Tally::default());
-            }
-        }
-    }
-
     /// The lien of an unconfirmed seizure.
     pub fn seized_place(&self, ledger: LedgerId, id: SeizureId) -> Option<Place> {
         let (place, _) = self.seized_places.get(&id, |(_, id)| id)?;
         (place.ledger == ledger).then_some(place)
-    }
-
-    pub fn remember(&mut self, place: Place) {
-        if self.place(place.lien()).is_none() {
-            self.places.insert(&place.lien(), place);
-            self.calendar.add(place.ledger, (place.expiry, place.serial));
-        }
-    }
-
-    /// Makes the claim at `place` `claimed`, which is none if it has no amount.
-    pub fn set(&mut self, place: Place, claimed: Claimed) {
-        let old = match claimed.amount {
-            Amount::ZERO => self.claimed.remove(&place),
-            _ => self.claimed.insert(place, claimed),
-        };
-        let removed = Tally::claim(old.map_or(Amount::ZERO, |it| it.amount));
-        self.resum(place, Tally::claim(claimed.amount), removed);
-        if claimed.amount == Amount::ZERO {
-            self.forget_if_spent(place);
-        } else if old.is_none() {
-            self.remember(place);
-        }
-    }
-
-    pub fn seizure(&self, place: Place, id: SeizureId) -> Option<Seizure> {
-        self.seized.get(&(place, id))
-    }
-
-    /// The lien at `place` must be remembered.
-    pub fn add_seizures(&mut self, place: Place, seizures: &[Seizure]) {
-        for seizure in seizures {
-            self.seized.insert((place, seizure.id), *seizure);
-            self.seized_places.insert(&seizure.id, (place, seizure.id));
-        }
-        self.resum(place, Tally::seizures(seizures), Tally::default());
-    }
-
-    pub fn remove_seizures(&mut self, place: Place, seizures: &[Seizure]) {
-        for Seizure { id, .. } in seizures {
-            self.seized.remove(&(place, *id)).expect("the seizure is at this place");
-            self.seized_places.remove(id, (place, *id));
-        }
-        self.resum(place, Tally::default(), Tally::seizures(seizures));
-        self.forget_if_spent(place);
     }
 
     /// Makes converted `claims` and `seizures`, both sorted, the only ones within one account's `span`.
@@ -315,6 +187,7 @@ impl Claims {
         claims: &[(Place, Claimed)],
         seizures: &[(Place, Seizure)],
     ) {
+        self.cover(span.0.account.0 + 1);
         for (place, seizure) in Vec::from_iter(self.seizures_between(span)) {
             self.remove_seizures(place, &[seizure]);
         }
@@ -343,15 +216,65 @@ impl Claims {
     }
 
     fn remove(&mut self, place: Place) {
-        self.remove_seizures(place, &Vec::from_iter(self.seizures_on(place)));
+        let seizures = Vec::from_iter(self.seizures_on(place));
+        self.remove_seizures(place, &seizures);
         self.set(place, Claimed { amount: Amount::ZERO, told: Stage::Lapsed });
     }
+}
 
-    fn forget_if_spent(&mut self, place: Place) {
-        if self.get(&place).is_none() && self.seizures_on(place).next().is_none() {
-            self.places.remove(&place.lien(), place);
-            self.calendar.remove(place.ledger, (place.expiry, place.serial));
+impl ClaimRows for Claims {
+    fn claimed(&self, id: AccountId) -> Option<&ClaimedRow> {
+        self.claimed.of(id.0)
+    }
+
+    fn seized(&self, id: AccountId) -> Option<&SeizedRow> {
+        self.seized.of(id.0)
+    }
+
+    fn rare(&self) -> &Rare {
+        &self.rare
+    }
+
+    fn claimed_mut(&mut self, id: AccountId) -> &mut ClaimedRow {
+        self.claimed.of_mut(id.0)
+    }
+
+    fn seized_mut(&mut self, id: AccountId) -> &mut SeizedRow {
+        self.seized.of_mut(id.0)
+    }
+
+    fn amend(&mut self, amendment: Amendment) {
+        self.rare.amend(amendment);
+    }
+
+    fn index(&mut self, change: IndexChange) {
+        match change {
+            IndexChange::Remember(place) if self.place(place.lien()).is_some() => {}
+            IndexChange::Remember(place) => {
+                self.places.insert(&place.lien(), place);
+                self.calendar.add(place.ledger, (place.expiry, place.serial));
+            }
+            IndexChange::Forget(place) => {
+                self.places.remove(&place.lien(), place);
+                self.calendar.remove(place.ledger, (place.expiry, place.serial));
+            }
+            IndexChange::Seized(place, id) => self.seized_places.insert(&id, (place, id)),
+            IndexChange::Settled(place, id) => self.seized_places.remove(&id, (place, id)),
         }
+    }
+}
+
+impl Deref for Claims {
+    type Target = dyn ClaimRows;
+
+    fn deref(&self) -> &Self::Target {
+        self
+    }
+}
+
+impl DerefMut for Claims {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        self
     }
 }
 
@@ -375,6 +298,7 @@ mod tests {
     use wire::{SeizureReason, Usd};
 
     use super::*;
+    use crate::state::holding::Tally;
 
     #[test]
     fn sums_by_expiry_agree_with_the_claims_as_accounts_grow_shrink_and_are_loaded() {
@@ -405,7 +329,7 @@ mod tests {
                 claims.tallies_between(span).for_each(|(_, tally)| expected += tally);
                 assert!(claims.tally(account, asset, expiries).0 == expected);
             }
-            covered.push(claims.sums.covers(AccountId(1)));
+            covered.push(claims.rare.sums.covers(AccountId(1)));
             claims = Claims::read(&mut &wire::encode(&claims)[..], u32::MAX).unwrap();
             claims.reindex().unwrap();
         }

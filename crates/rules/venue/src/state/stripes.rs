@@ -14,7 +14,7 @@ use super::collections::{Inline, Sorted};
 pub(super) const LIST_MAX: usize = 64;
 
 /// A key that is searched for only among those of its group.
-pub(super) trait Grouped: Ord + Copy + Send + Sync + 'static {
+pub(crate) trait Grouped: Ord + Copy + Send + Sync + 'static {
     /// Past this many groups, several share a stripe.
     const STRIPES: u32;
 
@@ -23,14 +23,14 @@ pub(super) trait Grouped: Ord + Copy + Send + Sync + 'static {
 
 /// A list of up to `N` entries is in its stripe's row. It is encoded in order of group, and then of key.
 #[derive(Clone)]
-pub(super) struct Stripes<K: Grouped, V: Value, const N: usize>(Table<Stripe<K, V, N>>);
+pub(super) struct Stripes<K: Grouped, V: Value, const N: usize>(pub Table<Stripe<K, V, N>>);
 
 /// Copies of the stripes that hold some groups.
 pub(super) struct Excerpt<K, V, const N: usize>(Vec<(u32, Stripe<K, V, N>)>);
 
 /// It is encoded as a list in order of key.
 #[derive(Clone)]
-enum Stripe<K, V, const N: usize> {
+pub(crate) enum Stripe<K, V, const N: usize> {
     List(Inline<(K, V), N>),
     Tree(Sorted<K, V>),
 }
@@ -42,7 +42,7 @@ impl<K: Grouped, V: Value, const N: usize> Default for Stripes<K, V, N> {
 }
 
 impl<K, V, const N: usize> Stripe<K, V, N> {
-    fn warm(&self) {
+    pub fn warm(&self) {
         if let Self::List(list) = self {
             list.warm();
         }
@@ -56,23 +56,9 @@ impl<K, V, const N: usize> Default for Stripe<K, V, N> {
 }
 
 impl<K: Grouped, V: Value, const N: usize> Stripes<K, V, N> {
-    pub fn get(&self, key: &K) -> Option<V> {
-        match self.of(key.group())? {
-            Stripe::List(list) => find(list, key).ok().map(|index| list[index].1),
-            Stripe::Tree(tree) => tree.get(key).copied(),
-        }
-    }
-
     /// The entries within `keys`, which must all be in one group.
     pub fn range(&self, keys: RangeInclusive<K>) -> impl DoubleEndedIterator<Item = (K, V)> {
-        let list = match self.of(keys.start().group()) {
-            _ if keys.is_empty() => &[],
-            Some(Stripe::Tree(tree)) => return Right(tree.range(keys).map(copied)),
-            Some(Stripe::List(list)) => &**list,
-            None => &[],
-        };
-        let list = &list[list.partition_point(|(key, _)| key < keys.start())..];
-        Left(list[..list.iter().take_while(|(key, _)| key <= keys.end()).count()].iter().copied())
+        Stripe::range(self.of(keys.start().group()), keys)
     }
 
     /// The least key of `group`, or of one that shares its stripe. It is cheaper than a search.
@@ -81,11 +67,6 @@ impl<K: Grouped, V: Value, const N: usize> Stripes<K, V, N> {
             Stripe::List(list) => list.first().map(|(key, _)| *key),
             Stripe::Tree(tree) => tree.get_min().map(|(key, _)| *key),
         }
-    }
-
-    /// Whether the stripe of `group` has outgrown a list.
-    pub fn is_large(&self, group: u32) -> bool {
-        matches!(self.of(group), Some(Stripe::Tree(_)))
     }
 
     /// In no useful order.
@@ -115,15 +96,75 @@ impl<K: Grouped, V: Value, const N: usize> Stripes<K, V, N> {
     }
 
     pub fn insert(&mut self, key: K, value: V) -> Option<V> {
-        let stripe = self.of_mut(key.group());
-        if let Stripe::List(list) = stripe
+        self.of_mut(key.group()).insert(key, value)
+    }
+
+    pub fn remove(&mut self, key: &K) -> Option<V> {
+        self.of_mut(key.group()).remove(key)
+    }
+
+    pub fn warm(&self, groups: impl Iterator<Item = u32> + Clone) {
+        let indexes = groups.map(|group| group % K::STRIPES).filter(|index| *index < self.0.len());
+        indexes.clone().for_each(|index| self.0.warm(index));
+        indexes.for_each(|index| self.0[index].warm());
+    }
+
+    pub fn of(&self, group: u32) -> Option<&Stripe<K, V, N>> {
+        let index = group % K::STRIPES;
+        (index < self.0.len()).then(|| &self.0[index])
+    }
+
+    pub fn of_mut(&mut self, group: u32) -> &mut Stripe<K, V, N> {
+        let index = group % K::STRIPES;
+        self.cover(index + 1);
+        &mut self.0[index]
+    }
+
+    /// Makes sure that it has so many stripes.
+    pub fn cover(&mut self, stripes: u32) {
+        while self.0.len() < stripes {
+            self.0.push(Stripe::default());
+        }
+    }
+}
+
+impl<K: Grouped, V: Value, const N: usize> Stripe<K, V, N> {
+    pub fn get(&self, key: &K) -> Option<V> {
+        match self {
+            Self::List(list) => find(list, key).ok().map(|index| list[index].1),
+            Self::Tree(tree) => tree.get(key).copied(),
+        }
+    }
+
+    /// The entries within `keys`, of a stripe that may not be there yet.
+    pub fn range(
+        stripe: Option<&Self>,
+        keys: RangeInclusive<K>,
+    ) -> impl DoubleEndedIterator<Item = (K, V)> {
+        let list = match stripe {
+            _ if keys.is_empty() => &[],
+            Some(Self::Tree(tree)) => return Right(tree.range(keys).map(copied)),
+            Some(Self::List(list)) => &**list,
+            None => &[],
+        };
+        let list = &list[list.partition_point(|(key, _)| key < keys.start())..];
+        Left(list[..list.iter().take_while(|(key, _)| key <= keys.end()).count()].iter().copied())
+    }
+
+    /// Whether it has outgrown a list.
+    pub fn is_large(&self) -> bool {
+        matches!(self, Self::Tree(_))
+    }
+
+    pub fn insert(&mut self, key: K, value: V) -> Option<V> {
+        if let Self::List(list) = self
             && list.len() == LIST_MAX
         {
-            *stripe = Stripe::Tree(list.iter().copied().collect());
+            *self = Self::Tree(list.iter().copied().collect());
         }
-        match stripe {
-            Stripe::Tree(tree) => tree.insert(key, value),
-            Stripe::List(list) => match find(list, &key) {
+        match self {
+            Self::Tree(tree) => tree.insert(key, value),
+            Self::List(list) => match find(list, &key) {
                 Ok(index) => Some(std::mem::replace(&mut list[index].1, value)),
                 Err(index) => {
                     list.insert(index, (key, value));
@@ -134,38 +175,16 @@ impl<K: Grouped, V: Value, const N: usize> Stripes<K, V, N> {
     }
 
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        let stripe = self.of_mut(key.group());
-        let (removed, left) = match stripe {
-            Stripe::List(list) => (find(list, key).ok().map(|at| list.remove(at).1), list.len()),
-            Stripe::Tree(tree) => (tree.remove(key), tree.len()),
+        let (removed, left) = match self {
+            Self::List(list) => (find(list, key).ok().map(|at| list.remove(at).1), list.len()),
+            Self::Tree(tree) => (tree.remove(key), tree.len()),
         };
         if left == 0 {
-            *stripe = Stripe::default();
+            *self = Self::default();
         }
         removed
     }
 
-    pub fn warm(&self, groups: impl Iterator<Item = u32> + Clone) {
-        let indexes = groups.map(|group| group % K::STRIPES).filter(|index| *index < self.0.len());
-        indexes.clone().for_each(|index| self.0.warm(index));
-        indexes.for_each(|index| self.0[index].warm());
-    }
-
-    fn of(&self, group: u32) -> Option<&Stripe<K, V, N>> {
-        let index = group % K::STRIPES;
-        (index < self.0.len()).then(|| &self.0[index])
-    }
-
-    fn of_mut(&mut self, group: u32) -> &mut Stripe<K, V, N> {
-        let index = group % K::STRIPES;
-        while index >= self.0.len() {
-            self.0.push(Stripe::default());
-        }
-        &mut self.0[index]
-    }
-}
-
-impl<K: Grouped, V: Value, const N: usize> Stripe<K, V, N> {
     fn iter(&self) -> impl Iterator<Item = (K, V)> {
         match self {
             Stripe::List(list) => Left(list.iter().copied()),
@@ -259,7 +278,8 @@ mod tests {
                     false => assert_eq!(stripes.remove(&key), map.remove(&key)),
                 }
                 let keys = key..=(group, key.1 + random.random_range(0..20));
-                assert_eq!(stripes.get(keys.end()), map.get(keys.end()).copied());
+                let found = stripes.of(group).and_then(|it| it.get(keys.end()));
+                assert_eq!(found, map.get(keys.end()).copied());
                 assert!(stripes.range(keys.clone()).eq(map.range(keys).map(copied)));
             }
             assert_eq!(borsh::to_vec(&frozen.0).unwrap(), borsh::to_vec(&frozen.1).unwrap());

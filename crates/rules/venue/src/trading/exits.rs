@@ -68,7 +68,7 @@ impl AccountMut<'_> {
                 OrderChange::NothingToReduce,
                 &self.shared.listings,
             );
-            self.queues.voiding.add(self.id);
+            self.note(|queues, id| queues.voiding.add(id));
         }
         quote.open > 0
     }

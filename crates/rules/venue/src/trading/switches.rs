@@ -78,11 +78,12 @@ impl Traders {
 impl AccountMut<'_> {
     /// Makes the account's switch fire `at` a new time, or with `None` disarms it.
     pub(crate) fn move_switch(&mut self, at: Option<Stamp>) {
-        let Switches(switches) = &mut self.queues.switches;
-        if let Some(old) = std::mem::replace(&mut self.account.cancel_at, at) {
-            switches.remove(&(old, self.id));
-        }
-        switches.extend(at.map(|at| ((at, self.id), ())));
+        let old = std::mem::replace(&mut self.account.cancel_at, at);
+        self.note(move |queues, id| {
+            let Switches(switches) = &mut queues.switches;
+            old.inspect(|old| _ = switches.remove(&(*old, id)));
+            switches.extend(at.map(|at| ((at, id), ())));
+        });
     }
 
     /// Called before an account acts too, as its switch may be behind many others.

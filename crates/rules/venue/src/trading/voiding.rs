@@ -44,7 +44,7 @@ impl AccountMut<'_> {
     /// Voids its orders in every market, and queues them for removal.
     pub(super) fn void_all_orders(&mut self, context: &mut Context, change: OrderChange) {
         if self.void(context, None, change) > 0 {
-            self.queues.voiding.add(self.id);
+            self.note(|queues, id| queues.voiding.add(id));
         }
     }
 }

@@ -55,7 +55,7 @@ pub(super) struct Tables {
 /// Converts all but the `tables`. Orders wait for this, so it must walk no table.
 pub(super) fn venue(old: &venue_v3::Venue, tables: Tables) -> Venue {
     let Tables { accounts, holders, mut claims, mut orders, exit_owners, totals } = tables;
-    claims.before_falls = before_falls(&old.listings);
+    claims.rare.before_falls = before_falls(&old.listings);
     (orders.vacant, orders.count, orders.trades) =
         (same(&old.orders.vacant), old.orders.count, old.orders.trades);
     let mut venue = Venue {

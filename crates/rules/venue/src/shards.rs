@@ -1,0 +1,200 @@
+//! Running a phase on shards of accounts.
+//!
+//! A shard is a run of the phase's work, with the rows of the accounts that it names. Runs are cut by
+//! their steps, so a busy account gets a shard of its own. Whatever else a shard changes is handed back
+//! in order of account, so nothing depends on the cuts.
+
+use ledger::{Context, Rules};
+use table::Lent;
+use wire::{Command, LedgerId, Message};
+
+use crate::Venue;
+use crate::notes::{Notes, Queued};
+use crate::parts::{AccountTotals, Queues, Shared, Traders};
+use crate::scopes::{AccountMut, AccountRef};
+use crate::state::WARM_BATCH;
+use crate::state::account::{Account, AccountId};
+use crate::state::claim_rows::ClaimRows;
+use crate::state::orders::Orders;
+
+/// A piece of work for one account.
+pub(crate) trait ForAccount: Send {
+    fn account(&self) -> AccountId;
+
+    /// About how many microseconds it takes. That decides only how work is shared among threads.
+    fn steps(&self) -> usize {
+        1
+    }
+}
+
+impl ForAccount for AccountId {
+    fn account(&self) -> AccountId {
+        *self
+    }
+}
+
+impl<T: Send> ForAccount for (AccountId, T) {
+    fn account(&self) -> AccountId {
+        self.0
+    }
+}
+
+/// The accounts that some of a phase's work names. It must not be asked for any other.
+pub(crate) struct Shard<'a, 'rows> {
+    pub shared: &'a Shared,
+    accounts: &'a mut Lent<'rows, Account>,
+    claims: &'a mut dyn ClaimRows,
+    orders: &'a Orders,
+    queues: &'a Queues,
+    notes: &'a mut Notes,
+    totals: &'a mut AccountTotals,
+}
+
+impl Venue {
+    /// Tells the runner about how many steps the block will take.
+    pub(crate) fn expect_work(
+        &self,
+        context: &Context,
+        inbox: &[(LedgerId, Message)],
+        commands: &[&Command],
+    ) {
+        if context.runner.may_split() {
+            let asked: usize = commands.iter().map(|command| command.action.steps()).sum();
+            let background = if self.has_work() { context.allowance as usize } else { 0 };
+            context.runner.expect(asked + inbox.len() + background);
+        }
+    }
+}
+
+impl Traders {
+    /// Does `work` on runs of `items`, which are in order of account, and returns the results in
+    /// order. All the items of one account are in the same run.
+    pub(crate) fn in_shards<T: ForAccount, R: Send>(
+        &mut self,
+        context: &mut Context,
+        shared: &Shared,
+        mut items: &mut [T],
+        work: impl Fn(&mut Shard, &mut Context, &mut [T]) -> R + Sync,
+    ) -> Vec<R> {
+        debug_assert!(items.is_sorted_by_key(T::account));
+        if items.is_empty() {
+            return vec![];
+        }
+        self.claims.cover(self.accounts.len());
+        self.queues.watch.cover(self.accounts.len());
+        let Self { accounts, claims, orders, queues, totals } = self;
+        let runs =
+            context.runner.split(items, T::steps, |one, next| one.account() == next.account());
+        if runs.len() == 1 {
+            let (mut rows, mut notes) = (accounts.rows().lend(), Notes::default());
+            let (own_rows, own_notes) = (&mut rows, &mut notes);
+            let mut shard = Shard {
+                shared,
+                accounts: own_rows,
+                claims,
+                orders,
+                queues,
+                notes: own_notes,
+                totals,
+            };
+            let result = work(&mut shard, context, items);
+            let writes = rows.writes();
+            accounts.rows().take_back(writes);
+            notes.apply(queues);
+            return vec![result];
+        }
+
+        let (mut rows, mut claim_rows) = (accounts.rows().lend(), claims.lend());
+        let shards = runs.into_iter().map(|run| {
+            let items = items.split_off_mut(..run.len()).expect("the runs cover the items");
+            let end = items[run.len() - 1].account().0 + 1;
+            (items, rows.split_before(end), claim_rows.split_before(end))
+        });
+        let before = totals.for_shard();
+        let done = context.in_shards(shards.collect(), |context, (items, mut rows, mut claims)| {
+            let (mut notes, mut totals) = (Notes::default(), before.clone());
+            let mut shard = Shard {
+                shared,
+                accounts: &mut rows,
+                claims: &mut claims,
+                orders,
+                queues,
+                notes: &mut notes,
+                totals: &mut totals,
+            };
+            let result = work(&mut shard, context, items);
+            (rows.writes(), claims.writes(), notes, totals, result)
+        });
+        let mut results = Vec::with_capacity(done.len());
+        for (rows, claim_rows, notes, after, result) in done {
+            accounts.rows().take_back(rows);
+            claims.take_back(claim_rows);
+            notes.apply(queues);
+            totals.follow_shard(&before, &after);
+            results.push(result);
+        }
+        results
+    }
+
+    /// Does `work` once for each account that `items` name, with its items. They are in order of account.
+    pub(crate) fn each_account<T: ForAccount>(
+        &mut self,
+        context: &mut Context,
+        shared: &Shared,
+        items: &mut [T],
+        work: impl Fn(&mut AccountMut, &mut Context, &mut [T]) + Sync,
+    ) {
+        self.in_shards(context, shared, items, |shard, context, items| {
+            shard.each_account(items, Shard::warm, |owner, items| work(owner, context, items));
+        });
+    }
+}
+
+impl Shard<'_, '_> {
+    #[inline]
+    #[allow(dead_code, reason = "admission is about to use it")]
+    pub fn account(&self, id: AccountId) -> AccountRef<'_> {
+        AccountRef { shared: self.shared, id, account: &self.accounts[id.0], claims: self.claims }
+    }
+
+    #[inline]
+    pub fn account_mut(&mut self, id: AccountId) -> AccountMut<'_> {
+        let Self { shared, accounts, claims, orders, queues, notes, totals } = self;
+        let (account, queues) = (&mut accounts[id.0], Queued::Later(queues, notes));
+        AccountMut { shared, id, account, claims: *claims, orders, queues, totals }
+    }
+
+    /// Does `work` once for each account that `items` name, after it has had a batch of them `warm`ed.
+    pub fn each_account<T: ForAccount>(
+        &mut self,
+        mut items: &mut [T],
+        warm: impl Fn(&Self, &[AccountId]),
+        mut work: impl FnMut(&mut AccountMut, &mut [T]),
+    ) {
+        while !items.is_empty() {
+            let (mut ids, mut lengths, mut count) =
+                ([AccountId(0); WARM_BATCH], [0; WARM_BATCH], 0);
+            for own in items.chunk_by(|one, next| one.account() == next.account()).take(WARM_BATCH)
+            {
+                (ids[count], lengths[count]) = (own[0].account(), own.len());
+                count += 1;
+            }
+            warm(self, &ids[..count]);
+            for (id, length) in ids.into_iter().zip(lengths).take(count) {
+                let own = items.split_off_mut(..length).expect("they were just counted");
+                work(&mut self.account_mut(id), own);
+            }
+        }
+    }
+
+    #[inline]
+    pub fn warm_row(&self, id: AccountId) {
+        self.accounts.warm(id.0);
+    }
+
+    /// Starts fetching what judging some accounts will read.
+    pub fn warm(&self, ids: &[AccountId]) {
+        ids.iter().for_each(|id| self.warm_row(*id));
+        ids.iter().for_each(|id| self.accounts[id.0].warm_standing(&self.shared.listings));
+    }
+}
