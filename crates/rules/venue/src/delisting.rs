@@ -3,16 +3,14 @@
 //! That price is one more mark, so the sweep has already closed everyone whom it made bankrupt.
 
 use ledger::Context;
-use wire::{FillKind, MarketId, OrderChange, Side};
+use wire::{MarketId, OrderChange, Side};
 
 use crate::budget::Budget;
-use crate::math::{magnitude, value_floor};
+use crate::loss::backstop::{Cause, Closing};
 use crate::parts::Shared;
-use crate::scopes::Exchange;
-use crate::state::account::AccountId;
+use crate::scopes::{AccountRef, Exchange};
 use crate::state::books::Books;
 use crate::state::stake::NetPosition;
-use crate::trading::fills::{Deal, Party};
 
 impl Books {
     /// A delisted market whose final price is in force, and which is not empty yet.
@@ -25,53 +23,30 @@ impl Books {
 impl Exchange<'_> {
     pub(crate) fn empty_delisted_markets(&mut self, context: &mut Context, budget: &mut Budget) {
         while let Some(market) = self.books.market_to_empty(self.shared)
-            && budget.step()
+            && !budget.is_spent()
         {
-            match self.books[market].any_order() {
-                Some(slot) => self.cancel_order(context, slot, OrderChange::Delisted),
-                None => self.close_one_pair(context, market, None),
+            if let Some(slot) = self.books[market].any_order() {
+                budget.spend(1);
+                self.cancel_order(context, slot, OrderChange::Delisted);
+                continue;
             }
+            let longs = self.books[market].holders.closing_from(Side::Sell, Default::default());
+            let closings = longs.take(budget.left().div_ceil(2)).map(|long| {
+                let position = self.traders.accounts[long.account].net(market);
+                Closing::whole(self.shared, long.account, position, Cause::Delisting)
+            });
+            let mut closings = Vec::from_iter(closings);
+            self.close_off_book(context, &mut closings, budget);
         }
     }
+}
 
-    /// Closes part of one of the account's delisted positions out of turn, and returns whether it had
-    /// any. They carry no more risk, so nothing else may be closed for their margin.
-    pub(crate) fn close_delisted_first(&mut self, context: &mut Context, id: AccountId) -> bool {
+impl AccountRef<'_> {
+    /// A delisted position, which closes out of turn if the account is in trouble. It carries no more
+    /// risk, so nothing else may be closed for its margin.
+    pub(crate) fn delisted_position(&self) -> Option<Closing> {
         let is_final = |it: &NetPosition| self.shared.listings[it.market].is_at_final_price();
-        let Some(position) = self.traders.accounts[id].positions().nets().find(is_final) else {
-            return false;
-        };
-        self.close_one_pair(context, position.market, Some((id, position.closing_side())));
-        true
-    }
-
-    /// Closes the first holder of each side against the other. `chosen` goes first on its side.
-    fn close_one_pair(
-        &mut self,
-        context: &mut Context,
-        market: MarketId,
-        chosen: Option<(AccountId, Side)>,
-    ) {
-        let holders = &mut self.books[market].holders;
-        let [long, short] = [Side::Sell, Side::Buy].map(|side| match chosen {
-            Some((id, closing)) if closing == side => id,
-            _ => {
-                let first = holders.closing_from(side, Default::default()).next();
-                first.expect("sizes sum to zero in each market").account
-            }
-        });
-        let held = |id| magnitude(self.traders.accounts[id].net(market).size);
-        let (size, price) = (held(long).min(held(short)), self.shared.listings[market].mark());
-        let deal = Deal {
-            market,
-            kind: FillKind::Delisting,
-            side: Side::Sell,
-            size,
-            price,
-            notional: value_floor(size, price),
-            taker: Party::off_book(long),
-            maker: Party::off_book(short),
-        };
-        self.settle_deal(context, &deal);
+        let position = self.account.positions().nets().find(is_final)?;
+        Some(Closing::whole(self.shared, self.id, position, Cause::Delisting))
     }
 }

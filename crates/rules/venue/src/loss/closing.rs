@@ -1,19 +1,18 @@
-//! Closing a solvent account's positions against its will: on the book if possible, and its fee.
+//! Closing a solvent account's positions against its will: which goes next, at what limit, and its fee.
 
 use std::cmp::Reverse;
 
-use ledger::Context;
 use smallvec::SmallVec;
 use wire::{FillKind, MICRO, MarketId, Price, Rate, Side, Size, Span, Usd};
 
-use super::backstop::Closing;
-use crate::budget::Budget;
+use super::backstop::{Cause, Closing};
 use crate::math::{lots_floor, magnitude, mul_div_floor, share_ceil, share_floor, value_floor};
 use crate::parts::Shared;
 use crate::scopes::{AccountRef, Exchange};
 use crate::standing::Standing;
 use crate::state::account::AccountId;
 use crate::state::book::Book;
+use crate::state::books::Books;
 use crate::state::listings::{MarketState, is_within};
 use crate::state::stake::NetPosition;
 use crate::trading::matching::{NEAR_MARK, Taker};
@@ -21,90 +20,115 @@ use crate::trading::matching::{NEAR_MARK, Taker};
 /// A position worth more than this is closed a fifth at a time.
 const WHOLE_STEP_MAX: Usd = Usd::whole(100_000);
 const STEPS: i64 = 5;
-/// With more accounts than this in breach, the book is plainly not coping, and none waits for it.
-const WAITING_MAX: u64 = 1_000;
 /// How long liquidations are free after the operators make terms stricter.
 const FEE_WAIVER: Span = Span::hours(1);
 
-impl Exchange<'_> {
-    /// One step of a liquidation. It closes the largest position that the book will take. If it
-    /// takes none, and waiting is too dangerous, the largest is closed off the book at the mark.
-    /// One that is the result of a `lapsed` claim never waits.
-    pub(super) fn liquidate(
-        &mut self,
-        context: &mut Context,
-        id: AccountId,
+/// A position's place in the order of liquidation, which is highest first.
+type Rank = (Usd, Reverse<MarketId>);
+
+/// What one turn is for, and how much of the book it has tried.
+#[derive(Clone, Copy)]
+pub(super) enum Goal {
+    Liquidate {
+        /// Whether a lapse caused it.
+        lapsed: bool,
+        /// Whether it may not wait for the book, however mild the breach is.
+        is_hurried: bool,
+        tried: Option<Rank>,
+    },
+    /// Close this much of one position for a lapse.
+    Free { market: MarketId, size: Size, has_tried: bool },
+}
+
+pub(super) enum Close {
+    OnBook(Taker),
+    OffBook(Closing),
+}
+
+impl AccountRef<'_> {
+    /// The next thing to try for `goal`, which notes it. There is none if the account waits for the book.
+    pub(super) fn next_close(
+        &self,
+        books: &Books,
+        standing: &Standing,
+        goal: &mut Goal,
+    ) -> Option<Close> {
+        match goal {
+            Goal::Liquidate { lapsed, is_hurried, tried } => {
+                let kind = if *lapsed { FillKind::Lapse } else { FillKind::Liquidation };
+                let order = self.largest_offer(books, standing, kind, tried).map(Close::OnBook);
+                order.or_else(|| {
+                    self.largest_closing(standing, *lapsed, *is_hurried).map(Close::OffBook)
+                })
+            }
+            &mut Goal::Free { market, size, ref mut has_tried } => {
+                let position = self.account.net(market);
+                let order = (!std::mem::replace(has_tried, true)).then(|| {
+                    self.forced_order(&books[market], standing, &position, size, FillKind::Lapse)
+                });
+                let closing = Closing {
+                    size,
+                    ..Closing::whole(self.shared, self.id, position, Cause::Lapse)
+                };
+                Some(order.flatten().map_or(Close::OffBook(closing), Close::OnBook))
+            }
+        }
+    }
+
+    fn open_positions(&self) -> impl Iterator<Item = (NetPosition, &MarketState)> {
+        let positions = self.account.positions().nets();
+        positions
+            .map(|it| (it, &self.shared.listings[it.market]))
+            .filter(|(_, market)| market.is_open())
+    }
+
+    /// An order for the largest position that the book may take, of those below the last `tried`.
+    fn largest_offer(
+        &self,
+        books: &Books,
+        standing: &Standing,
+        kind: FillKind,
+        tried: &mut Option<Rank>,
+    ) -> Option<Taker> {
+        let mut offered = SmallVec::<[Rank; 16]>::new();
+        for (position, market) in self.open_positions() {
+            if band_edge(market, &books[position.market], position.closing_side()).is_some() {
+                offered.push(rank(&position, market));
+            }
+        }
+        // The largest is nearly always taken, so they are not sorted.
+        loop {
+            let untried = offered.iter().filter(|it| tried.is_none_or(|tried| **it < tried));
+            let (_, Reverse(market)) = *tried.insert(*untried.max()?);
+            let position = self.account.net(market);
+            let size = step_size(&position, &self.shared.listings[market]);
+            if let Some(taker) = self.forced_order(&books[market], standing, &position, size, kind)
+            {
+                return Some(taker);
+            }
+        }
+    }
+
+    /// The largest position, if waiting for the book is too dangerous.
+    fn largest_closing(
+        &self,
         standing: &Standing,
         lapsed: bool,
-        budget: &mut Budget,
-    ) {
-        self.clear_orders(context, id, budget);
-        let kind = if lapsed { FillKind::Lapse } else { FillKind::Liquidation };
-        let (mut largest, mut offered) = (None, SmallVec::<[_; 16]>::new());
-        for position in self.traders.accounts[id].positions().nets() {
-            let market = &self.shared.listings[position.market];
-            if market.is_open() {
-                let rank = (position.maintenance(market), Reverse(position.market));
-                largest = largest.max(Some(rank));
-                let edge = band_edge(market, &self.books[position.market], position.closing_side());
-                offered.extend(edge.map(|_| rank));
-            }
+        is_hurried: bool,
+    ) -> Option<Closing> {
+        let is_deep = standing.is_deep(standing.excused_equity());
+        if !is_deep && !is_hurried {
+            return None;
         }
-        // The largest is nearly always taken, so the others are sorted only if it is not.
-        let first = offered.iter().copied().max();
-        let rest = std::iter::once_with(move || {
-            offered.sort_unstable();
-            offered.into_iter().rev().skip(1)
-        });
-        for (_, Reverse(market)) in first.into_iter().chain(rest.flatten()) {
-            let position = self.traders.accounts[id].net(market);
-            let size = step_size(&position, &self.shared.listings[market]);
-            let (account, book) = (self.account(id), &self.books[market]);
-            let Some(taker) = account.forced_order(book, standing, &position, size, kind) else {
-                continue;
-            };
-            if self.close_on_book(context, &taker, budget) {
-                return;
-            }
-        }
-        let deep = standing.is_deep(standing.excused_equity());
-        let crowded = self.traders.queues.trouble.in_breach > WAITING_MAX;
-        if let Some((_, Reverse(market))) = largest.filter(|_| lapsed || deep || crowded) {
-            let largest = &self.traders.accounts[id].net(market);
-            let size = match deep {
-                true => magnitude(largest.size),
-                false => step_size(largest, &self.shared.listings[market]),
-            };
-            self.close_off_book(context, &Closing::new(id, largest, lapsed), size, budget);
-        }
+        let (position, market) =
+            self.open_positions().max_by_key(|(it, market)| rank(it, market))?;
+        let cause = if lapsed { Cause::Lapse } else { Cause::Loss };
+        let whole = Closing::whole(self.shared, self.id, position, cause);
+        Some(if is_deep { whole } else { Closing { size: step_size(&position, market), ..whole } })
     }
+}
 
-    /// Closes up to `size` of one position for a lapse: on the book, or if that takes none, off it.
-    pub(super) fn close_for_lapse(
-        &mut self,
-        context: &mut Context,
-        id: AccountId,
-        market: MarketId,
-        size: Size,
-        budget: &mut Budget,
-    ) {
-        let (standing, position) =
-            (self.account_mut(id).current_standing(), self.traders.accounts[id].net(market));
-        let (account, book) = (self.account(id), &self.books[market]);
-        if let Some(taker) = account.forced_order(book, &standing, &position, size, FillKind::Lapse)
-            && self.close_on_book(context, &taker, budget)
-        {
-            return;
-        }
-        self.close_off_book(context, &Closing::new(id, &position, true), size, budget);
-    }
-
-    /// Returns whether the book took any of the order, or may yet do so.
-    fn close_on_book(&mut self, context: &mut Context, taker: &Taker, budget: &mut Budget) -> bool {
-        let taken = self.take(context, taker, budget);
-        taken.filled > Size::ZERO || taken.stopped.is_some() || budget.is_spent()
-    }
-
+impl Exchange<'_> {
     /// The fee for a forced trade of a signed `size`.
     pub(crate) fn closing_fee(
         &mut self,
@@ -149,7 +173,7 @@ impl AccountRef<'_> {
     }
 
     /// An order for `size` of `position`, within the band and no worse than the bankruptcy price,
-    /// if the book has anything within the band.
+    /// if the book has anything that good.
     fn forced_order(
         &self,
         book: &Book,
@@ -168,6 +192,7 @@ impl AccountRef<'_> {
         let bankruptcy = market.beyond_mark(side, room);
         let limit = if is_within(side, bankruptcy, edge) { bankruptcy } else { edge };
         Some(Taker { id: self.id, order: None, kind, market: position.market, side, size, limit })
+            .filter(|taker| taker.finds_a_maker(book))
     }
 
     /// Whether the claims that have lapsed on dark links would end a breach, used or not.
@@ -187,6 +212,13 @@ impl AccountRef<'_> {
     }
 }
 
+impl Taker {
+    pub(super) fn finds_a_maker(&self, book: &Book) -> bool {
+        let best = book.best(self.side.opposite());
+        best.is_some_and(|(price, _)| is_within(self.side, price, self.limit))
+    }
+}
+
 impl Shared {
     /// Nobody pays a liquidation fee for a breach that the operators may have caused.
     pub(crate) fn waive_liquidation_fees(&mut self) {
@@ -198,6 +230,10 @@ impl Shared {
 fn band_edge(market: &MarketState, book: &Book, side: Side) -> Option<Price> {
     let (best, _) = book.best(side.opposite())?;
     Some(market.worst_price(side, Rate::ONE)).filter(|edge| is_within(side, best, *edge))
+}
+
+fn rank(position: &NetPosition, market: &MarketState) -> Rank {
+    (position.maintenance(market), Reverse(position.market))
 }
 
 fn step_size(position: &NetPosition, market: &MarketState) -> Size {

@@ -4,11 +4,18 @@
 use ledger::Context;
 use wire::{MarketId, SeizureReason, Size, Usd};
 
+use super::closing::{Close, Goal};
+use super::rounds::Turn;
 use crate::Venue;
 use crate::budget::{Budget, Task};
 use crate::scopes::AccountRef;
 use crate::standing::Standing;
 use crate::state::account::AccountId;
+
+/// With more accounts than this in breach, the book is plainly not coping, and none waits for it.
+const WAITING_MAX: u64 = 1_000;
+/// The steps that are kept for each close of a round. Most take one.
+const STEPS_PER_TURN: usize = 2;
 
 /// What the venue must do next about an account.
 #[derive(Clone, Copy)]
@@ -98,43 +105,76 @@ impl Venue {
             if venue.account_mut(id).can_pay_during_sweep(&standing) {
                 venue.seize_debt(context, id, &standing, budget);
             }
+            None
         };
         self.run_task(Task::Seizures, |it, budget| {
             it.serve(context, Task::Seizures, budget, attend)
         });
     }
 
+    /// Runs rounds of a task's queue. What `attend` cannot do by itself, it returns as a turn.
     fn serve(
         &mut self,
         context: &mut Context,
         task: Task,
         budget: &mut Budget,
-        attend: impl Fn(&mut Self, &mut Context, AccountId, &mut Budget),
+        attend: impl Fn(&mut Self, &mut Context, AccountId, &mut Budget) -> Option<Turn>,
     ) {
-        let (seizing, mut warm) = (task == Task::Seizures, 0);
-        while !budget.is_spent() {
-            let trouble = &mut self.traders.queues.trouble;
-            let queue = if seizing { &mut trouble.seizing } else { &mut trouble.closing };
-            let ahead = (warm == 0).then(|| queue.ahead(budget.left()));
-            let Some(id) = queue.pop() else { return };
-            if let Some(ahead) = ahead {
-                self.traders.accounts.warm(&ahead, &self.shared.listings);
-                if seizing {
-                    self.traders.claims.warm(&ahead);
+        let (seizing, mut warm, mut is_empty) = (task == Task::Seizures, 0, false);
+        while !budget.is_spent() && !is_empty {
+            // Only those who make it a crowd lose their wait for the book.
+            let most = match self.traders.queues.trouble.in_breach.saturating_sub(WAITING_MAX) {
+                0 => usize::MAX,
+                excess => excess as usize,
+            };
+            let (mut turns, mut alone) = (vec![], None);
+            let mut served = 0;
+            while budget.left() > STEPS_PER_TURN * turns.len()
+                && turns.len() < most
+                && alone.is_none()
+            {
+                let trouble = &mut self.traders.queues.trouble;
+                let queue = if seizing { &mut trouble.seizing } else { &mut trouble.closing };
+                let ahead = (warm == 0).then(|| queue.ahead(budget.left()));
+                let Some(id) = queue.pop() else { break };
+                if let Some(ahead) = ahead {
+                    self.traders.accounts.warm(&ahead, &self.shared.listings);
+                    if seizing {
+                        self.traders.claims.warm(&ahead);
+                    }
+                    warm = ahead.len();
                 }
-                warm = ahead.len();
+                (warm, served) = (warm - 1, served + 1);
+                let before = budget.left();
+                match attend(self, context, id, budget) {
+                    Some(_) if self.traders.accounts[id].open_orders > 0 && !turns.is_empty() => {
+                        alone = Some(id)
+                    }
+                    Some(turn) if self.traders.accounts[id].open_orders > 0 => {
+                        turns.push(turn);
+                        break;
+                    }
+                    Some(turn) => turns.push(turn),
+                    None if budget.left() == before => budget.spend(1),
+                    // The step may have been cut short before it changed anything.
+                    None if budget.is_spent() => self.account_mut(id).touch(),
+                    None => {}
+                }
             }
-            warm -= 1;
-            let before = budget.left();
-            attend(self, context, id, budget);
-            let was_free = budget.left() == before;
-            budget.spend(usize::from(was_free));
-            if budget.is_spent() && !was_free {
-                // The step may have been cut short before it changed anything.
-                self.account_mut(id).touch();
+            is_empty = served == 0;
+            self.run_round(context, turns, budget);
+            if let Some(id) = alone {
+                let turn = attend(self, context, id, budget);
+                self.run_round(context, Vec::from_iter(turn), budget);
             }
-            self.review_touched(context);
         }
+    }
+
+    fn run_round(&mut self, context: &mut Context, turns: Vec<Turn>, budget: &mut Budget) {
+        let least = budget.spent() as usize + turns.len();
+        self.exchange().take_turns(context, turns, budget);
+        budget.spend(least.saturating_sub(budget.spent() as usize));
+        self.review_touched(context);
     }
 
     /// Seizes what an account surely owes, if that is due. Returns whether it took anything.
@@ -153,30 +193,45 @@ impl Venue {
         !plan.seizures.is_empty()
     }
 
-    fn attend(&mut self, context: &mut Context, id: AccountId, budget: &mut Budget) {
-        if self.exchange().close_delisted_first(context, id) {
-            return;
+    fn attend(
+        &mut self,
+        context: &mut Context,
+        id: AccountId,
+        budget: &mut Budget,
+    ) -> Option<Turn> {
+        if let Some(closing) = self.account(id).delisted_position() {
+            let goal = Goal::Free { market: closing.market, size: closing.size, has_tried: true };
+            return Some(Turn { id, goal, close: Some(Close::OffBook(closing)), initial: None });
         }
         let standing = self.account_mut(id).current_standing();
         if self.seize_debt(context, id, &standing, budget) {
-            return;
+            return None;
         }
         if let Some(mut plan) = self.account(id).plan_last_seizure(&standing) {
             budget.spend(1);
-            return self.custody().issue_seizures(context, id, &mut plan);
+            self.custody().issue_seizures(context, id, &mut plan);
+            return None;
         }
-        match self.account(id).need_after_seizing(&standing) {
-            Some(Need::CancelOrders) => self.exchange().clear_orders(context, id, budget),
-            Some(Need::Liquidate { lapsed }) => {
-                self.exchange()
-                    .count_freed(id, |it| it.liquidate(context, id, &standing, lapsed, budget));
+        let mut goal = match self.account(id).need_after_seizing(&standing)? {
+            Need::Liquidate { lapsed } => {
+                self.exchange().clear_orders(context, id, budget);
+                let is_hurried = lapsed || self.traders.queues.trouble.in_breach > WAITING_MAX;
+                Goal::Liquidate { lapsed, is_hurried, tried: None }
             }
-            Some(Need::Close(market, size)) => {
-                self.exchange()
-                    .count_freed(id, |it| it.close_for_lapse(context, id, market, size, budget));
+            Need::Close(market, size) => Goal::Free { market, size, has_tried: false },
+            Need::CancelOrders => {
+                self.exchange().clear_orders(context, id, budget);
+                return None;
             }
-            Some(Need::DropLapsed) => self.custody().drop_lapsed(context, id, budget),
-            Some(Need::Seize) | None => {}
-        }
+            Need::DropLapsed => {
+                self.custody().drop_lapsed(context, id, budget);
+                return None;
+            }
+            Need::Seize => return None,
+        };
+        let account = self.account(id);
+        let close = Some(account.next_close(&self.books, &standing, &mut goal)?);
+        let initial = (account.margin_to_free() > Usd::ZERO).then_some(standing.exposure.initial);
+        Some(Turn { id, goal, close, initial })
     }
 }

@@ -6,9 +6,8 @@
 
 use wire::{Amount, ClaimChange, Stage, Usd};
 
-use crate::scopes::{AccountMut, AccountRef, Exchange};
+use crate::scopes::{AccountMut, AccountRef};
 use crate::standing::Standing;
-use crate::state::account::AccountId;
 use crate::state::claims::Place;
 use crate::state::holding::Holding;
 use crate::state::listings::Listings;
@@ -138,19 +137,11 @@ impl AccountMut<'_> {
             _ => credit,
         };
     }
-}
 
-impl Exchange<'_> {
-    /// Runs a forced close, and takes the initial margin that it frees off the margin to free.
-    pub(super) fn count_freed(&mut self, id: AccountId, close: impl FnOnce(&mut Self)) {
-        let initial = |exchange: &Self| {
-            exchange.traders.accounts[id].exposure(&exchange.shared.listings).initial
-        };
-        let before = initial(self);
-        close(self);
-        let freed = before - initial(self);
+    /// Takes what a forced close has freed of its `initial` margin off the margin to free.
+    pub(super) fn count_freed(&mut self, initial: Usd) {
+        let freed = initial - self.account.exposure(&self.shared.listings).initial;
         // A liquidation frees nothing toward a lapse that has yet to come.
-        let freed = freed.min(self.account(id).margin_to_free().max(Usd::ZERO));
-        self.traders.accounts[id].lapse_carry -= freed;
+        self.account.lapse_carry -= freed.min(self.read().margin_to_free().max(Usd::ZERO));
     }
 }

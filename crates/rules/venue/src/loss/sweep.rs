@@ -4,6 +4,10 @@
 //! marks move, all anchors travel to them together, in a straight line, and stop for each account
 //! that fails on the way. So however far prices jump, a market leaves no debt behind.
 //!
+//! Accounts that fail almost together are closed in one round, and the anchors stop for the first. Each
+//! of the others closes its losing positions a little further on, and the rest at the anchors. No
+//! counterparty then does worse than at the anchors, so all stay solvent there in any order of closing.
+//!
 //! Just after an outage, an account's solvency can depend on a price that is still on its way. The
 //! sweep waits for that price, since anchors that have moved on cannot go back.
 
@@ -11,11 +15,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
 use wire::{Anchor, Event, FinePrice, MICRO, MarketId, Pause, Rate, Seizure, Size, Usd};
 
-use super::backstop::Closing;
+use super::backstop::{Cause, Closing};
 use super::watch::Threshold;
 use crate::Venue;
 use crate::budget::{Budget, VISITS_PER_STEP};
-use crate::math::{FINE_UNIT, fine, fine_value_floor, gap, magnitude, mul_div_floor, value_floor};
+use crate::math::{
+    FINE_UNIT, fine, fine_value_floor, gap, mul_div_ceil, mul_div_floor, value_floor,
+};
+use crate::parts::Shared;
 use crate::scopes::{AccountMut, AccountRef};
 use crate::standing::Standing;
 use crate::state::account::{AccountId, FUND};
@@ -30,13 +37,18 @@ const WHOLE_WAY: i128 = 10_i128.pow(30);
 const JUMP: Rate = Rate(50_000);
 /// If no more accounts than this hold what has jumped, they are all searched in the price's block.
 const SEARCHED_AT_ONCE: u64 = 65_536;
+/// Accounts may share a round if no price moves by more than this between their failures. That is about a
+/// block's work in a deep crash, and bounds what their counterparties gain or lose by it.
+const TOGETHER: Rate = Rate(1_000);
+/// The steps that are kept for each position of a round: a trade or two, and its share of a ranking.
+const STEPS_PER_POSITION: usize = 2;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Sweep {
     /// After a large jump: the next account to search.
     search: Option<u32>,
-    /// The account that the anchors have stopped for, and its markets that are left, last first.
-    closing: Option<(AccountId, Vec<MarketId>)>,
+    /// What is left of the positions that the anchors have stopped for.
+    closings: Vec<Closing>,
 }
 
 /// What the current sweep keeps about accounts.
@@ -76,6 +88,8 @@ struct Fraction {
 }
 
 impl Fraction {
+    const NONE: Self = Self { part: 0, whole: 1 };
+
     /// Where something that goes from `start` to a negative `end` passes zero.
     fn to_zero(start: i128, end: i128) -> Self {
         match start > end {
@@ -132,16 +146,60 @@ impl AccountRef<'_> {
         if !self.shared.current_move.has_begun {
             return Usd::ZERO;
         }
-        let gain = |position: NetPosition| {
+        self.account.positions().nets().map(|it| self.gain_from_anchor(it)).sum()
+    }
+
+    fn gain_from_anchor(&self, position: NetPosition) -> Usd {
+        let market = &self.shared.listings[position.market];
+        value_floor(position.size, market.mark()) - fine_value_floor(position.size, market.anchor)
+    }
+
+    /// How far its losing positions can go from the anchors on the solvency that it has there.
+    fn losses_borne(&self, solvency: Usd) -> Fraction {
+        let (mut at_anchors, mut losses) = (solvency, Usd::ZERO);
+        for gain in self.closable().map(|it| self.gain_from_anchor(it)) {
+            at_anchors -= gain;
+            losses -= gain.min(Usd::ZERO);
+        }
+        let whole = losses.0.max(1);
+        Fraction { part: at_anchors.0.clamp(0, whole), whole }
+    }
+
+    /// Announces its bankruptcy, and returns what to close. Losing positions go `further` than the anchors.
+    fn closings(&self, context: &mut Context, solvency: Usd, further: Fraction) -> Vec<Closing> {
+        let closing = |position: NetPosition| {
             let market = &self.shared.listings[position.market];
-            value_floor(position.size, market.mark())
-                - fine_value_floor(position.size, market.anchor)
+            let mut closing = Closing::whole(self.shared, self.id, position, Cause::Loss);
+            if closing.cost_each(market).0 > 0 {
+                closing.price = FinePrice(further.between(market.anchor.0, fine(market.mark()).0));
+            }
+            closing
         };
-        self.account.positions().nets().map(gain).sum()
+        let closings = Vec::from_iter(self.closable().map(closing));
+        self.announce(context, -solvency, &closings);
+        closings
+    }
+
+    fn announce(&self, context: &mut Context, shortfall: Usd, closings: &[Closing]) {
+        let anchors =
+            closings.iter().map(|it| Anchor { market: it.market, price: it.price }).collect();
+        context.emit(Event::Bankruptcy { account: self.account.key, shortfall, anchors });
     }
 }
 
 impl AccountMut<'_> {
+    /// How far it gets and its solvency at the marks, if it is to be closed now. Otherwise it is touched.
+    fn confirm_bankruptcy(&mut self) -> Option<(Fraction, Usd)> {
+        let solvency = self.current_standing().solvency();
+        let account = self.read();
+        let fraction =
+            account.runs_out(solvency).filter(|_| !account.awaits_price_of_added_units());
+        if fraction.is_none() {
+            self.touch();
+        }
+        Some((fraction?, solvency))
+    }
+
     /// Gives the account its place in the queue, or takes it out. `solvency` is at the marks.
     pub(super) fn queue_for_sweep(&mut self, solvency: Usd) {
         let mut fraction = self.read().runs_out(solvency);
@@ -245,12 +303,14 @@ impl Venue {
     /// Closes accounts in the order that they fail, and returns whether none is left.
     fn close_all(&mut self, context: &mut Context, budget: &mut Budget) -> bool {
         loop {
-            if let Some((id, markets)) = self.sweep.closing.take() {
-                self.sweep.closing = self.close_positions(context, id, markets, budget);
-                self.review_touched(context);
-                if self.sweep.closing.is_some() {
-                    return false;
-                }
+            let mut closings = std::mem::take(&mut self.sweep.closings);
+            while !closings.is_empty() && !budget.is_spent() {
+                self.exchange().close_off_book(context, &mut closings, budget);
+            }
+            self.sweep.closings = closings;
+            self.review_touched(context);
+            if !self.sweep.closings.is_empty() {
+                return false;
             }
             while let Some(id) = self.traders.queues.swept.awaiting.first() {
                 if self.sweep_awaits_a_price() || !budget.step() {
@@ -270,9 +330,17 @@ impl Venue {
             }
             match (trader, fund) {
                 (_, Some((reach, fraction, market))) if trader.is_none_or(|it| reach < it.0) => {
-                    self.stop_for(context, FUND, fraction, vec![market], Usd::ZERO);
+                    self.shared.move_anchors(fraction);
+                    let position = self.traders.accounts[FUND].net(market);
+                    self.sweep.closings =
+                        vec![Closing::whole(&self.shared, FUND, position, Cause::Loss)];
+                    self.account(FUND).announce(context, Usd::ZERO, &self.sweep.closings);
                 }
-                _ => self.stop_for_trader(context, trader.expect("one of the two fails").1),
+                _ => {
+                    let (first, last) =
+                        (trader.expect("one of the two fails").1, fund.map(|it| it.0));
+                    self.stop_for_traders(context, first, last, budget);
+                }
             }
         }
     }
@@ -293,68 +361,69 @@ impl Venue {
         shorts.filter_map(doubled).min_by_key(|(reach, ..)| *reach)
     }
 
-    fn stop_for_trader(&mut self, context: &mut Context, id: AccountId) {
-        self.traders.queues.swept.place(id, None);
-        let solvency = self.account_mut(id).current_standing().solvency();
-        let account = self.account(id);
-        if let Some(fraction) = account.runs_out(solvency)
-            && !account.awaits_price_of_added_units()
-        {
-            let markets = account.closable().map(|it| it.market).collect();
-            self.stop_for(context, id, fraction, markets, -solvency);
-        } else {
-            self.account_mut(id).touch();
-            self.review_touched(context);
-        }
-    }
-
-    /// Moves the anchors on by `fraction`, to where `id` is closed in `markets`.
-    fn stop_for(
+    /// Moves the anchors to where the `first` account fails, and begins to close it and those that fail
+    /// just after. None of them gets further than `last`.
+    fn stop_for_traders(
         &mut self,
         context: &mut Context,
-        id: AccountId,
-        fraction: Fraction,
-        mut markets: Vec<MarketId>,
-        shortfall: Usd,
-    ) {
-        self.shared.current_move.progress =
-            fraction.between(self.shared.current_move.progress, WHOLE_WAY);
-        for market in &mut self.shared.listings.markets {
-            market.anchor = FinePrice(fraction.between(market.anchor.0, fine(market.mark()).0));
-        }
-        let anchor = |market: &MarketId| Anchor {
-            market: *market,
-            price: self.shared.listings[*market].anchor,
-        };
-        let anchors = markets.iter().map(anchor).collect();
-        context.emit(Event::Bankruptcy {
-            account: self.traders.accounts[id].key,
-            shortfall,
-            anchors,
-        });
-        markets.reverse();
-        self.sweep.closing = Some((id, markets));
-    }
-
-    /// Returns what is left to close when the budget runs out.
-    fn close_positions(
-        &mut self,
-        context: &mut Context,
-        id: AccountId,
-        mut markets: Vec<MarketId>,
+        first: AccountId,
+        last: Option<i128>,
         budget: &mut Budget,
-    ) -> Option<(AccountId, Vec<MarketId>)> {
-        while let Some(&market) = markets.last() {
-            let position = self.traders.accounts[id].net(market);
-            if position.size == Size::ZERO {
-                markets.pop();
-            } else if budget.is_spent() {
-                return Some((id, markets));
-            } else {
-                let closing = Closing::new(id, &position, false);
-                self.exchange().close_off_book(context, &closing, magnitude(position.size), budget);
+    ) {
+        self.traders.queues.swept.place(first, None);
+        let Some((fraction, solvency)) = self.account_mut(first).confirm_bankruptcy() else {
+            return;
+        };
+        self.shared.move_anchors(fraction);
+        let mut closings = self.account(first).closings(context, solvency, Fraction::NONE);
+
+        let last = self.shared.end_of_round().min(last.unwrap_or(WHOLE_WAY));
+        let (mut positions, mut others) = (closings.len(), vec![]);
+        while let Some((reach, id)) = self.traders.queues.swept.queue.first()
+            && reach <= last
+            && let more = positions + self.traders.accounts[id].positions().len()
+            && STEPS_PER_POSITION * more < budget.left()
+        {
+            self.traders.queues.swept.place(id, None);
+            budget.spend(1);
+            others.push(id);
+            positions = more;
+        }
+        for id in others {
+            if let Some((_, solvency)) = self.account_mut(id).confirm_bankruptcy() {
+                let account = self.account(id);
+                closings.extend(account.closings(
+                    context,
+                    solvency,
+                    account.losses_borne(solvency),
+                ));
             }
         }
-        None
+        self.sweep.closings = closings;
+    }
+}
+
+impl Shared {
+    fn move_anchors(&mut self, fraction: Fraction) {
+        self.current_move.progress = fraction.between(self.current_move.progress, WHOLE_WAY);
+        for market in &mut self.listings.markets {
+            market.anchor = FinePrice(fraction.between(market.anchor.0, fine(market.mark()).0));
+        }
+    }
+
+    /// The furthest that an account may get, and still share a round that begins at the anchors. One
+    /// that gets all the way may gain by every part of it, so it waits until the anchors are there.
+    fn end_of_round(&self) -> i128 {
+        let left = |market: &MarketState| {
+            mul_div_ceil(
+                (fine(market.mark()).0 - market.anchor.0).abs(),
+                MICRO,
+                market.anchor.0.max(1),
+            )
+        };
+        let whole = self.listings.markets.iter().map(left).fold(TOGETHER.wide(), i128::max);
+        let progress = self.current_move.progress;
+        let end = Fraction { part: TOGETHER.wide(), whole }.between(progress, WHOLE_WAY);
+        end.min(WHOLE_WAY - 1).max(progress)
     }
 }

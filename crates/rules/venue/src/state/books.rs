@@ -2,12 +2,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use table::in_parallel;
-use wire::{MarketId, Side};
+use wire::MarketId;
 
 use super::account::{AccountId, Accounts};
 use super::book::Book;
 use super::collections::Sorted;
-use super::holders::{Holders, Payers};
+use super::holders::Holders;
+use crate::loss::deleveraging::Payers;
 
 /// How many threads rebuild the holders, which is the slowest part of indexing a loaded state.
 const INDEXING_THREADS: u32 = 6;
@@ -17,8 +18,8 @@ pub(crate) struct Books {
     pub markets: Vec<Book>,
     /// The market whose stops are next served first.
     pub next_to_fire: u16,
-    /// For each side of a market that the current sweep has deleveraged.
-    pub payers: Sorted<(MarketId, Side), Payers>,
+    /// For each market that has deleveraged since the last sweep ended.
+    pub payers: Sorted<MarketId, Payers>,
 }
 
 impl Books {

@@ -43,16 +43,6 @@ pub(crate) struct Place {
     pub account: AccountId,
 }
 
-/// The holders of one side of a market who may yet give up a gain in a sweep. Ranking them afresh
-/// for each position would take as long as closing it.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Payers {
-    /// Where those that are not ranked begin.
-    pub unranked: Place,
-    /// The next to pay is last.
-    pub ranked: Vec<AccountId>,
-}
-
 impl Place {
     pub fn next(self) -> Self {
         Self { account: AccountId(self.account.0 + 1), ..self }

@@ -1,0 +1,124 @@
+//! Running forced closes, many accounts at a time and before any trader's order.
+//!
+//! Each account of a round has planned one close, and has no open order. So nothing else can change it
+//! before its close, and a forced close never spends what its owner is spending elsewhere. An account that
+//! others beat to the bids plans again at once, and ends off the book if it may not wait.
+
+use ledger::Context;
+use wire::{FeeTier, FillKind, Price, Rate, Side, Size, Usd};
+
+use super::backstop::Closing;
+use super::closing::{Close, Goal};
+use crate::budget::Budget;
+use crate::math::magnitude;
+use crate::scopes::Exchange;
+use crate::state::account::{AccountId, FUND};
+use crate::state::listings::MarketState;
+use crate::trading::fees::Rates;
+use crate::trading::matching::Taker;
+
+/// An account's turn to have one position closed.
+pub(super) struct Turn {
+    pub id: AccountId,
+    pub goal: Goal,
+    pub close: Option<Close>,
+    /// Its initial margin, if what the close frees of that counts toward a lapse.
+    pub initial: Option<Usd>,
+}
+
+impl Exchange<'_> {
+    /// Gives each account its turn, and leaves it touched unless it must wait for the book.
+    pub(super) fn take_turns(
+        &mut self,
+        context: &mut Context,
+        mut turns: Vec<Turn>,
+        budget: &mut Budget,
+    ) {
+        let (mut closings, mut off_book) = (Vec::<Closing>::new(), vec![]);
+        while !turns.is_empty() {
+            let mut takers = vec![];
+            turns.retain_mut(|turn| match turn.close.take() {
+                Some(Close::OnBook(taker)) => {
+                    takers.push(taker);
+                    true
+                }
+                Some(Close::OffBook(closing)) => {
+                    closings.push(closing);
+                    off_book.push((turn.id, turn.initial));
+                    false
+                }
+                None => false,
+            });
+            let mut is_done = self.close_on_book(context, &takers, budget).into_iter();
+            turns.retain_mut(|turn| {
+                if is_done.next().expect("an answer for each order") {
+                    self.end_turn(turn.id, turn.initial);
+                    return false;
+                }
+                let standing = self.account_mut(turn.id).current_standing();
+                turn.close =
+                    self.account(turn.id).next_close(self.books, &standing, &mut turn.goal);
+                true
+            });
+        }
+        self.close_off_book(context, &mut closings, budget);
+        // One that the budget has cut short is judged again.
+        closings.iter().for_each(|it| self.account_mut(it.id).touch());
+        off_book.into_iter().for_each(|(id, initial)| self.end_turn(id, initial));
+    }
+
+    fn end_turn(&mut self, id: AccountId, initial: Option<Usd>) {
+        if let Some(initial) = initial {
+            self.account_mut(id).count_freed(initial);
+        }
+    }
+
+    /// Returns for each order whether the book took any of it, or may yet do so. A market's orders share
+    /// its part of `budget`, and each is sure of one step.
+    fn close_on_book(
+        &mut self,
+        context: &mut Context,
+        takers: &[Taker],
+        budget: &mut Budget,
+    ) -> Vec<bool> {
+        let (mut is_done, steps) = (vec![false; takers.len()], budget.left());
+        let mut places = Vec::from_iter(0..takers.len());
+        places.sort_by_key(|place| takers[*place].market);
+        for places in places.chunk_by(|one, other| takers[*one].market == takers[*other].market) {
+            let mut left = steps * places.len() / takers.len();
+            for (later, place) in (0..places.len()).rev().zip(places) {
+                let mut own = Budget::new(left.saturating_sub(later).max(1) as u32);
+                let taken = self.take(context, &takers[*place], &mut own);
+                left = left.saturating_sub(own.spent() as usize);
+                budget.spend(own.spent() as usize);
+                is_done[*place] = taken.filled > Size::ZERO || taken.stopped.is_some();
+                if taken.filled == Size::ZERO && taken.stopped.is_some() && own.is_spent() {
+                    self.account_mut(takers[*place].id).touch();
+                }
+            }
+        }
+        is_done
+    }
+
+    /// Offers the fund's positions to the book.
+    pub(crate) fn unwind_fund(&mut self, context: &mut Context, budget: &mut Budget) {
+        let offers = self.traders.accounts[FUND].positions().nets().filter_map(|position| {
+            let (market, side) = (&self.shared.listings[position.market], position.closing_side());
+            let limit = unwinding_limit(market, side, &self.shared.listings.fee_tiers);
+            let (kind, size) = (FillKind::Order, magnitude(position.size));
+            let taker =
+                Taker { id: FUND, order: None, kind, market: position.market, side, size, limit };
+            (market.is_open() && taker.finds_a_maker(&self.books[position.market])).then_some(taker)
+        });
+        let takers = Vec::from_iter(offers.take(budget.left()));
+        self.close_on_book(context, &takers, budget);
+    }
+}
+
+/// The fund gives away no more than the lowest fees of opening a position and of buying it back.
+/// Otherwise two traders in a thin market could hand it one at the mark, and take it off the fund
+/// for less. It pays no fee here, so its maker gets no rebate.
+fn unwinding_limit(market: &MarketState, side: Side, tiers: &[FeeTier]) -> Price {
+    let Rates { taker, maker } = Rates::of(&market.terms, tiers.last());
+    market.worst_price(side, (taker + maker).max(Rate::ZERO) + maker.max(Rate::ZERO))
+}
