@@ -39,6 +39,19 @@ impl<T: Send> ForAccount for (AccountId, T) {
     }
 }
 
+/// An account, the steps that its work takes, and the work.
+pub(crate) struct Weighed<T>(pub AccountId, pub usize, pub T);
+
+impl<T: Send> ForAccount for Weighed<T> {
+    fn account(&self) -> AccountId {
+        self.0
+    }
+
+    fn steps(&self) -> usize {
+        self.1
+    }
+}
+
 /// The accounts that some of a phase's work names. It must not be asked for any other.
 pub(crate) struct Shard<'a, 'rows> {
     pub shared: &'a Shared,
@@ -190,6 +203,13 @@ impl Shard<'_, '_> {
     #[inline]
     pub fn warm_row(&self, id: AccountId) {
         self.accounts.warm(id.0);
+    }
+
+    /// Starts fetching what judging some accounts and changing their claims will read.
+    pub fn warm_with_claims(&self, ids: &[AccountId]) {
+        ids.iter().for_each(|id| self.warm_row(*id));
+        self.claims.warm(ids);
+        ids.iter().for_each(|id| self.accounts[id.0].warm_standing(&self.shared.listings));
     }
 
     /// Starts fetching what judging some accounts will read.

@@ -271,18 +271,6 @@ impl Venue {
         context.held || self.shared.links.is_jump(elapsed)
     }
 
-    /// Applies the block's proven messages, but for requests for releases.
-    fn receive_all(&mut self, context: &mut Context, inbox: &[(LedgerId, Message)]) {
-        for batch in inbox.chunks(WARM_BATCH) {
-            self.traders.warm_messages(&self.shared, batch);
-            for (source, message) in batch {
-                if !self.collect_statement(context, *source, message) {
-                    self.custody().receive(context, *source, message);
-                }
-            }
-        }
-    }
-
     /// The background work that a pause holds up.
     fn work_while_running(&mut self, context: &mut Context, rechecked: bool) {
         self.work_off_trouble(context);

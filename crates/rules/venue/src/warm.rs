@@ -6,9 +6,8 @@
 
 use smallvec::SmallVec;
 use table::prefetch;
-use wire::{Action, Command, Instruction, LedgerId, Message, NewOrder, OrderKind, Price, Size};
+use wire::{Action, Command, Instruction, NewOrder, OrderKind, Price, Size};
 
-use crate::parts::{Shared, Traders};
 use crate::scopes::Exchange;
 use crate::state::WARM_BATCH;
 use crate::state::listings::is_within;
@@ -114,43 +113,5 @@ impl Exchange<'_> {
         }
         let (best, slot) = self.books[order.market].best(order.side.opposite())?;
         limit_of(order.kind).is_none_or(|limit| is_within(order.side, best, limit)).then_some(slot)
-    }
-}
-
-impl Traders {
-    /// Warms the accounts and claims that `messages` are about.
-    pub(crate) fn warm_messages(&self, shared: &Shared, messages: &[(LedgerId, Message)]) {
-        for (_, message) in messages {
-            match message {
-                Message::Locked { lien, owner, .. } => {
-                    self.claims.warm_lien(*lien);
-                    self.accounts.warm_key(owner);
-                }
-                Message::ReleaseRequested { lien, .. } => self.claims.warm_lien(*lien),
-                Message::SeizureResult { seizure, .. } => self.claims.warm_seizure(*seizure),
-                _ => {}
-            }
-        }
-        let (mut owners, mut expiries) = (Batch::new(), Batch::new());
-        for (source, message) in messages {
-            match *message {
-                Message::Locked { ref owner, expiry, .. } => {
-                    owners.extend(self.accounts.guess(owner));
-                    expiries.push((*source, expiry));
-                }
-                Message::ReleaseRequested { lien, .. } => {
-                    let Some(place) = self.claims.place(lien) else { continue };
-                    owners.push(place.account);
-                    expiries.push((place.ledger, place.expiry));
-                }
-                Message::SeizureResult { seizure, .. } => {
-                    owners.extend(self.claims.seized_place(*source, seizure).map(|it| it.account));
-                }
-                _ => {}
-            }
-        }
-        self.claims.warm_expiries(&expiries);
-        self.accounts.warm(&owners, &shared.listings);
-        self.claims.warm(&owners);
     }
 }

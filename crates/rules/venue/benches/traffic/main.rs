@@ -5,6 +5,7 @@
 //! a cut is made each second. Times are the thread's processor time, so that a busy machine adds
 //! little to them. Builds with the same rules print the same digest of all events and results.
 //!
+//! `threads=N` gives the venue so many threads, and times are then by the clock.
 //! `v3` runs the frozen rules of version 3. The scenario `activation` times the move from those to version 4.
 
 mod activation;
@@ -31,6 +32,11 @@ fn main() -> Result<(), String> {
             ("falls", _) => scenario = falls::run,
             ("activation", _) => scenario = |scale, _| activation::run(scale),
             ("v3", _) => version = Version::V3,
+            (named, _) if let Some(count) = named.strip_prefix("threads=") => {
+                let count =
+                    count.parse().map_err(|_| format!("{count} is no number of threads"))?;
+                timings::use_threads(count).map_err(|error| error.to_string())?;
+            }
             (_, Ok(number @ 0.001..=10.0)) => scale = number,
             _ => return Err(format!("{argument} is no scenario, and no scale from 0.001 to 10")),
         }

@@ -1,13 +1,38 @@
 //! Measuring, and printing what was measured.
 
-use std::fmt;
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+use std::{fmt, io};
 
-use cpu_time::ThreadTime;
+use cpu_time::{ProcessTime, ThreadTime};
+use runner::{Runner, Threads};
+
+static RUNNER: OnceLock<Runner> = OnceLock::new();
+
+pub fn use_threads(count: usize) -> io::Result<()> {
+    let runner =
+        if count > 1 { Runner::on(Arc::new(Threads::start(count)?)) } else { Runner::default() };
+    RUNNER.set(runner).map_err(|_| io::Error::other("the threads were given twice"))
+}
+
+pub fn runner() -> Runner {
+    RUNNER.get().cloned().unwrap_or_default()
+}
 
 pub fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
-    let start = ThreadTime::now();
-    (work(), start.elapsed())
+    if RUNNER.get().is_some() {
+        let start = Instant::now();
+        (work(), start.elapsed())
+    } else {
+        let start = ThreadTime::now();
+        (work(), start.elapsed())
+    }
+}
+
+/// The processor time that all other threads have taken so far, spinning included.
+pub fn helpers_seconds() -> f64 {
+    let own = ThreadTime::now().as_duration();
+    ProcessTime::now().as_duration().saturating_sub(own).as_secs_f64()
 }
 
 /// How long something took each time.
@@ -41,6 +66,7 @@ pub struct Timings {
     pub rows: Times,
     /// In the last cut.
     pub shell_bytes: usize,
+    pub helpers_seconds: f64,
     pub orders: usize,
     pub refused: usize,
     pub trades: usize,

@@ -11,7 +11,7 @@ use wire::*;
 
 use crate::crowd::{Crowd, Population, Traffic, key, on_tick, size_for};
 use crate::falls::Losses;
-use crate::timings::{Times, Timings, resident_megabytes, timed};
+use crate::timings::{Times, Timings, helpers_seconds, resident_megabytes, runner, timed};
 
 /// A day, in heights.
 const LIFE: u64 = 864_000;
@@ -231,6 +231,7 @@ impl World {
             peers: self.deployment.peers_of(LedgerId::VENUE).map(peer).collect(),
             version: self.version,
             allowance: self.allowance,
+            runner: runner(),
             ..Context::default()
         }
     }
@@ -317,12 +318,14 @@ impl World {
     /// Runs `seconds` of traffic, and prints how long it took.
     pub fn phase(&mut self, name: &str, seconds: usize, traffic: Traffic, weather: Weather) {
         self.current = Timings::default();
+        let helped = helpers_seconds();
         for block in 0..seconds * 1_000 {
             self.busy_block(traffic, weather);
             if block % 1_000 == 999 {
                 self.cut();
             }
         }
+        self.current.helpers_seconds = helpers_seconds() - helped;
         self.current.print(name, seconds);
         self.finished.push(std::mem::take(&mut self.current));
     }
@@ -364,10 +367,11 @@ impl World {
         self.losses.print(self.risk().fund_value);
         let sum = |part: fn(&Timings) -> f64| self.finished.iter().map(part).sum::<f64>();
         println!(
-            "in all: {} orders, {:.2} s in blocks and {:.2} s in cuts, digest {}",
+            "in all: {} orders, {:.2} s in blocks and {:.2} s in cuts, {:.2} s of helpers, digest {}",
             sum(|it| it.orders as f64),
             sum(|it| it.blocks.seconds()),
             sum(Timings::cut_seconds),
+            sum(|it| it.helpers_seconds),
             Hash(self.digest),
         );
     }

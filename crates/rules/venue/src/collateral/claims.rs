@@ -3,8 +3,9 @@
 use ledger::Context;
 use wire::{Amount, ClaimChange, Event, Message, Seizure, Stage, Usd};
 
+use super::bookkeeping::{Bookkeeping, Entry};
 use crate::change::Changing;
-use crate::parts::{Shared, Treasury};
+use crate::parts::Shared;
 use crate::state::claims::{Claimed, Place};
 use crate::state::holding::{Holdings, Tally, retally};
 
@@ -42,7 +43,7 @@ impl Changing<'_> {
     /// Makes `amount` of the claim at `place`, which was `before`. The caller announces it.
     pub(super) fn replace_claim(
         &mut self,
-        treasury: &mut Treasury,
+        treasury: &mut impl Bookkeeping,
         place: Place,
         before: Option<Claimed>,
         amount: Amount,
@@ -50,7 +51,8 @@ impl Changing<'_> {
         let removed = Tally::claim(before.map_or(Amount::ZERO, |it| it.amount));
         self.retally_account(place, Tally::claim(amount), removed);
         let claimed = Claimed { amount, told: self.shared.links.stage(place.ledger, place.expiry) };
-        treasury[place.asset].recount(place.expiry, before, claimed);
+        treasury
+            .post(place.asset, Entry::Claim { expiry: place.expiry, old: before, new: claimed });
         let count = &mut self.account.claims;
         *count = *count + u32::from(amount > Amount::ZERO) - u32::from(before.is_some());
         self.claims.set(place, claimed);
@@ -59,7 +61,7 @@ impl Changing<'_> {
     /// The lien at `place` must be remembered.
     pub(super) fn add_seizures(
         &mut self,
-        treasury: &mut Treasury,
+        treasury: &mut impl Bookkeeping,
         place: Place,
         seizures: &[Seizure],
     ) {
@@ -68,14 +70,14 @@ impl Changing<'_> {
         }
         let tally = Tally::seizures(seizures);
         self.retally_account(place, tally, Tally::default());
-        treasury[place.asset].in_flight += tally.seized;
+        treasury.post(place.asset, Entry::InFlight { old: Amount::ZERO, new: tally.seized });
         self.claims.add_seizures(place, seizures);
     }
 
     /// Forgets unconfirmed seizures on the lien at `place`.
     pub(super) fn remove_seizures(
         &mut self,
-        treasury: &mut Treasury,
+        treasury: &mut impl Bookkeeping,
         place: Place,
         seizures: &[Seizure],
     ) {
@@ -87,14 +89,14 @@ impl Changing<'_> {
         self.claims.remove_seizures(place, seizures);
         let tally = Tally::seizures(seizures);
         self.retally_account(place, Tally::default(), tally);
-        treasury[place.asset].in_flight -= tally.seized;
+        treasury.post(place.asset, Entry::InFlight { old: tally.seized, new: Amount::ZERO });
     }
 
     /// Takes `amount` off a claim, and tells its owner why.
     pub(crate) fn cut_claim(
         &mut self,
         context: &mut Context,
-        treasury: &mut Treasury,
+        treasury: &mut impl Bookkeeping,
         place: Place,
         amount: Amount,
         change: ClaimChange,
@@ -106,7 +108,7 @@ impl Changing<'_> {
         let used = amount - self.take_unused(place, unused_max);
         self.replace_claim(treasury, place, before, left);
         if matches!(change, ClaimChange::Released | ClaimChange::Lapsed) {
-            reserve = treasury[place.asset].room().clamp(reserve, reserve + amount);
+            reserve = treasury.room(place.asset).clamp(reserve, reserve + amount);
         }
         self.set_reserve(treasury, place.asset, reserve);
         let claim = self.shared.claim_view(place, left);

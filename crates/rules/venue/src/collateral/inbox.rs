@@ -8,8 +8,8 @@ use wire::{
     Amount, AssetId, ClaimChange, Event, Height, Key, LedgerId, LienId, Message, ReturnCause,
 };
 
+use super::bookkeeping::{Bookkeeping, Entry};
 use crate::change::Changing;
-use crate::parts::Treasury;
 use crate::scopes::Custody;
 use crate::state::claims::Place;
 use crate::{ACCOUNT_CLAIMS_MAX, CLAIM_VALUE_MIN};
@@ -23,9 +23,19 @@ pub(super) struct Addition {
     pub moved: Amount,
 }
 
+/// A lock that an honest ledger could have sent, and whose owner has an account.
+#[derive(Clone, Copy)]
+pub(super) struct Lock {
+    /// Its expiry is the message's.
+    pub place: Place,
+    /// The expiry that the lien is remembered with, if it is.
+    known: Option<Height>,
+    pub addition: Addition,
+}
+
 impl Custody<'_> {
     /// Applies a message that is no part of a repair. A request for a release runs later in the block.
-    pub(crate) fn receive(&mut self, context: &mut Context, source: LedgerId, message: &Message) {
+    pub(super) fn receive(&mut self, context: &mut Context, source: LedgerId, message: &Message) {
         match *message {
             Message::Locked { lien, owner, asset, added, expiry } if lien.ledger == source => {
                 let addition = Addition { added, moved: Amount::ZERO };
@@ -48,6 +58,20 @@ impl Custody<'_> {
         addition: Addition,
         expiry: Height,
     ) {
+        if let Some(lock) = self.check_lock(lien, owner, asset, addition, expiry) {
+            self.change(lock.place.account, |owner, treasury| owner.lock(context, treasury, lock));
+        }
+    }
+
+    /// Opens an account for the owner, unless it has one or the lock is to be ignored.
+    pub(super) fn check_lock(
+        &mut self,
+        lien: LienId,
+        owner: Key,
+        asset: AssetId,
+        addition: Addition,
+        expiry: Height,
+    ) -> Option<Lock> {
         let listed = self.shared.listings.asset(asset).ok();
         let foreign = listed.is_some_and(|it| it.terms.ledger != lien.ledger);
         let (known, LienId { ledger, serial }) = (self.traders.claims.place(lien), lien);
@@ -61,27 +85,35 @@ impl Custody<'_> {
             || owner == Key::FUND
             || known.is_none() && addition.added == Amount::ZERO
         {
-            return;
+            return None;
         }
         let account =
             known.map_or_else(|| self.traders.accounts.open(owner), |known| known.account);
-        self.change(account, |owner, treasury| {
-            owner.note_lock_in_sweep();
-            let place = match known {
-                Some(known) => owner.move_claim(treasury, known, expiry.max(known.expiry)),
-                None => Place { account, asset, expiry, ledger, serial },
-            };
-            owner.admit_claim(context, treasury, place, addition);
-        });
+        let place = Place { account, asset, expiry, ledger, serial };
+        Some(Lock { place, known: known.map(|it| it.expiry), addition })
     }
 }
 
 impl Changing<'_> {
+    pub(super) fn lock(
+        &mut self,
+        context: &mut Context,
+        treasury: &mut impl Bookkeeping,
+        lock: Lock,
+    ) {
+        let Lock { mut place, known, addition } = lock;
+        self.note_lock_in_sweep();
+        if let Some(expiry) = known {
+            place = self.move_claim(treasury, Place { expiry, ..place }, expiry.max(place.expiry));
+        }
+        self.admit_claim(context, treasury, place, addition);
+    }
+
     /// Adds to a claim as much of `added` as can be kept, and drops the rest back to its owner.
     fn admit_claim(
         &mut self,
         context: &mut Context,
-        treasury: &mut Treasury,
+        treasury: &mut impl Bookkeeping,
         place: Place,
         Addition { added, moved }: Addition,
     ) {
@@ -98,7 +130,7 @@ impl Changing<'_> {
             self.note_lock_after_fall(place, moved);
         }
         if amount > Amount::ZERO {
-            treasury[asset].note_early_lock(lien, amount);
+            treasury.post(asset, Entry::Locked { lien, amount });
         }
         if total > Amount::ZERO || added == Amount::ZERO {
             self.replace_claim(treasury, place, claimed, total);
@@ -107,7 +139,7 @@ impl Changing<'_> {
             context.emit(Event::Claim { account, claim, change: ClaimChange::Locked, amount });
         }
         if resets_reserve {
-            self.set_reserve(treasury, asset, treasury[asset].room());
+            self.set_reserve(treasury, asset, treasury.room(asset));
         }
         if amount < added {
             let amount = added - amount;
@@ -119,7 +151,7 @@ impl Changing<'_> {
     /// How much of `added` can be kept, and why any more cannot.
     fn admissible(
         &self,
-        treasury: &Treasury,
+        treasury: &impl Bookkeeping,
         place: Place,
         is_new: bool,
         added: Amount,
@@ -133,7 +165,7 @@ impl Changing<'_> {
                 asset.pricing.known_price().is_some() && asset.worth(amount) < CLAIM_VALUE_MIN;
             is_new && is_small && moved == Amount::ZERO
         };
-        let fitting = added.min(treasury[place.asset].room_for_lock(place.lien()).max(moved));
+        let fitting = added.min(treasury.room_for_lock(place.asset, place.lien()).max(moved));
         if is_new && self.account.claims >= ACCOUNT_CLAIMS_MAX {
             (Amount::ZERO, ReturnCause::TooManyClaims)
         } else if !is_dust(fitting) {
@@ -148,7 +180,7 @@ impl Changing<'_> {
     /// Moves a lien's claim and seizures to `expiry`, and returns their place.
     pub(super) fn move_claim(
         &mut self,
-        treasury: &mut Treasury,
+        treasury: &mut impl Bookkeeping,
         old: Place,
         expiry: Height,
     ) -> Place {

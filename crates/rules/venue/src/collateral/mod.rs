@@ -4,6 +4,7 @@
 //! a `comparison`, and `restate` applies it. `falls` values what is locked at a price in doubt,
 //! and `held` seizes while a reported fall is unconfirmed.
 
+pub(crate) mod bookkeeping;
 pub(crate) mod calls;
 mod claims;
 mod comparison;
@@ -13,6 +14,7 @@ mod held;
 pub(crate) mod inbox;
 mod minimums;
 pub(crate) mod payout;
+mod receiving;
 pub(crate) mod release;
 pub(crate) mod requests;
 mod restate;

@@ -9,11 +9,13 @@ use wire::{
     Refusal, Seizure, SeizureId, SeizureReason, Usd,
 };
 
+use super::bookkeeping::{Bookkeeping, Entry, Journal};
 use crate::budget::Budget;
 use crate::change::Changing;
 use crate::math::{amount_ceil, worth_floor};
-use crate::parts::{Shared, Treasury};
-use crate::scopes::{AccountRef, Custody};
+use crate::parts::Shared;
+use crate::scopes::{AccountMut, AccountRef, Custody};
+use crate::shards::{Shard, Weighed};
 use crate::state::account::AccountId;
 use crate::state::claim_rows::Amendment;
 use crate::state::claims::Place;
@@ -24,6 +26,9 @@ use crate::state::links::Phase;
 /// moves them all, and counts as one step.
 const UNCONFIRMED_MAX: usize = 16;
 
+/// About how many microseconds it takes to issue one account's seizures, and to review it.
+const ISSUE_STEPS: usize = 2;
+
 /// Seizures from one account that are worked out. They get their ids as they are issued.
 pub(crate) struct Plan {
     pub seizures: Vec<(Place, Seizure)>,
@@ -32,11 +37,13 @@ pub(crate) struct Plan {
     owed: Usd,
     /// What they raise from units that were locked after a fall.
     fallen: Usd,
+    /// Whether they pay the whole debt of an account that is in breach.
+    ends_a_breach: bool,
 }
 
 impl Plan {
     pub fn new(owed: Usd, reason: SeizureReason) -> Self {
-        Self { seizures: vec![], reason, owed, fallen: Usd::ZERO }
+        Self { seizures: vec![], reason, owed, fallen: Usd::ZERO, ends_a_breach: false }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -63,7 +70,7 @@ impl Shared {
 
 impl AccountRef<'_> {
     /// The seizures that would raise `owed`, or as many of them as `budget` allows and at least one.
-    pub(super) fn plan_seizures(
+    pub(crate) fn plan_seizures(
         &self,
         owed: Usd,
         reason: SeizureReason,
@@ -88,6 +95,7 @@ impl AccountRef<'_> {
             }
             budget.spend(1);
         }
+        plan.ends_a_breach = reason == SeizureReason::Breach && plan.is_complete();
         plan
     }
 
@@ -205,7 +213,32 @@ impl Custody<'_> {
     /// Numbers and issues the seizures of `plan`.
     pub(crate) fn issue_seizures(&mut self, context: &mut Context, id: AccountId, plan: &mut Plan) {
         if !plan.seizures.is_empty() {
+            self.number(plan);
             self.change(id, |owner, treasury| owner.carry_out(context, treasury, plan));
+        }
+    }
+
+    /// The same for many accounts, in shards, and then reviews them. They are in order, and each is there once.
+    pub(crate) fn issue_plans(&mut self, context: &mut Context, plans: &mut [(AccountId, Plan)]) {
+        plans.iter_mut().for_each(|(_, plan)| self.number(plan));
+        let mut plans =
+            Vec::from_iter(plans.iter().map(|(id, plan)| Weighed(*id, ISSUE_STEPS, plan)));
+        let journals =
+            self.traders.in_shards(context, self.shared, &mut plans, |shard, context, plans| {
+                let mut journal = Journal::default();
+                shard.each_account(plans, Shard::warm_with_claims, |owner, own| {
+                    owner.change(|owner| owner.carry_out(context, &mut journal, own[0].2));
+                    owner.review_if_touched(context);
+                });
+                journal
+            });
+        self.post(journals);
+    }
+
+    fn number(&mut self, plan: &mut Plan) {
+        for (_, seizure) in &mut plan.seizures {
+            self.treasury.counts.last_seizure += 1;
+            seizure.id = SeizureId(self.treasury.counts.last_seizure);
         }
     }
 
@@ -217,57 +250,72 @@ impl Custody<'_> {
         number: SeizureId,
         executed: bool,
     ) {
-        let Some(place) = self.traders.claims.seized_place(source, number) else { return };
-        let seizure =
-            self.traders.claims.seizure(place, number).expect("the seizure is at this place");
-        let mut settle = |owner: &mut Changing, treasury: &mut Treasury| {
+        if let Some(place) = self.traders.claims.seized_place(source, number) {
+            let mut owner = self.traders.account_mut(self.shared, place.account);
+            owner.settle_seizure(context, self.treasury, (place, number), executed);
+        }
+    }
+}
+
+impl AccountMut<'_> {
+    /// Applies a seizure's result, unless an earlier one has been.
+    pub(super) fn settle_seizure(
+        &mut self,
+        context: &mut Context,
+        treasury: &mut impl Bookkeeping,
+        (place, number): (Place, SeizureId),
+        executed: bool,
+    ) {
+        let Some(seizure) = self.claims.seizure(place, number) else { return };
+        let mut settle = |owner: &mut Changing| {
             owner.remove_seizures(treasury, place, &[seizure]);
             context.emit(Event::SeizureSettled { account: owner.account.key, seizure, executed });
             match executed {
-                true => owner.confirm_seizure(treasury, place, &seizure),
+                true => owner.confirm_seizure(treasury, &seizure),
                 false => owner.reverse_seizure(context, treasury, &seizure),
             }
         };
         // Its cash has counted since it was issued, unless its lien may have expired. So most results
         // change no standing, and valuing the account would be most of their cost.
-        let phase = self.shared.links.phase(place.expiry, self.shared.links.bound(source).upper);
-        let may_empty = self.traders.accounts[place.account].positions().is_empty();
+        let phase =
+            self.shared.links.phase(place.expiry, self.shared.links.bound(place.ledger).upper);
+        let may_empty = self.account.positions().is_empty();
         match executed && phase == Phase::Backing && !may_empty {
-            true => {
-                let mut owner = self.traders.account_mut(self.shared, place.account);
-                settle(&mut owner.neutral(), self.treasury)
-            }
-            false => self.change(place.account, settle),
+            true => settle(&mut self.neutral()),
+            false => self.change(settle),
         }
     }
 }
 
 impl Changing<'_> {
-    fn carry_out(&mut self, context: &mut Context, treasury: &mut Treasury, plan: &mut Plan) {
-        for (place, seizure) in &mut plan.seizures {
-            treasury.counts.last_seizure += 1;
-            seizure.id = SeizureId(treasury.counts.last_seizure);
+    fn carry_out(&mut self, context: &mut Context, treasury: &mut impl Bookkeeping, plan: &Plan) {
+        for (place, seizure) in &plan.seizures {
             self.issue_seizure(context, treasury, *place, *seizure);
+        }
+        if plan.ends_a_breach {
+            let now = self.shared.now;
+            self.account.breaches.note_payment(now);
         }
         // Only a last seizure holds units, and it takes one claim at a time.
         if let [(_, first), (_, second)] = plan.seizures[..]
             && second.reason == SeizureReason::Held
         {
-            treasury[second.asset].held.add(HeldSeizure {
+            let held = HeldSeizure {
                 id: second.id,
                 account: self.account.key,
                 asset: second.asset,
                 amount: second.amount,
                 paid: first.amount,
                 raised: first.value,
-            });
+            };
+            treasury.post(second.asset, Entry::Held(Box::new(held)));
         }
     }
 
     fn issue_seizure(
         &mut self,
         context: &mut Context,
-        treasury: &mut Treasury,
+        treasury: &mut impl Bookkeeping,
         place: Place,
         seizure: Seizure,
     ) {
@@ -285,37 +333,24 @@ impl Changing<'_> {
         self.cut_claim(context, treasury, place, amount, ClaimChange::Seized);
         self.move_cash(context, value, CashReason::Seizure { seizure: number });
         self.count_seizure_in_sweep(&seizure);
-        treasury.fund.booked += value;
-        treasury.counts.seizures += 1;
+        treasury.post(place.asset, Entry::Issued(value));
         context.send(lien.ledger, Message::Seize { seizure: number, lien, amount });
     }
 
-    fn confirm_seizure(&mut self, treasury: &mut Treasury, place: Place, seizure: &Seizure) {
-        let asset = &mut treasury[place.asset];
-        asset.pool += seizure.amount;
-        match seizure.reason {
-            SeizureReason::Held => asset.held.confirm(seizure.id),
-            _ => asset.outflow.add_seizure(seizure.amount),
-        }
-        let mut no_hint = RowHint::default();
-        let (owner, holding) = (self.account.key, self.account.holding_mut(place.asset));
-        let hint = holding.map_or(&mut no_hint, |holding| &mut holding.totals);
-        treasury.repairs.count_seizure(place.ledger, owner, seizure, hint);
+    fn confirm_seizure(&mut self, treasury: &mut impl Bookkeeping, seizure: &Seizure) {
+        let (owner, mut no_hint) = ((self.id, self.account.key), RowHint::default());
+        let holding = self.account.holding_mut(seizure.asset);
+        treasury.confirm(owner, seizure, holding.map_or(&mut no_hint, |it| &mut it.totals));
     }
 
     fn reverse_seizure(
         &mut self,
         context: &mut Context,
-        treasury: &mut Treasury,
+        treasury: &mut impl Bookkeeping,
         seizure: &Seizure,
     ) {
         let reason = CashReason::LateSeizure { seizure: seizure.id };
         self.move_cash(context, -seizure.value, reason);
-        treasury.fund.booked -= seizure.value;
-        treasury[seizure.asset].supply.lose(seizure.amount);
-        treasury.counts.late_seizures += 1;
-        if seizure.reason == SeizureReason::Held {
-            treasury[seizure.asset].held.cancel(seizure.id);
-        }
+        treasury.post(seizure.asset, Entry::Late(Box::new(*seizure)));
     }
 }

@@ -9,6 +9,7 @@ use wire::{
     Amount, AssetId, CashReason, ClaimChange, Event, LedgerId, LienId, Price, Rate, Refusal, Usd,
 };
 
+use super::bookkeeping::{Bookkeeping, Entry};
 use crate::math::{amount_ceil, amount_floor, clamp_unsigned};
 use crate::parts::Treasury;
 use crate::scopes::{AccountMut, Custody};
@@ -41,6 +42,12 @@ impl AssetTotals {
         let can_wait =
             cap.is_none() && (early.len() < EARLY_LIENS_MAX || early.contains_key(&lien));
         if can_wait { Amount(clamp_unsigned(CAP_MAX.wide() - self.held())) } else { self.room() }
+    }
+
+    /// Whether locks that add so much in all surely fit, even if every holder then took a full reserve.
+    pub(super) fn has_ample_room(&self, added: i128) -> bool {
+        let unreserved = (self.claimed.wide() - self.supply.reserved.wide()).max(0);
+        self.supply.cap.is_some() && self.room().wide() >= 2 * added + unreserved
     }
 
     pub(super) fn note_early_lock(&mut self, lien: LienId, amount: Amount) {
@@ -157,18 +164,27 @@ impl Custody<'_> {
 
 impl AccountMut<'_> {
     /// Returns an account's reserve to the asset's room, and says how much it was.
-    pub(super) fn free_reserve(&mut self, treasury: &mut Treasury, asset: AssetId) -> Amount {
+    pub(super) fn free_reserve(
+        &mut self,
+        treasury: &mut impl Bookkeeping,
+        asset: AssetId,
+    ) -> Amount {
         let holding = self.account.holding_mut(asset);
         let reserve = holding.map_or(Amount::ZERO, |it| std::mem::take(&mut it.reserve));
-        treasury[asset].supply.reserved -= reserve;
+        treasury.post(asset, Entry::Reserve { old: reserve, new: Amount::ZERO });
         reserve
     }
 
     /// Gives an account whose reserve is freed one as large as its claims, up to `most`.
-    pub(super) fn set_reserve(&mut self, treasury: &mut Treasury, asset: AssetId, most: Amount) {
+    pub(super) fn set_reserve(
+        &mut self,
+        treasury: &mut impl Bookkeeping,
+        asset: AssetId,
+        most: Amount,
+    ) {
         if let Some(holding) = self.account.holding_mut(asset) {
             holding.reserve = most.min(holding.live() + holding.lapsed());
-            treasury[asset].supply.reserved += holding.reserve;
+            treasury.post(asset, Entry::Reserve { old: Amount::ZERO, new: holding.reserve });
         }
     }
 }

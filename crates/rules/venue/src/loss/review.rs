@@ -116,25 +116,23 @@ impl Traders {
         while let Trouble { next, unseen: unseen @ 1.., .. } = self.queues.trouble
             && !budget.is_spent()
         {
-            let (left, before) = (budget.left(), self.queues.touched.len());
-            let count = (left as u32).saturating_mul(ROUND_STRIDE).min(unseen).min(accounts - next);
-            let mut passed = count;
-            let steps = |passed: u32, found| passed.div_ceil(ROUND_STRIDE) as usize + found;
-            for id in self.search(context, shared, Threshold::Breach, next..next + count, left) {
-                let found = self.queues.touched.len() - before;
-                if found > 0 && steps(id.0 - next, found) >= left {
-                    passed = id.0 - next;
-                    break;
+            // One search covers all that the budget could pay for, so that it is worth dividing.
+            let reach = |steps: usize| (steps as u32).saturating_mul(ROUND_STRIDE);
+            let end = next + reach(budget.left()).min(unseen).min(accounts - next);
+            let found = self.search(context, shared, Threshold::Breach, next..end, budget.left());
+            let (mut at, mut found) = (next, &found[..]);
+            while at < end && !budget.is_spent() {
+                let mut until = end.min(at + reach(budget.left().min(16)));
+                let count = found.partition_point(|id| id.0 < until).min(budget.left());
+                if count == budget.left() {
+                    until = found[count - 1].0 + 1;
                 }
-                self.queues.touched.push(id);
-                if found + 1 == left {
-                    passed = id.0 + 1 - next;
-                    break;
-                }
+                self.queues.touched.extend(found.split_off(..count).expect("they were counted"));
+                budget.spend((until - at).div_ceil(ROUND_STRIDE) as usize + count);
+                at = until;
             }
-            budget.spend(steps(passed, self.queues.touched.len() - before));
-            self.queues.trouble.unseen -= passed;
-            self.queues.trouble.next = (next + passed) % accounts;
+            self.queues.trouble.unseen -= at - next;
+            self.queues.trouble.next = at % accounts;
         }
     }
 

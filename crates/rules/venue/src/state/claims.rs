@@ -15,6 +15,8 @@ use super::calendar::Calendar;
 use super::claim_rows::{
     Amendment, CLAIMS_IN_ROW, ClaimRows, ClaimedRow, IndexChange, Rare, SeizedRow,
 };
+#[cfg(test)]
+use super::holding::Tally;
 use super::lookup::InRuns;
 use super::stripes::{Excerpt, Grouped, LIST_MAX, Stripes};
 use super::sums::Sums;
@@ -298,7 +300,6 @@ mod tests {
     use wire::{SeizureReason, Usd};
 
     use super::*;
-    use crate::state::holding::Tally;
 
     #[test]
     fn sums_by_expiry_agree_with_the_claims_as_accounts_grow_shrink_and_are_loaded() {
