@@ -96,7 +96,7 @@ impl Exchange<'_> {
         budget: &mut Budget,
     ) -> bool {
         let taken_over = self.allot_to_fund(closings);
-        let mut markets = self.pair(closings, &taken_over, budget);
+        let mut markets = self.pair(context, closings, &taken_over, budget);
         if self.shared.current_move.has_begun {
             self.limit_to_gains(closings, &mut markets);
         }
@@ -156,6 +156,7 @@ impl Exchange<'_> {
     /// Has each market say who takes its positions. Each gets a share of `budget` by their number.
     fn pair(
         &mut self,
+        context: &mut Context,
         closings: &[Closing],
         taken_over: &[Size],
         budget: &mut Budget,
@@ -184,11 +185,17 @@ impl Exchange<'_> {
             );
             markets.push((places, pairing));
         }
-        for (places, pairing) in &mut markets {
-            places
-                .iter()
-                .for_each(|place| pairing.close(*place, &closings[*place], taken_over[*place]));
-        }
+        context.in_runs(
+            &mut markets,
+            |(places, _)| places.len(),
+            |_, markets| {
+                for (places, pairing) in markets {
+                    places
+                        .iter()
+                        .for_each(|it| pairing.close(*it, &closings[*it], taken_over[*it]));
+                }
+            },
+        );
         let finish = |(places, pairing): (&[usize], Pairing)| {
             budget.spend(pairing.budget.spent() as usize);
             self.books.payers.insert(closings[places[0]].market, pairing.payers);

@@ -4,10 +4,9 @@
 //! middle of a move they give up a gain. So each first takes only what leaves its whole account no
 //! worse off, and hedges are broken only when every holder has had that turn.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
-use wire::{FillKind, FinePrice, MICRO, MarketId, Side, Size, Stamp, Usd};
+use wire::{FillKind, FinePrice, MICRO, MarketId, Side, Size, Usd};
 
 use super::backstop::{Cause, Closing};
 use crate::budget::Budget;
@@ -15,7 +14,7 @@ use crate::math::{FINE_UNIT, fine_value_floor, lots_floor, mul_div_floor, value_
 use crate::parts::{Shared, Traders};
 use crate::scopes::AccountRef;
 use crate::state::account::{AccountId, FUND};
-use crate::state::holders::{Holders, Place};
+use crate::state::holders::{Holders, Payers, Turns};
 use crate::state::listings::MarketState;
 
 /// How many holders are ranked at a time, taken in order of profit ratio.
@@ -26,26 +25,6 @@ const RANKING_STEPS: usize = 2;
 const ROUNDING_ALLOWANCE: Usd = Usd(32);
 
 type Candidates<T> = SmallVec<[T; CANDIDATES]>;
-
-/// How far a market has got through the holders of each side. Ranking them afresh for each position
-/// would take longer than closing it.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Payers {
-    /// When the ranking began, if that was at the mark. It then lasts a `pace`, and otherwise a sweep.
-    at_mark: Option<Stamp>,
-    /// Under the side that closes them.
-    sides: [Turns; 2],
-}
-
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-struct Turns {
-    /// Whether every holder has had a turn.
-    are_repeating: bool,
-    /// Where those that are not ranked begin.
-    unranked: Place,
-    /// The next to pay is last.
-    ranked: Vec<AccountId>,
-}
 
 /// Part of a closing, and who takes it.
 pub(super) struct Taking {

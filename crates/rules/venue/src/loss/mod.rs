@@ -7,7 +7,7 @@
 pub(crate) mod backstop;
 mod closing;
 mod deferral;
-pub(crate) mod deleveraging;
+mod deleveraging;
 pub(crate) mod fund;
 mod lapses;
 mod last_seizure;

@@ -293,10 +293,12 @@ impl Venue {
         while let Some(next) = self.sweep.search
             && !budget.is_spent()
         {
-            let end = self.traders.accounts.len().min(next + (16 * VISITS_PER_STEP) as u32);
+            // Each account that is found takes a step, and all of them may be.
+            let steps = (budget.left() / (1 + VISITS_PER_STEP)).max(16);
+            let end = self.traders.accounts.len().min(next + (steps * VISITS_PER_STEP) as u32);
             let before = self.traders.queues.touched.len();
             self.traders.find_past(context, &self.shared, Threshold::Bankruptcy, next..end);
-            budget.spend(16 + self.traders.queues.touched.len() - before);
+            budget.spend(steps + self.traders.queues.touched.len() - before);
             self.review_touched(context);
             self.sweep.search = (end < self.traders.accounts.len()).then_some(end);
         }
@@ -389,19 +391,17 @@ impl Venue {
         {
             self.traders.queues.swept.place(id, None);
             budget.spend(1);
-            others.push(id);
+            others.push((id, vec![]));
             positions = more;
         }
-        for id in others {
-            if let Some((_, solvency)) = self.account_mut(id).confirm_bankruptcy() {
-                let account = self.account(id);
-                closings.extend(account.closings(
-                    context,
-                    solvency,
-                    account.losses_borne(solvency),
-                ));
+        others.sort_unstable_by_key(|(id, _)| *id);
+        self.traders.each_account(context, &self.shared, &mut others, |owner, context, own| {
+            if let Some((_, solvency)) = owner.confirm_bankruptcy() {
+                own[0].1 =
+                    owner.read().closings(context, solvency, owner.read().losses_borne(solvency));
             }
-        }
+        });
+        closings.extend(others.into_iter().flat_map(|(_, own)| own));
         self.sweep.closings = closings;
     }
 }

@@ -7,8 +7,7 @@ use wire::MarketId;
 use super::account::{AccountId, Accounts};
 use super::book::Book;
 use super::collections::Sorted;
-use super::holders::Holders;
-use crate::loss::deleveraging::Payers;
+use super::holders::{Holders, Payers};
 
 /// How many threads rebuild the holders, which is the slowest part of indexing a loaded state.
 const INDEXING_THREADS: u32 = 6;

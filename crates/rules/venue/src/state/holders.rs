@@ -11,7 +11,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use roaring::RoaringBitmap;
 use triomphe::Arc;
-use wire::{MICRO, Side, Size};
+use wire::{MICRO, Side, Size, Stamp};
 
 use super::account::AccountId;
 use super::collections::Sorted;
@@ -41,6 +41,26 @@ struct Ranking {
 pub(crate) struct Place {
     rank: u32,
     pub account: AccountId,
+}
+
+/// How far deleveraging in a market has got through the holders of each side. Ranking them afresh for each position
+/// would take longer than closing it.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Payers {
+    /// When the ranking began, if that was at the mark. It then lasts a `pace`, and otherwise a sweep.
+    pub at_mark: Option<Stamp>,
+    /// Under the side that closes them.
+    pub sides: [Turns; 2],
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Turns {
+    /// Whether every holder has had a turn.
+    pub are_repeating: bool,
+    /// Where those that are not ranked begin.
+    pub unranked: Place,
+    /// The next to pay is last.
+    pub ranked: Vec<AccountId>,
 }
 
 impl Place {

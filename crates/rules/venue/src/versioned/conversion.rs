@@ -13,6 +13,7 @@ use wire::MarketId;
 
 use crate::Venue;
 use crate::collateral::statement::Repairs;
+use crate::loss::backstop::{Cause, Closing};
 use crate::parts::{AccountTotals, Queues, Shared, Traders, Treasury};
 use crate::state::account::{Account, AccountId, Accounts};
 use crate::state::before_fall::BeforeFalls;
@@ -70,14 +71,24 @@ pub(super) fn venue(old: &venue_v3::Venue, tables: Tables) -> Venue {
         books: books(old),
         treasury: treasury(old),
         reporting: reporting(&old.reporting),
-        sweep: same(&(old.sweep.search, &old.sweep.closing)),
+        sweep: Default::default(),
         allowance: same(&old.allowance),
         events: vec![],
     };
+    venue.sweep = same(&(old.sweep.search, closings(old, &venue)));
     super::exits::separate(&mut venue.traders, &venue.shared.listings, &exit_owners);
     venue.books.markets.iter_mut().zip(holders).for_each(|(book, it)| book.holders = it);
     venue.treasury.repairs.all_totals().zip(totals).for_each(|(empty, it)| *empty = it);
     venue
+}
+
+/// What is left of the account that a sweep has stopped for.
+fn closings(old: &venue_v3::Venue, venue: &Venue) -> Vec<Closing> {
+    let Some((id, markets)) = &old.sweep.closing else { return vec![] };
+    let id: AccountId = same(id);
+    let positions = venue.traders.accounts[id].positions().nets();
+    let left = positions.filter(|it| markets.contains(&it.market));
+    left.map(|it| Closing::whole(&venue.shared, id, it, Cause::Loss)).collect()
 }
 
 fn shared(old: &venue_v3::Venue) -> Shared {
@@ -136,11 +147,10 @@ fn account_totals(old: &venue_v3::Venue) -> AccountTotals {
 }
 
 fn books(old: &venue_v3::Venue) -> Books {
-    let payers = old.sweep.payers.iter().map(|unranked| (unranked, Vec::<AccountId>::new()));
     Books {
         markets: old.listings.markets.iter().map(book).collect(),
         next_to_fire: old.timers.next_market,
-        payers: same(&Vec::from_iter(payers)),
+        payers: Sorted::default(),
     }
 }
 
