@@ -88,7 +88,7 @@ impl Venue {
             }
             if market.is_open() {
                 let [old, new] = [old, price].map(|mark| Due::at(mark, self.shared.now));
-                self.books[market.terms.id].stops.leave(old, new, self.traders.orders.count);
+                self.books[market.terms.id].stops.leave(old, new, self.traders.orders.arrivals);
             }
             markets.push(MarketPrice { market: id, price });
             moves.market(id, old, price);
@@ -131,7 +131,7 @@ impl Venue {
                     self.books[market.terms.id].stops.leave(
                         last,
                         Due::NOTHING,
-                        self.traders.orders.count,
+                        self.traders.orders.arrivals,
                     );
                 }
             }

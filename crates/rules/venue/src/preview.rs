@@ -1,12 +1,11 @@
 //! Previews. The action really runs and is then undone, so it cannot differ from the real thing.
 
-use std::collections::BTreeMap;
-
 use ledger::{Context, Reading, Rules};
 use wire::Action::{self, PayDebt, Payout, Release, ReleaseWithLimits, Trade};
-use wire::{Event, Key, OrderRef, Outcome, Preview, Refusal, View};
+use wire::{Key, Outcome, Preview, Refusal, View};
 
 use crate::state::account::AccountId;
+use crate::trading::rounds::Pending;
 use crate::{PREVIEW_STEPS_MAX, Venue};
 
 /// The account that a preview of `key`'s action shows.
@@ -28,12 +27,11 @@ impl Venue {
     ) -> Result<View, Refusal> {
         let shown = shown(key, action);
         let (outcome, after) =
-            self.try_out(context, key, action, |venue, _| venue.account_view(shown))?;
+            self.try_out(context, key, action, |venue| venue.account_view(shown))?;
         Ok(view(self.account_view(shown), after, outcome))
     }
 
-    /// The same for the large account `id`. Its orders are read slowly as they were before the action,
-    /// and those that the action changed are then replaced.
+    /// The same for the large account `id`, whose views are made on another thread.
     pub(crate) fn read_large_preview(
         &mut self,
         context: Context,
@@ -41,31 +39,19 @@ impl Venue {
         key: &Key,
         action: &Action,
     ) -> Result<Reading<Self>, Refusal> {
-        let (outcome, (after, changed)) = self.try_out(context, key, action, |venue, events| {
-            let changed = events.iter().filter_map(|event| {
-                let Event::Order { order, .. } = event else { return None };
-                let slot = venue.traders.orders.find(id, OrderRef::Id(order.id));
-                Some((order.id, slot.map(|slot| venue.traders.orders[slot])))
-            });
-            let changed = BTreeMap::from_iter(changed);
-            (venue.account_with_orders(id), changed)
-        })?;
-        let before = self.account_with_orders(id);
-        Ok(self.read_orders_of(id, move |mut orders| {
-            let before = before(&orders);
-            orders.retain(|order| !changed.contains_key(&order.id));
-            orders.extend(changed.into_values().flatten());
-            view(before, after(&orders), outcome)
-        }))
+        let (outcome, after) =
+            self.try_out(context, key, action, |venue| venue.later_view_of(id))?;
+        let before = self.later_view_of(id);
+        Ok(Reading::later(move || Ok(view(before(), after(), outcome))))
     }
 
-    /// Runs an action, lets `look` see the state and the events that it leaves, and undoes it.
+    /// Runs an action, lets `look` see the state that it leaves, and undoes it.
     fn try_out<T>(
         &mut self,
         mut context: Context,
         key: &Key,
         action: &Action,
-        look: impl FnOnce(&mut Self, &[Event]) -> T,
+        look: impl FnOnce(&mut Self) -> T,
     ) -> Result<(Outcome, T), Refusal> {
         Refusal::unless(
             matches!(
@@ -82,11 +68,13 @@ impl Venue {
         table::trial(self, Self::tables, |venue| {
             // Whatever this limit cuts short has taken more steps than it, and so is refused.
             venue.allowance.limit_matching(PREVIEW_STEPS_MAX);
-            let outcome = venue.act(&mut context, key, action);
+            let mut block = [Pending::new(key, action)];
+            venue.run_in_rounds(&mut context, &mut block);
+            let outcome = block[0].outcome.take().expect("it has run");
             let steps = venue.allowance.matching_steps() as usize;
             Refusal::unless_within("steps in a preview", steps, PREVIEW_STEPS_MAX as usize)?;
             venue.custody().reckon();
-            Ok((outcome, look(venue, &context.events)))
+            Ok((outcome, look(venue)))
         })
     }
 }

@@ -48,7 +48,10 @@ impl Custody<'_> {
         let fund = self.check_payable(context, asset, value)?;
         let no_cash = Refusal::CashShort { needed: value, available: Usd::ZERO };
         let id = self.traders.accounts.find(owner).filter(|id| *id != FUND).ok_or(no_cash)?;
-        self.traders.staged(self.shared, id).check_withdrawal(self.treasury, value)?;
+        self.traders
+            .account_mut(self.shared, id)
+            .staged()
+            .check_withdrawal(self.treasury, value)?;
         Refusal::unless(
             value >= CLAIM_VALUE_MIN.min(self.traders.accounts[id].cash),
             format_args!(

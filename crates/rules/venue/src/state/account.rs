@@ -148,7 +148,7 @@ impl Account {
 
     /// Warms the lists that judging it will read.
     #[inline]
-    fn warm_standing(&self, listings: &Listings) {
+    pub fn warm_standing(&self, listings: &Listings) {
         self.holdings.warm();
         if self.memo.0 != listings.epoch {
             self.positions.warm_sizes();
@@ -427,6 +427,11 @@ impl Accounts {
         [Listed::stored_with_lists(&mut self.list, Account::warm_lists), self.ids.listed()]
     }
 
+    /// For lending to shards, which neither open nor close accounts.
+    pub fn rows(&mut self) -> &mut Table<Account> {
+        &mut self.list
+    }
+
     pub fn reindex(&mut self) -> io::Result<()> {
         let places = || self.list.iter().map(|account| account.key).zip((0..).map(AccountId));
         let is_vacant = |(key, id): &(Key, AccountId)| *key == Key::FUND && *id != FUND;
@@ -465,6 +470,12 @@ impl Accounts {
     /// Nearly always what [`find`](Self::find) would give, without reading the account.
     pub fn guess(&self, key: &Key) -> Option<AccountId> {
         self.ids.guess(key)
+    }
+
+    /// Warms what finding each of `keys` reads.
+    pub fn warm_keys<'a>(&self, keys: impl Iterator<Item = &'a Key> + Clone) {
+        keys.clone().for_each(|key| self.warm_key(key));
+        keys.filter_map(|key| self.guess(key)).for_each(|id| table::prefetch(&self[id].key));
     }
 
     pub fn warm_key(&self, key: &Key) {

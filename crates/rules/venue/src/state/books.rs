@@ -2,14 +2,15 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use table::in_parallel;
-use wire::{MarketId, Side};
+use wire::{MarketId, NewOrder, Size};
 
 use super::account::{AccountId, Accounts};
 use super::book::Book;
 use super::collections::Sorted;
+use super::depth::{Depth, Maker};
 use super::holders::{Holders, Payers};
 
-/// How many threads rebuild the holders, which is the slowest part of indexing a loaded state.
+/// How many threads rebuild the books, which is the slowest part of indexing a loaded state.
 const INDEXING_THREADS: u32 = 6;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -17,28 +18,39 @@ pub(crate) struct Books {
     pub markets: Vec<Book>,
     /// The market whose stops are next served first.
     pub next_to_fire: u16,
-    /// For each side of a market that the current sweep has deleveraged.
-    pub payers: Sorted<(MarketId, Side), Payers>,
+    /// For each market that has deleveraged since the last sweep ended.
+    pub payers: Sorted<MarketId, Payers>,
 }
 
 impl Books {
-    /// Lists the holders of each market afresh.
-    pub fn index_holders(&mut self, accounts: &Accounts) -> std::io::Result<()> {
+    /// Lists the holders and the resting orders of each market afresh.
+    pub fn index(&mut self, accounts: &Accounts) -> std::io::Result<()> {
         let (count, share) = (self.markets.len(), accounts.len().div_ceil(INDEXING_THREADS));
         let shares = in_parallel(0..INDEXING_THREADS, |thread| {
             let ids = (thread * share..accounts.len().min((thread + 1) * share)).map(AccountId);
             let positions = |id| accounts[id].positions().iter().map(move |it| (id, it));
-            Holders::of(count, ids.flat_map(positions))
+            let mut makers = vec![vec![]; count];
+            for id in ids.clone() {
+                for order in accounts[id].orders().iter() {
+                    let NewOrder { market, size, .. } = order.terms;
+                    let is_sound = market.index() < count && (Size(1)..=Size::MAX).contains(&size);
+                    table::require(is_sound, "an order is in no market, or has no proper size")?;
+                    makers[market.index()].extend(Maker::of(id, order));
+                }
+            }
+            Ok((Holders::of(count, ids.flat_map(positions))?, makers))
         });
         let shares = shares.into_iter().collect::<std::io::Result<Vec<_>>>()?;
         // Neighbouring markets are about as busy, so they are dealt out in turn.
         let mut hands = Vec::from_iter((0..INDEXING_THREADS).map(|_| vec![]));
         for (index, market) in self.markets.iter_mut().enumerate() {
-            hands[index % INDEXING_THREADS as usize].push((index, &mut market.holders));
+            hands[index % INDEXING_THREADS as usize].push((index, market));
         }
         in_parallel(hands, |hand| {
-            for (index, holders) in hand {
-                *holders = Holders::join(shares.iter().map(|share| &share[index]));
+            for (index, book) in hand {
+                book.holders = Holders::join(shares.iter().map(|share| &share.0[index]));
+                book.depth =
+                    Depth::of(shares.iter().flat_map(|it| &it.1[index]).copied().collect());
             }
         });
         Ok(())

@@ -21,7 +21,7 @@ struct Levels {
 }
 
 /// An order on the book, and where it rests.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Maker {
     pub side: Side,
     pub price: Price,
@@ -41,12 +41,20 @@ impl Maker {
     /// An account's `order`, if that belongs on the book.
     #[inline]
     pub fn of(account: AccountId, order: &Order) -> Option<Self> {
-        let resting = Resting { arrival: order.arrival, id: order.id, size: order.terms.size, account };
+        let resting =
+            Resting { arrival: order.arrival, id: order.id, size: order.terms.size, account };
         Some(Self { side: order.terms.side, price: order.resting_price()?, order: resting })
     }
 }
 
 impl Depth {
+    pub fn of(mut makers: Vec<Maker>) -> Self {
+        makers.sort_unstable_by_key(|it| (rank(it.side, it.price.0), it.order.arrival));
+        let mut depth = Self::default();
+        makers.iter().for_each(|maker| _ = depth.add(maker));
+        depth
+    }
+
     #[inline]
     pub fn best_price(&self, side: Side) -> Option<Price> {
         self.ladder(side).first_key().map(|key| Price(rank(side, key)))

@@ -13,7 +13,7 @@ use super::account::AccountId;
 const RUN_MAX: usize = 64;
 
 /// What a book knows of an order. Its owner has the rest.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Resting {
     pub arrival: u64,
     pub id: OrderId,
@@ -141,7 +141,10 @@ mod tests {
                     (0..2).for_each(|_| level.shrink(arrival, Size(1)));
                 }
                 assert_eq!(level.first().map(|it| &it.arrival), kept.first());
-                assert_eq!(level.after(arrival).next().map(|it| &it.arrival), kept.range(arrival + 1..).next());
+                assert_eq!(
+                    level.after(arrival).next().map(|it| &it.arrival),
+                    kept.range(arrival + 1..).next()
+                );
             }
             assert!(level.after(0).map(|it| &it.arrival).eq(&kept));
             assert_eq!(level.size, Size(2 * kept.len() as i64));

@@ -128,9 +128,10 @@ impl OpenOrders {
 
     #[inline]
     pub fn find(&self, name: OrderRef) -> Option<Slot> {
-        let paged = self.rest.as_ref().and_then(|rest| {
-            rest.candidates(name).find(|slot| self.cell(*slot).is_named(name))
-        });
+        let paged = self
+            .rest
+            .as_ref()
+            .and_then(|rest| rest.candidates(name).find(|slot| self.cell(*slot).is_named(name)));
         paged.or_else(|| self.first.iter().position(|cell| cell.is_named(name)).map(Slot::at))
     }
 
@@ -363,7 +364,9 @@ mod tests {
                 assert_eq!(slot.is_some(), kept.remove(&arrival).is_some());
                 match slot {
                     Some(slot) => orders.remove(&mut ends, slot),
-                    None => orders.insert(&mut ends, *kept.entry(arrival).or_insert(order(arrival))),
+                    None => {
+                        orders.insert(&mut ends, *kept.entry(arrival).or_insert(order(arrival)))
+                    }
                 }
             }
             assert_eq!(borsh::to_vec(&clone).unwrap(), cloned);

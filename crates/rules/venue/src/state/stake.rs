@@ -10,7 +10,10 @@ use super::collections::PerMarket;
 use super::listings::MarketState;
 use super::open_orders::Chain;
 use super::orders::{Order, Purpose};
-use crate::math::{FINE_UNIT, mul_remainder, fine_value_floor, magnitude, mul_div_ceil, share_ceil, value_ceil, value_floor};
+use crate::math::{
+    FINE_UNIT, fine_value_floor, magnitude, mul_div_ceil, mul_remainder, share_ceil, value_ceil,
+    value_floor,
+};
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Position {

@@ -132,7 +132,19 @@ impl<'a, 'b> Admission<'a, 'b> {
     ) -> Self {
         let (in_flight, source, available, worth) = Default::default();
         let orders_before = owner.account.orders().len();
-        Self { owner, context, treasury, books, round, out, in_flight, source, available, worth, orders_before }
+        Self {
+            owner,
+            context,
+            treasury,
+            books,
+            round,
+            out,
+            in_flight,
+            source,
+            available,
+            worth,
+            orders_before,
+        }
     }
 
     /// Takes commands off `backlog` until it is empty, or the next must wait.
@@ -166,7 +178,11 @@ impl<'a, 'b> Admission<'a, 'b> {
         if let InFlight { filling, granted, .. } = &self.in_flight
             && (!filling.is_empty() || *granted > Usd::ZERO)
         {
-            self.out.grants.push(Grant { account: self.owner.id, markets: filling.len(), total: *granted });
+            self.out.grants.push(Grant {
+                account: self.owner.id,
+                markets: filling.len(),
+                total: *granted,
+            });
         }
     }
 
@@ -215,7 +231,11 @@ impl<'a, 'b> Admission<'a, 'b> {
     }
 
     pub fn announce(&mut self, order: &Ticket, change: OrderChange) {
-        self.context.emit(Event::Order { account: self.owner.account.key, order: order.view(), change });
+        self.context.emit(Event::Order {
+            account: self.owner.account.key,
+            order: order.view(),
+            change,
+        });
     }
 
     fn cancel_all(&mut self, market: Option<MarketId>) -> Answer {
@@ -290,13 +310,23 @@ impl<'a, 'b> Admission<'a, 'b> {
         }
         if may_fill {
             in_flight.filling.push(order.market);
-            if is_recorded || self.owner.account.net(order.market).reducible(order.side) > Size::ZERO {
+            if is_recorded
+                || self.owner.account.net(order.market).reducible(order.side) > Size::ZERO
+            {
                 in_flight.may_free += value_ceil(order.size, market.mark());
             }
         }
         let (account, source, is_amendment) = (self.owner.id, self.source, replaced.is_some());
-        let incoming =
-            Incoming { account, ticket, limit, arrival, is_amendment, grant, source, progress: None };
+        let incoming = Incoming {
+            account,
+            ticket,
+            limit,
+            arrival,
+            is_amendment,
+            grant,
+            source,
+            progress: None,
+        };
         self.out.requests.send(incoming, may_fill);
         Ok(())
     }
@@ -331,7 +361,10 @@ impl<'a, 'b> Admission<'a, 'b> {
             return Ok((Usd::ZERO, Usd::ZERO));
         }
         let (extra, treasury) = (account.extra_reserve(&quote, listings), self.treasury);
-        let available = *self.available.get_or_insert_with(|| self.owner.staged().available(treasury));
+        let available = *self.available.get_or_insert_with(|| {
+            let staged = self.owner.staged();
+            staged.available(treasury, &staged.account.exposure(listings))
+        });
         let exposure = self.owner.account.exposure(listings);
         let spare = available - exposure.required() - extra;
         if spare >= self.in_flight.granted {
@@ -342,7 +375,10 @@ impl<'a, 'b> Admission<'a, 'b> {
         }
         let then = Exposure { reserved: exposure.reserved + extra, ..exposure };
         let staged = self.owner.staged();
-        Err(staged.check_new_risk(treasury, staged.account.cash, &then).expect_err("it is short").into())
+        Err(staged
+            .check_new_risk(treasury, staged.account.cash, &then)
+            .expect_err("it is short")
+            .into())
     }
 
     /// Refuses unless the account may have one more open order.

@@ -32,7 +32,11 @@ impl Traders {
         let Some(owner) = account.filter(|owner| *owner != signer) else {
             return Ok(self.accounts.find(signer));
         };
-        self.accounts.find(owner).filter(|id| self.account(shared, *id).allows(signer)).map(Some).ok_or(Refusal::NotAllowed)
+        self.accounts
+            .find(owner)
+            .filter(|id| self.account(shared, *id).allows(signer))
+            .map(Some)
+            .ok_or(Refusal::NotAllowed)
     }
 
     pub(crate) fn approve_agent(

@@ -148,30 +148,30 @@ impl Matcher<'_> {
     }
 }
 
-    /// The order with `changes` made. Its size is not positive if the new total has filled already.
-    fn changed(old: &Ticket, changes: Changes, market: &MarketState) -> Result<NewOrder, Refusal> {
-        let mut order = old.order;
-        order.size = changes.total.map_or(order.size, |total| total - old.filled);
-        if let Some(price) = changes.price.filter(|price| limit_of(order.kind) != Some(*price)) {
-            order.kind = match order.kind {
-                OrderKind::Limit { .. } => OrderKind::Limit { price },
-                OrderKind::ImmediateOrCancel { .. } => OrderKind::ImmediateOrCancel { price },
-                OrderKind::PostOnly { .. } => OrderKind::PostOnly { price },
-                OrderKind::Market { .. } => return Err(Refusal::invalid(NO_PRICE)),
-            };
-            check_limit(price, market)?;
-        }
-        if let Some(mark) = changes.trigger {
-            check_price(mark)?;
-            order.trigger = Some(match order.trigger.filter(|_| !old.fired) {
-                Some(Trigger::Stop { .. }) => Trigger::Stop { mark },
-                Some(Trigger::TakeProfit { .. }) => Trigger::TakeProfit { mark },
-                None => return Err(Refusal::invalid(NO_TRIGGER)),
-            });
-        }
-        Refusal::unless(old.fired || shortfall(&order) <= shortfall(&old.order), CANNOT_FILL)?;
-        Ok(order)
+/// The order with `changes` made. Its size is not positive if the new total has filled already.
+fn changed(old: &Ticket, changes: Changes, market: &MarketState) -> Result<NewOrder, Refusal> {
+    let mut order = old.order;
+    order.size = changes.total.map_or(order.size, |total| total - old.filled);
+    if let Some(price) = changes.price.filter(|price| limit_of(order.kind) != Some(*price)) {
+        order.kind = match order.kind {
+            OrderKind::Limit { .. } => OrderKind::Limit { price },
+            OrderKind::ImmediateOrCancel { .. } => OrderKind::ImmediateOrCancel { price },
+            OrderKind::PostOnly { .. } => OrderKind::PostOnly { price },
+            OrderKind::Market { .. } => return Err(Refusal::invalid(NO_PRICE)),
+        };
+        check_limit(price, market)?;
     }
+    if let Some(mark) = changes.trigger {
+        check_price(mark)?;
+        order.trigger = Some(match order.trigger.filter(|_| !old.fired) {
+            Some(Trigger::Stop { .. }) => Trigger::Stop { mark },
+            Some(Trigger::TakeProfit { .. }) => Trigger::TakeProfit { mark },
+            None => return Err(Refusal::invalid(NO_TRIGGER)),
+        });
+    }
+    Refusal::unless(old.fired || shortfall(&order) <= shortfall(&old.order), CANNOT_FILL)?;
+    Ok(order)
+}
 
 /// How far the mark must move from a held order's trigger before its price can fill. A post-only
 /// order is meant to wait.

@@ -84,7 +84,8 @@ impl Matcher<'_> {
         if is_reserved {
             after.quote.reserve(side, -deal.size, deal.price);
         }
-        let (cash, here) = (participant.cash + funding + realised - party.fee, after.exposure(market));
+        let (cash, here) =
+            (participant.cash + funding + realised - party.fee, after.exposure(market));
         if let Some(share) = &start.share {
             let share = Share { spare: share.spare + participant.granted, ..*share };
             if share.covers(treasury, cash - participant.cash_before, &start.here, &here) {
@@ -155,7 +156,7 @@ impl Matcher<'_> {
         let (incoming, granted) = grant.map_or((0, Usd::ZERO), |it| (it.markets, it.total));
         let count = markets.min(owner.account.quote_count() + incoming) as i128;
         if count > 1 {
-            let available = owner.with_staged(|it| it.available_with(self.treasury, &whole));
+            let available = owner.with_staged(|it| it.available(self.treasury, &whole));
             // Each market bears a shortfall whole.
             let spare = available - whole.required() - granted;
             let unrealised = Usd((whole.unrealised - whole.at_risk).0 / count);

@@ -23,7 +23,8 @@ impl Matcher<'_> {
             let participant = &mut self.sheet.participants[place];
             let past_zero = side.signed(participant.stake.position.size);
             if (Size::ZERO..deal.size).contains(&past_zero) {
-                let since = std::mem::replace(&mut participant.exits_ended[side as usize], self.arrival);
+                let since =
+                    std::mem::replace(&mut participant.exits_ended[side as usize], self.arrival);
                 if self.was_protected(party.id, side, since) {
                     removed += self.cancel_entries(party.id, side.opposite());
                 }

@@ -44,7 +44,13 @@ impl<'a> AccountRef<'a> {
 impl Matcher<'_> {
     /// The taker's fee and the maker's.
     #[inline]
-    pub(super) fn fees(&self, taker: &Taker, maker: AccountId, size: Size, price: Price) -> (Usd, Usd) {
+    pub(super) fn fees(
+        &self,
+        taker: &Taker,
+        maker: AccountId,
+        size: Size,
+        price: Price,
+    ) -> (Usd, Usd) {
         let notional = value_floor(size, price);
         let rates = |id| {
             let traded = || self.participant(id).map_or(Usd::ZERO, |it| it.traded);
@@ -54,9 +60,13 @@ impl Matcher<'_> {
         let Taker { id, kind, market, side, .. } = *taker;
         let taker_fee = match kind {
             FillKind::Order if id != FUND => share_ceil(notional, rates(id).taker),
-            FillKind::Liquidation | FillKind::Lapse => {
-                self.account(id).closing_fee(&self.standing(id), kind, market, side.signed(size), price)
-            }
+            FillKind::Liquidation | FillKind::Lapse => self.account(id).closing_fee(
+                &self.standing(id),
+                kind,
+                market,
+                side.signed(size),
+                price,
+            ),
             _ => Usd::ZERO,
         };
         (taker_fee, maker_fee.max(-taker_fee))

@@ -83,7 +83,12 @@ impl Matcher<'_> {
         let change = position.take_funding(self.market);
         self.sheet.funding_dust.push((market, dust));
         let (account, cash) = self.move_cash(place, change);
-        self.events.push(Event::Cash { account, reason: CashReason::Funding { market }, change, cash });
+        self.events.push(Event::Cash {
+            account,
+            reason: CashReason::Funding { market },
+            change,
+            cash,
+        });
     }
 
     /// Changes a participant's cash. Returns its key and its cash, which the next event must name.

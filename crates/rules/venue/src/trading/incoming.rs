@@ -103,7 +103,14 @@ impl Matcher<'_> {
                 if let Some(order) = recorded.flatten() {
                     self.put_order(account, Some(&order), order.with_size(Size::ZERO));
                 }
-                running.insert(self.prepare(account, ticket, limit, None, OwnOrders::spared(), budget)?)
+                running.insert(self.prepare(
+                    account,
+                    ticket,
+                    limit,
+                    None,
+                    OwnOrders::spared(),
+                    budget,
+                )?)
             }
         };
         let after = self.run(running, budget)?;
@@ -131,7 +138,11 @@ impl Matcher<'_> {
     #[inline]
     fn check_level(&self, order: &NewOrder, limit: Price) -> Result<(), Refusal> {
         let is_full = self.book.depth.has_more_than(order.side, limit, RESTING_MAX - order.size);
-        if can_rest(order) && is_full { Err(Refusal::out_of_range("size at this price")) } else { Ok(()) }
+        if can_rest(order) && is_full {
+            Err(Refusal::out_of_range("size at this price"))
+        } else {
+            Ok(())
+        }
     }
 
     /// Checks an order against the book and the position, as if `replaced` were gone.
@@ -178,7 +189,11 @@ impl Matcher<'_> {
     }
 
     /// Fills what it can and rests what it may. Returns the order as it then is on the book.
-    pub(super) fn run(&mut self, running: &mut Running, budget: &mut Budget) -> Result<Ticket, Contested> {
+    pub(super) fn run(
+        &mut self,
+        running: &mut Running,
+        budget: &mut Budget,
+    ) -> Result<Ticket, Contested> {
         let Running { account, ticket, limit, own, taken } = running;
         let NewOrder { size, reduce_only, .. } = ticket.order;
         self.take_past(&taker_for(*account, ticket, *limit), own, taken, budget)?;

@@ -108,7 +108,8 @@ impl<'a> Matcher<'a> {
         let mut standing = account.with_staged(|it| it.last_standing());
         if let Some(it) = self.participant(id).filter(|it| it.has_filled()) {
             let before = account.account.position(self.id()).exposure(self.market);
-            standing.exposure = standing.exposure - before + it.stake.position.exposure(self.market);
+            standing.exposure =
+                standing.exposure - before + it.stake.position.exposure(self.market);
             standing.balance = it.cash + standing.exposure.funding + standing.exposure.unrealised;
         }
         standing
@@ -118,7 +119,8 @@ impl<'a> Matcher<'a> {
     #[inline]
     pub(super) fn finish(self) {
         let Sheet { participants, changed, .. } = self.sheet;
-        let own = participants[self.first_participant..].iter().zip(self.first_participant as u32..);
+        let own =
+            participants[self.first_participant..].iter().zip(self.first_participant as u32..);
         changed.extend(own.filter(|it| it.0.has_changed()).map(|(it, place)| (it.id, place)));
     }
 

@@ -93,7 +93,9 @@ impl Matcher<'_> {
             let order = self.order_of(&maker);
             match self.offer(taker, wanted, &maker, &order) {
                 Ok(Offer { deal, is_contested, .. }) => match self.check_taker(&deal) {
-                    Ok(is_taker_contested) if is_contested || is_taker_contested => return Err(Contested),
+                    Ok(is_taker_contested) if is_contested || is_taker_contested => {
+                        return Err(Contested);
+                    }
                     Ok(_) => {
                         self.cancel_own_orders(own);
                         budget.spend(self.fill_maker(&deal, &order));
@@ -116,7 +118,8 @@ impl Matcher<'_> {
         let left = order.terms.size - deal.size;
         let after = Order { filled: order.filled + deal.size, ..order.with_size(left) };
         self.shrink_order(deal.maker.id, order, after);
-        let change = if left == Size::ZERO { OrderChange::Filled } else { OrderChange::PartlyFilled };
+        let change =
+            if left == Size::ZERO { OrderChange::Filled } else { OrderChange::PartlyFilled };
         self.announce_order(deal.maker.id, after.view(), change);
         self.end_exits(deal, places)
     }
@@ -130,7 +133,8 @@ impl Matcher<'_> {
         }
         let makers = std::iter::successors(best, |maker| self.book.depth.after(maker));
         let is_open_and_own = |maker: &Maker| {
-            maker.order.account == taker.id && self.why_void(taker.id, &self.order_of(maker)).is_none()
+            maker.order.account == taker.id
+                && self.why_void(taker.id, &self.order_of(maker)).is_none()
         };
         makers.take(OWN_ORDERS_PASSED_MAX + 1).find(|maker| !is_open_and_own(maker))
     }
@@ -163,8 +167,7 @@ impl Matcher<'_> {
         change: OrderChange,
     ) -> Result<(), Refusal> {
         if change == OrderChange::LinkStale {
-            let stale =
-                self.account(owner).briefly_stale_link(self.treasury);
+            let stale = self.account(owner).briefly_stale_link(self.treasury);
             stale.map_or(Ok(()), |ledger| Err(Refusal::LinkStale { ledger }))?;
         }
         if matches!(change, OrderChange::LinkStale | OrderChange::PricesStale) {
@@ -172,7 +175,8 @@ impl Matcher<'_> {
             if self.shared.awaited_prices.any() {
                 return Err(Refusal::PricesStale);
             }
-            let cash = self.participant(owner).map_or(self.traders.accounts[owner].cash, |it| it.cash);
+            let cash =
+                self.participant(owner).map_or(self.traders.accounts[owner].cash, |it| it.cash);
             let may_get_cash =
                 self.treasury.fund.survey.is_blind() && self.treasury.cash_share().of(cash) < cash;
             if may_get_cash {
@@ -220,12 +224,21 @@ impl Matcher<'_> {
             price,
             notional: value_floor(size, price),
             taker: Party { id: taker.id, order: taker.order, fee: taker_fee },
-            maker: Party { id: owner, order: Some((order.id, order.terms.client_id)), fee: maker_fee },
+            maker: Party {
+                id: owner,
+                order: Some((order.id, order.terms.client_id)),
+                fee: maker_fee,
+            },
         };
         let is_reserved = !order.terms.reduce_only;
-        let cleared = self.clear(&deal, &deal.maker, side, is_reserved).map_err(|it| change_for(&it))?;
+        let cleared =
+            self.clear(&deal, &deal.maker, side, is_reserved).map_err(|it| change_for(&it))?;
         let must_reduce = cleared.only_reduces || self.market.status == MarketStatus::ReduceOnly;
-        Ok(Offer { deal, only_reduces: !is_reserved || must_reduce, is_contested: cleared.is_contested })
+        Ok(Offer {
+            deal,
+            only_reduces: !is_reserved || must_reduce,
+            is_contested: cleared.is_contested,
+        })
     }
 
     /// Returns whether the taker's side of `deal` is contested.

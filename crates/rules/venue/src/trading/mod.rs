@@ -12,7 +12,7 @@
 mod admission;
 pub(crate) mod agents;
 mod amendment;
-mod clearing;
+pub(crate) mod clearing;
 pub(crate) mod deposits;
 mod exits;
 pub(crate) mod fees;

@@ -142,7 +142,10 @@ impl Exchange<'_> {
         let (count, steps) = (markets.len(), markets.iter().map(|it| steps_of(it)).sum::<usize>());
         let assured = allowance.assured_left() as usize;
 
-        let run = |markets: &mut [&mut [Routed<J>]], books: &mut [Book], first: usize, events: &mut Vec<Event>| {
+        let run = |markets: &mut [&mut [Routed<J>]],
+                   books: &mut [Book],
+                   first: usize,
+                   events: &mut Vec<Event>| {
             let (mut sheet, mut warmed) = (Sheet::default(), 0);
             for place in 0..markets.len() {
                 if place == warmed {

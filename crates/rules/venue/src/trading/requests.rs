@@ -109,7 +109,13 @@ impl Job for Request {
 
 impl Edit {
     #[inline]
-    pub fn make(&self, shared: &Shared, market: MarketId, book: &mut Book, events: &mut Vec<Event>) {
+    pub fn make(
+        &self,
+        shared: &Shared,
+        market: MarketId,
+        book: &mut Book,
+        events: &mut Vec<Event>,
+    ) {
         match self {
             Self::Shrink { maker, by } => {
                 let size = book.depth.shrink(maker, *by);
@@ -137,7 +143,12 @@ impl Edit {
 impl AccountMut<'_> {
     /// Leaves an order with `size`, and returns it. The caller announces it.
     #[inline]
-    pub(super) fn shrink_order(&mut self, requests: &mut Requests, slot: Slot, size: Size) -> Order {
+    pub(super) fn shrink_order(
+        &mut self,
+        requests: &mut Requests,
+        slot: Slot,
+        size: Size,
+    ) -> Order {
         let order = self.account.orders()[slot];
         if let Some(edit) = Edit::for_shrinking(self.id, &order, size) {
             requests.edit(order.terms.market, edit);

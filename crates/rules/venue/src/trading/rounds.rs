@@ -86,10 +86,11 @@ impl Venue {
     pub(crate) fn run_in_rounds(&mut self, context: &mut Context, commands: &mut [Pending]) {
         let (queued, places) = self.queue(context, commands);
         let mut has_others = queued.iter().any(|it| !matches!(it.action, Action::Trade { .. }));
-        let mut backlogs = Vec::from_iter(queued.chunk_by(|a, b| a.account == b.account).map(|own| {
-            let steps = own.iter().map(|it| 1 + instruction_count(it.action)).sum();
-            Backlog { account: own[0].account, commands: own, done: 0, steps }
-        }));
+        let mut backlogs =
+            Vec::from_iter(queued.chunk_by(|a, b| a.account == b.account).map(|own| {
+                let steps = own.iter().map(|it| 1 + instruction_count(it.action)).sum();
+                Backlog { account: own[0].account, commands: own, done: 0, steps }
+            }));
         let ids = self.traders.orders.ids;
         self.traders.orders.ids += u64::from(places);
         while !backlogs.is_empty() {
@@ -180,7 +181,8 @@ impl Exchange<'_> {
                 shard.warm_senders(batch.iter().map(|it| (it.account, it.instructions())), books);
                 for backlog in batch {
                     let owner = shard.account_mut(backlog.account);
-                    Admission::new(owner, context, treasury, books, round, &mut admitted).run(backlog);
+                    Admission::new(owner, context, treasury, books, round, &mut admitted)
+                        .run(backlog);
                 }
             }
             admitted

@@ -53,7 +53,10 @@ impl Exchange<'_> {
             for (market, dust) in &sheet.funding_dust {
                 self.traders.totals.funding_dust[market.index()] += dust;
             }
-            sheet.charges.iter().for_each(|(id, budget)| self.allowance.charge_account(*id, budget));
+            sheet
+                .charges
+                .iter()
+                .for_each(|(id, budget)| self.allowance.charge_account(*id, budget));
             sheet.trades.iter().for_each(|place| self.number_trade(context, offset + place));
         }
         all.sort_by_key(|it| it.account);
@@ -96,7 +99,8 @@ impl Exchange<'_> {
         self.traders.orders.trades += 1;
         *id = Some(TradeId(self.traders.orders.trades));
         (taker.trade, maker.trade) = (*id, *id);
-        let (id, stamp, side, price, size, kind) = (*id, self.shared.now, *side, *price, *size, *kind);
+        let (id, stamp, side, price, size, kind) =
+            (*id, self.shared.now, *side, *price, *size, *kind);
         self.books[*market].trades.push(Trade { id, stamp, side, price, size, kind });
     }
 }
@@ -153,9 +157,12 @@ impl Changing<'_> {
 
         // The exits that have ended are removed later, as any void order is.
         let mut voided = 0;
-        for (side, before) in [Side::Buy, Side::Sell].map(|it| (it, participant.exits_ended[it as usize])) {
+        for (side, before) in
+            [Side::Buy, Side::Sell].map(|it| (it, participant.exits_ended[it as usize]))
+        {
             for is_protective in [false, true].into_iter().filter(|_| before > 0) {
-                let quote = account.quote_for(position.market, Purpose::Exit { side, is_protective });
+                let quote =
+                    account.quote_for(position.market, Purpose::Exit { side, is_protective });
                 let change = OrderChange::NothingToReduce;
                 voided += account.void_quote(quote, before, change, &shared.listings);
             }

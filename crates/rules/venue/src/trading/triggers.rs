@@ -2,7 +2,9 @@
 //! the book or is cancelled, or its position is gone.
 
 use ledger::Context;
-use wire::{NewOrder, OrderChange, OrderKind, Price, Rate, Refusal, Side, Size, Stamp, Trigger, Usd};
+use wire::{
+    NewOrder, OrderChange, OrderKind, Price, Rate, Refusal, Side, Size, Stamp, Trigger, Usd,
+};
 
 use super::form::limit_for;
 use super::incoming::Halt;

@@ -36,8 +36,7 @@ impl AccountMut<'_> {
             market.is_none_or(|market| market == quote.market)
                 && !(change == OrderChange::DeadMansSwitch && quote.purpose.is_protective())
         };
-        let voided =
-            self.account.void_quotes(covers, change, &self.shared.listings);
+        let voided = self.account.void_quotes(covers, change, &self.shared.listings);
         if voided > 0 {
             context.emit(Event::OrdersVoided { account: self.account.key, market, change });
         }
@@ -76,7 +75,12 @@ impl AccountMut<'_> {
 
     /// Removes its void orders, and returns whether the last of them is gone.
     #[inline]
-    fn remove_void(&mut self, context: &mut Context, requests: &mut Requests, budget: &mut Budget) -> bool {
+    fn remove_void(
+        &mut self,
+        context: &mut Context,
+        requests: &mut Requests,
+        budget: &mut Budget,
+    ) -> bool {
         while self.account.orders().len() > self.account.open_orders {
             if !budget.step() {
                 return false;
@@ -94,7 +98,12 @@ impl AccountMut<'_> {
 
 impl Exchange<'_> {
     /// Voids the orders of an account that is being closed, and removes the first few.
-    pub(crate) fn clear_orders(&mut self, context: &mut Context, id: AccountId, budget: &mut Budget) {
+    pub(crate) fn clear_orders(
+        &mut self,
+        context: &mut Context,
+        id: AccountId,
+        budget: &mut Budget,
+    ) {
         if self.traders.accounts[id].open_orders == 0 {
             return;
         }
@@ -127,10 +136,15 @@ impl Matcher<'_> {
     pub(super) fn set_aside_void_after(&mut self, maker: &Maker) {
         let behind = self.book.depth.behind(maker).take(SET_ASIDE_MAX);
         let behind = behind.map(|it| (it, self.order_of(&it)));
-        let is_voided = |(it, order): &(Maker, Order)| self.why_voided(it.order.account, order).is_some();
+        let is_voided =
+            |(it, order): &(Maker, Order)| self.why_voided(it.order.account, order).is_some();
         for (maker, order) in Vec::from_iter(behind.take_while(is_voided)) {
             self.book.depth.shrink(&maker, maker.order.size);
-            self.put_order(maker.order.account, Some(&order), Order { is_set_aside: true, ..order });
+            self.put_order(
+                maker.order.account,
+                Some(&order),
+                Order { is_set_aside: true, ..order },
+            );
         }
     }
 

@@ -1,7 +1,6 @@
 //! Runs each block on the venue of its version. Only this module knows of the frozen venues.
 
 mod conversion;
-mod exits;
 mod rounds;
 mod rows;
 
