@@ -4,153 +4,128 @@
 //! order needs the one before, but the same step of many orders can be waited for together. So work
 //! is taken a batch at a time, and each pointer is followed for the whole batch before the next.
 
-use smallvec::SmallVec;
-use table::prefetch;
-use wire::{Action, Command, Instruction, LedgerId, Message, NewOrder, OrderKind, Price, Size};
+use wire::{Instruction, MarketId, NewOrder, OrderKind, OrderRef, Price, Side, Size};
 
 use crate::parts::{Shared, Traders};
-use crate::scopes::Exchange;
-use crate::state::WARM_BATCH;
+use crate::shards::Shard;
+use crate::state::account::AccountId;
+use crate::state::book::Book;
+use crate::state::books::Books;
+use crate::state::depth::Maker;
 use crate::state::listings::is_within;
-use crate::state::orders::{Slot, limit_of};
 
-/// What is found for one batch. It seldom needs the heap.
-type Batch<T> = SmallVec<[T; 2 * WARM_BATCH]>;
+/// No more of one account's instructions are fetched ahead. They may wait for another round.
+const INSTRUCTIONS_MAX: usize = 128;
 
-impl Exchange<'_> {
-    /// Warms the senders of `commands`, the orders that they name, the places where they would rest,
-    /// and the makers that they meet.
-    pub(crate) fn warm_commands(&self, commands: &[&Command]) {
-        let trades = commands.iter().filter_map(|command| match &command.action {
-            Action::Trade { account, instructions } => {
-                Some((account.as_ref().unwrap_or(&command.signer), instructions))
-            }
-            _ => None,
-        });
-        for (key, instructions) in trades.clone() {
-            self.traders.accounts.warm_key(key);
-            prefetch(instructions.as_slice());
-        }
-
-        let (mut judged, mut named, mut placed) = (Batch::new(), Batch::new(), Batch::new());
-        for (key, instructions) in trades {
-            let Some(id) = self.traders.accounts.guess(key) else { continue };
-            self.traders.accounts.warm_row(id);
-            if instructions.iter().any(|it| !matches!(it, Instruction::Cancel { .. })) {
-                judged.push(id);
-            }
-            for instruction in instructions {
-                if let Some(name) = instruction.order() {
-                    self.traders.orders.warm_name(id, name);
-                    named.push((id, name));
+impl Shard<'_, '_> {
+    /// Warms some accounts, and the orders and quotes that their instructions name.
+    pub(crate) fn warm_senders<'a, I: Iterator<Item = &'a Instruction>>(
+        &self,
+        senders: impl Iterator<Item = (AccountId, I)> + Clone,
+        books: &Books,
+    ) {
+        senders.clone().for_each(|(id, _)| self.warm_row(id));
+        for (id, instructions) in senders.clone() {
+            let (account, mut is_judged) = (self.account(id).account, false);
+            account.orders().warm();
+            for instruction in instructions.take(INSTRUCTIONS_MAX) {
+                is_judged |= !matches!(instruction, Instruction::Cancel { .. });
+                if let Instruction::Place { order } = instruction {
+                    books.markets.get(order.market.index()).inspect(|it| it.depth.warm_sides());
                 }
-                if let Instruction::Place { order } = instruction
-                    && let Some(book) = self.books.markets.get(order.market.index())
-                {
-                    book.warm_best(order.side.opposite());
-                    placed.push((id, order));
+            }
+            if is_judged {
+                account.warm_standing(&self.shared.listings);
+            }
+        }
+        for (id, instructions) in senders {
+            let account = self.account(id).account;
+            for instruction in instructions.take(INSTRUCTIONS_MAX) {
+                match instruction {
+                    Instruction::Place { order } => account.warm_quote(order.market),
+                    _ => _ = instruction.order().inspect(|name| account.orders().warm_name(*name)),
                 }
             }
         }
-
-        let (mut makers, mut resting) = (Batch::new(), Batch::new());
-        for (id, order) in placed {
-            self.traders.accounts[id].warm_quote(order.market);
-            if let Some(slot) = self.first_maker(order) {
-                self.traders.orders.warm(slot);
-                self.traders.accounts[id].warm_position(order.market);
-                makers.push(slot);
-            } else if let Some(price) = limit_of(order.kind) {
-                self.books[order.market].warm(order.side);
-                resting.push((id, order, price));
-            }
-        }
-        let named: Batch<_> =
-            named.iter().filter_map(|(id, it)| self.traders.orders.guess(*id, *it)).collect();
-        named.iter().for_each(|slot| self.traders.orders.warm(*slot));
-        self.traders.accounts.warm_lists(&judged, &self.shared.listings);
-
-        let owners = Batch::from_iter(makers.iter().map(|slot| self.traders.orders[*slot].account));
-        owners.iter().for_each(|id| self.traders.accounts.warm_row(*id));
-        for order in named.iter().map(|slot| &self.traders.orders[*slot]) {
-            self.books[order.terms.market].warm(order.terms.side);
-        }
-        for (id, order, price) in resting {
-            self.traders.orders.warm_last(self.traders.accounts[id].quote(order.market).orders);
-            self.books[order.market].warm_last(&self.traders.orders, order.side, price);
-        }
-
-        self.traders.accounts.warm_lists(&owners, &self.shared.listings);
-        for order in makers.iter().map(|slot| &self.traders.orders[*slot]) {
-            self.traders.accounts[order.account].warm_position(order.terms.market);
-        }
-        for order in makers.iter().chain(&named).map(|slot| &self.traders.orders[*slot]) {
-            let NewOrder { market, side, .. } = order.terms;
-            self.traders.orders.warm_removal(order);
-            self.traders.accounts[order.account].warm_quote(market);
-            order.resting_price().inspect(|it| self.books[market].warm_level(side, *it));
-        }
     }
+}
 
-    /// Warms a maker's owner, all at once. If `wanted` would use the order up, it also starts on the
-    /// next order, and returns that.
-    pub(crate) fn warm_maker(&self, slot: Slot, price: Price, wanted: Size) -> Option<Slot> {
-        let order = &self.traders.orders[slot];
-        self.traders.accounts.warm(&[order.account], &self.shared.listings);
-        self.traders.accounts[order.account].warm_position(order.terms.market);
-        self.traders.accounts[order.account].warm_quote(order.terms.market);
-        if wanted < order.terms.size {
-            return None;
+impl Book {
+    /// Warms the queue at `price`. Each `stage` follows what the last has fetched.
+    #[inline]
+    pub(crate) fn warm(&self, stage: usize, side: Side, price: Price) {
+        match stage {
+            0 => self.depth.warm_sides(),
+            1 => self.depth.warm_prices(side),
+            2 => self.depth.warm_level(side, price),
+            3 => self.depth.warm_queue(side, price),
+            _ => {}
         }
-        self.traders.orders.warm_removal(order);
-        let (_, next) = self.books[order.terms.market].after(&self.traders.orders, slot, price)?;
-        self.traders.orders.warm(next);
-        Some(next)
-    }
-
-    fn first_maker(&self, order: &NewOrder) -> Option<Slot> {
-        if matches!(order.kind, OrderKind::PostOnly { .. }) {
-            return None;
-        }
-        let (best, slot) = self.books[order.market].best(order.side.opposite())?;
-        limit_of(order.kind).is_none_or(|limit| is_within(order.side, best, limit)).then_some(slot)
     }
 }
 
 impl Traders {
-    /// Warms the accounts and claims that `messages` are about.
-    pub(crate) fn warm_messages(&self, shared: &Shared, messages: &[(LedgerId, Message)]) {
-        for (_, message) in messages {
-            match message {
-                Message::Locked { lien, owner, .. } => {
-                    self.claims.warm_lien(*lien);
-                    self.accounts.warm_key(owner);
-                }
-                Message::ReleaseRequested { lien, .. } => self.claims.warm_lien(*lien),
-                Message::SeizureResult { seizure, .. } => self.claims.warm_seizure(*seizure),
-                _ => {}
+    /// One stage of warming the place where an order would rest, or else the maker that it would meet.
+    #[inline]
+    pub(crate) fn warm_order(
+        &self,
+        shared: &Shared,
+        stage: usize,
+        book: &Book,
+        owner: AccountId,
+        order: &NewOrder,
+        limit: Price,
+    ) {
+        let side = order.side.opposite();
+        let best = (stage > 1).then(|| book.depth.best_price(side)).flatten();
+        let Some(best) = best.filter(|best| is_within(order.side, *best, limit)) else {
+            if stage == 0 {
+                table::prefetch(&self.accounts[owner].key);
             }
+            return book.warm(stage, order.side, limit);
+        };
+        if stage == 2 {
+            self.accounts.warm_row(owner);
+            return book.depth.warm_queue(side, best);
         }
-        let (mut owners, mut expiries) = (Batch::new(), Batch::new());
-        for (source, message) in messages {
-            match *message {
-                Message::Locked { ref owner, expiry, .. } => {
-                    owners.extend(self.accounts.guess(owner));
-                    expiries.push((*source, expiry));
-                }
-                Message::ReleaseRequested { lien, .. } => {
-                    let Some(place) = self.claims.place(lien) else { continue };
-                    owners.push(place.account);
-                    expiries.push((place.ledger, place.expiry));
-                }
-                Message::SeizureResult { seizure, .. } => {
-                    owners.extend(self.claims.seized_place(*source, seizure).map(|it| it.account));
-                }
-                _ => {}
+        let Some(Maker { order: maker, .. }) = book.depth.best(side) else { return };
+        match stage {
+            3 if !matches!(order.kind, OrderKind::PostOnly { .. }) => {
+                self.warm_stake(shared, owner, order.market);
+                self.accounts.warm_row(maker.account);
             }
+            4 => {
+                self.warm_stake(shared, maker.account, order.market);
+                self.accounts[maker.account].orders().warm();
+            }
+            5 => self.accounts[maker.account].orders().warm_name(OrderRef::Id(maker.id)),
+            _ => {}
         }
-        self.claims.warm_expiries(&expiries);
-        self.accounts.warm(&owners, &shared.listings);
-        self.claims.warm(&owners);
+    }
+
+    /// Warms a maker's owner, all at once. If `wanted` would use the order up, it also starts on the next.
+    #[inline]
+    pub(crate) fn warm_maker(
+        &self,
+        shared: &Shared,
+        book: &Book,
+        maker: &Maker,
+        market: MarketId,
+        wanted: Size,
+    ) {
+        self.accounts.warm_row(maker.order.account);
+        if wanted > maker.order.size {
+            book.depth.after(maker).inspect(|next| self.accounts.warm_row(next.order.account));
+        }
+        self.warm_stake(shared, maker.order.account, market);
+        self.accounts[maker.order.account].orders().warm();
+    }
+
+    #[inline]
+    fn warm_stake(&self, shared: &Shared, id: AccountId, market: MarketId) {
+        let account = &self.accounts[id];
+        account.warm_standing(&shared.listings);
+        account.warm_position(market);
+        account.warm_quote(market);
     }
 }
