@@ -6,6 +6,8 @@ use smallvec::SmallVec;
 use wire::{FillKind, MICRO, MarketId, Price, Rate, Side, Size, Span, Usd};
 
 use super::backstop::{Cause, Closing};
+use super::liquidation::Need;
+use super::rounds::Turn;
 use crate::math::{lots_floor, magnitude, mul_div_floor, share_ceil, share_floor, value_floor};
 use crate::parts::Shared;
 use crate::scopes::{AccountRef, Exchange};
@@ -20,6 +22,8 @@ use crate::trading::matching::{NEAR_MARK, Taker};
 /// A position worth more than this is closed a fifth at a time.
 const WHOLE_STEP_MAX: Usd = Usd::whole(100_000);
 const STEPS: i64 = 5;
+/// The most positions that one turn closes, which bounds the work of planning it.
+const CLOSES_PER_TURN: usize = 16;
 /// How long liquidations are free after the operators make terms stricter.
 const FEE_WAIVER: Span = Span::hours(1);
 
@@ -32,8 +36,8 @@ pub(super) enum Goal {
     Liquidate {
         /// Whether a lapse caused it.
         lapsed: bool,
-        /// Whether it may not wait for the book, however mild the breach is.
-        is_hurried: bool,
+        /// Whether too many are in breach for any to wait for the book.
+        is_crowded: bool,
         tried: Option<Rank>,
     },
     /// Close this much of one position for a lapse.
@@ -42,26 +46,50 @@ pub(super) enum Goal {
 
 pub(super) enum Close {
     OnBook(Taker),
-    OffBook(Closing),
+    /// Any of them may be left out from the end.
+    OffBook(Closings),
+}
+
+type Closings = SmallVec<[Closing; 1]>;
+
+impl Goal {
+    pub fn of(need: Need, is_crowded: bool) -> Option<Self> {
+        match need {
+            Need::Liquidate { lapsed } => Some(Self::Liquidate { lapsed, is_crowded, tried: None }),
+            Need::Close(market, size) => Some(Self::Free { market, size, has_tried: false }),
+            Need::Seize | Need::CancelOrders | Need::DropLapsed => None,
+        }
+    }
 }
 
 impl AccountRef<'_> {
-    /// The next thing to try for `goal`, which notes it. There is none if the account waits for the book.
+    /// Its turn, unless it waits for the book.
+    pub(super) fn turn(&self, books: &Books, standing: &Standing, mut goal: Goal) -> Option<Turn> {
+        let close = Some(self.next_close(books, standing, &mut goal)?);
+        let initial = (self.margin_to_free() > Usd::ZERO).then_some(standing.exposure.initial);
+        Some(Turn { id: self.id, goal, close, initial })
+    }
+
+    /// The next thing to try for `goal`, which notes it.
     pub(super) fn next_close(
         &self,
         books: &Books,
         standing: &Standing,
         goal: &mut Goal,
     ) -> Option<Close> {
-        match goal {
-            Goal::Liquidate { lapsed, is_hurried, tried } => {
-                let kind = if *lapsed { FillKind::Lapse } else { FillKind::Liquidation };
-                let order = self.largest_offer(books, standing, kind, tried).map(Close::OnBook);
-                order.or_else(|| {
-                    self.largest_closing(standing, *lapsed, *is_hurried).map(Close::OffBook)
-                })
+        match *goal {
+            Goal::Liquidate { lapsed, is_crowded, ref mut tried } => {
+                let kind = if lapsed { FillKind::Lapse } else { FillKind::Liquidation };
+                if let Some(taker) = self.largest_offer(books, standing, kind, tried) {
+                    return Some(Close::OnBook(taker));
+                }
+                let may_wait =
+                    !lapsed && !is_crowded && !standing.is_deep(standing.excused_equity());
+                let closings =
+                    (!may_wait).then(|| self.largest_closings(*standing, lapsed, is_crowded));
+                closings.filter(|it| !it.is_empty()).map(Close::OffBook)
             }
-            &mut Goal::Free { market, size, ref mut has_tried } => {
+            Goal::Free { market, size, ref mut has_tried } => {
                 let position = self.account.net(market);
                 let order = (!std::mem::replace(has_tried, true)).then(|| {
                     self.forced_order(&books[market], standing, &position, size, FillKind::Lapse)
@@ -70,7 +98,7 @@ impl AccountRef<'_> {
                     size,
                     ..Closing::whole(self.shared, self.id, position, Cause::Lapse)
                 };
-                Some(order.flatten().map_or(Close::OffBook(closing), Close::OnBook))
+                Some(order.flatten().map_or(Close::OffBook([closing].into()), Close::OnBook))
             }
         }
     }
@@ -109,22 +137,46 @@ impl AccountRef<'_> {
         }
     }
 
-    /// The largest position, if waiting for the book is too dangerous.
-    fn largest_closing(
-        &self,
-        standing: &Standing,
-        lapsed: bool,
-        is_hurried: bool,
-    ) -> Option<Closing> {
-        let is_deep = standing.is_deep(standing.excused_equity());
-        if !is_deep && !is_hurried {
-            return None;
+    /// The largest position, or a fifth of it.
+    ///
+    /// A crowd's turns come seldom, and each costs more than a close. So there it goes on to what its
+    /// next turns would close, and the further liquidation falls behind, the less each close costs.
+    fn largest_closings(&self, mut standing: Standing, lapsed: bool, is_crowded: bool) -> Closings {
+        let goes_on = is_crowded
+            && !standing.is_unsure()
+            && !standing.has_lapsed
+            && self.margin_to_free() <= Usd::ZERO;
+        let open = self.open_positions().map(|(it, market)| (rank(&it, market), it));
+        let mut open = SmallVec::<[_; 16]>::from_iter(open);
+        let (mut closings, mut last_freed) = (Closings::new(), None);
+        while let Some((place, position)) = open.iter_mut().max_by_key(|(rank, _)| *rank) {
+            let market = &self.shared.listings[position.market];
+            let cause = if lapsed { Cause::Lapse } else { Cause::Loss };
+            let mut closing = Closing::whole(self.shared, self.id, *position, cause);
+            if !standing.is_deep(standing.excused_equity()) {
+                closing.size = step_size(position, market);
+            }
+            position.size += closing.side.signed(closing.size);
+            let freed = std::mem::replace(place, rank(position, market)).0 - place.0;
+            // Markets run in any order. While the closes shrink, none of them is needless in any.
+            if closing.size == Size::ZERO
+                || last_freed.replace(freed).is_some_and(|last| last < freed)
+            {
+                break;
+            }
+            match closings.iter_mut().find(|it| it.market == closing.market) {
+                Some(earlier) => earlier.size += closing.size,
+                None => closings.push(closing),
+            }
+            // A close at the mark changes nothing else that a breach is judged by.
+            standing.exposure.maintenance -= freed;
+            let is_needed =
+                || matches!(self.need(&standing), Some(Need::Liquidate { lapsed: false }));
+            if !goes_on || lapsed || closings.len() == CLOSES_PER_TURN || !is_needed() {
+                break;
+            }
         }
-        let (position, market) =
-            self.open_positions().max_by_key(|(it, market)| rank(it, market))?;
-        let cause = if lapsed { Cause::Lapse } else { Cause::Loss };
-        let whole = Closing::whole(self.shared, self.id, position, cause);
-        Some(if is_deep { whole } else { Closing { size: step_size(&position, market), ..whole } })
+        closings
     }
 }
 

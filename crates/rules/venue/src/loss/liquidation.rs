@@ -1,21 +1,24 @@
-//! Liquidation and lapses, a step at a time. Each step touches its account, and the review that
+//! Liquidation and lapses, a turn at a time. Each turn touches its account, and the review that
 //! follows decides whether another is needed, so no more is taken than cures the trouble.
 
 use ledger::Context;
 use wire::{MarketId, SeizureReason, Size, Usd};
 
-use super::closing::{Close, Goal};
+use super::closing::Goal;
 use super::rounds::Turn;
 use crate::Venue;
 use crate::budget::{Budget, Task};
 use crate::scopes::AccountRef;
+use crate::shards::Shard;
 use crate::standing::Standing;
 use crate::state::account::AccountId;
+use crate::state::books::Books;
 
 /// With more accounts than this in breach, the book is plainly not coping, and none waits for it.
 const WAITING_MAX: u64 = 1_000;
-/// The steps that are kept for each close of a round. Most take one.
-const STEPS_PER_TURN: usize = 2;
+/// The steps that a turn is expected to take, until a round of the block has shown: one close, or in
+/// a crowd several.
+const STEPS_PER_TURN: [usize; 2] = [2, 8];
 
 /// What the venue must do next about an account.
 #[derive(Clone, Copy)]
@@ -85,6 +88,31 @@ impl AccountRef<'_> {
     }
 }
 
+/// What an account of the closing queue has planned.
+struct Planned {
+    id: AccountId,
+    turn: Option<Turn>,
+    has_orders_to_clear: bool,
+    /// Whether it needs something that cannot share a round.
+    goes_alone: bool,
+}
+
+impl AccountRef<'_> {
+    fn plan(&self, books: &Books, standing: &Standing, is_crowded: bool) -> Planned {
+        let (need, has_orders) = (self.need(standing), self.account.open_orders > 0);
+        let is_liquidated = matches!(need, Some(Need::Liquidate { .. }));
+        let can_share = match need {
+            Some(Need::Close(..)) => !has_orders,
+            _ => is_liquidated || need.is_none(),
+        };
+        let goes_alone = !can_share || self.delisted_position().is_some();
+        let goal = need.filter(|_| !goes_alone).and_then(|need| Goal::of(need, is_crowded));
+        let turn = goal.and_then(|goal| self.turn(books, standing, goal));
+        let has_orders_to_clear = is_liquidated && has_orders && !goes_alone;
+        Planned { id: self.id, turn, has_orders_to_clear, goes_alone }
+    }
+}
+
 impl Venue {
     pub(crate) fn work_off_trouble(&mut self, context: &mut Context) {
         if self.treasury.has_held_units_to_settle(&self.shared) {
@@ -92,9 +120,8 @@ impl Venue {
                 it.custody().settle_held_units(context, budget)
             });
         }
-        for task in [Task::Seizures, Task::Liquidations] {
-            self.run_task(task, |venue, budget| venue.serve(context, task, budget, Self::attend));
-        }
+        self.run_task(Task::Seizures, |it, budget| it.serve_debtors(context, budget, Self::attend));
+        self.run_task(Task::Liquidations, |it, budget| it.serve_closing(context, budget));
     }
 
     /// A seizure leaves solvency as it was, so it changes neither whom a sweep closes nor where.
@@ -105,76 +132,97 @@ impl Venue {
             if venue.account_mut(id).can_pay_during_sweep(&standing) {
                 venue.seize_debt(context, id, &standing, budget);
             }
-            None
         };
-        self.run_task(Task::Seizures, |it, budget| {
-            it.serve(context, Task::Seizures, budget, attend)
-        });
+        self.run_task(Task::Seizures, |it, budget| it.serve_debtors(context, budget, attend));
     }
 
-    /// Runs rounds of a task's queue. What `attend` cannot do by itself, it returns as a turn.
-    fn serve(
+    fn serve_debtors(
         &mut self,
         context: &mut Context,
-        task: Task,
         budget: &mut Budget,
-        attend: impl Fn(&mut Self, &mut Context, AccountId, &mut Budget) -> Option<Turn>,
+        attend: impl Fn(&mut Self, &mut Context, AccountId, &mut Budget),
     ) {
-        let (seizing, mut warm, mut is_empty) = (task == Task::Seizures, 0, false);
-        while !budget.is_spent() && !is_empty {
-            // Only those who make it a crowd lose their wait for the book.
-            let most = match self.traders.queues.trouble.in_breach.saturating_sub(WAITING_MAX) {
-                0 => usize::MAX,
-                excess => excess as usize,
-            };
-            let (mut turns, mut alone) = (vec![], None);
-            let mut served = 0;
-            while budget.left() > STEPS_PER_TURN * turns.len()
-                && turns.len() < most
-                && alone.is_none()
-            {
-                let trouble = &mut self.traders.queues.trouble;
-                let queue = if seizing { &mut trouble.seizing } else { &mut trouble.closing };
-                let ahead = (warm == 0).then(|| queue.ahead(budget.left()));
-                let Some(id) = queue.pop() else { break };
-                if let Some(ahead) = ahead {
-                    self.traders.accounts.warm(&ahead, &self.shared.listings);
-                    if seizing {
-                        self.traders.claims.warm(&ahead);
-                    }
-                    warm = ahead.len();
-                }
-                (warm, served) = (warm - 1, served + 1);
-                let before = budget.left();
-                match attend(self, context, id, budget) {
-                    Some(_) if self.traders.accounts[id].open_orders > 0 && !turns.is_empty() => {
-                        alone = Some(id)
-                    }
-                    Some(turn) if self.traders.accounts[id].open_orders > 0 => {
-                        turns.push(turn);
-                        break;
-                    }
-                    Some(turn) => turns.push(turn),
-                    None if budget.left() == before => budget.spend(1),
-                    // The step may have been cut short before it changed anything.
-                    None if budget.is_spent() => self.account_mut(id).touch(),
-                    None => {}
-                }
+        let mut warm = 0;
+        while !budget.is_spent() {
+            let queue = &mut self.traders.queues.trouble.seizing;
+            let ahead = (warm == 0).then(|| queue.ahead(budget.left()));
+            let Some(id) = queue.pop() else { return };
+            if let Some(ahead) = ahead {
+                self.traders.accounts.warm(&ahead, &self.shared.listings);
+                self.traders.claims.warm(&ahead);
+                warm = ahead.len();
             }
-            is_empty = served == 0;
-            self.run_round(context, turns, budget);
-            if let Some(id) = alone {
-                let turn = attend(self, context, id, budget);
-                self.run_round(context, Vec::from_iter(turn), budget);
-            }
+            warm -= 1;
+            self.serve_alone(context, id, budget, &attend);
         }
     }
 
-    fn run_round(&mut self, context: &mut Context, turns: Vec<Turn>, budget: &mut Budget) {
-        let least = budget.spent() as usize + turns.len();
-        self.exchange().take_turns(context, turns, budget);
-        budget.spend(least.saturating_sub(budget.spent() as usize));
+    /// Runs `attend` for one account, on at least one step.
+    fn serve_alone(
+        &mut self,
+        context: &mut Context,
+        id: AccountId,
+        budget: &mut Budget,
+        attend: impl Fn(&mut Self, &mut Context, AccountId, &mut Budget),
+    ) {
+        let mut own = Budget::new(budget.left().max(1) as u32);
+        attend(self, context, id, &mut own);
+        budget.spend(own.spent().max(1) as usize);
+        if own.is_spent() {
+            // The step may have been cut short before it changed anything.
+            self.account_mut(id).touch();
+        }
         self.review_touched(context);
+    }
+
+    /// Runs rounds of the closing queue, each with about as many accounts as `budget` has room for.
+    fn serve_closing(&mut self, context: &mut Context, budget: &mut Budget) {
+        let mut steps_each = None;
+        while !budget.is_spent() && !self.traders.queues.trouble.closing.is_empty() {
+            let trouble = &mut self.traders.queues.trouble;
+            let excess = trouble.in_breach.saturating_sub(WAITING_MAX) as usize;
+            let is_crowded = excess > 0;
+            let count = budget
+                .left()
+                .div_ceil(steps_each.unwrap_or(STEPS_PER_TURN[usize::from(is_crowded)]));
+            // Only as many as make it a crowd lose their wait for the book.
+            let count = if is_crowded { count.min(excess) } else { count };
+            let ids = Vec::from_iter(std::iter::from_fn(|| trouble.closing.pop()).take(count));
+            let (count, before) = (ids.len(), budget.spent());
+            self.run_round(context, ids, is_crowded, budget);
+            steps_each =
+                Some(((budget.spent() - before) as usize).div_ceil(count).max(STEPS_PER_TURN[0]));
+        }
+    }
+
+    fn run_round(
+        &mut self,
+        context: &mut Context,
+        mut ids: Vec<AccountId>,
+        is_crowded: bool,
+        budget: &mut Budget,
+    ) {
+        ids.sort_unstable();
+        let plans = self.traders.in_shards(context, &self.shared, &mut ids, |shard, _, ids| {
+            let mut plans = Vec::with_capacity(ids.len());
+            shard.each_account(ids, Shard::warm, |owner, _| {
+                let standing = owner.current_standing();
+                plans.push(owner.read().plan(&self.books, &standing, is_crowded));
+            });
+            plans
+        });
+        let (mut turns, mut alone, before) = (vec![], vec![], budget.spent() as usize);
+        for Planned { id, turn, has_orders_to_clear, goes_alone } in plans.into_iter().flatten() {
+            if has_orders_to_clear {
+                self.exchange().clear_orders(context, id, budget);
+            }
+            turns.extend(turn);
+            alone.extend(goes_alone.then_some(id));
+        }
+        self.exchange().take_turns(context, turns, budget);
+        budget.spend((before + ids.len() - alone.len()).saturating_sub(budget.spent() as usize));
+        self.review_touched(context);
+        alone.into_iter().for_each(|id| self.serve_alone(context, id, budget, Self::attend));
     }
 
     /// Seizes what an account surely owes, if that is due. Returns whether it took anything.
@@ -193,45 +241,32 @@ impl Venue {
         !plan.seizures.is_empty()
     }
 
-    fn attend(
-        &mut self,
-        context: &mut Context,
-        id: AccountId,
-        budget: &mut Budget,
-    ) -> Option<Turn> {
+    /// Does the next thing that one account needs, whatever it is.
+    fn attend(&mut self, context: &mut Context, id: AccountId, budget: &mut Budget) {
         if let Some(closing) = self.account(id).delisted_position() {
-            let goal = Goal::Free { market: closing.market, size: closing.size, has_tried: true };
-            return Some(Turn { id, goal, close: Some(Close::OffBook(closing)), initial: None });
+            return self.exchange().close_off_book(context, &mut vec![closing], budget);
         }
         let standing = self.account_mut(id).current_standing();
         if self.seize_debt(context, id, &standing, budget) {
-            return None;
+            return;
         }
         if let Some(mut plan) = self.account(id).plan_last_seizure(&standing) {
             budget.spend(1);
-            self.custody().issue_seizures(context, id, &mut plan);
-            return None;
+            return self.custody().issue_seizures(context, id, &mut plan);
         }
-        let mut goal = match self.account(id).need_after_seizing(&standing)? {
-            Need::Liquidate { lapsed } => {
-                self.exchange().clear_orders(context, id, budget);
-                let is_hurried = lapsed || self.traders.queues.trouble.in_breach > WAITING_MAX;
-                Goal::Liquidate { lapsed, is_hurried, tried: None }
+        let Some(need) = self.account(id).need_after_seizing(&standing) else { return };
+        match need {
+            Need::CancelOrders | Need::Liquidate { .. } => {
+                self.exchange().clear_orders(context, id, budget)
             }
-            Need::Close(market, size) => Goal::Free { market, size, has_tried: false },
-            Need::CancelOrders => {
-                self.exchange().clear_orders(context, id, budget);
-                return None;
-            }
-            Need::DropLapsed => {
-                self.custody().drop_lapsed(context, id, budget);
-                return None;
-            }
-            Need::Seize => return None,
-        };
-        let account = self.account(id);
-        let close = Some(account.next_close(&self.books, &standing, &mut goal)?);
-        let initial = (account.margin_to_free() > Usd::ZERO).then_some(standing.exposure.initial);
-        Some(Turn { id, goal, close, initial })
+            Need::DropLapsed => self.custody().drop_lapsed(context, id, budget),
+            Need::Seize | Need::Close(..) => {}
+        }
+        let goal = Goal::of(need, self.traders.queues.trouble.in_breach > WAITING_MAX);
+        if let Some(turn) =
+            goal.and_then(|goal| self.account(id).turn(&self.books, &standing, goal))
+        {
+            self.exchange().take_turns(context, vec![turn], budget);
+        }
     }
 }

@@ -1,23 +1,23 @@
 //! Running forced closes, many accounts at a time and before any trader's order.
 //!
-//! Each account of a round has planned one close, and has no open order. So nothing else can change it
+//! Each account of a round has planned its closes, and has no open order. So nothing else can change it
 //! before its close, and a forced close never spends what its owner is spending elsewhere. An account that
 //! others beat to the bids plans again at once, and ends off the book if it may not wait.
 
 use ledger::Context;
 use wire::{FeeTier, FillKind, Price, Rate, Side, Size, Usd};
 
-use super::backstop::Closing;
 use super::closing::{Close, Goal};
 use crate::budget::Budget;
 use crate::math::magnitude;
 use crate::scopes::Exchange;
+use crate::shards::ForAccount;
 use crate::state::account::{AccountId, FUND};
 use crate::state::listings::MarketState;
 use crate::trading::fees::Rates;
 use crate::trading::matching::Taker;
 
-/// An account's turn to have one position closed.
+/// An account's turn to be closed.
 pub(super) struct Turn {
     pub id: AccountId,
     pub goal: Goal,
@@ -26,15 +26,22 @@ pub(super) struct Turn {
     pub initial: Option<Usd>,
 }
 
+impl ForAccount for Turn {
+    fn account(&self) -> AccountId {
+        self.id
+    }
+}
+
 impl Exchange<'_> {
-    /// Gives each account its turn, and leaves it touched unless it must wait for the book.
+    /// Gives each account its turn, and leaves it touched unless it must wait for the book. They are in
+    /// order of account.
     pub(super) fn take_turns(
         &mut self,
         context: &mut Context,
         mut turns: Vec<Turn>,
         budget: &mut Budget,
     ) {
-        let (mut closings, mut off_book) = (Vec::<Closing>::new(), vec![]);
+        let mut off_book = vec![];
         while !turns.is_empty() {
             let mut takers = vec![];
             turns.retain_mut(|turn| match turn.close.take() {
@@ -42,32 +49,37 @@ impl Exchange<'_> {
                     takers.push(taker);
                     true
                 }
-                Some(Close::OffBook(closing)) => {
-                    closings.push(closing);
-                    off_book.push((turn.id, turn.initial));
+                Some(Close::OffBook(closings)) => {
+                    off_book.push((turn.id, turn.initial, closings));
                     false
                 }
                 None => false,
             });
-            let mut is_done = self.close_on_book(context, &takers, budget).into_iter();
-            turns.retain_mut(|turn| {
-                if is_done.next().expect("an answer for each order") {
-                    self.end_turn(turn.id, turn.initial);
-                    return false;
-                }
-                let standing = self.account_mut(turn.id).current_standing();
-                turn.close =
-                    self.account(turn.id).next_close(self.books, &standing, &mut turn.goal);
-                true
+            let mut answers = self.close_on_book(context, &takers, budget).into_iter();
+            turns.retain(|turn| {
+                let is_done = answers.next().expect("an answer for each order");
+                self.count_freed(turn.id, turn.initial.filter(|_| is_done));
+                !is_done
             });
+            self.traders.each_account(context, self.shared, &mut turns, |owner, _, turn| {
+                let standing = owner.current_standing();
+                turn[0].close = owner.read().next_close(self.books, &standing, &mut turn[0].goal);
+            });
+        }
+
+        let (mut closings, mut spare) = (vec![], budget.left().saturating_sub(off_book.len()));
+        for (_, _, own) in &off_book {
+            let further = spare.min(own.len() - 1);
+            closings.extend(&own[..=further]);
+            spare -= further;
         }
         self.close_off_book(context, &mut closings, budget);
         // One that the budget has cut short is judged again.
         closings.iter().for_each(|it| self.account_mut(it.id).touch());
-        off_book.into_iter().for_each(|(id, initial)| self.end_turn(id, initial));
+        off_book.into_iter().for_each(|(id, initial, _)| self.count_freed(id, initial));
     }
 
-    fn end_turn(&mut self, id: AccountId, initial: Option<Usd>) {
+    fn count_freed(&mut self, id: AccountId, initial: Option<Usd>) {
         if let Some(initial) = initial {
             self.account_mut(id).count_freed(initial);
         }
