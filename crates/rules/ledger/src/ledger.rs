@@ -5,6 +5,7 @@ use std::{io, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use link::{Link, Received, Unsigned};
+use runner::Runner;
 use table::Listed;
 use wire::{
     AddedLedger, Basis, BlockInfo, Bound, Change, Command, Delivery, Deployment, Done, Downtime,
@@ -298,6 +299,17 @@ impl<R: Rules> Ledger<R> {
 
     /// Executes the committed block that is entry `number` of the log, appended in `term`.
     pub fn apply(&mut self, number: u64, term: u64, block: &CheckedBlock) -> Executed {
+        self.apply_on(Runner::default(), number, term, block)
+    }
+
+    /// The same, with a `runner` for its shards.
+    pub fn apply_on(
+        &mut self,
+        runner: Runner,
+        number: u64,
+        term: u64,
+        block: &CheckedBlock,
+    ) -> Executed {
         let now = BlockInfo { number, term, stamp: block.stamp, height: block.height };
         assert!(
             number > self.last.number
@@ -328,6 +340,7 @@ impl<R: Rules> Ledger<R> {
             restored,
             interrupted,
             downtime,
+            runner,
             ..Context::default()
         };
         if upgraded_from == Some(Version::V1) {

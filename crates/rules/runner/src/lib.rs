@@ -4,6 +4,7 @@
 //! order. Replicas have different runners, so no result may depend on where the cuts fall, or on which
 //! shard runs first. This crate knows nothing of ledgers.
 
+mod crowding;
 mod split;
 mod threads;
 
@@ -11,6 +12,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 pub use threads::Threads;
+
+/// The busiest account and market, and the work that is serial, leave little for more threads to gain.
+const THREADS_MAX: usize = 8;
 
 /// How a replica runs the shards of a phase. By default there is one, on the caller's thread.
 #[derive(Clone, Debug, Default)]
@@ -21,6 +25,19 @@ pub struct Runner {
 }
 
 impl Runner {
+    /// For the calling thread of a process with so many `cores`. It leaves some for the process's other
+    /// work, and if it can start no threads it does without.
+    pub fn for_cores(cores: usize) -> Self {
+        let count = (cores - cores / 4).min(THREADS_MAX);
+        let threads = (count > 1).then(|| Threads::start(count).ok()).flatten();
+        threads.map_or_else(Self::default, |threads| Self::on(Arc::new(threads)))
+    }
+
+    /// For a simulated replica. It has no threads, and `choice` gives it one of several numbers of shards.
+    pub fn simulated(choice: u64) -> Self {
+        Self::default().with_shards([0, 2, 3, 7, 64][(choice % 5) as usize])
+    }
+
     /// Uses `threads` for the phases that are large enough to gain by it.
     pub fn on(threads: Arc<Threads>) -> Self {
         Self { threads: Some(threads), shards: 0 }
@@ -34,6 +51,7 @@ impl Runner {
 
     /// Says that a block of about so many `steps` is beginning, so that threads can wake meanwhile.
     pub fn expect(&self, steps: usize) {
+        let steps = if self.shards > 0 { usize::MAX } else { steps };
         self.threads.iter().for_each(|threads| threads.expect(steps));
     }
 
@@ -113,6 +131,7 @@ fn every_runner_returns_the_results_in_order_and_some_run_out_of_order() {
     let items = Vec::from_iter(0..5_000);
     for runner in [Runner::default(), threads] {
         for runner in [0, 1, 2, 7, 100].map(|shards| runner.clone().with_shards(shards)) {
+            runner.expect(items.len());
             assert_eq!(runner.flat_map(&items, 1, <[_]>::to_vec), items);
             assert_eq!(runner.flat_map(&items[..0], 1, <[_]>::to_vec), []);
         }

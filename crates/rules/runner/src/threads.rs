@@ -13,6 +13,9 @@ use std::time::{Duration, Instant};
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use rayon_core::{Scope, ThreadPool, ThreadPoolBuilder, Yield};
+use rustix::time::ClockId;
+
+use crate::crowding::Crowding;
 
 /// A shard has at least this many steps, or handing it over would cost more than it saves.
 const SHARD_STEPS_MIN: usize = 12;
@@ -22,6 +25,10 @@ const SHARDS_PER_THREAD: usize = 2;
 const BLOCK_STEPS_PER_THREAD: usize = 100;
 /// How long a thread spins for the next phase, or for the end of this one, before it sleeps.
 const SPIN: Duration = Duration::from_micros(100);
+/// Waking an idle core takes up to this long. A helper that starts later has waited for a busy one.
+const WAKING: Duration = Duration::from_micros(150);
+/// How often a helper that stays awake says how long it has run.
+const NOTED_EVERY: Duration = Duration::from_millis(10);
 
 thread_local! {
     static IS_SPINNING: Cell<bool> = const { Cell::new(false) };
@@ -31,11 +38,17 @@ thread_local! {
 #[derive(Debug)]
 pub struct Threads {
     pool: ThreadPool,
-    /// How many there are cores for, and how many the current block uses. Both count the caller.
-    allowed: AtomicUsize,
+    /// How many the current block uses, counting the caller.
     in_use: AtomicUsize,
-    /// How many helpers are spinning.
-    awake: Arc<AtomicUsize>,
+    helpers: Arc<Helpers>,
+}
+
+/// What the helpers tell the caller.
+#[derive(Debug)]
+struct Helpers {
+    /// How many of them are spinning or at work.
+    awake: AtomicUsize,
+    crowding: Mutex<Crowding>,
 }
 
 /// A task, and then its result.
@@ -44,19 +57,20 @@ type Job<T, R> = CachePadded<Mutex<(Option<T>, Option<R>)>>;
 impl Threads {
     /// Starts `count - 1` helpers for the calling thread, which can do this only once.
     pub fn start(count: usize) -> io::Result<Self> {
-        let builder = ThreadPoolBuilder::new().num_threads(count.max(1)).use_current_thread();
+        let count = count.max(1);
+        let builder = ThreadPoolBuilder::new().num_threads(count).use_current_thread();
         let pool = builder.thread_name(|number| format!("execute-{number}")).build();
-        let [allowed, in_use] = [count.max(1); 2].map(AtomicUsize::new);
-        Ok(Self { pool: pool.map_err(io::Error::other)?, allowed, in_use, awake: Arc::default() })
+        let helpers = Helpers { awake: 0.into(), crowding: Crowding::new(count).into() };
+        Ok(Self {
+            pool: pool.map_err(io::Error::other)?,
+            in_use: 1.into(),
+            helpers: helpers.into(),
+        })
     }
 
-    pub fn count(&self) -> usize {
-        self.pool.current_num_threads()
-    }
-
-    /// Uses no more than `count` threads from the next block on.
-    pub fn allow(&self, count: usize) {
-        self.allowed.store(count.clamp(1, self.count()), Relaxed);
+    /// How many threads the last block used.
+    pub fn in_use(&self) -> usize {
+        self.in_use.load(Relaxed)
     }
 
     fn is_caller(&self) -> bool {
@@ -64,11 +78,16 @@ impl Threads {
     }
 
     pub(crate) fn expect(&self, steps: usize) {
-        let allowed = if self.is_caller() { self.allowed.load(Relaxed) } else { 1 };
-        let count = (steps / BLOCK_STEPS_PER_THREAD).clamp(1, allowed);
+        let mut count = if self.is_caller() { (steps / BLOCK_STEPS_PER_THREAD).max(1) } else { 1 };
+        if count > 1 {
+            // A helper may have lost its core while it held the lock.
+            let allowed =
+                self.helpers.crowding.try_lock().map(|mut it| it.allowed(read(ClockId::Monotonic)));
+            count = count.min(allowed.unwrap_or(self.in_use()));
+        }
         self.in_use.store(count, Relaxed);
-        if let asleep @ 1.. = (count - 1).saturating_sub(self.awake.load(Relaxed)) {
-            wake(asleep, self.awake.clone());
+        if let asleep @ 1.. = (count - 1).saturating_sub(self.helpers.awake.load(Relaxed)) {
+            wake(asleep, self.helpers.clone());
         }
     }
 
@@ -86,7 +105,7 @@ impl Threads {
         tasks: Vec<T>,
         work: impl Fn(T) -> R + Sync,
     ) -> Vec<R> {
-        let threads = self.in_use.load(Relaxed).min(tasks.len());
+        let threads = self.in_use().min(tasks.len());
         if threads <= 1 || !self.is_caller() {
             return tasks.into_iter().map(work).collect();
         }
@@ -96,7 +115,7 @@ impl Threads {
             let (task, result) = &mut *jobs[place].lock();
             *result = task.take().map(&work);
         };
-        Phase::new(threads, jobs.len(), &do_job, &self.awake).run();
+        Phase::new(threads, jobs.len(), &do_job, &self.helpers).run();
         let results = jobs.into_iter().map(|job| job.into_inner().into_inner().1);
         results.map(|result| result.expect("every task has run")).collect()
     }
@@ -110,7 +129,7 @@ struct Phase<'a> {
     /// How many helpers are at work.
     busy: CachePadded<AtomicUsize>,
     work: &'a (dyn Fn(usize) + Sync),
-    awake: &'a Arc<AtomicUsize>,
+    helpers: &'a Arc<Helpers>,
 }
 
 impl<'a> Phase<'a> {
@@ -118,11 +137,11 @@ impl<'a> Phase<'a> {
         threads: usize,
         tasks: usize,
         work: &'a (dyn Fn(usize) + Sync),
-        awake: &'a Arc<AtomicUsize>,
+        helpers: &'a Arc<Helpers>,
     ) -> Self {
         let start = |thread: usize| thread * tasks / threads;
         let runs = (0..threads).map(|it| (AtomicUsize::new(start(it)), start(it + 1)).into());
-        Self { runs: runs.collect(), busy: Default::default(), work, awake }
+        Self { runs: runs.collect(), busy: Default::default(), work, helpers }
     }
 
     fn run(&self) {
@@ -143,7 +162,7 @@ impl<'a> Phase<'a> {
             self.busy.fetch_add(1, Relaxed);
             self.take_tasks(thread);
             if !IS_SPINNING.get() {
-                wake(1, self.awake.clone());
+                wake(1, self.helpers.clone());
             }
             self.busy.fetch_sub(1, Relaxed);
         });
@@ -163,30 +182,46 @@ impl<'a> Phase<'a> {
 }
 
 /// Has `count` helpers spin. Each wakes the next, so the caller pays for only one.
-fn wake(count: usize, awake: Arc<AtomicUsize>) {
+fn wake(count: usize, helpers: Arc<Helpers>) {
+    let asked = Instant::now();
     rayon_core::spawn(move || {
         if rayon_core::current_thread_index() == Some(0) {
             return;
         }
         let others = count - 1;
         let halves = [others / 2, others - others / 2].into_iter().filter(|half| *half > 0);
-        halves.for_each(|half| wake(half, awake.clone()));
+        halves.for_each(|half| wake(half, helpers.clone()));
         if !IS_SPINNING.replace(true) {
-            awake.fetch_add(1, Relaxed);
-            spin();
-            awake.fetch_sub(1, Relaxed);
+            helpers.awake.fetch_add(1, Relaxed);
+            helpers.spin((asked + WAKING).min(Instant::now()));
+            helpers.awake.fetch_sub(1, Relaxed);
             IS_SPINNING.set(false);
         }
     });
 }
 
-/// Takes the pool's jobs until none has come for a while.
-fn spin() {
-    let mut last = Instant::now();
-    while last.elapsed() < SPIN {
-        match rayon_core::yield_now() {
-            Some(Yield::Executed) => last = Instant::now(),
-            _ => std::hint::spin_loop(),
+impl Helpers {
+    /// Takes the pool's jobs until none has come for a while. It should have been running `since` then.
+    fn spin(&self, mut since: Instant) {
+        let (mut last_job, mut ran_before) = (Instant::now(), read(ClockId::ThreadCPUTime));
+        loop {
+            let had_job = rayon_core::yield_now() == Some(Yield::Executed);
+            let now = Instant::now();
+            last_job = if had_job { now } else { last_job };
+            let is_done = now - last_job > SPIN;
+            if is_done || now - since > NOTED_EVERY {
+                let ran = read(ClockId::ThreadCPUTime);
+                self.crowding.lock().note(now - since, ran - ran_before);
+                (since, ran_before) = (now, ran);
+            }
+            if is_done {
+                return;
+            }
+            std::hint::spin_loop();
         }
     }
+}
+
+fn read(clock: ClockId) -> Duration {
+    rustix::time::clock_gettime(clock).try_into().unwrap_or_default()
 }

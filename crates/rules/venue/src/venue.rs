@@ -114,7 +114,7 @@ impl Rules for Venue {
         if self.shared.pause.is_none() {
             self.work_while_running(context, rechecked);
         } else if self.is_sweeping() {
-            self.seize_during_sweep(context);
+            self.seize_queued(context);
         }
 
         self.custody().run_home_releases(context, inbox, rechecked);

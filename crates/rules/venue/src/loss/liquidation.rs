@@ -38,7 +38,7 @@ impl AccountRef<'_> {
         seizure.or_else(last).or_else(|| self.need_after_seizing(standing))
     }
 
-    fn reason_to_seize(&self, standing: &Standing) -> Option<SeizureReason> {
+    pub(super) fn reason_to_seize(&self, standing: &Standing) -> Option<SeizureReason> {
         let equity =
             if standing.has_lapsed { standing.lenient_equity() } else { standing.equity() };
         if standing.sure_debt() == Usd::ZERO {
@@ -51,7 +51,7 @@ impl AccountRef<'_> {
         }
     }
 
-    fn need_after_seizing(&self, standing: &Standing) -> Option<Need> {
+    pub(super) fn need_after_seizing(&self, standing: &Standing) -> Option<Need> {
         let can_go_on = |need: &Need| {
             matches!(need, Need::CancelOrders) || self.shared.permits().close_by_force
         };
@@ -92,35 +92,17 @@ impl Venue {
                 it.custody().settle_held_units(context, budget)
             });
         }
-        for task in [Task::Seizures, Task::Liquidations] {
-            self.run_task(task, |venue, budget| venue.serve(context, task, budget, Self::attend));
-        }
+        self.seize_queued(context);
+        self.run_task(Task::Liquidations, |venue, budget| venue.serve(context, budget));
     }
 
-    /// A seizure leaves solvency as it was, so it changes neither whom a sweep closes nor where.
-    /// Whatever else an account needs is found again by the recheck that follows the pause.
-    pub(crate) fn seize_during_sweep(&mut self, context: &mut Context) {
-        let attend = |venue: &mut Self, context: &mut Context, id, budget: &mut Budget| {
-            let standing = venue.account_mut(id).current_standing();
-            if venue.account_mut(id).can_pay_during_sweep(&standing) {
-                venue.seize_debt(context, id, &standing, budget);
-            }
-            None
-        };
-        self.run_task(Task::Seizures, |it, budget| {
-            it.serve(context, Task::Seizures, budget, attend)
-        });
+    pub(crate) fn seize_queued(&mut self, context: &mut Context) {
+        self.run_task(Task::Seizures, |it, budget| it.custody().seize_queued(context, budget));
     }
 
-    /// Runs rounds of a task's queue. What `attend` cannot do by itself, it returns as a turn.
-    fn serve(
-        &mut self,
-        context: &mut Context,
-        task: Task,
-        budget: &mut Budget,
-        attend: impl Fn(&mut Self, &mut Context, AccountId, &mut Budget) -> Option<Turn>,
-    ) {
-        let (seizing, mut warm, mut is_empty) = (task == Task::Seizures, 0, false);
+    /// Runs rounds of the accounts that need closing.
+    fn serve(&mut self, context: &mut Context, budget: &mut Budget) {
+        let (mut warm, mut is_empty) = (0, false);
         while !budget.is_spent() && !is_empty {
             // Only those who make it a crowd lose their wait for the book.
             let most = match self.traders.queues.trouble.in_breach.saturating_sub(WAITING_MAX) {
@@ -133,20 +115,16 @@ impl Venue {
                 && turns.len() < most
                 && alone.is_none()
             {
-                let trouble = &mut self.traders.queues.trouble;
-                let queue = if seizing { &mut trouble.seizing } else { &mut trouble.closing };
+                let queue = &mut self.traders.queues.trouble.closing;
                 let ahead = (warm == 0).then(|| queue.ahead(budget.left()));
                 let Some(id) = queue.pop() else { break };
                 if let Some(ahead) = ahead {
                     self.traders.accounts.warm(&ahead, &self.shared.listings);
-                    if seizing {
-                        self.traders.claims.warm(&ahead);
-                    }
                     warm = ahead.len();
                 }
                 (warm, served) = (warm - 1, served + 1);
                 let before = budget.left();
-                match attend(self, context, id, budget) {
+                match self.attend(context, id, budget) {
                     Some(_) if self.traders.accounts[id].open_orders > 0 && !turns.is_empty() => {
                         alone = Some(id)
                     }
@@ -164,7 +142,7 @@ impl Venue {
             is_empty = served == 0;
             self.run_round(context, turns, budget);
             if let Some(id) = alone {
-                let turn = attend(self, context, id, budget);
+                let turn = self.attend(context, id, budget);
                 self.run_round(context, Vec::from_iter(turn), budget);
             }
         }
@@ -187,9 +165,6 @@ impl Venue {
     ) -> bool {
         let Some(reason) = self.account(id).reason_to_seize(standing) else { return false };
         let plan = self.custody().seize(context, id, standing.sure_debt(), reason, budget);
-        if reason == SeizureReason::Breach && plan.is_complete() {
-            self.traders.accounts[id].breaches.note_payment(self.shared.now);
-        }
         !plan.seizures.is_empty()
     }
 

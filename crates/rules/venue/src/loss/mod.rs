@@ -15,6 +15,7 @@ pub(crate) mod liquidation;
 mod margin_to_free;
 pub(crate) mod review;
 mod rounds;
+mod seizing;
 pub(crate) mod sweep;
 pub(crate) mod watch;
 pub(crate) mod write_down;

@@ -85,8 +85,7 @@ impl Queue {
 
     pub fn pop(&mut self) -> Option<AccountId> {
         let id = self.from(self.next).next().or_else(|| self.from(AccountId(0)).next())?;
-        self.remove(id);
-        self.next = AccountId(id.0 + 1);
+        self.serve(id);
         Some(id)
     }
 
@@ -96,6 +95,20 @@ impl Queue {
         let mut ahead = Vec::with_capacity(count);
         ahead.extend(self.from(self.next).chain(self.from(AccountId(0))).take(count));
         ahead
+    }
+
+    /// Up to `most` of those that [`pop`](Self::pop) would give next, as far as they are in order.
+    pub fn run(&self, most: usize) -> Vec<AccountId> {
+        let first = if self.from(self.next).next().is_some() { self.next } else { AccountId(0) };
+        let mut run = Vec::with_capacity(most.min(self.len as usize));
+        run.extend(self.from(first).take(most));
+        run
+    }
+
+    /// Removes an account, and passes the turn to those after it.
+    pub fn serve(&mut self, id: AccountId) {
+        self.remove(id);
+        self.next = AccountId(id.0 + 1);
     }
 
     fn from(&self, first: AccountId) -> impl Iterator<Item = AccountId> {

@@ -87,6 +87,8 @@ pub struct Desk {
     pub report_age: Span,
     /// The steps of background work that each block may do.
     pub allowance: u32,
+    /// It has several shards, so that every test crosses their bounds.
+    pub runner: runner::Runner,
     /// Whether blocks say that they are the first after a restore from a backup.
     pub restored: bool,
     /// Whether they say that they are the first of a term.
@@ -150,6 +152,7 @@ impl Desk {
             backlogged: false,
             report_age: Span(0),
             allowance: 1_024,
+            runner: runner::Runner::default().with_shards(3),
             restored: false,
             interrupted: false,
             downtime: Downtime::Measured,
@@ -197,6 +200,7 @@ impl Desk {
             block,
             version: self.recording.version(Version::CURRENT),
             allowance: self.allowance,
+            runner: self.runner.clone(),
             restored: self.restored,
             interrupted: self.interrupted,
             downtime: self.downtime,

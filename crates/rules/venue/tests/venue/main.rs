@@ -37,6 +37,7 @@ mod reports;
 mod shadow;
 mod stops;
 mod sweeps;
+mod threads;
 mod upgraded_orders;
 mod usual;
 mod work;

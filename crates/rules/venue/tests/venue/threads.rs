@@ -8,7 +8,6 @@ use runner::{Runner, Threads};
 use table::{Changes, Digest, Part, RowHashes};
 use wire::*;
 
-use crate::desk::*;
 use crate::histories::History;
 
 const SEEDS: u64 = 3;
@@ -29,11 +28,11 @@ fn digests(runner: &Runner, seed: u64) -> Vec<Digest> {
         let desk = &mut history.desk;
         let outcomes = desk.block_after(after, actions);
 
-        let begin = || Changes::begin(desk.venue.tables(), Part { number: 0, of: 1 }).0;
+        let begin = || Changes::begin(desk.venue.tables(), Part::WHOLE).0;
         let mut saved = vec![];
         let batch = cut.get_or_insert_with(begin).step(desk.venue.tables(), ROWS_PER_BLOCK);
         batch.store(&mut hashes, &mut saved).unwrap();
-        let rows = cut.take_if(|it| it.is_finished()).map(|_| hashes.digest());
+        let rows = cut.take_if(|it| it.is_finished()).map(|_| hashes.digest(Digest::default()));
 
         let steps = desk.work.steps();
         table::hash_of(&encode(&(outcomes, &desk.events, &desk.sent, steps, &desk.venue, rows)))
