@@ -41,7 +41,7 @@ impl AccountRef<'_> {
         seizure.or_else(last).or_else(|| self.need_after_seizing(standing))
     }
 
-    fn reason_to_seize(&self, standing: &Standing) -> Option<SeizureReason> {
+    pub(super) fn reason_to_seize(&self, standing: &Standing) -> Option<SeizureReason> {
         let equity =
             if standing.has_lapsed { standing.lenient_equity() } else { standing.equity() };
         if standing.sure_debt() == Usd::ZERO {
@@ -54,7 +54,7 @@ impl AccountRef<'_> {
         }
     }
 
-    fn need_after_seizing(&self, standing: &Standing) -> Option<Need> {
+    pub(super) fn need_after_seizing(&self, standing: &Standing) -> Option<Need> {
         let can_go_on = |need: &Need| {
             matches!(need, Need::CancelOrders) || self.shared.permits().close_by_force
         };
@@ -120,53 +120,18 @@ impl Venue {
                 it.custody().settle_held_units(context, budget)
             });
         }
-        self.run_task(Task::Seizures, |it, budget| it.serve_debtors(context, budget, Self::attend));
+        self.seize_queued(context);
         self.run_task(Task::Liquidations, |it, budget| it.serve_closing(context, budget));
     }
 
-    /// A seizure leaves solvency as it was, so it changes neither whom a sweep closes nor where.
-    /// Whatever else an account needs is found again by the recheck that follows the pause.
-    pub(crate) fn seize_during_sweep(&mut self, context: &mut Context) {
-        let attend = |venue: &mut Self, context: &mut Context, id, budget: &mut Budget| {
-            let standing = venue.account_mut(id).current_standing();
-            if venue.account_mut(id).can_pay_during_sweep(&standing) {
-                venue.seize_debt(context, id, &standing, budget);
-            }
-        };
-        self.run_task(Task::Seizures, |it, budget| it.serve_debtors(context, budget, attend));
+    pub(crate) fn seize_queued(&mut self, context: &mut Context) {
+        self.run_task(Task::Seizures, |it, budget| it.custody().seize_queued(context, budget));
     }
 
-    fn serve_debtors(
-        &mut self,
-        context: &mut Context,
-        budget: &mut Budget,
-        attend: impl Fn(&mut Self, &mut Context, AccountId, &mut Budget),
-    ) {
-        let mut warm = 0;
-        while !budget.is_spent() {
-            let queue = &mut self.traders.queues.trouble.seizing;
-            let ahead = (warm == 0).then(|| queue.ahead(budget.left()));
-            let Some(id) = queue.pop() else { return };
-            if let Some(ahead) = ahead {
-                self.traders.accounts.warm(&ahead, &self.shared.listings);
-                self.traders.claims.warm(&ahead);
-                warm = ahead.len();
-            }
-            warm -= 1;
-            self.serve_alone(context, id, budget, &attend);
-        }
-    }
-
-    /// Runs `attend` for one account, on at least one step.
-    fn serve_alone(
-        &mut self,
-        context: &mut Context,
-        id: AccountId,
-        budget: &mut Budget,
-        attend: impl Fn(&mut Self, &mut Context, AccountId, &mut Budget),
-    ) {
+    /// Attends to one account, on at least one step.
+    fn serve_alone(&mut self, context: &mut Context, id: AccountId, budget: &mut Budget) {
         let mut own = Budget::new(budget.left().max(1) as u32);
-        attend(self, context, id, &mut own);
+        self.attend(context, id, &mut own);
         budget.spend(own.spent().max(1) as usize);
         if own.is_spent() {
             // The step may have been cut short before it changed anything.
@@ -222,7 +187,7 @@ impl Venue {
         self.exchange().take_turns(context, turns, budget);
         budget.spend((before + ids.len() - alone.len()).saturating_sub(budget.spent() as usize));
         self.review_touched(context);
-        alone.into_iter().for_each(|id| self.serve_alone(context, id, budget, Self::attend));
+        alone.into_iter().for_each(|id| self.serve_alone(context, id, budget));
     }
 
     /// Seizes what an account surely owes, if that is due. Returns whether it took anything.
@@ -235,9 +200,6 @@ impl Venue {
     ) -> bool {
         let Some(reason) = self.account(id).reason_to_seize(standing) else { return false };
         let plan = self.custody().seize(context, id, standing.sure_debt(), reason, budget);
-        if reason == SeizureReason::Breach && plan.is_complete() {
-            self.traders.accounts[id].breaches.note_payment(self.shared.now);
-        }
         !plan.seizures.is_empty()
     }
 
