@@ -6,8 +6,10 @@
 use std::io;
 
 use bytes::{Buf, Bytes, BytesMut};
+use futures::FutureExt;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::mpsc;
+use tokio::task::coop::unconstrained;
 
 use crate::Stream;
 
@@ -72,6 +74,17 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
                 _ => {}
             }
         }
+    }
+
+    /// Takes in what has arrived, without waiting, and says whether that was all of it. It stops once
+    /// it holds as much as the longest read. A failure is left for the next read to find.
+    pub fn read_ahead(&mut self) -> bool {
+        while self.buffer.len() < READ_BYTES_MAX {
+            if !matches!(unconstrained(self.read_more()).now_or_never(), Some(Ok(true))) {
+                return true;
+            }
+        }
+        false
     }
 
     /// Gives `false` if the peer closed between frames.

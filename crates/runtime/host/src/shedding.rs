@@ -7,7 +7,7 @@
 /// The longest wait. It outlasts a slow sync or a wave of breaches, and the drain that follows.
 pub const WAIT_MAX: u64 = 1_000_000;
 /// The wait for a signature check in lasting overload. It covers two of the longest blocks.
-const OVERLOAD_WAIT_MAX: u64 = 40_000;
+pub const OVERLOAD_WAIT_MAX: u64 = 40_000;
 /// Overload is lasting once orders have been refused for this long.
 const LASTING: u64 = 1_000_000;
 /// Or at once, if this many steps of orders wait. That is over a second of a crash's orders.

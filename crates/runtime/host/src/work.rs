@@ -50,9 +50,10 @@ pub trait Threads: Send + Sync + 'static {
         0
     }
 
-    /// A runtime with a thread of its own, for tasks that must not hold up the caller's. A socket
-    /// belongs to the runtime that opened it. A simulated machine has only the one runtime.
-    fn second_runtime(&self) -> Handle {
+    /// The process's runtime of that `name`, which has a thread of its own, for tasks that must not
+    /// hold up the caller's. A socket belongs to the runtime that opened it. A simulated machine has
+    /// only the one runtime.
+    fn runtime(&self, _name: &'static str) -> Handle {
         Handle::current()
     }
 

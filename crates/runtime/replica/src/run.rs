@@ -79,11 +79,11 @@ async fn start<R: Rules>(
     consensus::require_own_folder(&host, &replication).await?;
     let own = config.own()?.clone();
     // The venue's orders and feeds would hold up replication, which takes many turns for a block.
-    // Elsewhere a second thread would only add wake-ups.
-    let serving = match config.ledger {
-        LedgerId::VENUE => host.threads.second_runtime(),
+    // Elsewhere more threads would only add wake-ups.
+    let [serving, leading] = ["connections", "lead"].map(|name| match config.ledger {
+        LedgerId::VENUE => host.threads.runtime(name),
         _ => Handle::current(),
-    };
+    });
     let (net, address) = (host.net.clone(), config.binding(&own.client_address));
     let clients = serving.spawn(async move { net.listen(&address).await });
     let clients = clients.await.map_err(io::Error::from)??;
@@ -150,8 +150,10 @@ async fn start<R: Rules>(
     tasks.spawn(node.anchor.keep(node.protocol()));
     tasks.spawn(rechecks.clone().keep());
     let reads = serve::start_reads(&node, reader.clone(), to_feeds.clone(), tasks);
+    let (lead, task) = lead::start::<R>(&node, rechecks, reader.clone(), for_lead, serving.clone());
+    tasks.spawn_on(task, &leading);
     let services = Services {
-        lead: lead::start::<R>(&node, rechecks, reader.clone(), for_lead, tasks),
+        lead,
         finals: sign::start(&node, for_sign, to_lead, tasks),
         forwarding: Arc::new(Forwarding::new(replicas.clone())),
         reads: reads.clone(),

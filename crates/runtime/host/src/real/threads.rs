@@ -4,7 +4,7 @@
 //! machine. The last to fall asleep is the first to be woken, so a few threads with warm caches do
 //! the work however many cores there are.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, LazyLock};
 use std::thread::{self, Thread};
 
@@ -24,13 +24,15 @@ static POOL: LazyLock<Queue> = LazyLock::new(|| Queue::served_by(*CORES, "comput
 static LOW_POOL: LazyLock<Queue> =
     LazyLock::new(|| Queue::served_by(*CORES, "compute-low", LOW_NICENESS));
 
-static SECOND_RUNTIME: LazyLock<Handle> = LazyLock::new(|| {
+static RUNTIMES: Mutex<BTreeMap<&str, Handle>> = Mutex::new(BTreeMap::new());
+
+fn start_runtime(name: &str) -> Handle {
     let runtime = Builder::new_current_thread().enable_all().event_interval(TASKS_PER_POLL).build();
     let runtime = runtime.expect("the system lets this process poll sockets");
     let handle = runtime.handle().clone();
-    spawn("connections", move || runtime.block_on(std::future::pending()));
+    spawn(name, move || runtime.block_on(std::future::pending()));
     handle
-});
+}
 
 pub(crate) struct SystemThreads;
 
@@ -46,8 +48,8 @@ impl Threads for SystemThreads {
         *CORES
     }
 
-    fn second_runtime(&self) -> Handle {
-        SECOND_RUNTIME.clone()
+    fn runtime(&self, name: &'static str) -> Handle {
+        RUNTIMES.lock().entry(name).or_insert_with(|| start_runtime(name)).clone()
     }
 
     fn dedicated(&self, name: &str) -> Arc<dyn Executor> {

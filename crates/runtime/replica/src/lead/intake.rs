@@ -1,6 +1,6 @@
 //! Commands between their arrival and their block. None enters the log with a bad signature.
 //!
-//! They wait for their signature check, and then for a block, and [`Senders`] take turns at both.
+//! They wait for their signature check, and then for a block, and once they queue, senders take turns at both.
 //! An order's wait is bounded by [`Shedding`], and only what blocks will take in that time is checked.
 //! The space is bounded too, and the busiest senders are refused first. Each [`Kind`] has space of its
 //! own, so no flood of orders can shut out a cancel. Reporters and operators have queues of their own.
@@ -9,8 +9,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use host::shedding::{Shedding, WAIT_MAX};
-use strum::VariantArray;
-use wire::{Action, Key, LedgerId, Refusal, Stamp};
+use wire::{Action, LedgerId, Refusal, Stamp};
 
 use super::Submission;
 use super::governor::Class;
@@ -18,7 +17,7 @@ use super::logged::Logged;
 pub use super::pipeline::Ready;
 use super::pipeline::{COMMAND_BYTES_PER_STEP, Pipeline, Unchecked};
 use super::senders::{Kind, Senders, Ticket};
-use super::traders::Traders;
+use super::traders::{COPIES, Traders};
 use crate::connection::Reply;
 use crate::execute::{Head, Reader};
 use crate::limits::{PRIVILEGED_WAITING_BYTES_MAX, WAITING_BYTES_MAX};
@@ -32,16 +31,10 @@ const BATCHES_PER_THREAD: usize = 3;
 const PRESSURE_BYTES: f64 = (WAITING_BYTES_MAX / 2) as f64;
 /// Of each kind, as much may be checked ahead as would execute in this part of an order's wait.
 const CHECKED_AHEAD: f64 = 0.25;
-/// Senders' accounts are read while this many steps wait, or an order has waited this many microseconds.
-/// With less, the next blocks take everything, in whatever order.
-const CROWDED_STEPS: usize = 1_024;
-const CROWDED_WAIT: u64 = 10_000;
 /// A checked order may wait this many more microseconds, so that its check is seldom wasted.
 const CHECKED_GRACE: u64 = 20_000;
 /// Microseconds between two looks for orders that have waited too long.
 const SHED_GAP: u64 = 2_000;
-/// The signer under which copies wait. Nobody can sign with it.
-const COPIES: Key = Key([0; 32]);
 
 pub struct Intake {
     node: Arc<Node>,
@@ -51,7 +44,7 @@ pub struct Intake {
     accounts: Traders,
     shedding: Shedding,
     shed_at: u64,
-    /// The last moment at which a new leader held traders' commands. Their wait counts from then.
+    /// When the term began, or the last moment at which it held traders' commands. Their wait counts from then.
     held_at: u64,
 }
 
@@ -59,29 +52,29 @@ impl Intake {
     pub fn new(node: Arc<Node>, reader: Reader) -> Self {
         let batches = BATCHES_MAX.min(BATCHES_PER_THREAD * node.host.threads.parallelism());
         let mut traders = Pipeline::new(WAITING_BYTES_MAX, batches);
-        traders.unchecked = Senders::before_check();
+        traders.unchecked.senders = Senders::before_check();
         Self {
             logged: Logged::new(node.host.random.u64()),
+            accounts: Traders::new((node.config.ledger == LedgerId::VENUE).then_some(reader)),
+            held_at: node.now(),
             node,
             privileged: Pipeline::new(PRIVILEGED_WAITING_BYTES_MAX, 1),
             traders,
-            accounts: Traders::new(reader),
             shedding: Shedding::default(),
             shed_at: 0,
-            held_at: 0,
         }
     }
 
-    /// Queues a command, or refuses it.
-    pub fn admit(&mut self, call: Submission, head: &Head, now: Stamp) {
+    /// Queues a command, or refuses it. It is `now` on the boot-time clock, and `stamp` on the ledger's.
+    pub fn admit(&mut self, call: Submission, head: &Head, stamp: Stamp, now: u64) {
         let (gate, command) = (&head.gate, &call.signed.command);
         let quorum = gate.check_quorum(&call.signed).and(gate.check_new_operators(&call.signed));
         // Only the ledger's receipts can answer a resend, which waits its turn like any trader's.
         let signers = if gate.may_have_run(&call.signed) { Ok(()) } else { quorum.clone() };
-        if let Err(refusal) = gate.check(&call.signed, now).and(signers) {
+        if let Err(refusal) = gate.check(&call.signed, stamp).and(signers) {
             return call.reply.refuse(refusal);
         }
-        let (kind, admitted_at) = (Kind::of(&command.action), self.node.now());
+        let (kind, accounts) = (Kind::of(&command.action), &mut self.accounts);
         let mut ticket = Ticket {
             sender: (call.reply.connection.id, command.signer),
             kind,
@@ -92,42 +85,30 @@ impl Intake {
         };
         // Anyone can replay commands from the records. They cannot run again, so they wait together,
         // and never ahead of what their signers send now.
-        if command.deadline < now || self.logged.contains(command) {
+        if command.deadline < stamp || self.logged.contains(command) {
             (ticket.sender.1, ticket.kind, ticket.served_as) = (COPIES, Kind::Order, Kind::Order);
             // Their share is small, so in overload orders that came too late would wait longest of all.
-            let is_late_order = command.deadline < now && command.action.opens_risk();
-            ticket.waits_since = is_late_order.then_some(admitted_at);
-            self.traders.admit(ticket, None, Unchecked { call, expires_at: u64::MAX });
+            let is_late_order = command.deadline < stamp && command.action.opens_risk();
+            ticket.waits_since = is_late_order.then_some(call.arrived_at);
+            self.traders.admit(ticket, Unchecked { call, expires_at: u64::MAX }, now, accounts);
             return;
         }
-        let expires_at = admitted_at.saturating_add(command.deadline.since(now).0);
-        let (is_privileged, account) = match command.action {
-            _ if command.action.is_report() => (head.reporters.contains(&command.signer), None),
-            Action::Operate { .. } | Action::Propose { .. } => (quorum.is_ok(), None),
-            Action::Trade { account, .. } | Action::DeadMansSwitch { account, .. } => {
-                (false, account)
-            }
-            _ => (false, None),
+        let expires_at = now.saturating_add(command.deadline.since(stamp).0);
+        let is_privileged = match command.action {
+            _ if command.action.is_report() => head.reporters.contains(&command.signer),
+            Action::Operate { .. } | Action::Propose { .. } => quorum.is_ok(),
+            _ => false,
         };
         if is_privileged {
-            self.privileged.admit(ticket, None, Unchecked { call, expires_at });
+            self.privileged.admit(ticket, Unchecked { call, expires_at }, now, accounts);
             return;
         }
         let has_orders = kind != Kind::Cancel && matches!(command.action, Action::Trade { .. });
-        ticket.waits_since = has_orders.then_some(admitted_at);
-        if self.is_crowded(admitted_at) && command.signer != COPIES {
-            self.accounts.ask(ticket.sender, account);
+        ticket.waits_since = has_orders.then_some(call.arrived_at);
+        if !self.traders.admit(ticket, Unchecked { call, expires_at }, now, accounts) && has_orders
+        {
+            self.shedding.refused(now);
         }
-        let trader = self.accounts.get(&ticket.sender);
-        if !self.traders.admit(ticket, trader, Unchecked { call, expires_at }) && has_orders {
-            self.shedding.refused(admitted_at);
-        }
-    }
-
-    fn is_crowded(&self, now: u64) -> bool {
-        self.node.config.ledger == LedgerId::VENUE
-            && (self.traders.steps(Kind::VARIANTS) > CROWDED_STEPS
-                || self.longest_wait(now) > CROWDED_WAIT)
     }
 
     fn longest_wait(&self, now: u64) -> u64 {
@@ -151,8 +132,8 @@ impl Intake {
         let (wait_max, Pipeline { unchecked, ready, .. }) =
             (self.shedding.wait_max(), &mut self.traders);
         let ago = |wait: u64| now.checked_sub(wait).filter(|it| *it > self.held_at).unwrap_or(0);
-        let unchecked = unchecked.shed(ago(wait_max), ago(WAIT_MAX));
-        let checked = ready.shed(ago(wait_max + CHECKED_GRACE), ago(WAIT_MAX));
+        let unchecked = unchecked.senders.shed(ago(wait_max), ago(WAIT_MAX));
+        let checked = ready.senders.shed(ago(wait_max + CHECKED_GRACE), ago(WAIT_MAX));
         for reply in
             checked.iter().map(|it| &it.reply).chain(unchecked.iter().map(|it| &it.call.reply))
         {
@@ -161,21 +142,25 @@ impl Intake {
         }
     }
 
-    /// When [`shed`](Self::shed) may next find something.
-    pub fn next_shed(&self) -> Option<u64> {
+    /// When there may next be something to shed, or a batch to check.
+    pub fn next_look(&self) -> Option<u64> {
         let due = |oldest: Option<u64>, grace| {
             oldest.map(|since| since.max(self.held_at) + self.shedding.wait_max() + grace)
         };
         let Pipeline { unchecked, ready, .. } = &self.traders;
         let due = due(unchecked.oldest(), 0).into_iter().chain(due(ready.oldest(), CHECKED_GRACE));
-        due.min().map(|due| due.max(self.shed_at + SHED_GAP))
+        let due = due.min().map(|due| due.max(self.shed_at + SHED_GAP));
+        due.into_iter()
+            .chain([&self.traders, &self.privileged].iter().filter_map(|it| it.gathers_until))
+            .min()
     }
 
     /// Starts checking what blocks will soon take, if a step takes `step_time` microseconds.
     pub fn start_checks(&mut self, step_time: f64) {
         self.traders.check_ahead(self.shedding.wait_max() as f64 * CHECKED_AHEAD, step_time);
-        self.privileged.start_checks(&self.node);
-        self.traders.start_checks(&self.node);
+        for pipeline in [&mut self.privileged, &mut self.traders] {
+            pipeline.start_checks(&self.node, step_time, &mut self.accounts);
+        }
         let waiting = self.traders.unchecked.bytes() + self.traders.ready.bytes();
         self.node.metrics.waiting_bytes.set(waiting as i64);
     }
@@ -193,24 +178,24 @@ impl Intake {
             while let Some(answers) = self.accounts.poll(context) {
                 has_news = true;
                 for (sender, trader) in answers {
-                    self.traders.unchecked.identify(&sender, trader);
-                    self.traders.ready.identify(&sender, trader);
+                    self.traders.unchecked.senders.identify(&sender, trader);
+                    self.traders.ready.senders.identify(&sender, trader);
                 }
             }
             // However long its check took, an order has the whole grace after it.
             let late = self.node.now().saturating_sub(self.shedding.wait_max());
-            self.traders.ready.count_waits_from(late);
+            self.traders.ready.senders.count_waits_from(late);
             for pipeline in [&mut self.privileged, &mut self.traders] {
-                has_news |= pipeline.collect(&self.node, &self.accounts, context);
+                has_news |= pipeline.collect(&self.node, &mut self.accounts, context);
             }
             if has_news { Poll::Ready(()) } else { Poll::Pending }
         })
         .await;
     }
 
-    /// Whether [`checked`](Self::checked) will complete for traders' commands.
-    pub fn is_checking(&self) -> bool {
-        self.traders.is_checking()
+    /// Whether traders' commands wait for [`checked`](Self::checked) or the [next look](Self::next_look).
+    pub fn is_gathering(&self) -> bool {
+        self.traders.is_gathering()
     }
 
     /// How near traders' commands are to being refused for want of room in blocks, from 0 to 1.
@@ -236,7 +221,7 @@ impl Intake {
         let taken = match class {
             Class::Prices => self.privileged.take(|_| true),
             Class::Cancels => self.traders.take(|kind| kind != Kind::Order),
-            Class::Orders if !self.traders.ready.is_ahead(Kind::Order) => {
+            Class::Orders if !self.traders.ready.senders.is_ahead(Kind::Order) => {
                 self.traders.take(|kind| kind == Kind::Order)
             }
             _ => None,
@@ -246,10 +231,13 @@ impl Intake {
 
     /// Makes the sender of a command wait for the `steps` that it turned out to cause.
     pub fn charge(&mut self, ticket: Ticket, steps: usize) {
-        let trader = self.accounts.get(&ticket.sender);
-        self.traders.unchecked.charge(&ticket, trader, steps);
-        self.traders.ready.charge(&ticket, trader, steps);
-        self.traders.ready.charge_kind(&ticket, steps);
+        let Pipeline { unchecked, ready, .. } = &mut self.traders;
+        if unchecked.takes_turns() || ready.takes_turns() {
+            let trader = self.accounts.get(&ticket.sender);
+            unchecked.senders.charge(&ticket, trader, steps);
+            ready.senders.charge(&ticket, trader, steps);
+            ready.senders.charge_kind(&ticket, steps);
+        }
     }
 
     /// Everyone who is still waiting.

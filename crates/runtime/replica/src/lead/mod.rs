@@ -9,6 +9,7 @@ mod logged;
 mod pacing;
 mod pipeline;
 mod proof_checks;
+mod queue;
 mod senders;
 mod term;
 mod traders;
@@ -20,9 +21,9 @@ use std::time::Duration;
 
 use consensus::{Position, Seat};
 use ledger::{Rules, TERMS_SKIPPED_BY_RESTORE};
+use tokio::runtime::Handle;
 use tokio::sync::mpsc::{self, Receiver, Sender, UnboundedReceiver};
 use tokio::sync::oneshot;
-use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 use wire::{Certificate, Cursor, KEYS, LedgerId, Proof, QUORUM, Refusal, Signed, Span, Stamp};
 
@@ -105,21 +106,23 @@ struct Inputs {
     relays: Receiver<RelayCall>,
     news: UnboundedReceiver<News>,
     state: Reader,
+    /// The runtime of the connections, which sends the receipts.
+    serving: Handle,
 }
 
-/// Starts the task that leads whenever this replica is elected.
+/// The task that leads whenever this replica is elected, and the way to it.
 pub fn start<R: Rules>(
     node: &Arc<Node>,
     rechecks: Arc<Rechecks>,
     state: Reader,
     news: UnboundedReceiver<News>,
-    tasks: &mut JoinSet<()>,
-) -> Entrance {
+    serving: Handle,
+) -> (Entrance, impl Future<Output = ()> + use<R>) {
     let (to_commands, commands) = mpsc::channel(CHANNEL_BATCHES_MAX);
     let (to_relays, relays) = mpsc::channel(CHANNEL_CALLS_MAX);
-    let inputs = Inputs { commands, relays, news, state };
-    tasks.spawn(lead_when_elected::<R>(node.clone(), rechecks, inputs));
-    Entrance { commands: to_commands, relays: to_relays }
+    let inputs = Inputs { commands, relays, news, state, serving };
+    let task = lead_when_elected::<R>(node.clone(), rechecks, inputs);
+    (Entrance { commands: to_commands, relays: to_relays }, task)
 }
 
 async fn lead_when_elected<R: Rules>(node: Arc<Node>, rechecks: Arc<Rechecks>, mut inputs: Inputs) {

@@ -12,11 +12,11 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use host::{Pending, Priority, share};
-use ledger::Trader;
 use strum::VariantArray;
-use wire::{Action, Refusal, Signed, Verified};
+use wire::{Action, Command, Refusal, Signed, Verified};
 
 use super::Submission;
+use super::queue::Queue;
 use super::senders::{KINDS, Kind, Senders, Ticket};
 use super::traders::Traders;
 use super::weights::Turn;
@@ -28,21 +28,27 @@ use crate::node::Node;
 
 /// A signer may hold one part in this many of the room that its connection has left.
 const SIGNER_SHARE: usize = 4;
+/// One part in this many of the room may be taken before senders are told apart.
+const UNSORTED_ONE_IN: usize = 16;
 /// Another batch starts only if this much waits for each that is running: 32 single orders. So the
 /// more processors the checks take, the larger and cheaper their batches are.
 const BATCH_BYTES_MIN: usize = 7 << 10;
+/// An attestation costs the five replicas as much as checking 20 trades. So batches are this many
+/// microseconds apart, unless this many commands wait.
+const BATCH_GAP: u64 = 1_000;
+const BATCH_COMMANDS_ENOUGH: usize = 128;
 /// About 20 commands, which take less than a commit to check.
 const IN_PLACE_BYTES_MAX: usize = 4 << 10;
 /// After a larger batch, or a bad command, everything goes to the pool for this many microseconds.
 const POOL_TIME: u64 = 100_000;
 /// A larger batch is hardly cheaper for each signature, and this one takes two milliseconds.
-const BATCH_STEPS_MAX: usize = 256;
-const BATCH_BYTES_MAX: usize = BATCH_STEPS_MAX * COMMAND_BYTES_PER_STEP;
+const BATCH_COMMANDS_MAX: usize = 256;
+const BATCH_BYTES_MAX: usize = BATCH_COMMANDS_MAX * COMMAND_BYTES_PER_STEP;
 /// A long command counts a step for each this many bytes, which bounds a block's size. A single
 /// order is just under it.
 pub const COMMAND_BYTES_PER_STEP: usize = 256;
 /// Two batches of each kind may always be checked ahead.
-const CHECKED_STEPS_MIN: usize = 2 * BATCH_STEPS_MAX;
+const CHECKED_STEPS_MIN: usize = 2 * BATCH_COMMANDS_MAX;
 /// The weight of the newest check in their average time.
 const CHECK_TIME_GAIN: f64 = 0.125;
 
@@ -61,7 +67,7 @@ pub struct Pipeline {
     /// For each [`Kind`], over `unchecked` and `ready`.
     capacity: usize,
     batches_max: usize,
-    pub unchecked: Senders<Unchecked>,
+    pub unchecked: Queue<Unchecked>,
     /// Connections whose commands are not checked until they have waited for their junk.
     paused: Vec<Arc<Connection>>,
     /// In order, so that one signer's commands stay in order.
@@ -77,11 +83,13 @@ pub struct Pipeline {
     steps_ahead: usize,
     /// But one more is after a block has taken some, lest a quiet sender wait for a slow queue to shrink.
     was_taken: [bool; KINDS],
-    pub ready: Senders<Ready>,
+    pub ready: Queue<Ready>,
     /// Until then, nothing is checked in place.
     pool_until: u64,
     /// Whether `unchecked` has commands that wait to be checked in place.
     has_deferred: bool,
+    /// The end of the gap after the last batch, until that has passed.
+    pub gathers_until: Option<u64>,
 }
 
 pub struct Unchecked {
@@ -92,9 +100,21 @@ pub struct Unchecked {
 
 struct Checking {
     ticket: Ticket,
-    turn: Turn,
+    turn: Option<Turn>,
     reply: Reply,
     began: u64,
+}
+
+impl AsRef<Command> for Unchecked {
+    fn as_ref(&self) -> &Command {
+        &self.call.signed.command
+    }
+}
+
+impl AsRef<Command> for Ready {
+    fn as_ref(&self) -> &Command {
+        self.command.command()
+    }
 }
 
 /// The checks that are too costly for the leader's own task.
@@ -124,7 +144,7 @@ impl Pipeline {
         Self {
             capacity,
             batches_max,
-            unchecked: Senders::default(),
+            unchecked: Queue::new(Senders::default()),
             paused: vec![],
             batches: FuturesOrdered::new(),
             attesting: FuturesOrdered::new(),
@@ -133,9 +153,10 @@ impl Pipeline {
             check_time: 0.0,
             steps_ahead: usize::MAX,
             was_taken: [false; KINDS],
-            ready: Senders::default(),
+            ready: Queue::new(Senders::default()),
             pool_until: 0,
             has_deferred: false,
+            gathers_until: None,
         }
     }
 
@@ -154,10 +175,20 @@ impl Pipeline {
     }
 
     /// Queues a command, or refuses it for want of room. Says whether there was room.
-    pub fn admit(&mut self, ticket: Ticket, trader: Option<Trader>, command: Unchecked) -> bool {
+    pub fn admit(
+        &mut self,
+        ticket: Ticket,
+        command: Unchecked,
+        now: u64,
+        accounts: &mut Traders,
+    ) -> bool {
+        // Only commands that take turns count against their sender's room.
+        if self.unchecked.unsorted_bytes() + ticket.bytes > self.capacity / UNSORTED_ONE_IN {
+            self.unchecked.take_turns(accounts);
+        }
         let has_room = self.has_room(&ticket);
         match has_room {
-            true => self.unchecked.push(ticket, trader, command),
+            true => self.unchecked.push(ticket, command, now, accounts),
             false => command.call.reply.refuse(Refusal::Overloaded),
         }
         has_room
@@ -165,13 +196,13 @@ impl Pipeline {
 
     pub fn take(&mut self, wanted: impl Fn(Kind) -> bool) -> Option<(Ticket, Ready)> {
         let (ticket, turn, ready) = self.ready.pop(wanted)?;
-        self.ready.confirm(&ticket, turn);
+        turn.inspect(|turn| self.ready.senders.confirm(&ticket, *turn));
         self.was_taken[ticket.served_as as usize] = true;
         Some((ticket, ready))
     }
 
-    pub fn is_checking(&self) -> bool {
-        !self.batches.is_empty()
+    pub fn is_gathering(&self) -> bool {
+        !self.batches.is_empty() || self.gathers_until.is_some()
     }
 
     pub fn into_replies(self) -> impl Iterator<Item = Reply> {
@@ -195,11 +226,12 @@ impl Pipeline {
     }
 
     fn has_checks(&self) -> bool {
-        self.unchecked.next_kind(self.wanted()).is_some()
+        self.unchecked.has_next(self.wanted())
     }
 
     fn has_room(&self, Ticket { sender, kind, bytes, .. }: &Ticket) -> bool {
-        let (early, late) = (self.unchecked.held(sender, *kind), self.ready.held(sender, *kind));
+        let (early, late) =
+            (self.unchecked.senders.held(sender, *kind), self.ready.senders.held(sender, *kind));
         let free = self.capacity.saturating_sub(early.in_all + late.in_all);
         let by_connection = early.by_connection + late.by_connection;
         let by_signer = early.by_signer + late.by_signer;
@@ -207,10 +239,13 @@ impl Pipeline {
             || (*kind != Kind::Order && by_connection + bytes <= CANCEL_BYTES_ASSURED)
     }
 
-    pub fn start_checks(&mut self, node: &Node) {
+    pub fn start_checks(&mut self, node: &Node, step_time: f64, accounts: &mut Traders) {
         let restored = self.paused.extract_if(.., |it| !it.junk.is_spent());
-        self.unchecked.resume(restored.map(|it| it.id));
+        self.unchecked.senders.resume(restored.map(|it| it.id));
         let now = node.now();
+        self.unchecked.look(now, step_time, accounts);
+        self.ready.look(now, step_time, accounts);
+        self.gathers_until.take_if(|until| *until <= now);
         if self.unchecked.bytes() > IN_PLACE_BYTES_MAX {
             self.pool_until = now + POOL_TIME;
         }
@@ -218,10 +253,11 @@ impl Pipeline {
         self.has_deferred = now >= self.pool_until && is_idle && self.has_checks();
         while !self.has_deferred
             && self.has_checks()
-            && self.unchecked.bytes() >= BATCH_BYTES_MAX.min(self.batches.len() * BATCH_BYTES_MIN)
+            && self.has_gathered_enough()
             && self.batches.len() < self.batches_max
         {
             let Some(commands) = self.next_batch(node) else { continue };
+            self.gathers_until = Some(now + BATCH_GAP);
             // On a machine that is short of processors, new orders wait for the work already taken on.
             let has_orders =
                 commands.iter().any(|it| matches!(it.command.action, Action::Trade { .. }));
@@ -235,7 +271,13 @@ impl Pipeline {
         }
     }
 
-    pub fn check_deferred(&mut self, node: &Node, accounts: &Traders) -> bool {
+    fn has_gathered_enough(&self) -> bool {
+        let bytes = self.unchecked.bytes();
+        let is_due = self.gathers_until.is_none() || self.unchecked.len() >= BATCH_COMMANDS_ENOUGH;
+        bytes >= BATCH_BYTES_MAX || is_due && bytes >= self.batches.len() * BATCH_BYTES_MIN
+    }
+
+    pub fn check_deferred(&mut self, node: &Node, accounts: &mut Traders) -> bool {
         let had_deferred = std::mem::take(&mut self.has_deferred);
         if had_deferred && let Some(commands) = self.next_batch(node) {
             self.judge(check_all(commands), node, accounts);
@@ -246,8 +288,9 @@ impl Pipeline {
     /// Moves commands from `unchecked` to `checking`.
     fn next_batch(&mut self, node: &Node) -> Option<Batch> {
         let began = node.now();
-        let (mut commands, mut oldest, mut steps) = (vec![], began, 0);
-        while steps < BATCH_STEPS_MAX
+        let (mut commands, mut oldest, mut bytes) = (vec![], began, 0);
+        while commands.len() < BATCH_COMMANDS_MAX
+            && bytes < BATCH_BYTES_MAX
             && let Some((ticket, turn, Unchecked { call, expires_at })) =
                 self.unchecked.pop(self.wanted())
         {
@@ -257,7 +300,7 @@ impl Pipeline {
                 continue;
             }
             oldest = oldest.min(call.arrived_at);
-            steps += ticket.steps;
+            bytes += ticket.bytes;
             self.checking_steps[ticket.served_as as usize] += ticket.steps;
             self.was_taken[ticket.served_as as usize] = false;
             self.checking.push_back(Checking { ticket, turn, reply: call.reply, began });
@@ -271,7 +314,12 @@ impl Pipeline {
     }
 
     /// Takes the verdicts of the batches that have finished, and says whether any batch has moved on.
-    pub fn collect(&mut self, node: &Node, accounts: &Traders, context: &mut Context<'_>) -> bool {
+    pub fn collect(
+        &mut self,
+        node: &Node,
+        accounts: &mut Traders,
+        context: &mut Context<'_>,
+    ) -> bool {
         let mut has_news = false;
         while let Poll::Ready(Some((verdicts, half))) = self.batches.poll_next_unpin(context) {
             self.attesting.push_back(attested(verdicts, half, node.metrics.clone()).boxed());
@@ -285,7 +333,7 @@ impl Pipeline {
     }
 
     /// Takes the verdicts of the oldest batch.
-    fn judge(&mut self, verdicts: Vec<Verdict>, node: &Node, accounts: &Traders) {
+    fn judge(&mut self, verdicts: Vec<Verdict>, node: &Node, accounts: &mut Traders) {
         let checked_at = node.now();
         node.metrics.time(Stage::SignatureCheck, self.checking[0].began, checked_at);
         let took = (checked_at - self.checking[0].began) as f64;
@@ -295,23 +343,24 @@ impl Pipeline {
             self.checking_steps[ticket.served_as as usize] -= ticket.steps;
             match verdict {
                 Ok(command) => {
-                    self.unchecked.confirm(&ticket, turn);
+                    turn.inspect(|turn| self.unchecked.senders.confirm(&ticket, *turn));
                     let ready = Ready { command, reply, checked_at };
-                    self.ready.push(ticket, accounts.get(&ticket.sender), ready);
+                    self.ready.push(ticket, ready, checked_at, accounts);
                 }
                 Err(refusal) => {
                     self.pool_until = checked_at + POOL_TIME;
-                    self.refuse(reply, refusal);
+                    self.refuse(reply, refusal, accounts);
                 }
             }
         }
     }
 
-    fn refuse(&mut self, reply: Reply, refusal: Refusal) {
+    fn refuse(&mut self, reply: Reply, refusal: Refusal, accounts: &mut Traders) {
         let connection = &reply.connection;
         if refusal == Refusal::BadSignature {
             connection.junk.charge_junk(JUNK_COST);
-            if connection.junk.is_spent() && self.unchecked.pause(connection.id) {
+            if connection.junk.is_spent() && self.unchecked.senders.pause(connection.id) {
+                self.unchecked.take_turns(accounts);
                 self.paused.push(connection.clone());
             }
         }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use consensus::Seat;
 use ledger::CheckedBlock;
+use tokio::runtime::Handle;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 use wire::stream::Response;
@@ -115,7 +116,7 @@ impl Term {
         loop {
             // Whatever has already arrived shares a block.
             while let Ok(news) = inputs.news.try_recv() {
-                self.learn(news);
+                self.learn(news, &inputs.serving);
             }
             for _ in 0..inputs.relays.len() {
                 inputs.relays.try_recv().into_iter().for_each(|call| self.answer_relay(call));
@@ -141,17 +142,17 @@ impl Term {
                 yield_now().await;
             }
             let now = self.node.now();
-            let due = self.next_cut(now).into_iter().chain(self.intake.next_shed()).min();
+            let due = self.next_cut(now).into_iter().chain(self.intake.next_look()).min();
             if let Some(due) = due.filter(|due| alarm_at.is_none_or(|at| *due < at)) {
                 alarm
                     .as_mut()
                     .reset(Instant::now() + Duration::from_micros(due.saturating_sub(now)));
                 alarm_at = Some(due);
             }
-            // Commands that arrive during a check wake nobody. The next news or its end admits them.
-            let takes_commands = !self.intake.is_checking() || !inputs.commands.is_empty();
+            // Commands that could not be checked at once wake nobody. Whatever comes next admits them.
+            let takes_commands = !self.intake.is_gathering() || !inputs.commands.is_empty();
             tokio::select! {
-                Some(news) = inputs.news.recv() => self.learn(news),
+                Some(news) = inputs.news.recv() => self.learn(news, &inputs.serving),
                 Some(call) = inputs.relays.recv() => self.answer_relay(call),
                 Some(checked) = self.proof_checks.next() => {
                     self.proof_checks.finish(checked, &self.node, &self.head, &mut self.inboxes);
@@ -172,12 +173,13 @@ impl Term {
     }
 
     fn admit(&mut self, calls: Vec<Submission>) {
-        let stamp = self.pacing.stamp(self.node.now());
+        let now = self.node.now();
+        let stamp = self.pacing.stamp(now);
         for call in calls {
             // It would overtake one that was sent away. On a new connection both come again, in order.
             match call.reply.connection.is_redirected.load(Relaxed) {
                 true => call.reply.connection.outbox.cut_off(),
-                false => self.intake.admit(call, &self.head, stamp),
+                false => self.intake.admit(call, &self.head, stamp, now),
             }
         }
     }
@@ -296,7 +298,7 @@ impl Term {
         self.proof_checks.add(call, &self.node, &self.head, &mut self.inboxes);
     }
 
-    fn learn(&mut self, news: News) {
+    fn learn(&mut self, news: News, serving: &Handle) {
         match news {
             News::Committed(position) if position.term == self.number => {
                 let (flight, now) = (&self.flights[self.committed], self.node.now());
@@ -308,7 +310,9 @@ impl Term {
                     self.read_wall_clocks(now);
                 }
             }
-            News::Executed(block) if block.head.block.term == self.number => self.finish(&block),
+            News::Executed(block) if block.head.block.term == self.number => {
+                self.finish(&block, serving)
+            }
             News::Clock { term, from, wall, asked_at, supports, .. } if term == self.number => {
                 self.activation.hear(from, asked_at, supports);
                 let now = self.node.now();
@@ -321,7 +325,7 @@ impl Term {
         }
     }
 
-    fn finish(&mut self, block: &Executed) {
+    fn finish(&mut self, block: &Arc<Executed>, serving: &Handle) {
         let flight = self.flights.pop_front().expect("this term's blocks were cut here");
         self.committed -= 1;
         // Both lists are in the block's order.
@@ -335,10 +339,15 @@ impl Term {
                 self.governor.matched(class, *steps);
             }
         }
-        let Executed { head, work, took, .. } = block;
+        let Executed { head, work, took, .. } = &**block;
         self.governor.executed(head.block.stamp, work, *took, head.has_work, self.node.now());
         match self.node.require_sound() {
-            Ok(()) => send_receipts(flight.replies, block),
+            Ok(()) if flight.replies.is_empty() => {}
+            Ok(()) => {
+                // There each connection's receipts leave in one write, and no lock is contended.
+                let block = block.clone();
+                serving.spawn(async move { send_receipts(flight.replies, &block) });
+            }
             Err(refusal) => flight.replies.iter().for_each(|reply| reply.refuse(refusal.clone())),
         }
         self.head = block.head.clone();

@@ -10,8 +10,10 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use ledger::Trader;
-use wire::Key;
+use wire::{Action, Command, Key};
 
+use super::queue::Identify;
+use super::senders::Ticket;
 use super::weights::Sender;
 use crate::execute::{LiveState, Reader};
 
@@ -19,10 +21,14 @@ use crate::execute::{LiveState, Reader};
 const KEPT: u64 = 1_000_000;
 const SENDERS_MAX: usize = 1 << 16;
 
+/// The signer under which copies wait. Nobody can sign with it.
+pub const COPIES: Key = Key([0; 32]);
+
 type Answers = Vec<(Sender, Option<Trader>)>;
 
 pub struct Traders {
-    reader: Reader,
+    /// `None` on a ledger that has no accounts.
+    reader: Option<Reader>,
     /// Those asked about since `began`, and in the period before.
     recent: HashMap<Sender, Option<Trader>>,
     earlier: HashMap<Sender, Option<Trader>>,
@@ -33,21 +39,13 @@ pub struct Traders {
 }
 
 impl Traders {
-    pub fn new(reader: Reader) -> Self {
+    pub fn new(reader: Option<Reader>) -> Self {
         let (recent, earlier, began, questions, reads) = Default::default();
         Self { reader, recent, earlier, began, questions, reads }
     }
 
     pub fn get(&self, sender: &Sender) -> Option<Trader> {
         *self.recent.get(sender).or_else(|| self.earlier.get(sender))?
-    }
-
-    /// Has the next [`poll`](Self::poll) read a sender's account, unless that was done lately.
-    pub fn ask(&mut self, sender: Sender, account: Option<Key>) {
-        self.recent.entry(sender).or_insert_with(|| {
-            self.questions.push((sender, account));
-            *self.earlier.get(&sender)?
-        });
     }
 
     pub fn forget_old(&mut self, now: u64) {
@@ -58,8 +56,8 @@ impl Traders {
 
     /// The answers of the next read, if it has finished.
     pub fn poll(&mut self, context: &mut Context<'_>) -> Option<Answers> {
-        if !self.questions.is_empty() {
-            let (reader, questions) = (self.reader.clone(), std::mem::take(&mut self.questions));
+        if let Some(reader) = self.reader.as_ref().filter(|_| !self.questions.is_empty()) {
+            let (reader, questions) = (reader.clone(), std::mem::take(&mut self.questions));
             let read = move |state: Option<&mut (dyn LiveState + 'static)>| {
                 let answer = |(sender, account): (Sender, Option<Key>)| {
                     (sender, state.as_ref().and_then(|it| it.trader(&sender.1, account.as_ref())))
@@ -71,5 +69,20 @@ impl Traders {
         let Poll::Ready(Some(answers)) = self.reads.poll_next_unpin(context) else { return None };
         self.recent.extend(answers.iter().copied());
         Some(answers)
+    }
+}
+
+impl<T: AsRef<Command>> Identify<T> for Traders {
+    /// Also has the next [`poll`](Self::poll) read the account, unless that was done lately.
+    fn identify(&mut self, &Ticket { sender, .. }: &Ticket, command: &T) -> Option<Trader> {
+        self.reader.as_ref().filter(|_| sender.1 != COPIES)?;
+        *self.recent.entry(sender).or_insert_with(|| {
+            let account = match command.as_ref().action {
+                Action::Trade { account, .. } | Action::DeadMansSwitch { account, .. } => account,
+                _ => None,
+            };
+            self.questions.push((sender, account));
+            *self.earlier.get(&sender)?
+        })
     }
 }

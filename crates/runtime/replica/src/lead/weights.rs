@@ -205,6 +205,11 @@ impl Weights {
         usage.finish = usage.finish.max(start) + length;
     }
 
+    /// Moves the clock on for `steps` that were served while nobody waited.
+    pub fn pass(&mut self, steps: usize) {
+        self.schedule.advance(0, 2 * steps as VirtualTime * STEP);
+    }
+
     /// Counts further `steps` that a command turned out to cause.
     pub fn charge(&mut self, connection: u64, trader: Option<Trader>, steps: usize) {
         let (payer, work) = (Payer::of(connection, trader), steps as VirtualTime * STEP);

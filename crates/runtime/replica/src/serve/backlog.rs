@@ -1,59 +1,43 @@
 //! Notices calls that wait in their connection, because this replica reads more slowly than they come.
 //!
 //! The leader's queues cannot see that wait. Left alone it outgrows the orders' deadlines, and every
-//! block then fills with orders that have expired.
+//! block then fills with orders that have expired. There is no I/O here, and times are microseconds.
 
-use std::future::poll_fn;
-use std::pin::pin;
-use std::time::Duration;
+use host::shedding::{OVERLOAD_WAIT_MAX, WAIT_MAX};
 
-use host::shedding::WAIT_MAX;
-use tokio::task::coop::has_budget_remaining;
-use tokio::time::Instant;
-
+#[derive(Default)]
 pub struct Backlog {
-    /// When the reader last had to wait for the caller. No unread call is older.
-    empty_at: Instant,
-    is_standing: bool,
-}
-
-impl Default for Backlog {
-    fn default() -> Self {
-        Self { empty_at: Instant::now(), is_standing: false }
-    }
+    /// When a read first left calls in the connection, unless the last one left none.
+    since: Option<u64>,
+    /// When it last stood.
+    stood_at: Option<u64>,
 }
 
 impl Backlog {
-    /// Awaits a `read` of the connection, and notes whether anything was waiting there.
-    pub async fn watch<T>(&mut self, read: impl Future<Output = T>) -> T {
-        let (mut read, mut was_empty) = (pin!(read), false);
-        let result = poll_fn(|context| {
-            let poll = read.as_mut().poll(context);
-            was_empty |= poll.is_pending() && has_budget_remaining();
-            poll
-        });
-        let (result, now) = (result.await, Instant::now());
-        if was_empty {
-            self.empty_at = now;
+    /// Notes whether a read has emptied the connection, and says whether its orders have waited too
+    /// long. Once they have, the limit is that of lasting overload, until it has held for a second.
+    pub fn is_standing(&mut self, is_emptied: bool, now: u64) -> bool {
+        self.since = (!is_emptied).then(|| self.since.unwrap_or(now));
+        let is_lasting = self.stood_at.is_some_and(|at| now - at < WAIT_MAX);
+        let wait_max = if is_lasting { OVERLOAD_WAIT_MAX } else { WAIT_MAX };
+        let is_standing = self.since.is_some_and(|since| now - since > wait_max);
+        if is_standing {
+            self.stood_at = Some(now);
         }
-        self.is_standing = now - self.empty_at > Duration::from_micros(WAIT_MAX);
-        result
-    }
-
-    /// Whether the connection has not been empty for as long as an order may wait.
-    pub fn is_standing(&self) -> bool {
-        self.is_standing
+        is_standing
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn it_stands_after_a_second_without_a_wait_and_ends_with_the_next_wait() {
+#[test]
+fn it_stands_after_a_second_and_then_sooner_until_a_second_has_passed_without() {
     let mut backlog = Backlog::default();
-    for is_standing in [false, false, true] {
-        tokio::time::advance(Duration::from_millis(400)).await;
-        backlog.watch(async {}).await;
-        assert_eq!(backlog.is_standing(), is_standing);
-    }
-    backlog.watch(tokio::time::sleep(Duration::from_secs(5))).await;
-    assert!(!backlog.is_standing());
+    let mut reads = |millis: std::ops::Range<u64>, is_emptied| {
+        millis.filter(|now| backlog.is_standing(is_emptied, now * 1_000)).count()
+    };
+    assert_eq!(reads(0..5_000, true), 0);
+    assert_eq!(reads(5_000..6_011, false), 10);
+    assert_eq!(reads(6_011..6_500, true), 0);
+    assert_eq!(reads(6_500..6_551, false), 10);
+    assert_eq!(reads(6_551..7_600, true), 0);
+    assert_eq!(reads(7_600..8_500, false), 0);
 }

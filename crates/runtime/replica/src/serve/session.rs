@@ -84,6 +84,8 @@ struct Session {
     /// Those that have been read, and go to the leader's task together.
     commands: Vec<Submission>,
     backlog: Backlog,
+    /// Whether the calls in hand have waited too long in the connection.
+    is_behind: bool,
 }
 
 impl Session {
@@ -100,6 +102,7 @@ impl Session {
             deliveries,
             commands: vec![],
             backlog: Backlog::default(),
+            is_behind: false,
         }
     }
 
@@ -124,7 +127,7 @@ impl Session {
         loop {
             let read = tokio::select! {
                 biased;
-                read = timeout(IDLE_TIME_MAX, self.backlog.watch(frames.next())) => read,
+                read = timeout(IDLE_TIME_MAX, frames.next()) => read,
                 () = self.deliveries.answer_when_due() => continue,
             };
             let mut next = match read {
@@ -135,6 +138,7 @@ impl Session {
             };
             let arrived_at = self.services.node.now();
             self.connection.heard_at.store(arrived_at, Relaxed);
+            self.is_behind = self.backlog.is_standing(frames.read_ahead(), arrived_at);
             while let Some(frame) = next {
                 self.connection.outbox.room().await;
                 self.connection.junk.restored().await;
@@ -189,9 +193,7 @@ impl Session {
                 reply.refuse(Refusal::invalid("Forward must come before Hello"))
             }
             Request::Status => reply.send(Response::Status(node.describe())),
-            Request::Submit(signed)
-                if self.backlog.is_standing() && signed.command.action.opens_risk() =>
-            {
+            Request::Submit(signed) if self.is_behind && signed.command.action.opens_risk() => {
                 reply.refuse(Refusal::Overloaded)
             }
             Request::Submit(signed) => {

@@ -79,6 +79,7 @@ pub struct Senders<T> {
     /// The commands that may be shed, by their time and number.
     orders: BTreeMap<(u64, u64), Sender>,
     pushed: u64,
+    len: usize,
     waits_from: u64,
     paused: HashSet<u64>,
     /// By connection, the senders whose turn came while it was paused.
@@ -109,6 +110,7 @@ impl<T> Default for Senders<T> {
             costs: BLOCK_COSTS,
             orders: BTreeMap::new(),
             pushed: 0,
+            len: 0,
             waits_from: 0,
             paused: HashSet::default(),
             passed_over: BTreeMap::new(),
@@ -123,6 +125,10 @@ impl<T> Senders<T> {
     /// For commands that wait for their check, and not for a block.
     pub fn before_check() -> Self {
         Self { costs: CHECK_COSTS, ..Self::default() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
     }
 
     pub fn bytes(&self) -> usize {
@@ -156,6 +162,7 @@ impl<T> Senders<T> {
         ticket.waits_since = ticket.waits_since.map(|since| since.max(self.waits_from));
         let (sender, kind) = (ticket.sender, ticket.kind as usize);
         self.pushed += 1;
+        self.len += 1;
         self.bytes[kind] += ticket.bytes;
         self.connection_bytes.entry(sender.0).or_default()[kind] += ticket.bytes;
         self.steps[ticket.served_as as usize] += ticket.steps;
@@ -228,6 +235,11 @@ impl<T> Senders<T> {
         self.weights[ticket.served_as as usize].confirm(turn);
     }
 
+    /// A command has been served while nobody waited here, so what senders owe is running off.
+    pub fn pass(&mut self, ticket: &Ticket) {
+        self.weights[ticket.served_as as usize].pass(ticket.steps);
+    }
+
     /// Counts further `steps` that a command turned out to cause, against its account.
     pub fn charge(&mut self, ticket: &Ticket, trader: Option<Trader>, steps: usize) {
         self.weights[ticket.served_as as usize].charge(ticket.sender.0, trader, steps);
@@ -266,6 +278,10 @@ impl<T> Senders<T> {
     /// Gives `connection` no turns until it is resumed. Returns whether that is a change.
     pub fn pause(&mut self, connection: u64) -> bool {
         self.paused.insert(connection)
+    }
+
+    pub fn has_paused(&self) -> bool {
+        !self.paused.is_empty()
     }
 
     /// Resumes these `connections`. Call it often, since their senders rejoin a few at a time.
@@ -312,6 +328,7 @@ impl<T> Senders<T> {
             self.queues.remove(&sender);
         }
         ticket.waits_since.inspect(|since| _ = self.orders.remove(&(*since, number)));
+        self.len -= 1;
         self.bytes[kind] -= ticket.bytes;
         self.steps[ticket.served_as as usize] -= ticket.steps;
         let by_connection = self.connection_bytes.get_mut(&sender.0).expect("it holds bytes");
