@@ -44,6 +44,11 @@ pub trait Threads: Send + Sync + 'static {
     /// How many of a pool's jobs can run at once.
     fn parallelism(&self) -> usize;
 
+    /// Whether a job may start threads of its own, which a simulated machine cannot.
+    fn are_real(&self) -> bool {
+        false
+    }
+
     /// The microseconds that a simulated machine adds to the running job for `steps` of work. Its
     /// dedicated thread stays busy for that long. On a real machine the work has taken its time.
     fn simulate_work(&self, _steps: u64) -> u64 {
