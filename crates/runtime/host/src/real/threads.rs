@@ -44,6 +44,10 @@ impl Threads for SystemThreads {
         }
     }
 
+    fn are_real(&self) -> bool {
+        true
+    }
+
     fn parallelism(&self) -> usize {
         *CORES
     }
