@@ -34,6 +34,7 @@ mod phantoms;
 mod prices;
 mod releases;
 mod reports;
+mod rounds;
 mod shadow;
 mod stops;
 mod sweeps;
