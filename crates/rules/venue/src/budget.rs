@@ -13,7 +13,6 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Work;
 
-use crate::scopes::Exchange;
 use crate::state::account::AccountId;
 use crate::{MAKERS_ASSURED, MAKERS_MAX, Venue};
 
@@ -145,11 +144,18 @@ impl Allowance {
     /// The makers that an account's next order may meet, or the claims that its release may seize.
     pub fn budget_for(&self, id: AccountId) -> Budget {
         let own = self.matching.extra_by_account.get(&id).copied().unwrap_or(0);
-        let extra = (ACCOUNT_MAKERS_MAX - own).min(BLOCK_MAKERS_MAX - self.matching.extra);
+        let extra = ACCOUNT_MAKERS_MAX
+            .saturating_sub(own)
+            .min(BLOCK_MAKERS_MAX.saturating_sub(self.matching.extra));
         Budget::new(MAKERS_MAX.min(self.assured_to(id) + extra))
     }
 
-    fn assured_to(&self, id: AccountId) -> u32 {
+    /// How many more assured makers orders may meet, before any account is assured fewer for that.
+    pub fn assured_left(&self) -> u32 {
+        BLOCK_ASSURED_SHARED.saturating_sub(self.matching.assured)
+    }
+
+    pub fn assured_to(&self, id: AccountId) -> u32 {
         let used = self.matching.assured_by_account.get(&id).copied().unwrap_or(0);
         let shared = if used == 0 { BLOCK_ASSURED_MAX } else { BLOCK_ASSURED_SHARED };
         if used < ACCOUNT_ASSURED_MAX && self.matching.assured < shared {
@@ -197,20 +203,6 @@ impl Allowance {
 
 fn bit(task: Task) -> u32 {
     1 << task as u32
-}
-
-impl Exchange<'_> {
-    /// Runs an account's order, on a budget of the makers that it may meet.
-    pub(crate) fn on_demand<T>(
-        &mut self,
-        id: AccountId,
-        work: impl FnOnce(&mut Self, &mut Budget) -> T,
-    ) -> T {
-        let mut budget = self.allowance.budget_for(id);
-        let result = work(self, &mut budget);
-        self.allowance.charge_account(id, &budget);
-        result
-    }
 }
 
 impl Venue {

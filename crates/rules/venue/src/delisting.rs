@@ -25,9 +25,8 @@ impl Exchange<'_> {
         while let Some(market) = self.books.market_to_empty(self.shared)
             && !budget.is_spent()
         {
-            if let Some(slot) = self.books[market].any_order() {
+            if self.in_market(context, market, |it| it.cancel_any_order(OrderChange::Delisted)) {
                 budget.spend(1);
-                self.cancel_order(context, slot, OrderChange::Delisted);
                 continue;
             }
             let longs = self.books[market].holders.closing_from(Side::Sell, Default::default());

@@ -6,12 +6,12 @@ use std::collections::BTreeSet;
 use ledger::Context;
 use wire::{
     CashReason, Event, FinePrice, LedgerId, MICRO, MarketId, MarketStatus, Message, Rate, Side,
-    Size, Span, Usd,
+    Span, Usd,
 };
 
 use crate::Venue;
 use crate::budget::Budget;
-use crate::math::{FINE_UNIT, fine, fine_value_floor, mul_div_ceil, mul_div_floor, mul_remainder};
+use crate::math::{FINE_UNIT, fine, fine_value_floor, mul_div_ceil, mul_div_floor};
 use crate::scopes::AccountMut;
 use crate::state::account::FUND;
 use crate::state::funding::{Funding, RATE_PERIOD};
@@ -42,8 +42,9 @@ impl Venue {
             unsampled -= 1;
             let market = MarketId(unsampled);
             if self.shared.listings[market].is_open() {
-                let [bid, ask] = [Side::Buy, Side::Sell].map(|side| {
-                    self.exchange().impact_price(context, market, side, &topping_up, budget)
+                let [bid, ask] = self.exchange().in_market(context, market, |matcher| {
+                    [Side::Buy, Side::Sell]
+                        .map(|side| matcher.impact_price(side, &topping_up, budget))
                 });
                 self.shared.listings[market].sample_premium(bid, ask);
             }
@@ -109,12 +110,8 @@ impl AccountMut<'_> {
     /// Moves the funding that has accrued on one position to cash.
     pub(crate) fn pay_funding(&mut self, context: &mut Context, market: MarketId) {
         let (mut position, listed) = (self.account.position(market), &self.shared.listings[market]);
-        let each = position.funding_per_contract(listed);
-        if each == FinePrice(0) || position.size == Size::ZERO {
-            return;
-        }
-        self.totals
-            .add_funding_dust(market, mul_remainder(position.size.wide(), each.0, FINE_UNIT));
+        let Some(dust) = position.funding_dust(listed) else { return };
+        self.totals.add_funding_dust(market, dust);
         let accrued = position.take_funding(listed);
         self.account.set_position(position, &self.shared.listings);
         self.neutral().move_cash(context, accrued, CashReason::Funding { market });

@@ -115,10 +115,9 @@ impl Exchange<'_> {
             let taker = Party { fee, ..Party::off_book(id) };
             let maker = Party { fee: -fee, ..Party::off_book(*holder) };
             let notional = closing.notional(size);
-            self.settle_deal(
-                context,
-                &Deal { market, kind, side, size, price, notional, taker, maker },
-            );
+            self.in_market(context, market, |it| {
+                it.settle_deal(&Deal { market, kind, side, size, price, notional, taker, maker })
+            });
         }
         markets.iter().any(|takings| !takings.is_empty())
     }

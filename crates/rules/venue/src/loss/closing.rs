@@ -17,7 +17,8 @@ use crate::state::book::Book;
 use crate::state::books::Books;
 use crate::state::listings::{MarketState, is_within};
 use crate::state::stake::NetPosition;
-use crate::trading::matching::{NEAR_MARK, Taker};
+use crate::trading::clearing::NEAR_MARK;
+use crate::trading::matching::Taker;
 
 /// A position worth more than this is closed a fifth at a time.
 const WHOLE_STEP_MAX: Usd = Usd::whole(100_000);
@@ -266,8 +267,8 @@ impl AccountRef<'_> {
 
 impl Taker {
     pub(super) fn finds_a_maker(&self, book: &Book) -> bool {
-        let best = book.best(self.side.opposite());
-        best.is_some_and(|(price, _)| is_within(self.side, price, self.limit))
+        let best = book.depth.best_price(self.side.opposite());
+        best.is_some_and(|price| is_within(self.side, price, self.limit))
     }
 }
 
@@ -280,7 +281,7 @@ impl Shared {
 
 /// The worst price within the band for `side`, if the book has anything that good.
 fn band_edge(market: &MarketState, book: &Book, side: Side) -> Option<Price> {
-    let (best, _) = book.best(side.opposite())?;
+    let best = book.depth.best_price(side.opposite())?;
     Some(market.worst_price(side, Rate::ONE)).filter(|edge| is_within(side, best, *edge))
 }
 

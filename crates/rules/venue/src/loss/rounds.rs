@@ -15,7 +15,7 @@ use crate::shards::ForAccount;
 use crate::state::account::{AccountId, FUND};
 use crate::state::listings::MarketState;
 use crate::trading::fees::Rates;
-use crate::trading::matching::Taker;
+use crate::trading::matching::{Taken, Taker};
 
 /// An account's turn to be closed.
 pub(super) struct Turn {
@@ -100,7 +100,9 @@ impl Exchange<'_> {
             let mut left = steps * places.len() / takers.len();
             for (later, place) in (0..places.len()).rev().zip(places) {
                 let mut own = Budget::new(left.saturating_sub(later).max(1) as u32);
-                let taken = self.take(context, &takers[*place], &mut own);
+                let (taker, mut taken) = (&takers[*place], Taken::default());
+                self.in_market(context, taker.market, |it| it.take(taker, &mut taken, &mut own))
+                    .expect("it is alone");
                 left = left.saturating_sub(own.spent() as usize);
                 budget.spend(own.spent() as usize);
                 is_done[*place] = taken.filled > Size::ZERO || taken.stopped.is_some();

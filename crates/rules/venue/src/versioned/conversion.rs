@@ -3,11 +3,10 @@
 //! A part whose encoding has not changed goes through [`same`]. A part with private fields goes
 //! through it too, as a tuple of its stored fields in today's order.
 //!
-//! Accounts, claims and orders are converted ahead of time, so each may depend only on itself.
+//! Accounts, with their orders, and claims are converted ahead of time, so each may depend only on itself.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::TotalsByOwner;
-use roaring::RoaringBitmap;
 use venue_v3::state as v3;
 use wire::MarketId;
 
@@ -22,16 +21,18 @@ use crate::state::books::Books;
 use crate::state::breaches::Breaches;
 use crate::state::claims::{Claimed, Claims, Place};
 use crate::state::collections::Sorted;
+use crate::state::depth::Depth;
 use crate::state::holders::Holders;
 use crate::state::holding::Holding;
 use crate::state::links::Links;
 use crate::state::listings::{AssetState, Listings, MarketState};
-use crate::state::orders::{Cell, Orders, Purpose};
+use crate::state::open_orders::OpenOrders;
+use crate::state::orders::{Order, OrderCounts};
 use crate::state::outflow::Outflow;
 use crate::state::pricing::Pricing;
 use crate::state::reporting::Reporting;
 use crate::state::stake::Quote;
-use crate::state::stops::Stops;
+use crate::state::stops::{Held, Stops};
 use crate::state::supply::Supply;
 use crate::state::totals::AssetTotals;
 
@@ -45,20 +46,18 @@ pub(super) struct Tables {
     pub accounts: Accounts,
     /// By market.
     pub holders: Vec<Holders>,
+    pub depths: Vec<Depth>,
     pub claims: Claims,
-    pub orders: Orders,
-    /// The accounts that may have a reduce-only order.
-    pub exit_owners: RoaringBitmap,
     /// By link.
     pub totals: Vec<TotalsByOwner>,
 }
 
 /// Converts all but the `tables`. Orders wait for this, so it must walk no table.
 pub(super) fn venue(old: &venue_v3::Venue, tables: Tables) -> Venue {
-    let Tables { accounts, holders, mut claims, mut orders, exit_owners, totals } = tables;
+    let Tables { accounts, holders, depths, mut claims, totals } = tables;
     claims.rare.before_falls = before_falls(&old.listings);
-    (orders.vacant, orders.count, orders.trades) =
-        (same(&old.orders.vacant), old.orders.count, old.orders.trades);
+    let v3::orders::Orders { count, trades, .. } = old.orders;
+    let orders = OrderCounts { ids: count, arrivals: count, trades, kept: old.orders.len() as u64 };
     let mut venue = Venue {
         shared: shared(old),
         traders: Traders {
@@ -76,7 +75,7 @@ pub(super) fn venue(old: &venue_v3::Venue, tables: Tables) -> Venue {
         events: vec![],
     };
     venue.sweep = same(&(old.sweep.search, closings(old, &venue)));
-    super::exits::separate(&mut venue.traders, &venue.shared.listings, &exit_owners);
+    venue.books.markets.iter_mut().zip(depths).for_each(|(book, it)| book.depth = it);
     venue.books.markets.iter_mut().zip(holders).for_each(|(book, it)| book.holders = it);
     venue.treasury.repairs.all_totals().zip(totals).for_each(|(empty, it)| *empty = it);
     venue
@@ -148,7 +147,7 @@ fn account_totals(old: &venue_v3::Venue) -> AccountTotals {
 
 fn books(old: &venue_v3::Venue) -> Books {
     Books {
-        markets: old.listings.markets.iter().map(book).collect(),
+        markets: old.listings.markets.iter().map(|it| book(it, &old.orders)).collect(),
         next_to_fire: old.timers.next_market,
         payers: Sorted::default(),
     }
@@ -203,13 +202,13 @@ fn market(old: &v3::listings::MarketState) -> MarketState {
     }
 }
 
-fn book(old: &v3::listings::MarketState) -> Book {
-    let orders = (&old.book.sides, old.book.totals, stops(&old.book.stops));
-    same(&(orders, old.open_interest, &old.trades, old.fund_risk))
+fn book(old: &v3::listings::MarketState, orders: &v3::orders::Orders) -> Book {
+    same(&(stops(&old.book.stops, orders), old.open_interest, &old.trades, old.fund_risk))
 }
 
-fn stops(old: &v3::stops::Stops) -> Stops {
-    same(&(&old.held, &old.firsts, &old.queue, old.next, &old.reached))
+fn stops(old: &v3::stops::Stops, orders: &v3::orders::Orders) -> Stops {
+    let held = old.held.iter().map(|(key, slot)| (key, Held::of(&order(orders, *slot))));
+    same(&(Vec::from_iter(held), &old.firsts, &old.queue, old.next, &old.reached))
 }
 
 fn asset(old: &v3::listings::AssetState) -> AssetState {
@@ -252,15 +251,15 @@ fn reporting(old: &v3::reporting::Reporting) -> Reporting {
     Reporting::moved_at(old.moved)
 }
 
-pub(super) fn account(old: &v3::account::Account) -> Account {
-    same(&(
+pub(super) fn account(old: &v3::account::Account, orders: &v3::orders::Orders) -> Account {
+    let mut account: Account = same(&(
         old.key,
         old.cash,
         &old.positions,
-        Vec::from_iter(old.quotes.iter().map(|quote| (quote, Purpose::Trade))),
-        Vec::<Quote>::new(),
+        [Vec::<Quote>::new(), vec![]],
+        OpenOrders::default(),
         Vec::from_iter(old.holdings.iter().map(holding)),
-        old.open_orders,
+        0_u32,
         old.claims,
         &old.agents,
         old.cancel_at,
@@ -271,7 +270,19 @@ pub(super) fn account(old: &v3::account::Account) -> Account {
         old.bad_debt,
         old.lapse_carry,
         &old.volume,
-    ))
+    ));
+    // It remembers no exposure, so no price is read.
+    let unread = Listings::new(&[], &[]);
+    for quote in old.quotes.iter() {
+        for slot in orders.walk(v3::orders::List::Account, quote.orders) {
+            let order = order(orders, slot);
+            account.add_order(order, &unread);
+            if let Some(change) = quote.why_void(order.arrival) {
+                account.void_quote(account.quote_of(&order), u64::MAX, change, &unread);
+            }
+        }
+    }
+    account
 }
 
 fn holding(old: &v3::holding::Holding) -> Holding {
@@ -287,8 +298,9 @@ pub(super) fn claimed(old: v3::claims::Claimed) -> Claimed {
     Claimed { amount: old.amount, told: old.told }
 }
 
-pub(super) fn cell(old: &v3::orders::Cell) -> Cell {
-    same(old)
+fn order(orders: &v3::orders::Orders, slot: v3::orders::Slot) -> Order {
+    let v3::orders::Order { id, arrival, terms, filled, retry_at, .. } = orders[slot];
+    Order { id, arrival, terms, filled, retry_at, is_set_aside: orders.is_set_aside(slot) }
 }
 
 fn repairs(old: &venue_v3::collateral::statement::Repairs) -> Repairs {
