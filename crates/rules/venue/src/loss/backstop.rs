@@ -18,10 +18,13 @@ use crate::math::{
 };
 use crate::parts::Shared;
 use crate::scopes::Exchange;
+use crate::state::WARM_BATCH;
 use crate::state::account::{AccountId, FUND};
 use crate::state::listings::MarketState;
 use crate::state::stake::NetPosition;
 use crate::trading::fills::{Deal, Party};
+use crate::trading::matcher::Matcher;
+use crate::trading::pass::Job;
 
 /// A position, or part of one, that is being closed off the book.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -66,6 +69,45 @@ impl Closing {
     }
 }
 
+/// Some of one market's trades off the book.
+struct Handovers<'a> {
+    closings: &'a [Closing],
+    takings: &'a [Taking],
+}
+
+impl Handovers<'_> {
+    /// Any fee goes to whoever takes the position.
+    fn run(&self, matcher: &mut Matcher) {
+        let ids = self.takings.iter().flat_map(|it| [self.closings[it.closing].id, it.holder]);
+        ids.clone().for_each(|id| table::prefetch(matcher.account(id).account));
+        ids.for_each(|id| matcher.account(id).account.warm_position(matcher.id()));
+        for &Taking { closing, kind, holder, size, .. } in self.takings {
+            let closing @ &Closing { id, market, side, cause, .. } = &self.closings[closing];
+            let (price, notional) = (coarse_floor(closing.price).max(Price(1)), closing.notional(size));
+            let fee = match cause {
+                Cause::Lapse => {
+                    let (standing, size) = (matcher.standing(id), side.signed(size));
+                    matcher.account(id).closing_fee(&standing, FillKind::Lapse, market, size, price)
+                }
+                Cause::Loss | Cause::Delisting => Usd::ZERO,
+            };
+            let taker = Party { fee, ..Party::off_book(id) };
+            let maker = Party { fee: -fee, ..Party::off_book(holder) };
+            matcher.settle_deal(&Deal { market, kind, side, size, price, notional, taker, maker });
+        }
+    }
+}
+
+impl Job for Handovers<'_> {
+    fn market(&self) -> MarketId {
+        self.closings[self.takings[0].closing].market
+    }
+
+    fn steps(&self) -> u8 {
+        (2 * self.takings.len()) as u8
+    }
+}
+
 impl Exchange<'_> {
     /// Runs a round, and leaves in `closings` what is still open. An account's must be next to each other.
     /// It makes some progress, however little is left of `budget`.
@@ -100,25 +142,13 @@ impl Exchange<'_> {
         if self.shared.current_move.has_begun {
             self.limit_to_gains(closings, &mut markets);
         }
-        for Taking { closing, kind, holder, size, .. } in markets.iter().flatten() {
-            let closing = &mut closings[*closing];
-            closing.size -= *size;
-            let Closing { id, market, side, cause, .. } = *closing;
-            let (kind, size) = (*kind, *size);
-            let price = coarse_floor(closing.price).max(Price(1));
-            let fee = match cause {
-                Cause::Lapse => {
-                    self.closing_fee(id, FillKind::Lapse, market, side.signed(size), price)
-                }
-                _ => Usd::ZERO,
-            };
-            let taker = Party { fee, ..Party::off_book(id) };
-            let maker = Party { fee: -fee, ..Party::off_book(*holder) };
-            let notional = closing.notional(size);
-            self.in_market(context, market, |it| {
-                it.settle_deal(&Deal { market, kind, side, size, price, notional, taker, maker })
-            });
-        }
+        let runs = markets.iter().flat_map(|takings| takings.chunks(WARM_BATCH));
+        let mut jobs = Vec::from_iter(runs.map(|takings| Handovers { closings, takings }));
+        self.match_markets(context, &mut jobs, |matcher, job| {
+            job.run(matcher);
+            Ok(())
+        });
+        markets.iter().flatten().for_each(|taking| closings[taking.closing].size -= taking.size);
         markets.iter().any(|takings| !takings.is_empty())
     }
 

@@ -10,9 +10,8 @@ use super::liquidation::Need;
 use super::rounds::Turn;
 use crate::math::{lots_floor, magnitude, mul_div_floor, share_ceil, share_floor, value_floor};
 use crate::parts::Shared;
-use crate::scopes::{AccountRef, Exchange};
+use crate::scopes::AccountRef;
 use crate::standing::Standing;
-use crate::state::account::AccountId;
 use crate::state::book::Book;
 use crate::state::books::Books;
 use crate::state::listings::{MarketState, is_within};
@@ -178,21 +177,6 @@ impl AccountRef<'_> {
             }
         }
         closings
-    }
-}
-
-impl Exchange<'_> {
-    /// The fee for a forced trade of a signed `size`.
-    pub(crate) fn closing_fee(
-        &mut self,
-        id: AccountId,
-        kind: FillKind,
-        market: MarketId,
-        size: Size,
-        price: Price,
-    ) -> Usd {
-        let standing = self.account_mut(id).current_standing();
-        self.account(id).closing_fee(&standing, kind, market, size, price)
     }
 }
 

@@ -5,7 +5,7 @@
 //! others beat to the bids plans again at once, and ends off the book if it may not wait.
 
 use ledger::Context;
-use wire::{FeeTier, FillKind, Price, Rate, Side, Size, Usd};
+use wire::{FeeTier, FillKind, MarketId, Price, Rate, Refusal, Side, Size, Usd};
 
 use super::closing::{Close, Goal};
 use crate::budget::Budget;
@@ -15,7 +15,9 @@ use crate::shards::ForAccount;
 use crate::state::account::{AccountId, FUND};
 use crate::state::listings::MarketState;
 use crate::trading::fees::Rates;
+use crate::trading::matcher::{Contested, Matcher};
 use crate::trading::matching::{Taken, Taker};
+use crate::trading::pass::Job;
 
 /// An account's turn to be closed.
 pub(super) struct Turn {
@@ -29,6 +31,39 @@ pub(super) struct Turn {
 impl ForAccount for Turn {
     fn account(&self) -> AccountId {
         self.id
+    }
+}
+
+/// One market's orders in a round.
+struct ForcedOrders<'a> {
+    takers: &'a [Taker],
+    /// Their places among `takers`, and what each has taken.
+    orders: &'a mut [(usize, Taken)],
+    done: usize,
+    budget: Budget,
+}
+
+impl ForcedOrders<'_> {
+    /// Each order may spend all the budget but a step for each that follows, and is sure of one.
+    fn run(&mut self, matcher: &mut Matcher) -> Result<(), Contested> {
+        while let [(place, taken), later @ ..] = &mut self.orders[self.done..] {
+            let mut own = Budget::new(self.budget.left().saturating_sub(later.len()).max(1) as u32);
+            let result = matcher.take(&self.takers[*place], taken, &mut own);
+            self.budget.spend(own.spent() as usize);
+            result?;
+            self.done += 1;
+        }
+        Ok(())
+    }
+}
+
+impl Job for ForcedOrders<'_> {
+    fn market(&self) -> MarketId {
+        self.takers[self.orders[0].0].market
+    }
+
+    fn steps(&self) -> u8 {
+        (4 * self.orders.len()).try_into().unwrap_or(u8::MAX)
     }
 }
 
@@ -85,30 +120,30 @@ impl Exchange<'_> {
         }
     }
 
-    /// Returns for each order whether the book took any of it, or may yet do so. A market's orders share
-    /// its part of `budget`, and each is sure of one step.
+    /// Returns for each order whether the book took any of it, or may yet do so. Each market gets a share
+    /// of `budget` by the number of its orders.
     fn close_on_book(
         &mut self,
         context: &mut Context,
         takers: &[Taker],
         budget: &mut Budget,
     ) -> Vec<bool> {
-        let (mut is_done, steps) = (vec![false; takers.len()], budget.left());
-        let mut places = Vec::from_iter(0..takers.len());
-        places.sort_by_key(|place| takers[*place].market);
-        for places in places.chunk_by(|one, other| takers[*one].market == takers[*other].market) {
-            let mut left = steps * places.len() / takers.len();
-            for (later, place) in (0..places.len()).rev().zip(places) {
-                let mut own = Budget::new(left.saturating_sub(later).max(1) as u32);
-                let (taker, mut taken) = (&takers[*place], Taken::default());
-                self.in_market(context, taker.market, |it| it.take(taker, &mut taken, &mut own))
-                    .expect("it is alone");
-                left = left.saturating_sub(own.spent() as usize);
-                budget.spend(own.spent() as usize);
-                is_done[*place] = taken.filled > Size::ZERO || taken.stopped.is_some();
-                if taken.filled == Size::ZERO && taken.stopped.is_some() && own.is_spent() {
-                    self.account_mut(takers[*place].id).touch();
-                }
+        let mut orders = Vec::from_iter((0..takers.len()).map(|place| (place, Taken::default())));
+        orders.sort_by_key(|(place, _)| takers[*place].market);
+        let markets = orders.chunk_by_mut(|one, other| takers[one.0].market == takers[other.0].market);
+        let mut jobs = Vec::from_iter(markets.map(|orders| {
+            let budget = Budget::new((budget.left() * orders.len() / takers.len()) as u32);
+            ForcedOrders { takers, orders, done: 0, budget }
+        }));
+        self.match_markets(context, &mut jobs, |matcher, job| job.run(matcher));
+        jobs.iter().for_each(|job| budget.spend(job.budget.spent() as usize));
+
+        let mut is_done = vec![false; takers.len()];
+        for (place, Taken { filled, stopped, .. }) in orders {
+            is_done[place] = filled > Size::ZERO || stopped.is_some();
+            // One that only ran out of steps is judged again. One that met a spared maker waits.
+            if filled == Size::ZERO && stopped == Some(Refusal::MarketBusy) {
+                self.account_mut(takers[place].id).touch();
             }
         }
         is_done

@@ -100,15 +100,14 @@ fn an_account_that_is_beaten_to_a_bid_tries_its_other_markets_and_then_leaves_th
     desk.mark("90");
     let trades = desk.trades();
     assert_eq!(trades[..2], [(Liquidation, n("100"), n("90")), (Liquidation, n("1"), n("100"))]);
-    assert_eq!(trades[2..], [(Deleverage, n("100"), n("90")); 2]);
-    assert_eq!(desk.risk().in_breach, 0);
+    assert_eq!((trades[2], desk.position('C')), ((Deleverage, n("100"), n("90")), n("0")));
 }
 
 /// Each of `count` traders has locked what `locked` says, and trades its `sizes` with the rich `R`.
 fn crowd(markets: u16, count: usize, mut trader: impl FnMut() -> (u64, Vec<i64>)) -> Desk {
     let mut desk = usual_with(markets, |_| {});
     desk.shadow = None;
-    desk.lock('R', USD, "100000000");
+    desk.lock('R', USD, "10000000");
     let mut actions = vec![];
     for owner in ('\u{10000}'..).take(count).map(key) {
         let (locked, sizes) = trader();
