@@ -15,9 +15,23 @@ pub struct Fees {
     period: u64,
     /// In this period, and in the one before.
     traded: [Map<Key, Traded>; 2],
-    /// From version 4: the volume of this block, which other markets may not have seen yet.
     #[borsh(skip)]
-    unseen: Map<Key, Wide>,
+    recent: Map<Key, Recent>,
+}
+
+/// From version 4, an account's volume in this block. A market may not have seen that in others.
+#[derive(Clone, Copy, Default)]
+struct Recent {
+    all: Wide,
+    /// The market of its last fill, and its volume there since it last filled elsewhere.
+    market: MarketId,
+    run: Wide,
+}
+
+impl Recent {
+    fn seen_by(self, market: MarketId) -> Wide {
+        if market == self.market { self.run } else { ZERO }
+    }
 }
 
 /// Bounds on a volume. The venue forgets it when it closes an empty account, which has no event.
@@ -35,7 +49,7 @@ impl Fees {
     }
 
     pub fn advance(&mut self, now: Stamp) {
-        self.unseen.clear();
+        self.recent.clear();
         let period = now.0 / VOLUME_PERIOD.0;
         for _ in 0..period.saturating_sub(self.period).min(2) {
             self.traded = [Map::default(), std::mem::take(&mut self.traded[0])];
@@ -61,23 +75,26 @@ impl Fees {
         std::hint::black_box(self.traded[0].get(account).map(|it| it.most));
     }
 
-    fn count(&mut self, account: Key, notional: Wide, is_seen_at_once: bool) {
+    fn count(&mut self, account: Key, market: MarketId, notional: Wide, is_seen_at_once: bool) {
         if !is_seen_at_once && !self.tiers.is_empty() {
-            *self.unseen.entry(account).or_default() += notional;
+            let it = self.recent.entry(account).or_default();
+            *it = Recent { all: it.all + notional, market, run: it.seen_by(market) + notional };
         }
         let traded = self.traded[0].entry(account).or_default();
         traded.least += notional;
         traded.most += notional;
     }
 
-    /// The lowest and the highest rate that the account may be due, in a market that asks `usual`.
-    fn rates(&self, account: Key, usual: Rate, rate_of: fn(&FeeTier) -> Rate) -> [Rate; 2] {
+    /// The lowest and the highest rate that the account may be due.
+    fn rates(&self, account: Key, market: &Market, is_taker: bool) -> [Rate; 2] {
+        let usual = if is_taker { market.taker_fee } else { market.maker_fee };
+        let rate_of = |tier: &FeeTier| if is_taker { tier.taker_fee } else { tier.maker_fee };
         if self.tiers.is_empty() {
             return [usual; 2];
         }
         let [this, last] =
             self.traded.each_ref().map(|it| it.get(&account).copied().unwrap_or_default());
-        let unseen = self.unseen.get(&account).copied().unwrap_or(ZERO);
+        let unseen = self.recent.get(&account).map_or(ZERO, |it| it.all - it.seen_by(market.id));
         [this.most.max(last.most), (this.least - unseen).max(last.least)].map(|volume| {
             let earned = self.tiers.iter().filter(|tier| volume >= wide(tier.volume));
             earned.map(rate_of).fold(usual, Rate::min)
@@ -134,7 +151,9 @@ impl Venue {
         let taker = self.block.last_taker.take();
         if !(self.is_v3() && taker.is_some() && wide(fee) + wide(paid) <= Wide(1)) {
             let traders = taker.into_iter().chain(trader);
-            traders.for_each(|it| self.fees.count(it, notional, self.version < Version::V4));
+            traders.for_each(|it| {
+                self.fees.count(it, fill.market, notional, self.version < Version::V4)
+            });
         }
     }
 
@@ -142,15 +161,13 @@ impl Venue {
     fn fee_rates(&self, account: Key, fill: &Fill, is_taker: bool) -> Option<[Rate; 2]> {
         let market = self.world.market(fill.market);
         Some(match (fill.kind, is_taker) {
-            (FillKind::Order, true) => {
-                self.fees.rates(account, market?.taker_fee, |tier| tier.taker_fee)
-            }
+            (FillKind::Order, true) => self.fees.rates(account, market?, true),
             (FillKind::Delisting, _) => return None,
             (FillKind::Lapse, true) if self.is_v1() => return None,
             (FillKind::Liquidation, true) if self.now.stamp < self.free_until => return None,
             (_, true) => [self.world.terms.liquidation_fee; 2],
             (kind, false) if is_off_book(kind) => [market?.maker_fee; 2],
-            (_, false) => self.fees.rates(account, market?.maker_fee, |tier| tier.maker_fee),
+            (_, false) => self.fees.rates(account, market?, false),
         })
     }
 }

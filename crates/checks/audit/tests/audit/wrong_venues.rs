@@ -304,7 +304,7 @@ fn one_that_lets_an_order_jump_the_queue() {
         world.place(&trader("short"), limit(Side::Buy, 10, 100)).unwrap();
     }
     world.place(&trader("long"), limit(Side::Sell, 10, 100)).unwrap();
-    catches(&world, Check::WrongMatch, "order 4 filled ahead of order 6", |tape| {
+    catches(&world, Check::WrongMatch, "order 3 filled ahead of order 4", |tape| {
         let mut records: Vec<_> = tape.of(VENUE).rev().skip(1).take(2).collect();
         let [later, earlier] = &mut records[..] else { unreachable!() };
         std::mem::swap(&mut later.effects.events, &mut earlier.effects.events);

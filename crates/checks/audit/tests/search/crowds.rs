@@ -79,6 +79,7 @@ pub fn ample_margin_is_never_short(
     let is_undisturbed = before.listings == after.listings
         && change.claims(key).next().is_none()
         && change.taken_back(key) == 0.0
+        && old.seizures.is_empty()
         && after.risk.deficit == before.risk.deficit
         && before.links.iter().zip(&after.links).all(|(old, new)| old.bound == new.bound);
     match is_short && is_undisturbed && real(old.margin.free.0) > orders.iter().map(cost).sum() {
