@@ -271,7 +271,7 @@ impl History {
     }
 
     /// Blocks whose traders must get just what they would if each command had a block to itself, with
-    /// the cancels first. Some have ample margin. The others use all of theirs, with one order each.
+    /// cancels and shrinking first. Some have ample margin. The others use all of theirs, with one order each.
     pub(super) fn queue_up(&mut self) {
         self.world.allowance = Block::ALLOWANCE_USUAL;
         let ample = [(); 4].map(|()| self.newcomer(1e7, STABLE));
@@ -279,12 +279,19 @@ impl History {
             let (mut cancels, mut orders) = (vec![], vec![]);
             for trader in ample {
                 for OpenOrder { id, order } in self.account(trader).orders {
-                    let (price, size) = (self.quote_for(order.market, order.side), order.size);
+                    let price = self.quote_for(order.market, order.side);
+                    let size =
+                        self.pick(&[order.size, order.size.min(self.lots(order.market, 500.0))]);
+                    let is_moved = !matches!(
+                        order.kind,
+                        OrderKind::Limit { price: old } | OrderKind::PostOnly { price: old } if old == price
+                    );
                     let order = OrderRef::Id(id);
+                    let amend = trade(trader, vec![Instruction::Amend { order, price, size }]);
                     match self.rng.random_range(0..8) {
                         0 => cancels.push(trade(trader, vec![Instruction::Cancel { order }])),
-                        1 => orders
-                            .push(trade(trader, vec![Instruction::Amend { order, price, size }])),
+                        1 if is_moved => orders.push(amend),
+                        1 => cancels.push(amend),
                         _ => {}
                     }
                 }
