@@ -17,8 +17,10 @@ pub struct Arrivals {
     /// The place of each account's first instruction.
     accounts: Map<Key, u32>,
     instructions: u32,
-    /// The new orders that came to rest.
-    resting: Map<OrderId, Arrival>,
+    /// The new orders that stayed open.
+    opened: Map<OrderId, Arrival>,
+    /// The place of the instruction whose trade is being followed, if it has one.
+    pub trading: Option<u32>,
     /// One order may fill for several instructions.
     takers: Map<OrderId, VecDeque<Taking>>,
     /// The places of the takers that have yet to fill, if they must do so in order.
@@ -31,7 +33,7 @@ pub struct Arrivals {
 /// An instruction's place in its block, and that of its account's first.
 #[derive(Clone, Copy)]
 pub struct Arrival {
-    place: u32,
+    pub place: u32,
     first: u32,
 }
 
@@ -54,8 +56,8 @@ impl Arrivals {
         (from..self.instructions).map(move |place| Arrival { place, first })
     }
 
-    pub fn expect_resting(&mut self, id: OrderId, arrival: Arrival) {
-        self.resting.insert(id, arrival);
+    pub fn expect_open(&mut self, id: OrderId, arrival: Arrival) {
+        self.opened.insert(id, arrival);
     }
 
     pub fn expect_taker(&mut self, id: OrderId, taking: Taking, is_in_turn: bool) {
@@ -80,8 +82,13 @@ impl Arrivals {
         waiting.min_by_key(|(_, it)| it.arrival.place).map(|(id, it)| (id, it.size))
     }
 
+    /// Whether an order was placed after the trade that is being followed. A stop's event comes first.
+    pub fn is_later(&self, id: OrderId) -> bool {
+        self.opened.get(&id).zip(self.trading).is_some_and(|(it, trading)| it.place > trading)
+    }
+
     pub fn rest(&mut self, id: OrderId, market: MarketId, out: &mut Findings) {
-        if let Some(&arrival) = self.resting.get(&id) {
+        if let Some(&arrival) = self.opened.get(&id) {
             self.reach(id, arrival, market, out);
         }
     }

@@ -46,11 +46,9 @@ impl Venue {
                 let taking = Taking { arrival, account, instruction, size, notional };
                 self.block.arrivals.expect_taker(id, taking, self.version < Version::V4);
             }
-            if self.is_v4()
-                && matches!(instruction, Instruction::Place { order } if order.trigger.is_none())
-                && open > Size::ZERO
+            if self.is_v4() && matches!(instruction, Instruction::Place { .. }) && open > Size::ZERO
             {
-                self.block.arrivals.expect_resting(id, arrival);
+                self.block.arrivals.expect_open(id, arrival);
             }
         }
     }
@@ -147,6 +145,7 @@ impl Venue {
                 let (owner, arrival, rest) =
                     (told.account, told.arrival, (told.size, told.notional));
                 if self.is_v4() {
+                    self.block.arrivals.trading = Some(arrival.place);
                     self.block.arrivals.reach(id, arrival, fill.market, out);
                 }
                 if rest.0 <= ZERO {
