@@ -83,7 +83,8 @@ impl Handovers<'_> {
         ids.for_each(|id| matcher.account(id).account.warm_position(matcher.id()));
         for &Taking { closing, kind, holder, size, .. } in self.takings {
             let closing @ &Closing { id, market, side, cause, .. } = &self.closings[closing];
-            let (price, notional) = (coarse_floor(closing.price).max(Price(1)), closing.notional(size));
+            let (price, notional) =
+                (coarse_floor(closing.price).max(Price(1)), closing.notional(size));
             let fee = match cause {
                 Cause::Lapse => {
                     let (standing, size) = (matcher.standing(id), side.signed(size));

@@ -130,7 +130,8 @@ impl Exchange<'_> {
     ) -> Vec<bool> {
         let mut orders = Vec::from_iter((0..takers.len()).map(|place| (place, Taken::default())));
         orders.sort_by_key(|(place, _)| takers[*place].market);
-        let markets = orders.chunk_by_mut(|one, other| takers[one.0].market == takers[other.0].market);
+        let markets =
+            orders.chunk_by_mut(|one, other| takers[one.0].market == takers[other.0].market);
         let mut jobs = Vec::from_iter(markets.map(|orders| {
             let budget = Budget::new((budget.left() * orders.len() / takers.len()) as u32);
             ForcedOrders { takers, orders, done: 0, budget }

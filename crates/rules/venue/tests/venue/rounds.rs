@@ -127,14 +127,13 @@ fn crowd(markets: u16, count: usize, mut trader: impl FnMut() -> (u64, Vec<i64>)
 
 #[test]
 fn a_turn_in_a_crowd_closes_as_many_positions_as_end_the_breach_and_no_more() {
-    // At 92 each has 200 left, which covers maintenance margin on 43 contracts.
-    let mut desk = crowd(4, 1_100, || (1_000, vec![40, 30, 20, 10]));
-    assert_eq!(desk.risk().positions, 4 * 1_101);
+    // At 93 each has 340 left, which covers maintenance margin on 73 contracts.
+    let mut desk = crowd(10, 1_100, || (1_040, vec![10; 10]));
+    assert_eq!(desk.risk().positions, 10 * 1_101);
     desk.allowance = 100_000;
-    desk.report_marks(&["92"; 4]);
-    let held = Vec::from_iter(desk.account('\u{10000}').positions.iter().map(|it| it.size));
-    assert_eq!(held, ["20", "10"].map(n));
-    assert_eq!((desk.risk().positions, desk.risk().in_breach), (4 * 1_101 - 200, 1_000));
+    desk.report_marks(&["93"; 10]);
+    assert_eq!(desk.account('\u{10000}').positions.len(), 7);
+    assert_eq!((desk.risk().positions, desk.risk().in_breach), (10 * 1_101 - 300, 1_000));
 }
 
 #[test]
