@@ -27,7 +27,7 @@ use crate::state::awaited::AwaitedPrices;
 use crate::state::claims::Claims;
 use crate::state::links::Links;
 use crate::state::listings::{AssetState, Listings};
-use crate::state::orders::Orders;
+use crate::state::orders::OrderCounts;
 use crate::state::permits::Permits;
 use crate::state::queue::Queue;
 use crate::state::totals::AssetTotals;
@@ -53,7 +53,7 @@ pub(crate) struct Shared {
 pub(crate) struct Traders {
     pub accounts: Accounts,
     pub claims: Claims,
-    pub orders: Orders,
+    pub orders: OrderCounts,
     pub queues: Queues,
     pub totals: AccountTotals,
 }

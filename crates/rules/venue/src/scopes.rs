@@ -3,10 +3,11 @@
 //! | Scope | Reads, beside [`Shared`] | Changes |
 //! | --- | --- | --- |
 //! | [`AccountRef`] | One account, and claims | Nothing |
-//! | [`AccountMut`] | Orders | One account, claims, queues and totals |
+//! | [`AccountMut`] | | One account with its orders, claims, queues and totals |
 //! | [`Traders`] | | Any account |
 //! | [`Custody`] | | Any account, and the [`Treasury`] |
 //! | [`Exchange`] | The [`Treasury`] | Any account, and the [`Books`] |
+//! | [`Matcher`](crate::trading::matcher::Matcher) | Every account, and the [`Treasury`] | One book |
 //! | [`Venue`] | | Anything |
 //!
 //! The first two cannot reach another account or a book. A rule of theirs that needs the treasury
@@ -21,7 +22,6 @@ use crate::state::books::Books;
 use crate::state::claim_rows::ClaimRows;
 use crate::state::holding::Holding;
 use crate::state::listings::AssetState;
-use crate::state::orders::Orders;
 use crate::state::permits::LinkStatus;
 
 /// One account, to be judged.
@@ -39,7 +39,6 @@ pub(crate) struct AccountMut<'a> {
     pub id: AccountId,
     pub account: &'a mut Account,
     pub claims: &'a mut dyn ClaimRows,
-    pub orders: &'a Orders,
     /// In a shard they are as its phase found them. They change only by [`note`](Self::note).
     pub queues: Queued<'a>,
     pub totals: &'a mut AccountTotals,
@@ -84,9 +83,9 @@ impl Traders {
 
     #[inline]
     pub fn account_mut<'a>(&'a mut self, shared: &'a Shared, id: AccountId) -> AccountMut<'a> {
-        let Self { accounts, claims, orders, queues, totals } = self;
+        let Self { accounts, claims, queues, totals, .. } = self;
         let queues = Queued::Now(queues);
-        AccountMut { shared, id, account: &mut accounts[id], claims, orders, queues, totals }
+        AccountMut { shared, id, account: &mut accounts[id], claims, queues, totals }
     }
 }
 
@@ -128,8 +127,8 @@ impl AccountMut<'_> {
 
     #[inline]
     pub fn reborrow(&mut self) -> AccountMut<'_> {
-        let Self { shared, id, account, claims, orders, queues, totals } = self;
+        let Self { shared, id, account, claims, queues, totals } = self;
         let queues = queues.reborrow();
-        AccountMut { shared, id: *id, account, claims: *claims, orders, queues, totals }
+        AccountMut { shared, id: *id, account, claims: *claims, queues, totals }
     }
 }

@@ -15,7 +15,6 @@ use crate::scopes::{AccountMut, AccountRef};
 use crate::state::WARM_BATCH;
 use crate::state::account::{Account, AccountId};
 use crate::state::claim_rows::ClaimRows;
-use crate::state::orders::Orders;
 
 /// A piece of work for one account.
 pub(crate) trait ForAccount: Send {
@@ -57,7 +56,6 @@ pub(crate) struct Shard<'a, 'rows> {
     pub shared: &'a Shared,
     accounts: &'a mut Lent<'rows, Account>,
     claims: &'a mut dyn ClaimRows,
-    orders: &'a Orders,
     queues: &'a Queues,
     notes: &'a mut Notes,
     totals: &'a mut AccountTotals,
@@ -95,21 +93,14 @@ impl Traders {
         }
         self.claims.cover(self.accounts.len());
         self.queues.watch.cover(self.accounts.len());
-        let Self { accounts, claims, orders, queues, totals } = self;
+        let Self { accounts, claims, queues, totals, .. } = self;
         let runs =
             context.runner.split(items, T::steps, |one, next| one.account() == next.account());
         if runs.len() == 1 {
             let (mut rows, mut notes) = (accounts.rows().lend(), Notes::default());
             let (own_rows, own_notes) = (&mut rows, &mut notes);
-            let mut shard = Shard {
-                shared,
-                accounts: own_rows,
-                claims,
-                orders,
-                queues,
-                notes: own_notes,
-                totals,
-            };
+            let mut shard =
+                Shard { shared, accounts: own_rows, claims, queues, notes: own_notes, totals };
             let result = work(&mut shard, context, items);
             let writes = rows.writes();
             accounts.rows().take_back(writes);
@@ -130,7 +121,6 @@ impl Traders {
                 shared,
                 accounts: &mut rows,
                 claims: &mut claims,
-                orders,
                 queues,
                 notes: &mut notes,
                 totals: &mut totals,
@@ -172,9 +162,9 @@ impl Shard<'_, '_> {
 
     #[inline]
     pub fn account_mut(&mut self, id: AccountId) -> AccountMut<'_> {
-        let Self { shared, accounts, claims, orders, queues, notes, totals } = self;
+        let Self { shared, accounts, claims, queues, notes, totals } = self;
         let (account, queues) = (&mut accounts[id.0], Queued::Later(queues, notes));
-        AccountMut { shared, id, account, claims: *claims, orders, queues, totals }
+        AccountMut { shared, id, account, claims: *claims, queues, totals }
     }
 
     /// Does `work` once for each account that `items` name, after it has had a batch of them `warm`ed.

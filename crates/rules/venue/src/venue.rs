@@ -5,8 +5,8 @@ use std::{io, thread};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::{Context, Listed, Reading, Rules, Uncounted};
 use wire::{
-    Action, Command, Deployment, Done, Downtime, Event, Key, LedgerId, Message, Outcome, Pause,
-    Query, Refusal, Span, Stamp, View,
+    Action, Command, Deployment, Downtime, Event, Key, LedgerId, Message, Outcome, Pause, Query,
+    Refusal, Span, Stamp, View,
 };
 
 use crate::budget::{Allowance, Task};
@@ -14,14 +14,14 @@ use crate::collateral::release::Release;
 use crate::loss::sweep::Sweep;
 use crate::parts::{Counts, Shared, Traders, Treasury};
 use crate::settlement::Settlement;
-use crate::state::WARM_BATCH;
 use crate::state::book::Book;
 use crate::state::books::Books;
 use crate::state::listings::Listings;
-use crate::state::orders::Orders;
+use crate::state::orders::OrderCounts;
 use crate::state::permits::Permits;
 use crate::state::reporting::Reporting;
 use crate::state::totals::AssetTotals;
+use crate::trading::rounds::Pending;
 
 /// The most room that is kept for the next block's events, which is about 10 MB.
 const EVENTS_KEPT_MAX: usize = 1 << 16;
@@ -155,7 +155,6 @@ impl Rules for Venue {
     fn tables(&mut self) -> Vec<Listed<'_>> {
         let mut tables = Vec::from(self.traders.accounts.tables());
         tables.extend(self.traders.claims.tables());
-        tables.extend(self.traders.orders.tables());
         // These stay last, since there is one more for each ledger that is added.
         tables.extend(self.treasury.repairs.all_totals().map(|totals| totals.listed()));
         tables
@@ -170,13 +169,12 @@ impl Rules for Venue {
         thread::scope(|scope| {
             let others = [
                 scope.spawn(|| self.traders.claims.reindex()),
-                scope.spawn(|| self.traders.orders.reindex()),
                 scope.spawn(|| {
                     self.treasury.repairs.all_totals().try_for_each(|totals| totals.reindex())
                 }),
             ];
             self.traders.accounts.reindex()?;
-            self.books.index_holders(&self.traders.accounts)?;
+            self.books.index(&self.traders.accounts)?;
             others.into_iter().try_for_each(|it| it.join().expect("indexing never panics"))
         })
     }
@@ -294,53 +292,52 @@ impl Venue {
         }
     }
 
-    /// Runs the commands in order. The reports among them have run already, with the outcomes `reported`.
+    /// The reports among `commands` have run already, with the outcomes `reported`. An operators' command
+    /// may change what orders are judged by, so it runs between those before it and those after.
     fn run_commands(
         &mut self,
         context: &mut Context,
         commands: &[&Command],
         reported: Vec<Outcome>,
     ) -> Vec<Outcome> {
-        let (mut outcomes, mut reported) =
-            (Vec::with_capacity(commands.len()), reported.into_iter());
-        for batch in commands.chunks(WARM_BATCH) {
-            self.exchange().warm_commands(batch);
-            outcomes.extend(batch.iter().map(|command| match command.action.is_report() {
-                true => reported.next().expect("an outcome for each report"),
-                false => self.run_command(context, command),
-            }));
+        let (mut reported, mut start) = (reported.into_iter(), 0);
+        let mut all =
+            Vec::from_iter(commands.iter().map(|it| Pending::new(&it.signer, &it.action)));
+        for (place, command) in commands.iter().enumerate() {
+            if command.action.is_report() {
+                all[place].outcome = reported.next();
+            } else if let Some(operation) = command.action.operation() {
+                self.run_in_rounds(context, &mut all[start..place]);
+                let is_current = self.require_current(context, command);
+                all[place].outcome =
+                    Some(is_current.and_then(|()| self.operate(context, operation)));
+                start = place + 1;
+            }
         }
-        outcomes
-    }
-
-    fn run_command(&mut self, context: &mut Context, command: &Command) -> Outcome {
-        self.require_current(context, command)?;
-        let before = self.allowance.matching_steps();
-        let outcome = self.act(context, &command.signer, &command.action);
-        if let steps @ 2.. = self.allowance.matching_steps() - before {
-            context.work.matching_by.push((command.signer, command.request, steps));
-        }
-        outcome
+        self.run_in_rounds(context, &mut all[start..]);
+        let outcomes =
+            all.into_iter().zip(commands).map(|(Pending { outcome, steps, .. }, command)| {
+                if steps > 1 {
+                    context.work.matching_by.push((command.signer, command.request, steps));
+                }
+                outcome.expect("every command has run")
+            });
+        outcomes.collect()
     }
 
     /// Other ledgers and traders may know ids that a backup does not, and the result of a forgotten
     /// seizure must never settle a new one. Fewer than one a microsecond were ever handed out.
     fn skip_lost_ids(&mut self) {
         let Counts { last_seizure, last_payout, .. } = &mut self.treasury.counts;
-        let Orders { count, trades, .. } = &mut self.traders.orders;
-        for last in [last_seizure, last_payout, count, trades] {
+        let OrderCounts { ids, trades, .. } = &mut self.traders.orders;
+        for last in [last_seizure, last_payout, ids, trades] {
             *last = self.shared.now.0.max(*last);
         }
     }
 
+    /// Runs a trader's command that is not a trade.
     pub(crate) fn act(&mut self, context: &mut Context, signer: &Key, action: &Action) -> Outcome {
         match action {
-            Action::Trade { account, instructions } => {
-                let id = self.traders.authorise(&self.shared, signer, account.as_ref())?;
-                let mut exchange = self.exchange();
-                let results = instructions.iter().map(|it| exchange.instruct(context, id, it));
-                Ok(Done::Traded { results: results.collect() })
-            }
             &Action::Release { lien, amount } => {
                 self.custody().release(context, signer, Release { lien, amount, seize_max: None })
             }
@@ -360,12 +357,11 @@ impl Venue {
             Action::ApproveAgent { agent, life } => {
                 self.traders.approve_agent(&self.shared, signer, *agent, *life)
             }
-            Action::Report { .. } | Action::TimedReport { .. } => {
-                unreachable!("reports are taken first")
-            }
-            Action::Operate { operation } | Action::Propose { operation, .. } => {
-                self.operate(context, operation)
-            }
+            Action::Trade { .. }
+            | Action::Report { .. }
+            | Action::TimedReport { .. }
+            | Action::Operate { .. }
+            | Action::Propose { .. } => unreachable!("each has its own place in a block"),
             Action::Mint { .. }
             | Action::Transfer { .. }
             | Action::Lock { .. }

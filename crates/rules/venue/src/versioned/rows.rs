@@ -7,53 +7,72 @@
 use std::sync::Arc;
 
 use ledger::TotalsByOwner;
-use roaring::RoaringBitmap;
 use table::Follower;
 use venue_v3::collateral::statement::LinkBooks;
 use venue_v3::state as v3;
 use wire::{AssetId, Difference, Height, SeizureId, Size, Statement};
 
-use super::conversion::{account, cell, claimed, place};
-use crate::state::account::{AccountId, Accounts};
+use super::conversion::{account, claimed, place};
+use crate::state::account::{Account, AccountId, Accounts};
 use crate::state::claims::Claims;
+use crate::state::depth::{Depth, Maker};
 use crate::state::holders::Holders;
-use crate::state::orders::{Cell, Orders};
 
 /// An account with more claims than this is converted in pieces, so that no step takes long.
 const PIECE_CLAIMS: usize = 64;
 
 /// The part of today's state that follows from some old tables.
 pub(super) trait Part: Default + Send {
-    type Old: Send;
+    type Old<'a>: Send;
     /// Names a small piece of the old state.
     type Row: Send;
 
     /// The rows written since the last call. The first call gives them all.
-    fn written(&mut self, old: &mut Self::Old) -> Vec<Self::Row>;
+    fn written(&mut self, old: &mut Self::Old<'_>) -> Vec<Self::Row>;
+
+    /// How many ordinary rows take as long to convert as `row`.
+    fn weight(&self, _: &Self::Old<'_>, _row: &Self::Row) -> usize {
+        1
+    }
 
     /// Converts `row` as it is now, and returns the rest of it if it is too large for one step.
-    fn convert(&mut self, old: &mut Self::Old, row: Self::Row) -> Option<Self::Row>;
+    fn convert(&mut self, old: &mut Self::Old<'_>, row: Self::Row) -> Option<Self::Row>;
 }
 
 #[derive(Default)]
 pub(super) struct AccountRows {
     follower: Follower,
+    order_follower: Follower,
     pub accounts: Accounts,
     /// By market.
     pub holders: Vec<Holders>,
+    pub depths: Vec<Depth>,
 }
 
 impl Part for AccountRows {
-    type Old = v3::account::Accounts;
+    type Old<'a> = (&'a mut v3::account::Accounts, &'a mut v3::orders::Orders);
     type Row = u32;
 
-    fn written(&mut self, old: &mut Self::Old) -> Vec<u32> {
-        self.follower.written(&mut old.list)
+    fn written(&mut self, (accounts, orders): &mut Self::Old<'_>) -> Vec<u32> {
+        let mut rows = self.follower.written(&mut accounts.list);
+        // Setting an order aside is the only change to it that leaves its account unwritten.
+        let written = self.order_follower.written(&mut orders.cells);
+        rows.extend(written.into_iter().filter_map(|row| match &orders.cells[row] {
+            v3::orders::Cell::Taken(order) => Some(order.account.0),
+            v3::orders::Cell::Vacant { .. } => None,
+        }));
+        rows.sort_unstable();
+        rows.dedup();
+        rows
     }
 
-    fn convert(&mut self, old: &mut Self::Old, row: u32) -> Option<u32> {
+    fn weight(&self, (accounts, _): &Self::Old<'_>, row: &u32) -> usize {
+        1 + accounts.list[*row].open_orders as usize / 8
+    }
+
+    fn convert(&mut self, (accounts, orders): &mut Self::Old<'_>, row: u32) -> Option<u32> {
         let id = AccountId(row);
-        let replaced = self.accounts.replace(id, account(&old.list[row]));
+        let replaced = self.accounts.replace(id, account(&accounts.list[row], orders));
         let account = &self.accounts[id];
         let closed =
             replaced.positions().nets().filter(|it| account.net(it.market).size == Size::ZERO);
@@ -64,8 +83,28 @@ impl Part for AccountRows {
             let (before, after) = (replaced.position(market), account.position(market));
             self.holders[market.index()].replace(id, &before, &after);
         }
+        for (market, maker) in makers_only_in(id, &replaced, account) {
+            self.depths[market].shrink(&maker, maker.order.size);
+        }
+        for (market, maker) in makers_only_in(id, account, &replaced) {
+            self.depths.resize_with(self.depths.len().max(market + 1), Depth::default);
+            self.depths[market].add(&maker);
+        }
         None
     }
+}
+
+/// The resting orders of `one` that `other` does not have as they are, with the places of their markets.
+fn makers_only_in(
+    id: AccountId,
+    one: &Account,
+    other: &Account,
+) -> impl Iterator<Item = (usize, Maker)> {
+    one.orders().iter().filter_map(move |order| {
+        let (maker, same) = (Maker::of(id, order)?, other.orders().get(order.id));
+        (same.and_then(|it| Maker::of(id, it)) != Some(maker))
+            .then_some((order.terms.market.index(), maker))
+    })
 }
 
 #[derive(Default)]
@@ -78,11 +117,11 @@ pub(super) struct ClaimRows {
 }
 
 impl Part for ClaimRows {
-    type Old = v3::claims::Claims;
+    type Old<'a> = v3::claims::Claims;
     /// An account's claims and seizures from this place on.
     type Row = v3::claims::Place;
 
-    fn written(&mut self, old: &mut Self::Old) -> Vec<Self::Row> {
+    fn written(&mut self, old: &mut Self::Old<'_>) -> Vec<Self::Row> {
         const STRIPES: u32 = <(v3::claims::Place, SeizureId) as v3::stripes::Grouped>::STRIPES;
         let mut accounts = self.claimed.written(&mut old.claimed.0);
         // Several accounts share a row of seizures.
@@ -98,7 +137,7 @@ impl Part for ClaimRows {
         accounts.into_iter().map(v3::account::AccountId).map(first).collect()
     }
 
-    fn convert(&mut self, old: &mut Self::Old, first: Self::Row) -> Option<Self::Row> {
+    fn convert(&mut self, old: &mut Self::Old<'_>, first: Self::Row) -> Option<Self::Row> {
         let end = v3::claims::Place { asset: AssetId(u16::MAX), expiry: Height(u64::MAX), ..first };
         let piece_end = old.claimed.range(first..=end).nth(PIECE_CLAIMS).map(|it| it.0);
         let last = piece_end.unwrap_or(end);
@@ -107,34 +146,6 @@ impl Part for ClaimRows {
         let seizures = Vec::from_iter(seizures.map(|((at, _), it)| (place(at), it)));
         self.claims.replace((place(first), place(last)), &Vec::from_iter(claims), &seizures);
         piece_end
-    }
-}
-
-#[derive(Default)]
-pub(super) struct OrderRows {
-    follower: Follower,
-    pub orders: Orders,
-    /// The accounts that have been seen with a reduce-only order.
-    pub exit_owners: RoaringBitmap,
-}
-
-impl Part for OrderRows {
-    type Old = v3::orders::Orders;
-    type Row = u32;
-
-    fn written(&mut self, old: &mut Self::Old) -> Vec<u32> {
-        self.follower.written(&mut old.cells)
-    }
-
-    fn convert(&mut self, old: &mut Self::Old, row: u32) -> Option<u32> {
-        let cell = cell(&old.cells[row]);
-        if let Cell::Taken(order) = &cell
-            && order.terms.reduce_only
-        {
-            self.exit_owners.insert(order.account.0);
-        }
-        self.orders.replace(row, cell);
-        None
     }
 }
 
@@ -147,7 +158,7 @@ pub(super) struct TotalRows {
 }
 
 impl Part for TotalRows {
-    type Old = LinkBooks;
+    type Old<'a> = LinkBooks;
     type Row = u32;
 
     fn written(&mut self, old: &mut LinkBooks) -> Vec<u32> {
