@@ -335,7 +335,6 @@ mod tests {
     use rand::{RngExt, SeedableRng};
     use wire::{ClientOrderId, MarketId, NewOrder, OrderKind, Price, Side, Size};
 
-    use super::super::orders::Ticket;
     use super::*;
 
     fn client_id(arrival: u64) -> ClientOrderId {
@@ -346,8 +345,8 @@ mod tests {
         let kind = OrderKind::Limit { price: Price(1) };
         let order = NewOrder::new(MarketId(0), Side::Buy, Size(1), kind);
         let order = NewOrder { client_id: Some(client_id(arrival)), ..order };
-        let ticket = Ticket { id: OrderId(arrival), order, filled: Size::ZERO, fired: false };
-        Order::new(ticket, arrival, None)
+        let (id, filled) = (OrderId(arrival), Size::ZERO);
+        Order { id, arrival, terms: order, filled, retry_at: None, is_set_aside: false }
     }
 
     #[test]

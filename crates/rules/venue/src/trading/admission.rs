@@ -7,7 +7,7 @@ use ledger::Context;
 use smallvec::SmallVec;
 use wire::{
     Action, Done, Event, Instruction, InstructionResult, MarketId, NewOrder, OrderChange, OrderId,
-    OrderRef, Outcome, Price, Refusal, Size, Usd,
+    OrderRef, Outcome, Price, Refusal, Size, Stamp, Usd,
 };
 
 use super::amendment::Changes;
@@ -32,6 +32,8 @@ use crate::state::stake::Exposure;
 /// The counts as a round begins. An instruction's id and arrival follow them by its place in the block.
 pub(super) struct Round {
     pub ids: u64,
+    /// For the held orders that are changed before markets match, and for the orders that go to them.
+    pub early_arrivals: u64,
     pub arrivals: u64,
     pub kept: u64,
 }
@@ -190,7 +192,7 @@ impl<'a, 'b> Admission<'a, 'b> {
         i64::from(self.owner.account.orders().len()) - i64::from(self.orders_before)
     }
 
-    pub fn arrival(&self) -> u64 {
+    fn arrival(&self) -> u64 {
         self.round.arrivals + 1 + u64::from(self.out.requests.place)
     }
 
@@ -216,8 +218,7 @@ impl<'a, 'b> Admission<'a, 'b> {
     pub fn find_open(&mut self, name: OrderRef) -> Result<Option<Slot>, NotNow> {
         let Some(slot) = self.owner.account.orders().find(name) else { return Ok(None) };
         let order = &self.owner.account.orders()[slot];
-        let is_new = order.arrival > self.round.arrivals && order.terms.trigger.is_none();
-        if is_new || self.in_flight.amended.contains(&order.id) {
+        if order.arrival > self.round.arrivals || self.in_flight.amended.contains(&order.id) {
             return Err(NotNow::Waits);
         }
         let Some(change) = self.owner.account.why_void(order) else { return Ok(Some(slot)) };
@@ -264,15 +265,19 @@ impl<'a, 'b> Admission<'a, 'b> {
         if order.trigger.is_some() {
             self.check_value(&ticket)?;
             self.check_room()?;
-            self.hold(Order::new(ticket, self.arrival(), None));
-            self.announce(&ticket, OrderChange::Opened);
+            let (arrival, listings) = (self.arrival(), &self.owner.shared.listings);
+            self.owner.account.add_order(Order::new(ticket, arrival, None), listings);
+            self.forward(ticket, Price::ZERO, false, Usd::ZERO, false);
         } else {
             self.send(ticket, None)?;
         }
         Ok(placed(&ticket, &Taken::default()))
     }
 
-    pub fn hold(&mut self, order: Order) {
+    /// Holds an order again, with new terms. It still ends with a position that closes in this round.
+    pub fn hold_again(&mut self, ticket: Ticket, retry_at: Option<Stamp>) {
+        let arrival = self.round.early_arrivals + 1 + u64::from(self.out.requests.place);
+        let order = Order::new(ticket, arrival, retry_at);
         self.owner.account.add_order(order, &self.owner.shared.listings);
         self.out.requests.edit(order.terms.market, Edit::Hold(self.owner.id, Box::new(order)));
     }
@@ -302,8 +307,6 @@ impl<'a, 'b> Admission<'a, 'b> {
         };
 
         let in_flight = &mut self.in_flight;
-        in_flight.markets.push(order.market);
-        in_flight.granted += grant;
         if let Some(old) = replaced {
             in_flight.amended.push(old.id);
             in_flight.may_free += value_ceil(old.terms.size, market.mark());
@@ -316,19 +319,18 @@ impl<'a, 'b> Admission<'a, 'b> {
                 in_flight.may_free += value_ceil(order.size, market.mark());
             }
         }
-        let (account, source, is_amendment) = (self.owner.id, self.source, replaced.is_some());
-        let incoming = Incoming {
-            account,
-            ticket,
-            limit,
-            arrival,
-            is_amendment,
-            grant,
-            source,
-            progress: None,
-        };
-        self.out.requests.send(incoming, may_fill);
+        self.forward(ticket, limit, replaced.is_some(), grant, may_fill);
         Ok(())
+    }
+
+    #[inline]
+    fn forward(&mut self, ticket: Ticket, limit: Price, is_amendment: bool, grant: Usd, may_fill: bool) {
+        self.in_flight.markets.push(ticket.order.market);
+        self.in_flight.granted += grant;
+        let (account, arrival, source) = (self.owner.id, self.arrival(), self.source);
+        let incoming =
+            Incoming { account, ticket, limit, arrival, is_amendment, grant, source, progress: None };
+        self.out.requests.send(incoming, may_fill);
     }
 
     #[inline]

@@ -67,7 +67,7 @@ impl Admission<'_, '_> {
         } else if order.trigger.is_some() {
             self.owner.shrink_order(&mut self.out.requests, slot, Size::ZERO);
             let retry = || self.books[market].stops.retry_time(self.owner.id, shared.now);
-            self.hold(Order::new(new, self.arrival(), new.fired.then(retry)));
+            self.hold_again(new, new.fired.then(retry));
             self.announce(&new, OrderChange::Amended);
         } else {
             self.send(new, Some(&old))?;

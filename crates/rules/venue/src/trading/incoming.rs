@@ -51,10 +51,11 @@ impl Matcher<'_> {
         let Incoming { account, ticket, limit, arrival, is_amendment, .. } = *incoming;
         self.arrival = arrival;
         let is_plain = can_rest(&ticket.order) && !ticket.order.reduce_only && !is_amendment;
-        if is_plain
-            && incoming.progress.is_none()
-            && !self.crosses(&ticket.order, limit)
-            && self.check_level(&ticket.order, limit).is_ok()
+        if ticket.order.trigger.is_some()
+            || is_plain
+                && incoming.progress.is_none()
+                && !self.crosses(&ticket.order, limit)
+                && self.check_level(&ticket.order, limit).is_ok()
         {
             // Its account has recorded it, and given its result.
             self.list_order(account, &Order::new(ticket, arrival, None));

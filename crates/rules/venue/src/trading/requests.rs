@@ -34,6 +34,7 @@ pub(super) enum Edit {
 pub(super) struct Incoming {
     pub account: AccountId,
     pub ticket: Ticket,
+    /// A held order has none yet.
     pub limit: Price,
     pub arrival: u64,
     /// Whether it replaces the order with its id.
@@ -99,10 +100,10 @@ impl Job for Request {
     fn warm(&self, stage: usize, book: &Book, traders: &Traders, shared: &Shared) {
         match self {
             Self::Edit(_, Edit::Shrink { maker, .. }) => book.warm(stage, maker.side, maker.price),
-            Self::Edit(..) => {}
-            Self::Incoming(Incoming { account, ticket, limit, .. }) => {
-                traders.warm_order(shared, stage, book, *account, &ticket.order, *limit);
+            Self::Incoming(it) if it.ticket.order.trigger.is_none() => {
+                traders.warm_order(shared, stage, book, it.account, &it.ticket.order, it.limit);
             }
+            _ => {}
         }
     }
 }

@@ -98,8 +98,9 @@ impl Venue {
                 self.run_others(context, commands, &mut backlogs);
             }
             let counts = &mut self.traders.orders;
-            let round = Round { ids, arrivals: counts.arrivals, kept: counts.kept };
-            counts.arrivals += u64::from(places);
+            let (early_arrivals, arrivals) = (counts.arrivals, counts.arrivals + u64::from(places));
+            let round = Round { ids, early_arrivals, arrivals, kept: counts.kept };
+            counts.arrivals = arrivals + u64::from(places);
             backlogs = self.exchange().run_round(context, &round, commands, &mut backlogs);
             has_others &= !backlogs.is_empty();
         }

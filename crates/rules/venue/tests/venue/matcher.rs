@@ -1,5 +1,7 @@
 //! The books against a matcher that is one list and a linear search.
 
+use std::collections::BTreeSet;
+
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wire::*;
@@ -20,7 +22,13 @@ struct Resting {
     post_only: bool,
 }
 
-#[derive(Default)]
+/// What is left for the book to do, once an instruction's account has had its turn.
+enum Sent {
+    Place { order: Resting, rests: bool },
+    Replace { name: ClientOrderId, price: Price, total: Size },
+}
+
+#[derive(Clone, Default)]
 struct Naive {
     /// Oldest first.
     orders: Vec<Resting>,
@@ -92,75 +100,121 @@ impl Naive {
         self.orders.extend((rests && taker.size > Size::ZERO).then_some(taker));
     }
 
-    fn amend(&mut self, index: usize, price: Price, size: Size) {
-        let old = self.orders[index];
-        let size = if size <= old.size { size } else { old.size.max(size - old.filled) };
-        let new = Resting { price, size, ..old };
-        if price == old.price && size <= old.size {
-            self.orders[index] = new;
+    fn find(&self, name: ClientOrderId) -> Option<usize> {
+        self.orders.iter().position(|order| order.name == name)
+    }
+
+    /// Makes at once what cannot trade: cancels, and amendments that only lower the size.
+    fn admit(&mut self, owner: usize, instruction: Instruction) -> Option<Sent> {
+        match instruction {
+            Instruction::CancelAll { .. } => self.orders.retain(|order| order.owner != owner),
+            Instruction::Cancel { order: OrderRef::ClientId(name) } => {
+                self.orders.retain(|order| order.name != name);
+            }
+            Instruction::Amend { order: OrderRef::ClientId(name), price, size } => {
+                let index = self.find(name)?;
+                let old = &mut self.orders[index];
+                let size = if size <= old.size { size } else { old.size.max(size - old.filled) };
+                if price != old.price || size > old.size {
+                    return Some(Sent::Replace { name, price, total: old.filled + size });
+                }
+                old.size = size;
+            }
+            Instruction::Place { order: NewOrder { side, size, kind, reduce_only, client_id, .. } } => {
+                let (price, post_only, rests) = match kind {
+                    OrderKind::Limit { price } => (price, false, true),
+                    OrderKind::PostOnly { price } => (price, true, true),
+                    OrderKind::ImmediateOrCancel { price } => (price, false, false),
+                    OrderKind::Market { .. } => unreachable!("none is drawn"),
+                };
+                let (name, filled) = (client_id?, Size::ZERO);
+                let order = Resting { owner, name, side, price, size, filled, reduce_only, post_only };
+                return Some(Sent::Place { order, rests });
+            }
+            _ => unreachable!("none is drawn"),
+        }
+        None
+    }
+
+    fn replace(&mut self, name: ClientOrderId, price: Price, total: Size) {
+        let Some(old) = self.find(name).map(|index| self.orders[index]) else { return };
+        let new = Resting { price, size: total - old.filled, ..old };
+        if new.size <= Size::ZERO {
+            self.orders.retain(|order| order.name != name);
         } else if !self.is_refused(&new, true) {
-            self.orders.retain(|order| order.name != old.name);
+            self.orders.retain(|order| order.name != name);
             self.place(new, true);
         }
     }
 
-    /// Draws an instruction, follows it, and returns it.
-    fn step(&mut self, random: &mut ChaCha8Rng) -> (Key, Action) {
+    /// Runs a block in rounds, as docs/orders.md has them. Returns how many it took.
+    fn block(&mut self, mut left: Vec<(usize, Instruction)>) -> usize {
+        let mut rounds = 0;
+        while !left.is_empty() {
+            let (mut sent, mut names) = (vec![], BTreeSet::new());
+            let [mut has_sent, mut waits] = [[false; TRADERS.len()]; 2];
+            left.retain(|&(owner, instruction)| {
+                waits[owner] |= match instruction.order() {
+                    Some(OrderRef::ClientId(name)) => names.contains(&name),
+                    _ => has_sent[owner] && matches!(instruction, Instruction::CancelAll { .. }),
+                };
+                if !waits[owner] && let Some(it) = self.admit(owner, instruction) {
+                    has_sent[owner] = true;
+                    names.extend(match it {
+                        Sent::Place { order, rests } => rests.then_some(order.name),
+                        Sent::Replace { name, .. } => Some(name),
+                    });
+                    sent.push(it);
+                }
+                waits[owner]
+            });
+            for it in sent {
+                match it {
+                    Sent::Place { order, rests } => self.place(order, rests),
+                    Sent::Replace { name, price, total } => self.replace(name, price, total),
+                }
+            }
+            rounds += 1;
+        }
+        rounds
+    }
+
+    /// Draws an instruction and its sender, and follows it.
+    fn step(&mut self, random: &mut ChaCha8Rng) -> (usize, Instruction) {
         let price = Price(Price::whole(100).0 - 40_000 + 10_000 * random.random_range(0..9));
         let size = Size::whole(random.random_range(1..12));
         let chosen = (!self.orders.is_empty()).then(|| random.random_range(0..self.orders.len()));
-        let mut owner = chosen.map_or(0, |index| self.orders[index].owner);
+        let chosen = chosen.map(|index| self.orders[index]);
+        let mut owner = chosen.map_or(0, |order| order.owner);
         let instruction = match (random.random_range(0..100), chosen) {
-            (0, _) => {
-                self.orders.retain(|order| order.owner != owner);
-                Instruction::CancelAll { market: Some(BTC) }
-            }
-            (1..10, Some(index)) => {
-                Instruction::Cancel { order: OrderRef::ClientId(self.orders.remove(index).name) }
-            }
-            (10..25, Some(index)) => {
-                let old = self.orders[index];
+            (0, _) => Instruction::CancelAll { market: Some(BTC) },
+            (1..10, Some(old)) => Instruction::Cancel { order: OrderRef::ClientId(old.name) },
+            (10..25, Some(old)) => {
                 let price = if random.random() { old.price } else { price };
-                self.amend(index, price, size);
                 Instruction::Amend { order: OrderRef::ClientId(old.name), price, size }
             }
             (draw, _) => {
                 owner = random.random_range(0..TRADERS.len());
                 let side = if random.random() { Side::Buy } else { Side::Sell };
-                let (name, reduce_only) =
-                    (ClientOrderId(random.random()), random.random_ratio(1, 5));
+                let (client_id, reduce_only) =
+                    (Some(ClientOrderId(random.random())), random.random_ratio(1, 5));
                 let kind = match draw {
                     ..70 => OrderKind::Limit { price },
                     70..90 => OrderKind::PostOnly { price },
                     _ => OrderKind::ImmediateOrCancel { price },
                 };
-                let post_only = matches!(kind, OrderKind::PostOnly { .. });
-                self.place(
-                    Resting {
-                        owner,
-                        name,
-                        side,
-                        price,
-                        size,
-                        filled: Size::ZERO,
-                        reduce_only,
-                        post_only,
-                    },
-                    draw < 90,
-                );
                 let order = NewOrder::new(BTC, side, size, kind);
-                Instruction::Place {
-                    order: NewOrder { reduce_only, client_id: Some(name), ..order },
-                }
+                Instruction::Place { order: NewOrder { reduce_only, client_id, ..order } }
             }
         };
-        (key(TRADERS[owner]), trade([instruction]))
+        self.block(vec![(owner, instruction)]);
+        (owner, instruction)
     }
 }
 
 #[test]
 fn the_book_trades_exactly_as_a_naive_matcher_does() {
-    let mut trades = 0;
+    let (mut trades, mut later_rounds) = (0, 0);
     for seed in 0..20 {
         let (mut desk, mut naive) = (Desk::new(), Naive::default());
         let mut random = ChaCha8Rng::seed_from_u64(seed);
@@ -170,7 +224,11 @@ fn the_book_trades_exactly_as_a_naive_matcher_does() {
         }
         for _ in 0..200 {
             // A funding sample would cancel orders too, so all of this comes before the first.
-            desk.block_after(Span::millis(20), (0..10).map(|_| naive.step(&mut random)).collect());
+            let mut drawing = naive.clone();
+            let block = Vec::from_iter((0..10).map(|_| drawing.step(&mut random)));
+            let commands = block.iter().map(|(owner, it)| (key(TRADERS[*owner]), trade([*it])));
+            desk.block_after(Span::millis(20), commands.collect());
+            later_rounds += naive.block(block) - 1;
             let made = desk.events.iter().filter_map(|event| match *event {
                 Event::Fill { account, fill } if fill.maker => {
                     Some((account, Size(fill.size.0.abs()), fill.price))
@@ -192,4 +250,5 @@ fn the_book_trades_exactly_as_a_naive_matcher_does() {
         }
     }
     assert!(trades > 10_000, "only {trades} trades were compared");
+    assert!(later_rounds > 500, "only {later_rounds} instructions waited for a round");
 }
