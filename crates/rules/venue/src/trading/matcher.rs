@@ -17,7 +17,7 @@ use crate::state::account::AccountId;
 use crate::state::book::Book;
 use crate::state::listings::MarketState;
 use crate::state::orders::Order;
-use crate::state::stake::{NetPosition, Position};
+use crate::state::stake::NetPosition;
 
 /// What a market cannot decide while others are matching. It is tried again once it is alone.
 #[derive(Debug)]
@@ -85,15 +85,6 @@ impl<'a> Matcher<'a> {
         self.traders.account(self.shared, id)
     }
 
-    #[inline]
-    pub fn position(&self, id: AccountId) -> Position {
-        match self.participant(id) {
-            Some(it) => it.stake.position,
-            None => self.traders.accounts[id].position(self.id()),
-        }
-    }
-
-    /// Quicker than the whole [`position`](Self::position).
     #[inline]
     pub fn net(&self, id: AccountId) -> NetPosition {
         match self.participant(id) {

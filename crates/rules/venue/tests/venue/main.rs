@@ -31,6 +31,7 @@ mod orders;
 mod outages;
 mod payouts;
 mod phantoms;
+mod phases;
 mod prices;
 mod releases;
 mod reports;

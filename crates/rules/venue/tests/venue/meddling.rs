@@ -1,4 +1,4 @@
-//! Random histories, with cuts, copies, previews, slow reads and restarts between their blocks.
+//! Random histories, with cuts, copies, previews, late answers and restarts between their blocks.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -88,7 +88,7 @@ fn draw_query(history: &mut History) -> Query {
 }
 
 #[test]
-fn cuts_copies_previews_slow_reads_and_restarts_see_their_moment_and_change_no_block() {
+fn cuts_copies_previews_late_answers_and_restarts_see_their_moment_and_change_no_block() {
     let mut checked = BTreeSet::new();
     for seed in seeds().step_by(4) {
         let mut history = History::new(seed, false);
@@ -98,6 +98,7 @@ fn cuts_copies_previews_slow_reads_and_restarts_see_their_moment_and_change_no_b
         let mut solo = Solo::<Follower>::found(&history.desk.deployment, LedgerId::VENUE);
         let (mut twin, mut meddler) = (solo.clone(), Meddler::default());
         let (signer, mut sent) = (SecretKey::from_phrase("anyone"), vec![]);
+        let mut late = Vec::<(ledger::Answer, _)>::new();
         for _ in 0..300 {
             let (after, mut actions) = history.draw();
             if let Some(open) = history.desk.account('W').orders.choose(&mut history.random) {
@@ -119,8 +120,13 @@ fn cuts_copies_previews_slow_reads_and_restarts_see_their_moment_and_change_no_b
             assert_eq!(effects, twin.commit(vec![], commands.to_vec()));
             assert_eq!(effects.events, history.desk.events);
 
+            late.drain(..).for_each(|(answer, expected)| assert!(answer() == expected));
             for _ in 0..3 {
                 let (query, roll) = (draw_query(&mut history), history.random.random());
+                // An answer is made on another thread, so a block may run before it is.
+                if let Reading::Done(answer) = solo.ledger.read(&query) {
+                    late.push((answer, twin.ledger.query(&query)));
+                }
                 meddler.meddle(&mut solo.ledger, &twin.ledger, &query, roll);
             }
         }
@@ -129,7 +135,7 @@ fn cuts_copies_previews_slow_reads_and_restarts_see_their_moment_and_change_no_b
     }
     assert_eq!(
         Vec::from_iter(checked).join(", "),
-        "copies, cuts, cuts without the first, previews, reads, restarts, slow reads"
+        "copies, cuts, cuts without the first, previews, reads, restarts"
     );
 }
 
@@ -159,7 +165,7 @@ fn a_preview_past_its_steps_is_refused_and_the_order_itself_still_runs() {
 }
 
 #[test]
-fn a_large_accounts_preview_is_read_slowly_and_shows_it_whole() {
+fn a_large_accounts_preview_shows_it_whole_as_it_was_when_asked() {
     let mut desk = Desk::new();
     let lien = desk.lock('W', USD, "100000");
     (0..300).for_each(|_| _ = desk.queue_lock(key('W'), ALT, n("1"), DAY));
@@ -179,11 +185,10 @@ fn a_large_accounts_preview_is_read_slowly_and_shows_it_whole() {
         let (query, context) =
             (Query::Preview { account: key('W'), action: action.clone() }, desk.context());
         let reading = desk.venue.read(context, &query);
-        assert!(matches!(reading, ledger::Reading::Slow(_)));
         let mut ran = desk.clone();
         let done = ran.block_after(Span(0), vec![(key('W'), action)]).remove(0).unwrap();
         let (before, after) = (desk.account('W'), ran.account('W'));
         let whole = Preview { before, after, done: Some(done), refusal: None };
-        assert!(reading.finish(&mut desk.venue) == Ok(View::Preview(Box::new(whole))));
+        assert!(reading.finish(&mut ran.venue) == Ok(View::Preview(Box::new(whole))));
     }
 }
