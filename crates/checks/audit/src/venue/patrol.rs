@@ -93,7 +93,13 @@ impl Venue {
             let may_be_deferred = self.is_v4()
                 && matches!(it.duty, Duty::SeizeInBreach)
                 && it.time.0 <= DEFERRAL_MAX.0 + self.world.protocol.pace.0;
-            let overdue = it.blocks >= blocks_max && it.time >= IDLE_TIME_MAX && !may_be_deferred;
+            // An order that comes after a block's closes may wait a pace to be met.
+            let may_be_new = self.is_v4()
+                && matches!(it.duty, Duty::Close)
+                && it.time <= self.world.protocol.pace;
+            let overdue = it.blocks >= blocks_max
+                && it.time >= IDLE_TIME_MAX
+                && !(may_be_deferred || may_be_new);
             if overdue {
                 self.report_missed(it, out);
             }

@@ -273,3 +273,20 @@ impl Venue {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_bankrupt_is_saved_as_an_option_and_more_read_back() {
+        let anchors = vec![Anchor { market: MarketId(3), price: FinePrice(7) }];
+        for count in 0..4 {
+            let accounts =
+                BTreeMap::from_iter((0..count).map(|it| (Key([it; 32]), anchors.clone())));
+            let saved = encode(&Bankrupt(accounts.clone()));
+            assert_eq!(saved == encode(&accounts.first_key_value()), count < 2);
+            assert_eq!(decode::<Bankrupt>(&saved).unwrap().0, accounts);
+        }
+    }
+}

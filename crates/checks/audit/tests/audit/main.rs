@@ -9,6 +9,7 @@ mod false_alarms;
 mod honest;
 mod membership;
 mod minimums;
+mod phases;
 mod proposals;
 mod random;
 mod repairs;

@@ -156,14 +156,14 @@ pub const CRASHES: Mix = Mix {
 pub const CROWDS: Mix = Mix {
     name: "no_crowd",
     kinds: steps![
-        spend_twice 8, close_together 4, hit_every_quote 4, melee 10, drift_apart 3, stop 2, amend 1,
+        spend_twice 8, close_together 4, fail_together 2, hit_every_quote 4, melee 10, drift_apart 3, stop 2, amend 1,
         withdraw 2, slide 1, jump 1, collapse 1, silence 1, halt 1, link 1, lapse 1, loosen 1, allowance 1
     ],
     themes: &[
         ("", ""),
         ("spend_twice", "jump collapse silence halt link lapse allowance"),
         ("melee stop", "jump collapse silence halt link lapse"),
-        ("close_together hit_every_quote", "silence halt link lapse"),
+        ("close_together fail_together hit_every_quote", "silence halt link lapse"),
         ("collapse silence lapse", ""),
     ],
     diligence: [0.2, 0.5, 0.8],

@@ -166,6 +166,28 @@ impl History {
         self.world.pass_with(now);
     }
 
+    /// Accounts that are almost alike, some hedged and some each other's counterparties, fail in one jump.
+    pub(super) fn fail_together(&mut self) {
+        let markets = [self.market(), self.market()];
+        let mut last = self.newcomer(1e6, STABLE);
+        for _ in 0..self.pick(&[2, 5]) {
+            let credit = 15_000.0 * self.pick(&[1.0, 1.0, 1.000_5, 1.002, 1.01]);
+            let (trader, hedge) =
+                (self.newcomer(credit, STABLE), self.pick(&[0.0, 0.0, -0.3, 0.3]));
+            let other = if self.rng.random_bool(0.3) { last } else { self.party(400_000.0) };
+            self.cross([trader, other], markets[0], self.lots(markets[0], 100_000.0), 1.0);
+            let size = Size((self.lots(markets[1], 100_000.0).0 as f64 * hedge) as i64);
+            let lot = self.world.books().market(markets[1]).lot.0;
+            self.cross([trader, last], markets[1], Size(size.0 / lot * lot), 1.0);
+            last = trader;
+        }
+        for market in markets {
+            let percent = self.pick(&[55, 75, 80, 100, 115]);
+            self.scale(market.index(), percent);
+        }
+        self.world.pass(1);
+    }
+
     /// A maker quotes every market with most of its margin, and all its quotes are taken at once.
     pub(super) fn hit_every_quote(&mut self) {
         let credit = self.pick(&[5_000.0, 100_000.0]);
