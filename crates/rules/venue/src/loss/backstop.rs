@@ -58,7 +58,7 @@ impl Closing {
     }
 
     /// The value of `size`, rounded for the account being closed, so that a bankrupt one is left with no debt.
-    fn notional(&self, size: Size) -> Usd {
+    pub(super) fn notional(&self, size: Size) -> Usd {
         Usd(fine_value_floor(self.side.signed(size), self.price).0.abs())
     }
 
@@ -237,23 +237,19 @@ impl Exchange<'_> {
     /// Lets no holder give more of its gain in all markets together than each was told that it has,
     /// and remembers the part of this move's result that each realises.
     fn limit_to_gains(&mut self, closings: &[Closing], markets: &mut [Vec<Taking>]) {
-        let mut holders = HashMap::<AccountId, (Usd, Usd)>::default();
-        holders.reserve(markets.iter().map(Vec::len).sum());
+        let mut given = HashMap::<AccountId, Usd>::default();
         for takings in markets {
-            for taking in takings.iter_mut().filter(|it| it.kind == FillKind::Deleverage) {
-                let closing = &closings[taking.closing];
-                let (given, realised) = holders.entry(taking.holder).or_default();
-                *given +=
-                    taking.limit_to_gain(*given, closing, &self.shared.listings[closing.market]);
-                let before = self.shared.value_before_move(closing.market, taking.size);
-                let rise = closing.notional(taking.size) - before;
-                *realised += if closing.side == Side::Buy { rise } else { -rise };
-            }
-            takings.retain(|it| it.size > Size::ZERO);
-        }
-        // These are sums, so their order does not matter.
-        for (id, (_, realised)) in holders {
-            *self.traders.queues.swept.realised.entry(id).or_default() += realised;
+            takings.retain_mut(|taking| {
+                if let Some(gain) = taking.gain {
+                    let given = given.entry(taking.holder).or_default();
+                    taking.limit_to(gain - *given, &closings[taking.closing], self.shared);
+                    *given += taking.cost;
+                }
+                if taking.realised != Usd::ZERO {
+                    self.traders.queues.swept.realise(taking.holder, taking.realised);
+                }
+                taking.size > Size::ZERO
+            });
         }
     }
 

@@ -34,16 +34,40 @@ pub(super) struct Taking {
     pub holder: AccountId,
     pub size: Size,
     /// What the move had added to the holder's account as the round began, if it pays out of that.
-    gain: Option<Usd>,
+    pub gain: Option<Usd>,
+    /// What it costs the holder against the mark.
+    pub cost: Usd,
+    /// What the move has added to the contracts that the holder gives up.
+    pub realised: Usd,
 }
 
 impl Taking {
-    /// Shrinks it to what the holder can pay, having `given` some of its gain already. Returns what it gives.
-    pub fn limit_to_gain(&mut self, given: Usd, closing: &Closing, market: &MarketState) -> Usd {
-        let Some(gain) = self.gain else { return Usd::ZERO };
-        let each = closing.cost_each(market);
-        self.size = affordable(gain - given, each, self.size, market);
-        fine_value_floor(self.size, each)
+    fn new(
+        closing: usize,
+        kind: FillKind,
+        holder: AccountId,
+        size: Size,
+        gain: Option<Usd>,
+    ) -> Self {
+        Self { closing, kind, holder, size, gain, cost: Usd::ZERO, realised: Usd::ZERO }
+    }
+
+    /// Works out what it does to a holder in the middle of a move.
+    fn value(&mut self, closing: &Closing, shared: &Shared) {
+        self.cost =
+            fine_value_floor(self.size, closing.cost_each(&shared.listings[closing.market]));
+        let rise =
+            closing.notional(self.size) - shared.value_before_move(closing.market, self.size);
+        self.realised = if closing.side == Side::Buy { rise } else { -rise };
+    }
+
+    /// Shrinks it, if it costs more than `most`.
+    pub fn limit_to(&mut self, most: Usd, closing: &Closing, shared: &Shared) {
+        if self.cost > most {
+            let market = &shared.listings[closing.market];
+            self.size = affordable(most, closing.cost_each(market), self.size, market);
+            self.value(closing, shared);
+        }
     }
 }
 
@@ -120,8 +144,7 @@ impl<'a> Pairing<'a> {
         let (side, each) = (closing.side.opposite(), closing.cost_each(self.market));
         if taken_over > Size::ZERO {
             self.taken.entry(FUND).or_default().bought += side.signed(taken_over);
-            let (kind, size) = (FillKind::Takeover, taken_over);
-            self.takings.push(Taking { closing: place, kind, holder: FUND, size, gain: None });
+            self.takings.push(Taking::new(place, FillKind::Takeover, FUND, taken_over, None));
             self.budget.spend(1);
         }
         let is_delisting = closing.cause == Cause::Delisting;
@@ -139,7 +162,7 @@ impl<'a> Pairing<'a> {
             let mut most = if is_excused { Size::ZERO } else { position.reducible(side) };
             let is_spared = !turns.are_repeating && each.0 > 0 && holder != FUND;
             let gain = (is_spared && most > Size::ZERO).then(|| {
-                let realised = || self.traders.queues.swept.realised.get(&holder).copied();
+                let realised = || self.traders.queues.swept.realised.get(holder);
                 *taken.gain.get_or_insert_with(|| {
                     account.gain_in_move() + realised().unwrap_or_default() + ROUNDING_ALLOWANCE
                 })
@@ -150,8 +173,12 @@ impl<'a> Pairing<'a> {
             let size = most.min(wanted);
             if size > Size::ZERO {
                 taken.bought += side.signed(size);
-                taken.given += gain.map_or(Usd::ZERO, |_| fine_value_floor(size, each));
-                self.takings.push(Taking { closing: place, kind, holder, size, gain });
+                let mut taking = Taking::new(place, kind, holder, size, gain);
+                if self.shared.current_move.has_begun {
+                    taking.value(closing, self.shared);
+                    taken.given += gain.map_or(Usd::ZERO, |_| taking.cost);
+                }
+                self.takings.push(taking);
                 self.budget.spend(1);
                 wanted -= size;
             }
@@ -206,7 +233,7 @@ impl<'a> Pairing<'a> {
 
 impl Shared {
     /// What `size` was worth where its market's anchor began this move, funding included.
-    pub(super) fn value_before_move(&self, market: MarketId, size: Size) -> Usd {
+    fn value_before_move(&self, market: MarketId, size: Size) -> Usd {
         let funding = self.current_move.funding.get(&market);
         value_floor(size, self.listings[market].pricing.before)
             + funding.map_or(Usd::ZERO, |funding| fine_value_floor(size, *funding))

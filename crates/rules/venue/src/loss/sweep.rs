@@ -28,6 +28,7 @@ use crate::standing::Standing;
 use crate::state::account::{AccountId, FUND};
 use crate::state::collections::Sorted;
 use crate::state::listings::MarketState;
+use crate::state::per_account::PerAccount;
 use crate::state::pricing::Pricing;
 use crate::state::stake::NetPosition;
 
@@ -56,7 +57,7 @@ pub(crate) struct Sweep {
 pub(crate) struct Swept {
     /// The bankrupt accounts that have something to close, by how far they get, and the reverse.
     queue: Sorted<(i128, AccountId)>,
-    reach: Sorted<AccountId, i128>,
+    reach: PerAccount<i128>,
     /// The debtors that gain by this move. Their debts count at the anchors until it ends.
     pub(super) recovering: Sorted<AccountId>,
     /// The accounts that are bankrupt unless their added units get a price that is awaited.
@@ -64,7 +65,7 @@ pub(crate) struct Swept {
     /// The accounts that have locked, topped up or extended since prices stopped.
     relocked: Sorted<AccountId>,
     /// What this move had added to the contracts and claims that each holder has given up in it.
-    pub(super) realised: Sorted<AccountId, Usd>,
+    pub(super) realised: PerAccount<Usd>,
 }
 
 /// The move in prices or funding that is being swept.
@@ -116,13 +117,16 @@ impl Swept {
     }
 
     fn place(&mut self, id: AccountId, reach: Option<i128>) {
-        if let Some(reach) = self.reach.remove(&id) {
-            self.queue.remove(&(reach, id));
+        let old = self.reach.get(id);
+        if old != reach {
+            *self.reach.entry(id) = reach;
+            old.inspect(|old| _ = self.queue.remove(&(*old, id)));
+            reach.inspect(|reach| self.queue.add((*reach, id)));
         }
-        if let Some(reach) = reach {
-            self.reach.insert(id, reach);
-            self.queue.add((reach, id));
-        }
+    }
+
+    pub(super) fn realise(&mut self, id: AccountId, gain: Usd) {
+        *self.realised.entry(id).get_or_insert_default() += gain;
     }
 }
 
@@ -238,7 +242,7 @@ impl AccountMut<'_> {
         let asset = &self.shared.listings[seizure.asset];
         if self.shared.current_move.is_unfinished && asset.pricing.before != asset.pricing.price {
             let gain = asset.gain_in_move(seizure.amount);
-            self.note(move |queues, id| *queues.swept.realised.entry(id).or_default() += gain);
+            self.note(move |queues, id| queues.swept.realise(id, gain));
         }
     }
 }

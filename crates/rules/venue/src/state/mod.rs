@@ -54,6 +54,7 @@ mod lookup;
 pub(crate) mod open_orders;
 pub(crate) mod orders;
 pub(crate) mod outflow;
+pub(crate) mod per_account;
 pub(crate) mod permits;
 mod positions;
 pub(crate) mod pricing;

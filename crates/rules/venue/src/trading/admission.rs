@@ -324,12 +324,27 @@ impl<'a, 'b> Admission<'a, 'b> {
     }
 
     #[inline]
-    fn forward(&mut self, ticket: Ticket, limit: Price, is_amendment: bool, grant: Usd, may_fill: bool) {
+    fn forward(
+        &mut self,
+        ticket: Ticket,
+        limit: Price,
+        is_amendment: bool,
+        grant: Usd,
+        may_fill: bool,
+    ) {
         self.in_flight.markets.push(ticket.order.market);
         self.in_flight.granted += grant;
         let (account, arrival, source) = (self.owner.id, self.arrival(), self.source);
-        let incoming =
-            Incoming { account, ticket, limit, arrival, is_amendment, grant, source, progress: None };
+        let incoming = Incoming {
+            account,
+            ticket,
+            limit,
+            arrival,
+            is_amendment,
+            grant,
+            source,
+            progress: None,
+        };
         self.out.requests.send(incoming, may_fill);
     }
 

@@ -120,7 +120,9 @@ impl Naive {
                 }
                 old.size = size;
             }
-            Instruction::Place { order: NewOrder { side, size, kind, reduce_only, client_id, .. } } => {
+            Instruction::Place {
+                order: NewOrder { side, size, kind, reduce_only, client_id, .. },
+            } => {
                 let (price, post_only, rests) = match kind {
                     OrderKind::Limit { price } => (price, false, true),
                     OrderKind::PostOnly { price } => (price, true, true),
@@ -128,7 +130,8 @@ impl Naive {
                     OrderKind::Market { .. } => unreachable!("none is drawn"),
                 };
                 let (name, filled) = (client_id?, Size::ZERO);
-                let order = Resting { owner, name, side, price, size, filled, reduce_only, post_only };
+                let order =
+                    Resting { owner, name, side, price, size, filled, reduce_only, post_only };
                 return Some(Sent::Place { order, rests });
             }
             _ => unreachable!("none is drawn"),
@@ -158,7 +161,9 @@ impl Naive {
                     Some(OrderRef::ClientId(name)) => names.contains(&name),
                     _ => has_sent[owner] && matches!(instruction, Instruction::CancelAll { .. }),
                 };
-                if !waits[owner] && let Some(it) = self.admit(owner, instruction) {
+                if !waits[owner]
+                    && let Some(it) = self.admit(owner, instruction)
+                {
                     has_sent[owner] = true;
                     names.extend(match it {
                         Sent::Place { order, rests } => rests.then_some(order.name),
