@@ -71,20 +71,24 @@ fn join(tape: &mut Tape, mut other: Tape) {
     record.effects.events.append(&mut added.effects.events);
 }
 
-/// Two histories in which "rich" takes one of `quotes` from "thin". The real venue fills only one.
-fn each_by_itself(world: impl Fn() -> World, quotes: [NewOrder; 2]) -> [World; 2] {
+/// Two histories in which `taker` takes one of `maker`'s `quotes`. Given both, the real venue fills one.
+fn each_by_itself(
+    world: impl Fn() -> World,
+    [maker, taker]: [&str; 2],
+    quotes: [NewOrder; 2],
+) -> [World; 2] {
     let quoted = || {
         let mut world = world();
-        in_one_block(&mut world, quotes.map(|it| ("thin", it)));
+        in_one_block(&mut world, quotes.map(|it| (maker, it)));
         world
     };
     let takers = quotes.map(|it| NewOrder { side: it.side.opposite(), reduce_only: false, ..it });
     let mut both = quoted();
-    in_one_block(&mut both, takers.map(|it| ("rich", it)));
+    in_one_block(&mut both, takers.map(|it| (taker, it)));
     assert_eq!((fills_of(&mut both.tape, "thin"), both.tape.audit().violations), (1, vec![]));
-    takers.map(|taker| {
+    takers.map(|order| {
         let mut world = quoted();
-        in_one_block(&mut world, [("rich", taker)]);
+        in_one_block(&mut world, [(taker, order)]);
         assert_eq!(fills_of(&mut world.tape, "thin"), 1);
         world
     })
@@ -93,8 +97,9 @@ fn each_by_itself(world: impl Fn() -> World, quotes: [NewOrder; 2]) -> [World; 2
 #[test]
 fn one_that_lets_each_market_spend_all_the_spare_margin() {
     for version in [Version::V3, Version::CURRENT] {
-        let bids = [MARKET, OTHER].map(|market| order(market, 1_000, 105));
-        let [first, second] = each_by_itself(|| thin_and_rich(version, 9_800), bids);
+        let asks = [MARKET, OTHER].map(|market| order(market, -1_000, 105));
+        let [first, second] =
+            each_by_itself(|| thin_and_rich(version, 9_800), ["rich", "thin"], asks);
         catches(&first, Check::UncoveredRisk, "needing $4000, with $-200", |tape| {
             join(tape, second.tape)
         });
@@ -109,7 +114,7 @@ fn one_that_lets_a_close_spend_what_another_market_needs() {
         world
     };
     let exit = NewOrder { reduce_only: true, ..order(MARKET, -2_000, 95) };
-    let [closes, opens] = each_by_itself(long, [exit, order(OTHER, 860, 105)]);
+    let [closes, opens] = each_by_itself(long, ["thin", "rich"], [exit, order(OTHER, 860, 105)]);
     catches(&closes, Check::UncoveredRisk, "needing $1720, with $-4010", |tape| {
         join(tape, opens.tape.clone())
     });
@@ -188,13 +193,13 @@ fn one_whose_sweep_forgets_an_account_or_closes_it_at_anothers_price() {
     }
     world.marks[0] = Price::whole(80);
     world.pass(1);
-    let twins = |it: &Event| matches!(it, Event::Fill { account, .. } if *account == trader("twin").public());
+    let twins = |it: &Event| matches!(it, Event::Fill { account, fill } if fill.order.is_none() && *account == trader("twin").public());
     catches(&world, Check::MissedLiquidation, "its position in market 0", |tape| {
         let events = &mut tape.record_with(VENUE, twins).effects.events;
         let place = events.iter().position(twins).unwrap();
         events.drain(place - 1..place + 2);
     });
-    catches(&world, Check::WrongLoss, "and its anchor is 95.0902", |tape| {
+    catches(&world, Check::WrongLoss, "and its anchor is 94.99", |tape| {
         let events = &mut tape.record_with(VENUE, twins).effects.events;
         let Some(Event::Fill { fill, .. }) = events.iter_mut().find(|it| twins(it)) else {
             panic!()
