@@ -10,7 +10,7 @@ use wire::{
     OrderRef, Outcome, Price, Refusal, Size, Stamp, Usd,
 };
 
-use super::amendment::Changes;
+use super::amendment::{Changes, Resize};
 use super::clearing::Grant;
 use super::deposits::{check_deposit, check_room};
 use super::form::{can_rest, check_form, check_value, limit_for, needs_margin};
@@ -24,7 +24,7 @@ use crate::math::{gap, share_ceil, value_ceil};
 use crate::parts::{Shared, Treasury};
 use crate::scopes::AccountMut;
 use crate::state::books::Books;
-use crate::state::listings::is_within;
+use crate::state::listings::{MarketState, is_within};
 use crate::state::open_orders::Slot;
 use crate::state::orders::{Order, Ticket, limit_of};
 use crate::state::stake::Exposure;
@@ -64,10 +64,12 @@ pub(super) type Answer = Result<InstructionResult, NotNow>;
 #[derive(Default)]
 pub(super) struct InFlight {
     markets: SmallVec<[MarketId; 16]>,
-    /// The markets where its position is likely to change.
-    filling: SmallVec<[MarketId; 8]>,
+    /// Those where its position or its reserve is likely to change.
+    unsettled: SmallVec<[MarketId; 8]>,
     pub amended: SmallVec<[OrderId; 2]>,
-    /// The margin that is kept back for the worst that those orders could need beyond their reserves.
+    /// The most margin that those orders could need beyond their reserves.
+    claimed: Usd,
+    /// The part of that which was spare, and which their markets are given.
     granted: Usd,
     /// More margin than they could free.
     may_free: Usd,
@@ -177,12 +179,12 @@ impl<'a, 'b> Admission<'a, 'b> {
             (backlog.commands, backlog.done) = (rest, 0);
         }
         self.out.added_orders += self.added_orders();
-        if let InFlight { filling, granted, .. } = &self.in_flight
-            && (!filling.is_empty() || *granted > Usd::ZERO)
+        if let InFlight { unsettled, granted, .. } = &self.in_flight
+            && !unsettled.is_empty()
         {
             self.out.grants.push(Grant {
                 account: self.owner.id,
-                markets: filling.len(),
+                markets: unsettled.len(),
                 total: *granted,
             });
         }
@@ -218,7 +220,13 @@ impl<'a, 'b> Admission<'a, 'b> {
     pub fn find_open(&mut self, name: OrderRef) -> Result<Option<Slot>, NotNow> {
         let Some(slot) = self.owner.account.orders().find(name) else { return Ok(None) };
         let order = &self.owner.account.orders()[slot];
-        if order.arrival > self.round.arrivals || self.in_flight.amended.contains(&order.id) {
+        // The fill that closes a position ends its exits, and may end its entries.
+        let may_end = (order.terms.reduce_only || order.filled > Size::ZERO)
+            && self.in_flight.unsettled.contains(&order.terms.market);
+        if order.arrival > self.round.arrivals
+            || may_end
+            || self.in_flight.amended.contains(&order.id)
+        {
             return Err(NotNow::Waits);
         }
         let Some(change) = self.owner.account.why_void(order) else { return Ok(Some(slot)) };
@@ -255,9 +263,10 @@ impl<'a, 'b> Admission<'a, 'b> {
         let market = self.owner.shared.listings.market(order.market)?;
         check_form(&order, market)?;
         if let Some(client_id) = order.client_id
-            && self.find_open(OrderRef::ClientId(client_id))?.is_some()
+            && let Some(slot) = self.find_open(OrderRef::ClientId(client_id))?
         {
-            return Err(Refusal::ClientIdInUse.into());
+            let market = self.owner.account.orders()[slot].terms.market;
+            return Err(self.once_settled(market, Refusal::ClientIdInUse));
         }
         self.owner.make_room(self.context, &mut self.out.requests);
         let id = OrderId(self.round.ids + 1 + u64::from(self.out.requests.place));
@@ -267,7 +276,7 @@ impl<'a, 'b> Admission<'a, 'b> {
             self.check_room()?;
             let (arrival, listings) = (self.arrival(), &self.owner.shared.listings);
             self.owner.account.add_order(Order::new(ticket, arrival, None), listings);
-            self.forward(ticket, Price::ZERO, false, Usd::ZERO, false);
+            self.forward(ticket, Price::ZERO, None, Usd::ZERO, false);
         } else {
             self.send(ticket, None)?;
         }
@@ -285,51 +294,61 @@ impl<'a, 'b> Admission<'a, 'b> {
     /// Checks a well-formed order as if `replaced` were gone, and sends it to its market. The market
     /// cuts a reduce-only one to the position that it finds.
     #[inline]
-    pub fn send(&mut self, ticket: Ticket, replaced: Option<&Order>) -> Result<(), NotNow> {
+    pub fn send(
+        &mut self,
+        ticket: Ticket,
+        replaces: Option<(&Order, Resize)>,
+    ) -> Result<(), NotNow> {
         let (shared, order) = (self.owner.shared, &ticket.order);
         let market = &shared.listings[order.market];
         let limit = limit_for(order, market)?;
         let best = self.books[order.market].depth.best_price(order.side.opposite());
         let may_fill = !can_rest(order) || best.is_some_and(|it| is_within(order.side, it, limit));
-        let (mut extra, mut spare) = (Usd::ZERO, Usd::ZERO);
+        let (replaced, amends) = replaces.unzip();
+        let mut spare = Usd::ZERO;
         if !order.reduce_only {
             self.check_value(&ticket)?;
-            (extra, spare) = self.check_margin(order, limit, replaced)?;
+            spare = self.check_margin(order, limit, replaced)?;
         }
-        let (arrival, is_recorded) = (self.arrival(), replaced.is_none() && can_rest(order));
-        let grant = if is_recorded {
+        let is_recorded = replaced.is_none() && can_rest(order);
+        let mut claim = Usd::ZERO;
+        if is_recorded {
             self.check_room()?;
+            let arrival = self.arrival();
             self.owner.account.add_order(Order::new(ticket, arrival, None), &shared.listings);
-            Usd::ZERO
         } else {
-            let slippage = || value_ceil(order.size, gap(limit, market.mark()));
-            extra.max(Usd::ZERO) + if can_rest(order) { Usd::ZERO } else { slippage().min(spare) }
-        };
-
-        let in_flight = &mut self.in_flight;
-        if let Some(old) = replaced {
-            in_flight.amended.push(old.id);
-            in_flight.may_free += value_ceil(old.terms.size, market.mark());
+            claim = margin_bound(order, limit, replaced, market);
         }
-        if may_fill {
-            in_flight.filling.push(order.market);
-            if is_recorded
-                || self.owner.account.net(order.market).reducible(order.side) > Size::ZERO
-            {
-                in_flight.may_free += value_ceil(order.size, market.mark());
+        if may_fill || !is_recorded {
+            let old_size = replaced.map_or(Size::ZERO, |old| old.terms.size);
+            let account = &self.owner.account;
+            let offsets = account.net(order.market).reducible(order.side) > Size::ZERO
+                || account.quote(order.market).size(order.side.opposite()) > Size::ZERO;
+            if offsets || can_rest(order) {
+                self.in_flight.may_free += value_ceil(order.size.max(old_size), market.mark());
             }
+            self.in_flight.unsettled.push(order.market);
+            self.in_flight.amended.extend(replaced.map(|old| old.id));
+            self.in_flight.claimed += claim;
         }
-        self.forward(ticket, limit, replaced.is_some(), grant, may_fill);
+        self.forward(ticket, limit, amends, claim.min(spare).max(Usd::ZERO), may_fill);
         Ok(())
     }
 
     #[inline]
-    fn forward(&mut self, ticket: Ticket, limit: Price, is_amendment: bool, grant: Usd, may_fill: bool) {
+    fn forward(
+        &mut self,
+        ticket: Ticket,
+        limit: Price,
+        amends: Option<Resize>,
+        grant: Usd,
+        may_fill: bool,
+    ) {
         self.in_flight.markets.push(ticket.order.market);
         self.in_flight.granted += grant;
         let (account, arrival, source) = (self.owner.id, self.arrival(), self.source);
         let incoming =
-            Incoming { account, ticket, limit, arrival, is_amendment, grant, source, progress: None };
+            Incoming { account, ticket, limit, arrival, amends, grant, source, progress: None };
         self.out.requests.send(incoming, may_fill);
     }
 
@@ -337,30 +356,30 @@ impl<'a, 'b> Admission<'a, 'b> {
     pub fn check_value(&self, ticket: &Ticket) -> Result<(), NotNow> {
         let market = ticket.order.market;
         let verdict = check_value(self.owner.shared, ticket, || self.owner.account.net(market));
-        verdict.map_err(|refusal| self.unless_filling(market, refusal))
+        verdict.map_err(|refusal| self.once_settled(market, refusal))
     }
 
-    /// A refusal that goes by a position must wait for the orders that may change it.
-    fn unless_filling(&self, market: MarketId, refusal: Refusal) -> NotNow {
-        if self.in_flight.filling.contains(&market) { NotNow::Waits } else { refusal.into() }
+    /// A refusal that goes by what it has in `market` must wait for the orders that may change that.
+    fn once_settled(&self, market: MarketId, refusal: Refusal) -> NotNow {
+        if self.in_flight.unsettled.contains(&market) { NotNow::Waits } else { refusal.into() }
     }
 
-    /// Returns how much more margin the order needs, and what is then spare, unless it only reduces.
+    /// Returns the margin that no earlier order may need, unless this one only reduces.
     #[inline]
     fn check_margin(
         &mut self,
         order: &NewOrder,
         limit: Price,
         replaced: Option<&Order>,
-    ) -> Result<(Usd, Usd), NotNow> {
+    ) -> Result<Usd, NotNow> {
         let listings = &self.owner.shared.listings;
         let (market, account) = (&listings[order.market], &self.owner.account);
         let mut quote = account.quote(order.market);
         replaced.inspect(|old| quote.discount(old));
         let needs = needs_margin(order, limit, &mut quote, account.net(order.market), market);
-        let is_filling = self.in_flight.filling.contains(&order.market);
-        if !needs.map_err(|it| self.unless_filling(order.market, it))? && !is_filling {
-            return Ok((Usd::ZERO, Usd::ZERO));
+        let is_unsettled = self.in_flight.unsettled.contains(&order.market);
+        if !needs.map_err(|it| self.once_settled(order.market, it))? && !is_unsettled {
+            return Ok(Usd::ZERO);
         }
         let (extra, treasury) = (account.extra_reserve(&quote, listings), self.treasury);
         let available = *self.available.get_or_insert_with(|| {
@@ -369,10 +388,10 @@ impl<'a, 'b> Admission<'a, 'b> {
         });
         let exposure = self.owner.account.exposure(listings);
         let spare = available - exposure.required() - extra;
-        if spare >= self.in_flight.granted {
-            return Ok((extra, spare - self.in_flight.granted));
+        if spare >= self.in_flight.claimed {
+            return Ok(spare + extra - self.in_flight.claimed);
         }
-        if is_filling || spare + self.in_flight.may_free >= Usd::ZERO {
+        if is_unsettled || spare + self.in_flight.may_free >= Usd::ZERO {
             return Err(NotNow::Waits);
         }
         let then = Exposure { reserved: exposure.reserved + extra, ..exposure };
@@ -391,4 +410,22 @@ impl<'a, 'b> Admission<'a, 'b> {
         let worth = || self.owner.current_standing().accepted_solvency();
         check_deposit(open, *self.worth.get_or_insert_with(worth))
     }
+}
+
+/// The most margin that an order could need, in place of any that it has `replaced`. Its account's
+/// other orders are left out, since later ones may undo what they offset.
+fn margin_bound(
+    order: &NewOrder,
+    limit: Price,
+    replaced: Option<&Order>,
+    market: &MarketState,
+) -> Usd {
+    let old = replaced.and_then(|old| Some((old.terms.size, old.resting_price()?)));
+    let (old_size, old_price) = old.unwrap_or((Size::ZERO, limit));
+    let (added, terms) = ((order.size - old_size).max(Size::ZERO), &market.terms);
+    let moved = value_ceil(order.size, gap(limit, old_price));
+    let rate = terms.initial_margin + terms.taker_fee.max(terms.maker_fee);
+    share_ceil(value_ceil(added, limit.max(market.mark())) + moved, rate)
+        + value_ceil(added, gap(limit, market.mark()))
+        + moved
 }

@@ -25,17 +25,34 @@ pub(super) struct Changes {
     pub trigger: Option<Price>,
 }
 
+/// How an amendment sizes an order, which may fill while it is on its way.
+#[derive(Clone, Copy)]
+pub(super) enum Resize {
+    /// With what has filled.
+    Total(Size),
+    /// Its sender may not have known of the fills so far, so the order never trades more in all than
+    /// the larger of this and what it was for.
+    Left(Size),
+}
+
+impl Resize {
+    /// It is not positive if the new total has filled already.
+    fn size_for(self, order: &Order) -> Size {
+        match self {
+            Self::Total(total) => total - order.filled,
+            Self::Left(size) => size.min(order.terms.size.max(size - order.filled)),
+        }
+    }
+}
+
 impl Admission<'_, '_> {
-    /// Sets the price, and the size left to `size`. Its sender may not have known of the fills so
-    /// far, so the order never trades more in all than the larger of `size` and what it was for.
     pub(super) fn amend(&mut self, order: OrderRef, price: Price, size: Size) -> Answer {
         let slot = self.find_open(order)?.ok_or(Refusal::UnknownOrder)?;
-        let Ticket { order, filled, .. } = self.owner.account.orders()[slot].ticket();
+        let order = self.owner.account.orders()[slot].terms;
         check_size(size, &self.owner.shared.listings[order.market])?;
-        let total = (filled + size).min(size.max(filled + order.size));
         let old_price = limit_of(order.kind).or(order.trigger.map(trigger_mark));
         let price = Some(price).filter(|_| old_price != Some(price));
-        self.change_order(slot, Changes { price, total: Some(total), trigger: None })
+        self.change_order(slot, price, None, Resize::Left(size))
     }
 
     pub(super) fn modify(&mut self, order: OrderRef, changes: Changes) -> Answer {
@@ -45,16 +62,24 @@ impl Admission<'_, '_> {
             "name a price, a total size or a trigger to change",
         )?;
         let slot = self.find_open(order)?.ok_or(Refusal::UnknownOrder)?;
-        let market = &self.owner.shared.listings[self.owner.account.orders()[slot].terms.market];
-        total.map_or(Ok(()), |total| check_size(total, market))?;
-        self.change_order(slot, changes)
+        let Order { terms, filled, .. } = self.owner.account.orders()[slot];
+        total
+            .map_or(Ok(()), |total| check_size(total, &self.owner.shared.listings[terms.market]))?;
+        self.change_order(slot, price, trigger, Resize::Total(total.unwrap_or(filled + terms.size)))
     }
 
     /// Only a change that sends the order to the back of a queue needs its turn at the market.
-    fn change_order(&mut self, slot: Slot, changes: Changes) -> Answer {
+    fn change_order(
+        &mut self,
+        slot: Slot,
+        price: Option<Price>,
+        trigger: Option<Price>,
+        resize: Resize,
+    ) -> Answer {
         let (shared, old) = (self.owner.shared, self.owner.account.orders()[slot]);
         let (market, size) = (old.terms.market, old.terms.size);
-        let order = changed(&old.ticket(), changes, &shared.listings[market])?;
+        let order = changed(&old.ticket(), price, trigger, &shared.listings[market])?;
+        let order = NewOrder { size: resize.size_for(&old), ..order };
         let (new, nothing) = (Ticket { order, ..old.ticket() }, Taken::default());
         if order.size <= Size::ZERO {
             self.cancel(slot, OrderChange::Cancelled);
@@ -70,33 +95,50 @@ impl Admission<'_, '_> {
             self.hold_again(new, new.fired.then(retry));
             self.announce(&new, OrderChange::Amended);
         } else {
-            self.send(new, Some(&old))?;
+            self.send(new, Some((&old, resize)))?;
         }
         Ok(placed(&new, &nothing))
     }
 }
 
 impl Matcher<'_> {
-    /// Takes an order off the book for `new`, less what it has filled since that was admitted. If that
-    /// leaves nothing, it is cancelled.
+    /// Takes an order off the book for `new`. It may have filled since that was admitted, and is
+    /// cancelled if that leaves nothing.
     pub(super) fn replace(
         &mut self,
         id: AccountId,
         new: Ticket,
+        resize: Resize,
         limit: Price,
         budget: &mut Budget,
     ) -> Result<Option<Running>, Halt> {
         let old = self.order(id, new.id).filter(|it| self.why_void(id, it).is_none());
         let old = old.ok_or(Refusal::UnknownOrder)?;
-        let size = new.order.size + new.filled - old.filled;
+        let size = resize.size_for(&old);
         if size <= Size::ZERO {
             self.cancel_order(id, &old, OrderChange::Cancelled);
             return Ok(None);
         }
         let new = Ticket { filled: old.filled, ..new.with_size(size) };
+        if !new.order.reduce_only {
+            self.without_reserve(id, &old, |it| it.check_margin(id, &new.order, limit))?;
+        }
         let running = self.prepare(id, new, limit, Some(&old), OwnOrders::spared(), budget)?;
         self.close_order(id, &old);
         Ok(Some(running))
+    }
+
+    /// Runs `check` as if an account's `order` reserved no margin.
+    fn without_reserve<T>(
+        &mut self,
+        id: AccountId,
+        order: &Order,
+        check: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        self.participant_mut(id).stake.quote.discount(order);
+        let result = check(self);
+        self.participant_mut(id).stake.quote.count(order);
+        result
     }
 
     /// Refuses to replace `old` by `taker` if that would fail at its first fill, or stop where either
@@ -115,10 +157,7 @@ impl Matcher<'_> {
         {
             match self.offer(taker, wanted, &maker, &self.order_of(&maker)) {
                 Ok(Offer { deal, is_contested, .. }) => {
-                    self.participant_mut(taker.id).stake.quote.discount(old);
-                    let verdict = self.check_taker(&deal);
-                    self.participant_mut(taker.id).stake.quote.count(old);
-                    match verdict {
+                    match self.without_reserve(taker.id, old, |it| it.check_taker(&deal)) {
                         // It must be sure of that fill before it gives up its order.
                         Ok(true) => return Err(Halt::Contested),
                         Ok(false) if is_contested => return Err(Halt::Contested),
@@ -148,11 +187,15 @@ impl Matcher<'_> {
     }
 }
 
-/// The order with `changes` made. Its size is not positive if the new total has filled already.
-fn changed(old: &Ticket, changes: Changes, market: &MarketState) -> Result<NewOrder, Refusal> {
+/// The order with any new `price` and `trigger`.
+fn changed(
+    old: &Ticket,
+    price: Option<Price>,
+    trigger: Option<Price>,
+    market: &MarketState,
+) -> Result<NewOrder, Refusal> {
     let mut order = old.order;
-    order.size = changes.total.map_or(order.size, |total| total - old.filled);
-    if let Some(price) = changes.price.filter(|price| limit_of(order.kind) != Some(*price)) {
+    if let Some(price) = price.filter(|price| limit_of(order.kind) != Some(*price)) {
         order.kind = match order.kind {
             OrderKind::Limit { .. } => OrderKind::Limit { price },
             OrderKind::ImmediateOrCancel { .. } => OrderKind::ImmediateOrCancel { price },
@@ -161,7 +204,7 @@ fn changed(old: &Ticket, changes: Changes, market: &MarketState) -> Result<NewOr
         };
         check_limit(price, market)?;
     }
-    if let Some(mark) = changes.trigger {
+    if let Some(mark) = trigger {
         check_price(mark)?;
         order.trigger = Some(match order.trigger.filter(|_| !old.fired) {
             Some(Trigger::Stop { .. }) => Trigger::Stop { mark },

@@ -48,9 +48,9 @@ impl From<Contested> for Halt {
 impl Matcher<'_> {
     #[inline]
     pub(super) fn receive(&mut self, incoming: &mut Incoming) -> Result<(), Contested> {
-        let Incoming { account, ticket, limit, arrival, is_amendment, .. } = *incoming;
+        let Incoming { account, ticket, limit, arrival, amends, .. } = *incoming;
         self.arrival = arrival;
-        let is_plain = can_rest(&ticket.order) && !ticket.order.reduce_only && !is_amendment;
+        let is_plain = can_rest(&ticket.order) && !ticket.order.reduce_only && amends.is_none();
         if ticket.order.trigger.is_some()
             || is_plain
                 && incoming.progress.is_none()
@@ -91,13 +91,16 @@ impl Matcher<'_> {
         running: &mut Option<Running>,
         budget: &mut Budget,
     ) -> Result<InstructionResult, Halt> {
-        let Incoming { account, ticket, limit, is_amendment, .. } = *incoming;
+        let Incoming { account, ticket, limit, amends, .. } = *incoming;
+        let is_amendment = amends.is_some();
         let running = match running {
             Some(running) => running,
-            None if is_amendment => match self.replace(account, ticket, limit, budget)? {
-                Some(it) => running.insert(it),
-                None => return Ok(placed(&ticket.with_size(Size::ZERO), &Taken::default())),
-            },
+            None if let Some(resize) = amends => {
+                match self.replace(account, ticket, resize, limit, budget)? {
+                    Some(it) => running.insert(it),
+                    None => return Ok(placed(&ticket.with_size(Size::ZERO), &Taken::default())),
+                }
+            }
             None => {
                 // It reserves no margin while it is the taker.
                 let recorded = can_rest(&ticket.order).then(|| self.order(account, ticket.id));

@@ -3,6 +3,7 @@
 use ledger::Context;
 use wire::{Event, InstructionResult, MarketId, OrderChange, Price, Size, Usd};
 
+use super::amendment::Resize;
 use super::incoming::Progress;
 use super::pass::{Job, Route};
 use crate::parts::{Shared, Traders};
@@ -37,8 +38,8 @@ pub(super) struct Incoming {
     /// A held order has none yet.
     pub limit: Price,
     pub arrival: u64,
-    /// Whether it replaces the order with its id.
-    pub is_amendment: bool,
+    /// If it replaces the order with its id: how its size follows that one's fills.
+    pub amends: Option<Resize>,
     /// The margin that was kept back for it.
     pub grant: Usd,
     pub source: Source,

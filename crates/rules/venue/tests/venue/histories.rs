@@ -206,7 +206,7 @@ fn money_is_conserved_and_events_rebuild_every_account() {
          PoolFunded Released Repayment Rounding SeizeBreach SeizeHeld SeizeLapse SeizePoolShort SeizeRelease SeizeSettlement Seized \
          Seizure Stage Takeover WriteDown WrittenOff";
     // Held units are rare, so spare seeds run until every kind has been reached.
-    let (mut reached, spare) = (BTreeSet::new(), u64::MAX - 40..u64::MAX);
+    let (mut reached, spare) = (BTreeSet::new(), u64::MAX - 400..u64::MAX);
     for (seed, funded) in
         seeds().chain(spare.clone()).flat_map(|seed| [(seed, true), (seed, false)])
     {

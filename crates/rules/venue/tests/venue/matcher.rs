@@ -25,7 +25,7 @@ struct Resting {
 /// What is left for the book to do, once an instruction's account has had its turn.
 enum Sent {
     Place { order: Resting, rests: bool },
-    Replace { name: ClientOrderId, price: Price, total: Size },
+    Replace { name: ClientOrderId, price: Price, size: Size },
 }
 
 #[derive(Clone, Default)]
@@ -35,6 +35,12 @@ struct Naive {
     positions: [Size; TRADERS.len()],
     /// The maker, size and price of each trade in this block.
     trades: Vec<(Key, Size, Price)>,
+}
+
+impl Resting {
+    fn resized(&self, size: Size) -> Size {
+        if size <= self.size { size } else { self.size.max(size - self.filled) }
+    }
 }
 
 impl Naive {
@@ -114,13 +120,14 @@ impl Naive {
             Instruction::Amend { order: OrderRef::ClientId(name), price, size } => {
                 let index = self.find(name)?;
                 let old = &mut self.orders[index];
-                let size = if size <= old.size { size } else { old.size.max(size - old.filled) };
-                if price != old.price || size > old.size {
-                    return Some(Sent::Replace { name, price, total: old.filled + size });
+                if price != old.price || old.resized(size) > old.size {
+                    return Some(Sent::Replace { name, price, size });
                 }
-                old.size = size;
+                old.size = old.resized(size);
             }
-            Instruction::Place { order: NewOrder { side, size, kind, reduce_only, client_id, .. } } => {
+            Instruction::Place {
+                order: NewOrder { side, size, kind, reduce_only, client_id, .. },
+            } => {
                 let (price, post_only, rests) = match kind {
                     OrderKind::Limit { price } => (price, false, true),
                     OrderKind::PostOnly { price } => (price, true, true),
@@ -128,7 +135,8 @@ impl Naive {
                     OrderKind::Market { .. } => unreachable!("none is drawn"),
                 };
                 let (name, filled) = (client_id?, Size::ZERO);
-                let order = Resting { owner, name, side, price, size, filled, reduce_only, post_only };
+                let order =
+                    Resting { owner, name, side, price, size, filled, reduce_only, post_only };
                 return Some(Sent::Place { order, rests });
             }
             _ => unreachable!("none is drawn"),
@@ -136,12 +144,10 @@ impl Naive {
         None
     }
 
-    fn replace(&mut self, name: ClientOrderId, price: Price, total: Size) {
+    fn replace(&mut self, name: ClientOrderId, price: Price, size: Size) {
         let Some(old) = self.find(name).map(|index| self.orders[index]) else { return };
-        let new = Resting { price, size: total - old.filled, ..old };
-        if new.size <= Size::ZERO {
-            self.orders.retain(|order| order.name != name);
-        } else if !self.is_refused(&new, true) {
+        let new = Resting { price, size: old.resized(size), ..old };
+        if !self.is_refused(&new, true) {
             self.orders.retain(|order| order.name != name);
             self.place(new, true);
         }
@@ -152,14 +158,27 @@ impl Naive {
         let mut rounds = 0;
         while !left.is_empty() {
             let (mut sent, mut names) = (vec![], BTreeSet::new());
-            let [mut has_sent, mut waits] = [[false; TRADERS.len()]; 2];
+            let [mut has_sent, mut may_fill, mut waits] = [[false; TRADERS.len()]; 3];
+            let book = self.clone();
             left.retain(|&(owner, instruction)| {
                 waits[owner] |= match instruction.order() {
-                    Some(OrderRef::ClientId(name)) => names.contains(&name),
+                    Some(OrderRef::ClientId(name)) => {
+                        let order = self.find(name).map(|index| self.orders[index]);
+                        let may_end = order.is_some_and(|it| it.reduce_only || it.filled.0 > 0);
+                        names.contains(&name) || may_end && may_fill[owner]
+                    }
                     _ => has_sent[owner] && matches!(instruction, Instruction::CancelAll { .. }),
                 };
-                if !waits[owner] && let Some(it) = self.admit(owner, instruction) {
+                if !waits[owner]
+                    && let Some(it) = self.admit(owner, instruction)
+                {
                     has_sent[owner] = true;
+                    may_fill[owner] |= match &it {
+                        Sent::Place { order, rests: true } => {
+                            book.best_against(order, |_| true).is_some()
+                        }
+                        _ => true,
+                    };
                     names.extend(match it {
                         Sent::Place { order, rests } => rests.then_some(order.name),
                         Sent::Replace { name, .. } => Some(name),
@@ -171,7 +190,7 @@ impl Naive {
             for it in sent {
                 match it {
                     Sent::Place { order, rests } => self.place(order, rests),
-                    Sent::Replace { name, price, total } => self.replace(name, price, total),
+                    Sent::Replace { name, price, size } => self.replace(name, price, size),
                 }
             }
             rounds += 1;
