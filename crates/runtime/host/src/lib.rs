@@ -7,6 +7,7 @@
 mod clock;
 mod disk;
 pub mod frame;
+mod meter;
 mod net;
 mod random;
 mod real;
@@ -21,6 +22,7 @@ use std::sync::Arc;
 
 pub use clock::Clock;
 pub use disk::{Disk, File, Folder, FolderLock, Unreadable};
+pub use meter::{Meter, Usage};
 pub use net::{Duplex, Listener, Net, Stream};
 pub use random::Random;
 pub use real::create_durably;
@@ -35,6 +37,7 @@ pub struct Host {
     pub tls: Arc<dyn tls::Tls>,
     pub disk: Arc<dyn Disk>,
     pub threads: Arc<dyn Threads>,
+    pub meter: Arc<dyn Meter>,
     pub random: Random,
 }
 
@@ -47,6 +50,7 @@ impl Host {
             tls: Arc::new(real::Rustls),
             disk: Arc::new(real::FileSystem),
             threads: Arc::new(real::SystemThreads),
+            meter: Arc::new(real::SystemMeter),
             random: Random::from_system(),
         }
     }

@@ -7,6 +7,7 @@ use std::path::Path;
 use host::Host;
 use openraft::EntryPayload;
 use store::{Header, Snapshot, Store};
+use tokio::time::Instant;
 
 use crate::format::skip::next_term;
 use crate::format::{Ballot, Entry, Layout, NOBODY, Record, SnapshotLabel};
@@ -132,7 +133,9 @@ pub(crate) struct Opened {
 
 /// Opens a replica's own folder, in order to run.
 pub(crate) async fn open_own(host: &Host, config: &Config) -> Result<Opened, store::Error> {
+    let began = Instant::now();
     let mut opened = open(host, &config.folder, Some(owner(config))).await?;
+    tracing::info!(took = ?began.elapsed(), "opened its folder");
     if config.is_rehearsal {
         crate::mark_rehearsal(host, &config.folder).await?;
     }

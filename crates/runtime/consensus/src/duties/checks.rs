@@ -40,6 +40,7 @@ pub(crate) fn own_health(node: &Node, store: &Store) -> Health {
         was_sick: sits_out,
         vitals: node.signs.vitals(),
         round_trip_micros,
+        stalled_micros: Some(node.host.meter.usage().stalled_micros),
     }
 }
 

@@ -87,6 +87,7 @@ fn observe(node: &Node) -> Observation {
         pace: node.signs.pace().unwrap_or_default(),
         progress: won.map(|_| node.progress()).unwrap_or_default(),
         vitals: won.and_then(|_| node.signs.vitals()),
+        usage: node.host.meter.usage(),
     }
 }
 

@@ -12,8 +12,11 @@ const MAJORITY: usize = SEATS / 2 + 1;
 /// A follower is clearly quicker if it is this many times as quick. Leading makes a machine up to
 /// twice as slow, as its threads come to share cores.
 pub(super) const CLEARLY: u32 = 3;
-/// A leader's answers may also take this many microseconds more, since it has more to do.
-const ANSWER_SLACK: u32 = 15_000;
+/// A leader's answers may also take this many microseconds more, since it has more to do. As in any
+/// queue, that is divided by the part of the time for which its thread is idle.
+const ANSWER_SLACK: f64 = 15_000.0;
+/// A thread that is idle for less of the time than this makes blocks late by itself.
+const IDLE_MIN: f64 = 0.1;
 
 /// Why a leader steps down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -35,7 +38,7 @@ pub(crate) enum Fault {
     Access,
     #[error("its uplink is full, and a follower's is much faster")]
     Uplink,
-    #[error("it answers or executes much more slowly than its followers")]
+    #[error("it runs, answers or executes much more slowly than its followers")]
     Speed,
 }
 
@@ -119,7 +122,9 @@ impl Round {
             Fault::Uplink => {
                 let is_late =
                     |it: &Health| it.last.is_some_and(|it| it.index < self.now.marked_index);
-                now.may_propose && self.count(|_, it| is_late(it)) >= MAJORITY
+                now.may_propose
+                    && self.idle_part() >= IDLE_MIN
+                    && self.count(|_, it| is_late(it)) >= MAJORITY
             }
             Fault::Speed => true,
         };
@@ -152,9 +157,12 @@ impl Round {
                 }
                 Fault::Speed => {
                     // A checkpoint waits for a majority, so one quick machine would gain nothing.
-                    let are_enough = self.count(|a, b| self.executes_quicker(a, b)) >= MAJORITY - 1;
-                    let executes_quicker = are_enough && self.executes_quicker(*seat, follower);
-                    keeps_up && (executes_quicker || self.answers_quicker(*seat))
+                    let is_quicker = |seat, follower: &Health| {
+                        self.executes_quicker(seat, follower) || self.stalls_less(seat, follower)
+                    };
+                    let is_one_of_enough =
+                        is_quicker(*seat, follower) && self.count(is_quicker) >= MAJORITY - 1;
+                    keeps_up && (is_one_of_enough || self.answers_quicker(*seat))
                 }
             }
         })
@@ -246,15 +254,35 @@ impl Round {
             let micros = now?.execution_micros?.checked_sub(before?.execution_micros?)?;
             Some((Duration::from_micros(micros), micros.checked_div(entries)?))
         };
-        let (then, survey) = &self.earlier;
-        let earlier = survey.answers.iter().find(|it| it.0 == seat).and_then(|it| it.1.vitals);
+        let (then, earlier) = (&self.earlier.0, self.earlier_health(seat).and_then(|it| it.vitals));
         let both = spent(then.own.vitals, self.now.own.vitals).zip(spent(earlier, follower.vitals));
         both.is_some_and(|((busy, own), (_, theirs))| {
             2 * busy >= self.now.at - then.at && own / u64::from(CLEARLY) > theirs
         })
     }
 
-    /// Whether the followers would hear from `seat` clearly sooner than they do from the leader.
+    /// Whether the leader's whole process stands still for a third of the time, and `follower`'s for
+    /// clearly less. Work of its own does not stop a process.
+    fn stalls_less(&self, seat: Seat, follower: &Health) -> bool {
+        let own = self.now.own.usage.stalled_micros - self.earlier.0.own.usage.stalled_micros;
+        let before = self.earlier_health(seat).and_then(|it| it.stalled_micros);
+        let theirs = before.and_then(|it| follower.stalled_micros?.checked_sub(it));
+        CLEARLY * Duration::from_micros(own) >= self.now.at - self.earlier.0.at
+            && theirs.is_some_and(|it| own / u64::from(CLEARLY) > it)
+    }
+
+    fn earlier_health(&self, seat: Seat) -> Option<&Health> {
+        self.earlier.1.answers.iter().find(|it| it.0 == seat).map(|it| &it.1)
+    }
+
+    /// The part of the last round for which the thread that replicates had nothing to do.
+    fn idle_part(&self) -> f64 {
+        let busy = self.now.own.usage.busy_micros - self.before.own.usage.busy_micros;
+        (1.0 - Duration::from_micros(busy).div_duration_f64(self.now.at - self.before.at)).max(0.0)
+    }
+
+    /// Whether the followers would hear from `seat` clearly sooner than they do from the leader. Its
+    /// successor would inherit whatever wait comes of the work of leading.
     fn answers_quicker(&self, seat: Seat) -> bool {
         let median = |seat: Seat| {
             let timed = self.followers().filter_map(|it| it.1.round_trip_micros[usize::from(seat)]);
@@ -262,7 +290,8 @@ impl Round {
             micros.sort_unstable();
             (micros.len() >= MAJORITY - 1).then(|| micros[micros.len() / 2])
         };
+        let slack = (ANSWER_SLACK / self.idle_part()) as u32;
         (median(self.seat).zip(median(seat)))
-            .is_some_and(|(own, theirs)| own.saturating_sub(ANSWER_SLACK) / CLEARLY > theirs)
+            .is_some_and(|(own, theirs)| own.saturating_sub(slack) / CLEARLY > theirs)
     }
 }

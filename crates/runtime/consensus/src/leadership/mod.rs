@@ -21,7 +21,7 @@ mod turns;
 
 use std::time::Duration;
 
-use host::Random;
+use host::{Random, Usage};
 use tokio::time::Instant;
 
 pub(crate) use faults::{Fault, Survey, successor};
@@ -56,6 +56,7 @@ pub(crate) struct Observation {
     pub pace: Duration,
     pub progress: Progress,
     pub vitals: Option<Vitals>,
+    pub usage: Usage,
 }
 
 pub(crate) enum Event {

@@ -1,11 +1,11 @@
 //! Five copies of [`Leadership`] against a model of Raft, the network and the machines, from seeds.
 //!
-//! Times are milliseconds. A leader proposes an entry every millisecond, so an index is also a time.
+//! Times are milliseconds. A busy leader proposes an entry every millisecond, so an index is also a time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use host::Random;
+use host::{Random, Usage};
 use tokio::time::Instant;
 
 use super::{Action, Event, Fault, Leadership, Observation, Survey};
@@ -25,6 +25,8 @@ fn ms(count: u64) -> Duration {
 enum Ailment {
     /// It runs for this much of every 100 ms.
     Quota(u64),
+    /// All that it sends takes this much longer.
+    Latency(u64),
     /// It can send each peer only half of the load.
     Uplink,
     /// Each entry takes ten times as long to execute.
@@ -53,6 +55,7 @@ struct Replica {
     ailment: Option<Ailment>,
     term: u64,
     won: Option<u64>,
+    usage: Usage,
     /// The pre-votes and the votes that it has been granted since it last asked.
     grants: [usize; 2],
     /// By time of arrival: each message's sender and term.
@@ -64,6 +67,10 @@ struct Group {
     origin: Instant,
     now: u64,
     delay: u64,
+    /// The time from one entry to the next.
+    entry_gap: u64,
+    /// The percentage of its thread that leading takes, and the queue that whoever leads then has.
+    load: (u64, u64),
     is_cut: [[bool; SEATS]; SEATS],
     replicas: [Replica; SEATS],
     step_downs: Vec<Fault>,
@@ -76,11 +83,12 @@ impl Group {
         let replicas = std::array::from_fn(|seat| {
             let mut machine = Leadership::new(seat as Seat, ms(SILENCE), random.clone(), origin);
             machine.hear(origin, ms(0), Event::Started { began: origin });
-            let (ailment, term, won, grants, inbox) = Default::default();
-            Replica { machine, ailment, term, won, grants, inbox }
+            let (ailment, term, won, usage, grants, inbox) = Default::default();
+            Replica { machine, ailment, term, won, usage, grants, inbox }
         });
-        let (now, is_cut, step_downs) = Default::default();
-        let mut group = Self { random, origin, now, delay: 1, is_cut, replicas, step_downs };
+        let ((now, load, is_cut, step_downs), delay, entry_gap) = (Default::default(), 1, 1);
+        let mut group =
+            Self { random, origin, now, delay, entry_gap, load, is_cut, replicas, step_downs };
         group.pass(group.random.range(2_000..4_000));
         group
     }
@@ -103,9 +111,14 @@ impl Group {
 
     fn tick(&mut self, seat: usize) {
         let Replica { ailment, won, .. } = self.replicas[seat];
+        let usage = &mut self.replicas[seat].usage;
         if matches!(ailment, Some(Ailment::Quota(part)) if self.now % 100 >= part) {
+            // A thread that is stopped in the middle of a task seems busy.
+            usage.busy_micros += 1_000;
+            usage.stalled_micros += 1_000;
             return;
         }
+        usage.busy_micros += won.map_or(0, |_| 10 * self.load.0);
         // Timers fire first, which is the worse order for a process that has stalled.
         while self.replicas[seat].machine.deadline() <= self.at() {
             self.step(seat);
@@ -127,7 +140,10 @@ impl Group {
 
     fn send(&mut self, from: usize, to: usize, term: u64, message: Message) {
         if from != to && !self.is_cut[from][to] {
-            let arrivals = self.replicas[to].inbox.entry(self.now + self.delay);
+            let Replica { ailment, won, .. } = self.replicas[from];
+            let latency = if let Some(Ailment::Latency(more)) = ailment { more } else { 0 };
+            let delay = self.delay + latency + won.map_or(0, |_| self.load.1);
+            let arrivals = self.replicas[to].inbox.entry(self.now + delay);
             arrivals.or_default().push((from, term, message));
         }
     }
@@ -198,13 +214,14 @@ impl Group {
     fn step(&mut self, seat: usize) {
         let (Replica { term, won, .. }, now) = (&self.replicas[seat], self.at());
         let (term, won, committed_index) = (*term, *won, self.delivered(seat));
-        let progress = Progress { last_index: self.now, committed_index, ..Progress::default() };
+        let (last_index, usage) = (self.now / self.entry_gap, self.replicas[seat].usage);
+        let progress = Progress { last_index, committed_index, ..Progress::default() };
         let (syncs, pace, vitals) = (ms(4), ms(100), Some(self.vitals(seat, seat)));
-        let seen =
-            Observation { won, may_propose: false, is_sound: true, syncs, pace, progress, vitals };
         let machine = &mut self.replicas[seat].machine;
         let may_propose = now - machine.answers()[1].0 < ms(SILENCE);
-        let actions = machine.step(now, &Observation { may_propose, ..seen });
+        let seen =
+            Observation { won, may_propose, is_sound: true, syncs, pace, progress, vitals, usage };
+        let actions = machine.step(now, &seen);
         assert!(machine.deadline() < now + ms(21 * SILENCE), "some state has no deadline");
         for action in actions {
             match action {
@@ -238,7 +255,8 @@ impl Group {
 
     /// The last entry that has reached the followers of `leader`.
     fn delivered(&self, leader: usize) -> u64 {
-        self.now.saturating_sub(if self.uplink(leader) < LOAD { 200 } else { 2 })
+        let lag = self.load.1 + if self.uplink(leader) < LOAD { 200 } else { 2 };
+        self.now.saturating_sub(lag) / self.entry_gap
     }
 
     fn vitals(&self, seat: usize, leader: usize) -> Vitals {
@@ -262,7 +280,7 @@ impl Group {
     fn survey(&self, leader: usize) -> Survey {
         let answers =
             (0..SEATS).filter(|it| *it != leader && !self.is_cut[leader][*it]).map(|seat| {
-                let (Replica { machine, term, .. }, index) =
+                let (Replica { machine, term, usage, .. }, index) =
                     (&self.replicas[seat], self.delivered(leader));
                 let health = Health {
                     term: *term,
@@ -273,6 +291,7 @@ impl Group {
                     was_sick: machine.sits_out(self.at()),
                     vitals: Some(self.vitals(seat, leader)),
                     round_trip_micros: machine.round_trip_micros(),
+                    stalled_micros: Some(usage.stalled_micros),
                     ..Health::default()
                 };
                 (seat as Seat, health)
@@ -282,7 +301,7 @@ impl Group {
 }
 
 fn for_ailments(check: impl Fn(Group, Ailment, Fault, String)) {
-    for seed in 0..180 {
+    for seed in 0..210 {
         let group = Group::new(seed);
         let (ailment, fault) = [
             (Ailment::Quota(group.random.range(5..21)), Fault::Speed),
@@ -291,7 +310,8 @@ fn for_ailments(check: impl Fn(Group, Ailment, Fault, String)) {
             (Ailment::ExecutionHangs { since: group.now }, Fault::Execution),
             (Ailment::RecordsHang, Fault::Execution),
             (Ailment::ClientPort, Fault::Access),
-        ][seed as usize % 6];
+            (Ailment::Latency(group.random.range(60..100)), Fault::Speed),
+        ][seed as usize % 7];
         check(group, ailment, fault, format!("seed {seed}: {ailment:?}"));
     }
 }
@@ -306,6 +326,35 @@ fn an_ailing_leader_is_replaced_once_and_within_three_seconds() {
         group.pass(20_000);
         assert_eq!(group.step_downs, [fault], "{case}");
     });
+}
+
+#[test]
+fn a_leader_whose_thread_is_full_of_the_work_of_leading_stays_until_it_is_throttled() {
+    for seed in 0..60 {
+        let mut group = Group::new(seed);
+        let busy = group.leader().unwrap();
+        group.load = [(60, 30), (80, 45), (95, 60), (100, 100)][seed as usize % 4];
+        group.pass(20_000);
+        assert_eq!((group.leader(), &group.step_downs), (Some(busy), &vec![]), "seed {seed}");
+        group.replicas[busy].ailment = Some(Ailment::Quota(group.random.range(5..51)));
+        group.pass(3_000);
+        assert!(group.leader().is_some_and(|it| it != busy), "seed {seed}");
+        group.pass(20_000);
+        assert_eq!(group.step_downs, [Fault::Speed], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_leader_that_is_throttled_too_hard_to_seem_busy_is_replaced() {
+    for seed in 0..20 {
+        let mut group = Group::new(seed);
+        let throttled = group.leader().unwrap();
+        group.entry_gap = 100;
+        group.pass(2_000);
+        group.replicas[throttled].ailment = Some(Ailment::Quota(10));
+        group.pass(3_000);
+        assert_eq!(group.step_downs, [Fault::Speed], "seed {seed}");
+    }
 }
 
 #[test]

@@ -59,6 +59,9 @@ pub(crate) struct Health {
     /// Its recent round trip to each seat, while its leader is busy.
     #[borsh(skip)]
     pub round_trip_micros: [Option<u32>; SEATS],
+    /// See [`host::Usage::stalled_micros`].
+    #[borsh(skip)]
+    pub stalled_micros: Option<u64>,
 }
 
 /// The parts of a [`Health`] that its own encoding leaves out.
@@ -66,17 +69,20 @@ pub(crate) struct Health {
 pub(crate) struct Timings {
     execution_micros: Option<u64>,
     round_trip_micros: [Option<u32>; SEATS],
+    stalled_micros: Option<u64>,
 }
 
 impl Health {
     pub fn timings(&self) -> Timings {
         let execution_micros = self.vitals.and_then(|it| it.execution_micros);
-        Timings { execution_micros, round_trip_micros: self.round_trip_micros }
+        let Self { round_trip_micros, stalled_micros, .. } = *self;
+        Timings { execution_micros, round_trip_micros, stalled_micros }
     }
 
-    pub fn with(self, Timings { execution_micros, round_trip_micros }: Timings) -> Self {
+    pub fn with(self, timings: Timings) -> Self {
+        let Timings { execution_micros, round_trip_micros, stalled_micros } = timings;
         let vitals = self.vitals.map(|it| Vitals { execution_micros, ..it });
-        Self { vitals, round_trip_micros, ..self }
+        Self { vitals, round_trip_micros, stalled_micros, ..self }
     }
 
     /// Whether nothing suggests that it would soon have to step down itself.

@@ -2,6 +2,7 @@
 
 mod clock;
 mod disk;
+mod meter;
 mod net;
 mod threads;
 mod tls;
@@ -10,6 +11,7 @@ pub use disk::create_durably;
 
 pub(crate) use clock::SystemClock;
 pub(crate) use disk::FileSystem;
+pub(crate) use meter::SystemMeter;
 pub(crate) use net::Tcp;
 pub(crate) use threads::SystemThreads;
 pub(crate) use tls::{RING, Rustls};

@@ -109,6 +109,7 @@ impl Machine {
             tls: Arc::new(Cleartext),
             disk: Arc::new(SimulatedDisk(process)),
             threads: Arc::new(Tasks(self.clone())),
+            meter: Arc::new(crate::Usage::default()),
             random: Random::from_seed(self.0.random.u64()),
         }
     }
