@@ -18,8 +18,9 @@ use crate::pulls::{Answer, BATCHES_MAX};
 
 /// Attesting a batch costs the five replicas about as much as it saves them on ten trades.
 const TRADES_MIN: usize = 12;
-/// The longest that a batch waits for the follower once the leader has checked it.
-const WAIT_MAX: Duration = Duration::from_millis(4);
+/// The longest that a batch waits for the follower once the leader has checked it. On a full machine
+/// a thread may wait this long for a processor, and giving up sooner would only add four checks.
+const WAIT_MAX: Duration = Duration::from_millis(15);
 
 /// The holder of `seat`, if attestations count.
 fn holder_of(node: &Node, seat: Seat) -> Option<Attester> {
@@ -51,7 +52,7 @@ impl Asked {
     pub fn send<'a>(node: &Node, commands: impl Iterator<Item = &'a Signed>) -> Option<Self> {
         let trades = Vec::from_iter(commands.filter(|it| it.may_be_attested()));
         let attester = own_attester(node).filter(|_| trades.len() >= TRADES_MIN)?;
-        let Some((seat, batch, answer)) = node.pulls.lock().take() else {
+        let Some((seat, batch, answer)) = node.pulls.lock().take(node.now()) else {
             node.metrics.attestations_missed.inc();
             return None;
         };
@@ -92,13 +93,14 @@ pub struct Follower {
 
 impl Follower {
     pub fn new(node: Arc<Node>) -> Self {
-        Self { node, room: Arc::new(Semaphore::new(BATCHES_MAX.into())) }
+        // Twice what it offers, since batches may be on their way when it makes an offer.
+        Self { node, room: Arc::new(Semaphore::new(2 * usize::from(BATCHES_MAX))) }
     }
 
     /// Tells the leader how much room there is, in answer to a question that it `asked_at`.
     pub fn pull(&self, leader: Seat, asked_at: u64) {
         if own_attester(&self.node).is_some() {
-            let batches = self.room.available_permits() as u8;
+            let batches = (self.room.available_permits() as u8).saturating_sub(BATCHES_MAX);
             Note::Pull { batches, asked_at }.send(&self.node, leader);
         }
     }

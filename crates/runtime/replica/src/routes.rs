@@ -94,11 +94,11 @@ impl Routes {
                     node.prepared_at[usize::from(from)].store(asked_at, Relaxed);
                 }
                 Ok(Note::Pull { batches, asked_at }) => {
-                    node.pulls.lock().hear(from, batches, node.now().saturating_sub(asked_at));
+                    node.pulls.lock().hear(from, batches, asked_at, node.now());
                 }
                 Ok(Note::Attest { batch, trades }) => attester.attest(from, batch, trades),
                 Ok(Note::Attested { batch, signature }) => {
-                    node.pulls.lock().answer(from, batch, signature);
+                    node.pulls.lock().answer(from, batch, signature, node.now());
                 }
                 Ok(Note::Executed(stamp)) => _ = self.lead.send(lead::News::Report { from, stamp }),
                 Ok(Note::AskMandates) => {
