@@ -1,0 +1,128 @@
+#!/usr/bin/env python3
+"""Shows where the processor time of a drill goes: `bench/roles.py PROGRAM SCENARIO FROM UNTIL`.
+
+Between those two seconds of the drill it reads each thread's time from /proc and each replica's
+counters from /metrics. It prints hundredths of a core by role and thread, the checks of each order,
+and then the drill's figures, with what the venue's replicas logged after each fault. Linux only.
+"""
+
+import json
+import re
+import subprocess
+import sys
+import tempfile
+import time
+import tomllib
+import urllib.request
+from collections import Counter, defaultdict
+from dataclasses import dataclass
+from datetime import datetime
+from pathlib import Path
+
+from blocks import DIRECT, process_of
+
+PROPOSALS = 'stage_seconds_count{stage="replication"}'
+FIGURES = Path(__file__).parent.parent / "scripts/drill-figures"
+STEPS = (
+    "opened its folder|loaded a snapshot|fetched a newer|hung up or|was elected|leading|giving up"
+)
+
+
+@dataclass
+class Reading:
+    seconds: Counter[str]
+    metrics: Counter[str]
+
+
+def read(process: Path, address: str) -> Reading:
+    text = DIRECT.open(urllib.request.Request(f"http://{address}/metrics"), timeout=5).read()
+    reading = Reading(Counter(), Counter())
+    for name, value in re.findall(r"^tidewater_(\S+) (\d+)$", text.decode(), re.MULTILINE):
+        reading.metrics[name] = int(value)
+    for task in process.glob("task/*"):
+        name = "main" if task.name == process.name else (task / "comm").read_text().strip()
+        reading.seconds[name] += int((task / "schedstat").read_text().split()[0])
+    return reading
+
+
+def show_roles(before: list[list[Reading]], after: list[list[Reading]], seconds: float) -> None:
+    roles: dict[str, Counter[str]] = defaultdict(Counter)
+    rates = []
+    for number, ledger in enumerate(zip(before, after, strict=True)):
+        used = [
+            Reading(last.seconds - first.seconds, last.metrics - first.metrics)
+            for first, last in zip(*ledger, strict=True)
+        ]
+        leader = max(used, key=lambda it: it.metrics[PROPOSALS])
+        for replica in used:
+            role = "leader" if replica is leader else "followers"
+            roles[f"{'home' if number else 'venue'} {role}"] += replica.seconds
+        rates.append(f"{leader.metrics['blocks_total'] / seconds:.0f}")
+        if number == 0:
+            total = sum((it.metrics for it in used), Counter[str]())
+            checks = total["signature_rechecks_total"] + total["trades_attested_total"]
+            commands = leader.metrics["commands_total"]
+            print(
+                f"{commands / seconds:.0f} commands/s, {1 + checks / commands:.2f} checks", end=""
+            )
+            print(f", {total['attestations_missed_total']} missed", end="")
+    cores = sum(it.total() for it in roles.values()) / seconds / 1e9
+    print(f", {'+'.join(rates)} blocks/s, {cores:.2f} cores")
+    for role, threads in sorted(roles.items()):
+        parts = ((name, round(nanos / seconds / 1e7)) for name, nanos in threads.most_common())
+        print(f"{role}:", *(f"{name} {part}" for name, part in parts if part > 1))
+
+
+def show_steps(logs: Path, since: float) -> None:
+    """The first and last replica to log each step, in seconds of the drill."""
+    steps = []
+    for log in logs.glob("tidewater-*"):
+        for stamp, step in re.findall(rf"(20\d\d-\S+Z).*({STEPS})", log.read_text()):
+            steps.append((datetime.fromisoformat(stamp).timestamp() - since, step))
+    groups: list[tuple[str, list[float]]] = []
+    for at, step in sorted(it for it in steps if it[0] > 0):
+        group = next((it for it in groups if it[0] == step and at - it[1][0] < 0.9), None)
+        if group:
+            group[1].append(at)
+        else:
+            groups.append((step, [at]))
+    print(
+        *(f"{step.split()[0]} {times[0]:.2f}-{times[-1]:.2f}" for step, times in groups), sep="; "
+    )
+
+
+def main(program: str, scenario: str, start: str, end: str) -> None:
+    with tempfile.TemporaryDirectory() as folder:
+        options = ["--json", f"--data={folder}/data", f"--plot={folder}/timeline.svg"]
+        with subprocess.Popen(
+            [program, "drill", scenario, *options],
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+        ) as drill:
+            assert drill.stderr is not None
+            next(line for line in drill.stderr if re.match(r"\s*1s .*orders/s", line))
+            began = time.time() - 1
+            deployment = tomllib.loads(Path(folder, "data/deployment.toml").read_text())
+            ledgers = [
+                [
+                    (process_of(drill.pid, ledger["name"], seat), replica["metrics_address"])
+                    for seat, replica in enumerate(ledger["replica"])
+                ]
+                for ledger in deployment["ledger"]
+            ]
+            readings = []
+            for second in (start, end):
+                time.sleep(max(0, began + float(second) - time.time()))
+                readings.append([[read(*replica) for replica in it] for it in ledgers])
+            show_roles(readings[0], readings[1], float(end) - float(start))
+            result, progress = drill.communicate()
+        rates = re.findall(r"^\s*\d+s +(\d+) orders/s", progress, re.MULTILINE)
+        print("thousands of orders each second:", *(int(it) // 1000 for it in rates))
+        show_steps(Path(folder, "data/logs"), began)
+    sys.stdout.flush()
+    subprocess.run([FIGURES], input=json.dumps(json.loads(result)), text=True, check=True)
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])
