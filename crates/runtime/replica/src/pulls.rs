@@ -27,6 +27,8 @@ const DELAY_SLACK: u64 = 2_000;
 /// The newest answer is one part in this many of a follower's delay. An offer takes off as much, so
 /// that one which was passed over is tried again.
 const SMOOTHING: u64 = 8;
+/// No answer counts as later than this, so that a follower which was away is soon asked again.
+const DELAY_MAX: u64 = 20_000;
 
 pub type Answer = oneshot::Receiver<Signature>;
 
@@ -55,6 +57,10 @@ impl Follower {
         }
     }
 
+    fn note_delay(&mut self, sent_at: u64, now: u64) {
+        self.delay = (self.delay * (SMOOTHING - 1) + DELAY_MAX.min(now - sent_at)) / SMOOTHING;
+    }
+
     /// How long the next batch would take, if it may have one.
     fn expected_delay(&self, now: u64) -> Option<u64> {
         let oldest = self.unanswered.values().next().map_or(now, |(sent_at, _)| *sent_at);
@@ -69,9 +75,8 @@ impl Pulls {
         follower.note_round_trip(asked_at, now);
         follower.credit = batches.min(BATCHES_MAX);
         follower.delay -= follower.delay / SMOOTHING;
-        for (_, (sent_at, _)) in follower.unanswered.extract_if(.., |_, it| it.1.is_closed()) {
-            follower.delay = follower.delay.max(now - sent_at);
-        }
+        let given_up = Vec::from_iter(follower.unanswered.extract_if(.., |_, it| it.1.is_closed()));
+        given_up.into_iter().for_each(|(_, (sent_at, _))| follower.note_delay(sent_at, now));
     }
 
     /// Gives the next batch a number, and the prompt follower with the most credit. Equals take turns.
@@ -93,11 +98,9 @@ impl Pulls {
         let follower = &mut self.followers[usize::from(seat)];
         let Some((sent_at, sender)) = follower.unanswered.remove(&batch) else { return };
         follower.note_round_trip(sent_at, now);
+        follower.note_delay(sent_at, now);
         if sender.send(signature).is_ok() {
             follower.credit = BATCHES_MAX.min(follower.credit + 1);
-            follower.delay = (follower.delay * (SMOOTHING - 1) + now - sent_at) / SMOOTHING;
-        } else {
-            follower.delay = follower.delay.max(now - sent_at);
         }
     }
 }

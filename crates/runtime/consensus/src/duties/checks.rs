@@ -51,7 +51,7 @@ pub(crate) async fn ask_all(node: &Node, seats: impl Iterator<Item = Seat>) -> V
         let call = node.peers.call(seat, Traffic::Control, request);
         match timeout(node.config.tuning.silence, call).await {
             Ok(Ok(Response::Health(health))) => Some((seat, health)),
-            Ok(Ok(Response::TimedHealth(health, timings))) => Some((seat, health.with(timings))),
+            Ok(Ok(Response::TimedHealth(health, timings))) => Some((seat, health.with(*timings))),
             _ => None,
         }
     });

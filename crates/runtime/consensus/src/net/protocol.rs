@@ -165,7 +165,7 @@ pub(crate) enum Response {
     Checksum(u32),
     /// The peers that answered.
     Reach(Vec<Seat>),
-    TimedHealth(Health, Timings),
+    TimedHealth(Health, Box<Timings>),
 }
 
 /// A peer's snapshot that is worth fetching.

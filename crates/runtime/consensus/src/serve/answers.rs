@@ -53,7 +53,7 @@ impl Service {
                 let health = own_health(&self.node, &self.store);
                 Some(match request {
                     Request::Health => Response::Health(health),
-                    _ => Response::TimedHealth(health, health.timings()),
+                    _ => Response::TimedHealth(health, health.timings().into()),
                 })
             }
             (Request::Reach, Some(_)) => {
