@@ -26,7 +26,7 @@ use crate::scopes::AccountMut;
 use crate::state::books::Books;
 use crate::state::listings::{MarketState, is_within};
 use crate::state::open_orders::Slot;
-use crate::state::orders::{Order, Ticket, limit_of};
+use crate::state::orders::{Order, Purpose, Ticket, limit_of};
 use crate::state::stake::Exposure;
 
 /// The counts as a round begins. An instruction's id and arrival follow them by its place in the block.
@@ -220,9 +220,12 @@ impl<'a, 'b> Admission<'a, 'b> {
     pub fn find_open(&mut self, name: OrderRef) -> Result<Option<Slot>, NotNow> {
         let Some(slot) = self.owner.account.orders().find(name) else { return Ok(None) };
         let order = &self.owner.account.orders()[slot];
-        // The fill that closes a position ends its exits, and may end its entries.
-        let may_end = (order.terms.reduce_only || order.filled > Size::ZERO)
-            && self.in_flight.unsettled.contains(&order.terms.market);
+        let NewOrder { market, side, reduce_only, .. } = order.terms;
+        // The fill that closes a position ends its exits, and the entries that those protect.
+        let protects = Purpose::Exit { side: side.opposite(), is_protective: true };
+        let is_entry =
+            || order.filled > Size::ZERO && self.owner.account.quote_for(market, protects).open > 0;
+        let may_end = (reduce_only || is_entry()) && self.in_flight.unsettled.contains(&market);
         if order.arrival > self.round.arrivals
             || may_end
             || self.in_flight.amended.contains(&order.id)

@@ -164,7 +164,7 @@ impl Naive {
                 waits[owner] |= match instruction.order() {
                     Some(OrderRef::ClientId(name)) => {
                         let order = self.find(name).map(|index| self.orders[index]);
-                        let may_end = order.is_some_and(|it| it.reduce_only || it.filled.0 > 0);
+                        let may_end = order.is_some_and(|it| it.reduce_only);
                         names.contains(&name) || may_end && may_fill[owner]
                     }
                     _ => has_sent[owner] && matches!(instruction, Instruction::CancelAll { .. }),
