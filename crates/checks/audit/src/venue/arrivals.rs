@@ -19,8 +19,6 @@ pub struct Arrivals {
     instructions: u32,
     /// The new orders that stayed open.
     opened: Map<OrderId, Arrival>,
-    /// The place of the instruction whose trade is being followed, if it has one.
-    pub trading: Option<u32>,
     /// One order may fill for several instructions.
     takers: Map<OrderId, VecDeque<Taking>>,
     /// The places of the takers that have yet to fill, if they must do so in order.
@@ -33,7 +31,7 @@ pub struct Arrivals {
 /// An instruction's place in its block, and that of its account's first.
 #[derive(Clone, Copy)]
 pub struct Arrival {
-    pub place: u32,
+    place: u32,
     first: u32,
 }
 
@@ -80,11 +78,6 @@ impl Arrivals {
     pub fn unfilled(&self) -> Option<(OrderId, Wide)> {
         let waiting = self.takers.iter().filter_map(|(id, all)| Some((*id, all.front()?)));
         waiting.min_by_key(|(_, it)| it.arrival.place).map(|(id, it)| (id, it.size))
-    }
-
-    /// Whether an order was placed after the trade that is being followed. A stop's event comes first.
-    pub fn is_later(&self, id: OrderId) -> bool {
-        self.opened.get(&id).zip(self.trading).is_some_and(|(it, trading)| it.place > trading)
     }
 
     pub fn rest(&mut self, id: OrderId, market: MarketId, out: &mut Findings) {

@@ -145,7 +145,6 @@ impl Venue {
                 let (owner, arrival, rest) =
                     (told.account, told.arrival, (told.size, told.notional));
                 if self.is_v4() {
-                    self.block.arrivals.trading = Some(arrival.place);
                     self.block.arrivals.reach(id, arrival, fill.market, out);
                 }
                 if rest.0 <= ZERO {

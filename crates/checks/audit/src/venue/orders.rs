@@ -156,20 +156,11 @@ impl Orders {
         self.exits = self.open.iter().filter_map(|(id, order)| order.exit(*id)).collect();
     }
 
-    /// Cancels an account's reduce-only orders on one side of a market, without removing them. A stop
-    /// that `is_later` than the end of its position is meant for the next one.
-    pub fn void_exits(
-        &mut self,
-        account: Key,
-        market: MarketId,
-        side: Side,
-        is_later: impl Fn(OrderId) -> bool,
-    ) {
+    /// Cancels an account's reduce-only orders on one side of a market, without removing them.
+    pub fn void_exits(&mut self, account: Key, market: MarketId, side: Side) {
         let [first, last] = [0, u64::MAX].map(|id| (account, market, side, OrderId(id)));
-        let is_spared =
-            |id| is_later(id) && self.open.get(&id).is_some_and(|it| it.trigger.is_some());
-        let ended = Vec::from_iter(self.exits.extract_if(first..=last, |it| !is_spared(it.3)));
-        for (.., id) in ended {
+        while let Some(&exit @ (.., id)) = self.exits.range(first..=last).next() {
+            self.exits.remove(&exit);
             self.voidings += 1;
             self.open.entry(id).and_modify(|order| order.void = true);
         }

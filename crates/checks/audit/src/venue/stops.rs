@@ -16,7 +16,7 @@ impl Venue {
     pub(super) fn end_exits(&mut self, account: Key, market: MarketId, before: Wide, after: Wide) {
         if self.ties_stops_to_positions() && before != ZERO && before * after <= ZERO {
             let side = if before > ZERO { Side::Sell } else { Side::Buy };
-            self.orders.void_exits(account, market, side, |id| self.block.arrivals.is_later(id));
+            self.orders.void_exits(account, market, side);
         }
     }
 

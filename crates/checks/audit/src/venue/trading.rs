@@ -52,7 +52,7 @@ impl Venue {
         if change == OrderChange::Amended && open.order.reduce_only && is_whole() {
             self.orders.allow_last_place(open.id);
         }
-        if change == OrderChange::Opened && open.order.trigger.is_none() {
+        if change == OrderChange::Opened {
             self.block.arrivals.rest(open.id, market, out);
         }
         if matches!(change, OrderChange::Opened | OrderChange::Amended | OrderChange::Triggered) {
@@ -141,7 +141,6 @@ impl Venue {
         }
         let bought = if side == Side::Buy { wide(size) } else { -wide(size) };
         let leg = |size, is_taker| Leg { market, size, price, kind, is_taker, notional: None };
-        self.block.arrivals.trading = None;
         self.block.fills.clear();
         self.block.fills.extend([leg(-bought, false), leg(bought, true)]);
     }
