@@ -12,6 +12,7 @@ use wire::{
 use crate::Venue;
 use crate::budget::Budget;
 use crate::math::{FINE_UNIT, fine, fine_value_floor, mul_div_ceil, mul_div_floor};
+use crate::parts::Shared;
 use crate::scopes::AccountMut;
 use crate::state::account::FUND;
 use crate::state::funding::{Funding, RATE_PERIOD};
@@ -55,12 +56,14 @@ impl Venue {
     /// Counts `elapsed` in each market that is open, and charges the funding that has fallen due.
     /// A market whose price is in doubt keeps what has accrued until the price is back.
     pub(crate) fn accrue_funding(&mut self, context: &mut Context, elapsed: Span) {
+        self.shared.listings.pass_time(elapsed);
+        if self.shared.listings.is_quiet(self.shared.now) {
+            return;
+        }
+        self.shared.listings.stir();
         let mut largest = None;
         for place in 0..self.shared.listings.markets.len() {
-            let market = &mut self.shared.listings.markets[place];
-            if market.is_open() {
-                market.funding.open.0 += elapsed.0;
-            }
+            let market = &self.shared.listings.markets[place];
             let is_due = match market.status {
                 MarketStatus::Delisted => market.funding.open > Span(0),
                 _ => market.funding.due || market.funding.open >= RATE_PERIOD,
@@ -75,6 +78,11 @@ impl Venue {
             self.shared.current_move.has_begun = true;
             self.shared.listings.epoch += 1;
             self.shared.listings.funded_at = self.shared.listings.epoch;
+        }
+        let Shared { now, terms, links, listings, awaited_prices, pause, .. } = &mut self.shared;
+        if pause.is_none() && !awaited_prices.any() {
+            let next_reading = self.reporting.moved.after(links.protocol.pace);
+            listings.begin_quiet(*now, terms.price_age_max, next_reading);
         }
     }
 

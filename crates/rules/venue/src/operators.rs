@@ -43,6 +43,7 @@ impl Venue {
     }
 
     pub(crate) fn operate(&mut self, context: &mut Context, operation: &Operation) -> Outcome {
+        self.shared.listings.stir();
         let operated = Event::Operated { operation: Box::new(operation.clone()) };
         match operation {
             Operation::SetMarket { market } => self.set_market(market)?,

@@ -25,6 +25,7 @@ impl Shared {
 
     /// Drops every report. Each price that this makes old is awaited, for as long as a report may last.
     pub(crate) fn forget_prices(&mut self) {
+        self.listings.stir();
         let wait = self.price_wait();
         for (of, _) in self.listings.priced().filter(|(_, it)| !it.is_missing()) {
             self.awaited_prices.add(of, wait);
@@ -63,7 +64,10 @@ impl Shared {
 impl Venue {
     /// Sets the prices that this whole block is judged at.
     pub(crate) fn update_prices(&mut self, context: &mut Context) {
-        self.follow_falls(|venue| venue.take_prices(context));
+        if self.shared.pause.is_some() || !self.shared.listings.is_quiet(self.shared.now) {
+            self.shared.listings.stir();
+            self.follow_falls(|venue| venue.take_prices(context));
+        }
     }
 
     fn take_prices(&mut self, context: &mut Context) {

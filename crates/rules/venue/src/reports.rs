@@ -52,6 +52,7 @@ impl Venue {
         match &report.action {
             Action::TimedReport { markets, assets, echo, clock } if is_recent(*echo) => {
                 let is_overtaken = self.reporting.is_overtaken(report.signer, *echo, *clock);
+                self.shared.listings.stir();
                 self.shared.hear_prices(seat, echo.stamp, is_overtaken, markets, assets)
             }
             Action::Report { .. } if report.request.marked_version().is_none() => {

@@ -94,6 +94,7 @@ macro_rules! narrows_to_an_account {
     ($($scope:ty),*) => {$(
         impl $scope {
             #[inline]
+            #[allow(dead_code, reason = "not every scope reads an account")]
             pub(crate) fn account(&self, id: AccountId) -> AccountRef<'_> {
                 self.traders.account(&self.shared, id)
             }

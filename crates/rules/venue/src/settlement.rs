@@ -62,6 +62,7 @@ impl Venue {
                 self.treasury.settlement.round = Some(AccountId(1));
                 context.emit(Event::Settlement { finished: false });
             }
+            self.shared.listings.stir();
             self.shared.listings.markets.iter_mut().for_each(|market| market.funding.make_due());
             self.exchange().renew_fund_caps();
             self.treasury.write_downs.make_repayment_due();

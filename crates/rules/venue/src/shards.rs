@@ -155,7 +155,6 @@ impl Traders {
 
 impl Shard<'_, '_> {
     #[inline]
-    #[allow(dead_code, reason = "admission is about to use it")]
     pub fn account(&self, id: AccountId) -> AccountRef<'_> {
         AccountRef { shared: self.shared, id, account: &self.accounts[id.0], claims: self.claims }
     }

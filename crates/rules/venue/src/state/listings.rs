@@ -8,6 +8,7 @@ use wire::{
 
 use super::funding::Funding;
 use super::pricing::Pricing;
+use super::quiet::Quiet;
 use crate::math::{clamp_unsigned, fine, mul_div_ceil, share_floor, worth_floor};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -19,6 +20,7 @@ pub(crate) struct Listings {
     pub epoch: u64,
     /// The epoch at which funding was last charged, or the first.
     pub funded_at: u64,
+    pub quiet: Quiet,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -45,6 +47,7 @@ impl Listings {
             fee_tiers: vec![],
             epoch: 1,
             funded_at: 1,
+            quiet: Quiet::default(),
         }
     }
 

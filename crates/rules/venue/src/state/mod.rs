@@ -59,6 +59,7 @@ pub(crate) mod permits;
 mod positions;
 pub(crate) mod pricing;
 pub(crate) mod queue;
+pub(crate) mod quiet;
 pub(crate) mod reporting;
 pub(crate) mod stake;
 mod staleness;

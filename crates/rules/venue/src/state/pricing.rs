@@ -149,6 +149,10 @@ impl Pricing {
         self.guard = Guard::starting(price, now);
     }
 
+    pub fn has_unread(&self) -> bool {
+        self.unread
+    }
+
     pub fn has_report_after(&self, seat: u8, stamp: Stamp) -> bool {
         self.reports.iter().any(|it| it.seat == seat && it.stamp > stamp)
     }

@@ -188,6 +188,7 @@ fn listings(old: &v3::listings::Listings) -> Listings {
         fee_tiers: old.fee_tiers.clone(),
         epoch: old.epoch,
         funded_at: old.funded_at,
+        quiet: Default::default(),
     }
 }
 

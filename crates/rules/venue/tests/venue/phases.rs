@@ -95,13 +95,28 @@ fn an_order_meets_as_many_makers_as_it_would_alone() {
 #[test]
 fn a_batch_can_name_the_orders_that_it_has_just_placed_or_cancelled() {
     let mut desk = traders();
-    let (bid, cancel) = (limit(Buy, "1", "99"), Instruction::Cancel { order: OrderRef::ClientId(NAME) });
-    let amend = Instruction::Amend { order: OrderRef::ClientId(NAME), price: n("98"), size: n("2") };
+    let (bid, cancel) =
+        (limit(Buy, "1", "99"), Instruction::Cancel { order: OrderRef::ClientId(NAME) });
+    let amend =
+        Instruction::Amend { order: OrderRef::ClientId(NAME), price: n("98"), size: n("2") };
     let all = Instruction::CancelAll { market: None };
     let (rests, cancelled) = ("0 filled, 1 open", "1 cancelled");
     assert_eq!(
-        batch(&mut desk, 'A', &[named(bid), named(bid), cancel, cancel, named(sol(bid)), amend, all, named(bid)]),
-        [rests, "client_id_in_use", cancelled, "unknown_order", rests, "0 filled, 2 open", cancelled, rests]
+        batch(
+            &mut desk,
+            'A',
+            &[named(bid), named(bid), cancel, cancel, named(sol(bid)), amend, all, named(bid)]
+        ),
+        [
+            rests,
+            "client_id_in_use",
+            cancelled,
+            "unknown_order",
+            rests,
+            "0 filled, 2 open",
+            cancelled,
+            rests
+        ]
     );
     assert_eq!(batch(&mut desk, 'A', &[cancel, named(sol(bid))]), [cancelled, rests]);
     assert_eq!(Vec::from_iter(desk.account('A').orders.iter().map(|it| it.order.market)), [SOL]);
@@ -144,8 +159,10 @@ fn a_stop_that_follows_a_close_in_its_batch_is_for_the_next_position() {
 
 /// An instruction that needs a good part of A's margin. Its limit orders never cross each other.
 fn large_instruction(random: &mut ChaCha8Rng) -> Instruction {
-    let (market, side) = (*[BTC, SOL].choose(random).unwrap(), *[Buy, Sell].choose(random).unwrap());
-    let (name, size) = (ClientOrderId([random.random_range(0..6); 16]), Size::whole(random.random_range(1..900)));
+    let (market, side) =
+        (*[BTC, SOL].choose(random).unwrap(), *[Buy, Sell].choose(random).unwrap());
+    let (name, size) =
+        (ClientOrderId([random.random_range(0..6); 16]), Size::whole(random.random_range(1..900)));
     let away = side.signed(Size(random.random_range(2..4))).0;
     let kind = match random.random_range(0..10) {
         0..2 => return Instruction::Cancel { order: OrderRef::ClientId(name) },
@@ -157,7 +174,9 @@ fn large_instruction(random: &mut ChaCha8Rng) -> Instruction {
         _ => OrderKind::Market { slippage: n("0.01") },
     };
     let (client_id, reduce_only) = (Some(name), random.random_ratio(1, 5));
-    Instruction::Place { order: NewOrder { client_id, reduce_only, ..NewOrder::new(market, side, size, kind) } }
+    Instruction::Place {
+        order: NewOrder { client_id, reduce_only, ..NewOrder::new(market, side, size, kind) },
+    }
 }
 
 #[test]
