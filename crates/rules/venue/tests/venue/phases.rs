@@ -181,7 +181,7 @@ fn large_instruction(random: &mut ChaCha8Rng) -> Instruction {
 
 #[test]
 fn near_its_limit_a_batch_is_told_what_its_instructions_would_be_one_by_one() {
-    let (mut all, mut short, mut differing) = (0, 0, 0);
+    let (mut all, mut short) = (0, 0);
     for seed in 0..200 {
         let (mut desk, mut random) = (traders(), ChaCha8Rng::seed_from_u64(seed));
         let quotes = [limit(Buy, "20000", "99.9"), limit(Sell, "20000", "100.1")];
@@ -192,14 +192,10 @@ fn near_its_limit_a_batch_is_told_what_its_instructions_would_be_one_by_one() {
             let one = |it| told(singly.block_after(Span(0), vec![(key('A'), trade([it]))]));
             let expected = instructions.map(one).concat();
             let results = told(desk.block_after(Span(0), vec![(key('A'), trade(instructions))]));
-            if results != expected {
-                differing += 1;
-                println!("seed {seed} {instructions:?}\n{results:?}\n{expected:?}");
-            }
+            assert_eq!(results, expected, "seed {seed}: {instructions:?}");
             all += results.len();
             short += results.iter().filter(|it| *it == "margin_short").count();
         }
     }
     assert!(short > all / 20, "{short} of {all}");
-    assert_eq!(differing, 0);
 }
