@@ -12,6 +12,7 @@ mod holders;
 mod keepers;
 mod liens;
 mod messages;
+mod records;
 mod statement;
 mod top_ups;
 
@@ -134,6 +135,12 @@ impl Rules for Collateral {
             self.totals.by_owner.reindex()?;
             liens.join().expect("indexing never panics")
         })
+    }
+
+    const SOURCES: &'static [certified::Source] = records::SOURCES;
+
+    fn totals(&self) -> certified::Totals {
+        certified::Totals::Collateral(self.funds.supplies().map(records::supply).collect())
     }
 
     fn has_work(&self) -> bool {

@@ -5,31 +5,39 @@
 //! whole state, and nothing is ever merged. The thread that executes only encodes rows, and a
 //! [`Recorder`] hashes and writes them elsewhere.
 //!
-//! Its bytes are its format, a header, the shell, the rows and the state's hash.
+//! Its bytes are its format, a header, the shell, the rows, from version 4 the [`State`] that is
+//! certified, and the hash. From version 4 that is the hash of the `State`, whose roots cover the rest.
 
 use std::io::ErrorKind::{InvalidData, UnexpectedEof, Unsupported};
 use std::io::{self, BufRead, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use table::{Batch, Changes, Contents, Digest, Part, RowHashes, hash_of, in_parallel, require};
+use certified::{Draft, Forest, Source, State, Tree};
+use parking_lot::Mutex;
+use table::{Batch, Changes, Contents, Digest, EncodedRows, Part, RowHashes, Unsaved};
+use table::{hash_of, in_parallel, require};
 use wire::{BlockInfo, Hash, Version};
 
 use crate::backlog::empty_lanes;
-use crate::{Ledger, Rules};
+use crate::{Certifiable, Ledger, Rules};
 
 /// How many cuts in a row hold a whole state. More would make each smaller, and loading slower.
 pub const CUTS_KEPT: usize = 16;
 /// A cut's first two bytes, where a whole state has the version of its encoding.
 const CUT_FORMAT: u16 = 3;
+/// The frame's stored tables, which come before the rules'.
+const FRAME_TABLES: u16 = 2;
 /// How many rows one step copies, which takes about a tenth of a millisecond.
 pub(crate) const STEP_ROWS: usize = 256;
 
 pub struct Cut {
-    /// Its place in its chain. Cut 0 holds every row.
-    pub number: u64,
+    /// Its place in its chain, unless it is unsaved. Cut 0 holds every row.
+    pub number: Option<u64>,
     pub block: BlockInfo,
     /// Of the whole state. It is the same on every replica, whatever its chain.
     pub hash: Hash,
+    /// From version 4.
+    pub certifiable: Option<Certifiable>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -39,6 +47,14 @@ struct Header {
     shell_bytes: u64,
 }
 
+/// What the thread that begins cuts must know of their chain. The default begins one.
+#[derive(Clone, Copy, Default)]
+pub struct Chain {
+    next: u64,
+    /// Whether its recorder has drafted the records of every row.
+    has_records: bool,
+}
+
 /// A cut whose rows are being copied. It must be finished before the ledger's next cut begins.
 pub struct Cutting {
     changes: Changes,
@@ -46,10 +62,11 @@ pub struct Cutting {
 }
 
 struct Start {
-    number: u64,
+    number: Option<u64>,
     block: BlockInfo,
     contents: Contents,
-    encode_shell: Box<dyn FnOnce() -> Vec<u8> + Send>,
+    sources: &'static [Source],
+    read_shell: Box<dyn FnOnce() -> (Vec<u8>, Option<Certifiable>) + Send>,
 }
 
 /// What one step of a cut copied.
@@ -74,17 +91,31 @@ impl Cutting {
 /// Turns the pieces of one chain into cuts. The default begins a chain.
 #[derive(Default)]
 pub struct Recorder {
-    next: u64,
+    chain: Chain,
     rows: RowHashes,
-    shell_hash: Digest,
-    block: BlockInfo,
+    unsaved: Unsaved,
+    forest: Forest,
+    running: Option<Running>,
     hash: Digest,
 }
 
+struct Running {
+    number: Option<u64>,
+    block: BlockInfo,
+    shell_hash: Digest,
+    sources: &'static [Source],
+    certifiable: Option<Certifiable>,
+}
+
 impl Recorder {
+    /// Its chain, as of the last cut.
+    pub fn chain(&self) -> Chain {
+        self.chain
+    }
+
     /// The number that the chain's next cut must have.
     pub fn next_number(&self) -> u64 {
-        self.next
+        self.chain.next
     }
 
     /// The state's hash at the last cut.
@@ -94,40 +125,107 @@ impl Recorder {
 
     /// Writes the next piece to `memory`, and returns the cut if that was its last.
     pub fn add(&mut self, piece: Piece, memory: &mut impl Write) -> Option<Cut> {
-        self.write(piece, memory).expect("writing to memory cannot fail")
+        self.write(piece, memory).expect("a live state's rows can be read, and written to memory")
     }
 
     fn write(&mut self, piece: Piece, out: &mut impl Write) -> io::Result<Option<Cut>> {
-        if let Some(Start { number, block, contents, encode_shell }) = piece.start {
-            assert_eq!(number, self.next, "a chain has no gaps");
-            let shell = encode_shell();
-            (self.block, self.shell_hash) = (block, hash_of(&shell));
+        if let Some(start) = piece.start {
+            self.running = Some(self.start(start, out)?);
+        }
+        let &Running { number, sources, .. } = self.running.as_ref().expect("it has started");
+        piece.rows.hash(&mut self.rows, |rows| {
+            self.forest.add(draft(rows, sources)?);
+            if number.is_some() {
+                return out.write_all(rows.bytes());
+            }
+            self.unsaved.keep(rows);
+            Ok(())
+        })?;
+        self.running.take_if(|_| piece.is_last).map(|it| self.finish(it, out)).transpose()
+    }
+
+    fn start(&mut self, start: Start, out: &mut impl Write) -> io::Result<Running> {
+        let Start { number, block, mut contents, sources, read_shell } = start;
+        let (shell, certifiable) = read_shell();
+        if let Some(number) = number {
+            assert_eq!(number, self.chain.next, "a chain has no gaps");
+            let unsaved = self.unsaved.add_to(&mut contents);
             (CUT_FORMAT, Header { number, contents, shell_bytes: shell.len() as u64 })
                 .serialize(out)?;
             out.write_all(&shell)?;
+            unsaved.iter().try_for_each(|row| out.write_all(row))?;
         }
-        piece.rows.store(&mut self.rows, out)?;
-        if !piece.is_last {
-            return Ok(None);
+        Ok(Running { number, block, shell_hash: hash_of(&shell), sources, certifiable })
+    }
+
+    fn finish(&mut self, running: Running, out: &mut impl Write) -> io::Result<Cut> {
+        let Running { number, block, shell_hash, sources, mut certifiable } = running;
+        self.hash = match &mut certifiable {
+            None => self.rows.digest(shell_hash),
+            Some(Certifiable { state, trees, .. }) => {
+                *trees = self.forest.update(sources.len());
+                state.roots = trees.iter().map(Tree::root).collect();
+                state.rest = Hash(self.rows.root(shell_hash));
+                state.hash().0
+            }
+        };
+        if let Some(number) = number {
+            certifiable.iter().try_for_each(|it| it.state.serialize(out))?;
+            self.hash.serialize(out)?;
+            self.chain = Chain { next: number + 1, has_records: certifiable.is_some() };
         }
-        self.hash = self.rows.digest(self.shell_hash);
-        self.hash.serialize(out)?;
-        self.next += 1;
-        Ok(Some(Cut { number: self.next - 1, block: self.block, hash: self.hash() }))
+        Ok(Cut { number, block, hash: self.hash(), certifiable })
     }
 }
 
+fn draft(rows: EncodedRows, sources: &[Source]) -> io::Result<Draft> {
+    let mut draft = Draft::default();
+    for (table, row, encoded) in rows.iter() {
+        let Some(table) = table.checked_sub(FRAME_TABLES) else { continue };
+        draft.add(sources, table, row, encoded)?;
+    }
+    Ok(draft)
+}
+
 impl<R: Rules> Ledger<R> {
-    /// Begins the cut with this `number` in its chain, at the last block.
-    pub fn begin_cut(&mut self, number: u64) -> Cutting {
+    /// Begins the next cut of `chain`, at the last block.
+    pub fn begin_cut(&mut self, chain: &mut Chain) -> Cutting {
+        let number = chain.next;
+        let part = if self.lacks_records(*chain) { Part::WHOLE } else { part_of(number) };
+        *chain = Chain { next: number + 1, has_records: self.is_certified() };
+        self.begin(Some(number), part)
+    }
+
+    /// Begins a cut that is only hashed, so that a quiet ledger can be certified and write nothing.
+    /// There is none before version 4, or until a cut has been saved under it.
+    pub fn begin_unsaved_cut(&mut self, chain: Chain) -> Option<Cutting> {
+        chain.has_records.then(|| self.begin(None, Part::NONE))
+    }
+
+    /// Whether it can be certified only once a cut has been saved that holds every row.
+    pub fn lacks_records(&self, chain: Chain) -> bool {
+        self.is_certified() && !chain.has_records
+    }
+
+    fn is_certified(&self) -> bool {
+        self.version >= Version::V4
+    }
+
+    fn sources(&self) -> &'static [Source] {
+        if self.is_certified() { R::SOURCES } else { &[] }
+    }
+
+    fn begin(&mut self, number: Option<u64>, part: Part) -> Cutting {
         self.backlog.follow(&self.links);
-        let (changes, contents) = Changes::begin(self.tables(), part_of(number));
+        let (changes, contents) = Changes::begin(self.tables(), part);
         let (ending, mut shell) = (self.shell_ending(), table::shell(self, Self::tables));
-        let encode_shell = Box::new(move || {
+        let read_shell = Box::new(move || {
+            let certifiable = shell.is_certified().then(|| shell.describe());
             empty_lanes(&mut shell.links);
-            [wire::encode(&shell), ending].concat()
+            ([wire::encode(&shell), ending].concat(), certifiable)
         });
-        Cutting { changes, start: Some(Start { number, block: self.last, contents, encode_shell }) }
+        let (block, sources) = (self.last, self.sources());
+        Cutting { changes, start: Some(Start { number, block, contents, sources, read_shell }) }
     }
 
     /// What follows the shell in a cut, so that the hash covers it.
@@ -141,7 +239,7 @@ impl<R: Rules> Ledger<R> {
 
     /// Makes the next cut of `recorder`'s chain in one go, and returns its bytes.
     pub fn cut(&mut self, recorder: &mut Recorder) -> Vec<u8> {
-        let (mut cutting, mut bytes) = (self.begin_cut(recorder.next), vec![]);
+        let (mut cutting, mut bytes) = (self.begin_cut(&mut recorder.chain()), vec![]);
         while recorder.add(cutting.step(self), &mut bytes).is_none() {}
         bytes
     }
@@ -176,13 +274,27 @@ impl<R: Rules> Ledger<R> {
         let mut ending = &shell[..];
         let mut ledger = Self::deserialize(&mut ending)?;
         let saved = headers.iter().map(|it| &it.contents).zip(&mut cuts);
-        let rows = table::load(ledger.tables(), saved.collect())?;
-        let hash = Digest::try_from_reader(cuts.last_mut().expect("there is a newest"))?;
-        require(rows.digest(hash_of(&shell)) == hash, "the cuts do not add up to their hash")?;
+        let (sources, forest) = (ledger.sources(), Mutex::new(Forest::default()));
+        let mut rows = table::load(ledger.tables(), saved.collect(), |rows| {
+            draft(rows, sources).map(|draft| forest.lock().add(draft))
+        })?;
+        let (newest, shell_hash) = (cuts.last_mut().expect("there is a newest"), hash_of(&shell));
+        // The records follow from the rows, so their trees can wait for the next cut.
+        let (found, has_records) = match ledger.is_certified() {
+            true => {
+                let stored = State::deserialize_reader(newest)?;
+                let is_of_rows = stored.rest == Hash(rows.root(shell_hash));
+                (is_of_rows.then(|| stored.hash().0), true)
+            }
+            false => (Some(rows.digest(shell_hash)), false),
+        };
+        let hash = Digest::try_from_reader(newest)?;
+        require(found == Some(hash), "the cuts do not add up to their hash")?;
         require(ending == ledger.shell_ending(), "a table has another length than was hashed")?;
         ledger.backlog.refill(&mut ledger.links)?;
         ledger.reindex()?;
-        Ok((ledger, Recorder { next, rows, hash, ..Recorder::default() }))
+        let (chain, forest) = (Chain { next, has_records }, forest.into_inner());
+        Ok((ledger, Recorder { chain, rows, forest, hash, ..Recorder::default() }))
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod attesters;
 mod backlog;
+mod certify;
 mod changes;
 mod checked;
 mod conversion;
@@ -28,10 +29,11 @@ pub mod stored;
 mod totals;
 mod versions;
 
+pub use certify::Certifiable;
 pub use checked::CheckedBlock;
 pub use conversion::{Conversion, Converting, Progress};
 pub use copy::Copying;
-pub use cut::{CUTS_KEPT, Cut, Cutting, Piece, Recorder};
+pub use cut::{CUTS_KEPT, Chain, Cut, Cutting, Piece, Recorder};
 pub use export::Export;
 pub use gate::Gate;
 pub use ledger::{Executed, Ledger, TERMS_SKIPPED_BY_RESTORE};

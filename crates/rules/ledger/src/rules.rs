@@ -101,6 +101,14 @@ pub trait Rules: Clone + Send + Sync + BorshSerialize + BorshDeserialize + 'stat
         0
     }
 
+    /// From version 4: where each tree of its certified records comes from.
+    const SOURCES: &'static [certified::Source] = &[];
+
+    /// From version 4: the totals that it certifies. This is asked of a shell, whose tables are empty.
+    fn totals(&self) -> certified::Totals {
+        certified::Totals::Collateral(vec![])
+    }
+
     /// Whether the last block left work undone, so that the next should follow at once.
     fn has_work(&self) -> bool {
         false

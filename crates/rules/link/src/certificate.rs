@@ -22,16 +22,18 @@ pub fn certify(checkpoint: &Checkpoint, attestations: &[Attestation]) -> Option<
         .then(|| Certificate { checkpoint: checkpoint.clone(), attestations })
 }
 
-/// Requires exactly three good signatures, by distinct members of `keys`.
-pub(crate) fn require_quorum(certificate: &Certificate, keys: &KeySet) -> Result<(), ProofFault> {
-    let attestations = &certificate.attestations;
+/// Whether these are exactly three good signatures on `bytes`, by distinct members of `keys`.
+pub fn is_quorum(bytes: &[u8], attestations: &[Attestation], keys: &KeySet) -> bool {
     let shaped = attestations.len() == QUORUM
         && attestations.is_sorted_by(|first, second| first.replica < second.replica)
         && attestations.iter().all(|attestation| attestation.replica.index() < keys.0.len());
-    let bytes = certificate.checkpoint.signing_bytes();
-    let signatures =
-        attestations.iter().map(|it| (keys.0[it.replica.index()], &*bytes, it.signature));
-    if shaped && wire::all_verify(signatures) { Ok(()) } else { Err(ProofFault::NoQuorum) }
+    let signatures = attestations.iter().map(|it| (keys.0[it.replica.index()], bytes, it.signature));
+    shaped && wire::all_verify(signatures)
+}
+
+pub(crate) fn require_quorum(certificate: &Certificate, keys: &KeySet) -> Result<(), ProofFault> {
+    let is_final = is_quorum(&certificate.checkpoint.signing_bytes(), &certificate.attestations, keys);
+    if is_final { Ok(()) } else { Err(ProofFault::NoQuorum) }
 }
 
 /// A proof, and what is already known of its signatures and hashes.

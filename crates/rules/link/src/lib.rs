@@ -18,7 +18,7 @@ mod replies;
 mod succession;
 mod v1;
 
-pub use certificate::{CheckedProof, attest, certify};
+pub use certificate::{CheckedProof, attest, certify, is_quorum};
 pub use excerpt::Excerpt;
 pub use lane::Lane;
 pub use light_client::LightClient;

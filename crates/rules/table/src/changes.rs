@@ -9,7 +9,7 @@ use crate::encoded::rows_in;
 use crate::hashes::Shape;
 use crate::listed::stored_among;
 use crate::table::Ticket;
-use crate::{Listed, Part, RowHashes};
+use crate::{EncodedRows, Listed, Part, RowHashes};
 
 /// The rows written since the last `Changes` began, and a part of the others.
 /// So once each part has had its turn, those hold every row.
@@ -60,13 +60,22 @@ impl Changes {
 impl Batch {
     /// Writes the rows, and hashes them in place of their older copies.
     pub fn store(self, hashes: &mut RowHashes, out: &mut impl io::Write) -> io::Result<()> {
+        self.hash(hashes, |rows| out.write_all(rows.bytes()))
+    }
+
+    /// Hashes the rows in place of their older copies, and hands them on while they are in the cache.
+    pub fn hash(
+        self,
+        hashes: &mut RowHashes,
+        mut hand_on: impl FnMut(EncodedRows) -> io::Result<()>,
+    ) -> io::Result<()> {
         if let Some(shapes) = self.shapes {
             hashes.reshape(shapes);
         }
         self.buffers.into_iter().try_for_each(|buffer| {
             let bytes = buffer();
             rows_in(&bytes).for_each(|(header, encoded)| hashes.set(&header, encoded));
-            out.write_all(&bytes)
+            hand_on(EncodedRows(&bytes))
         })
     }
 }

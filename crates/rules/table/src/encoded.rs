@@ -97,6 +97,21 @@ pub(crate) fn encode_large(table: u16, row: u32, item: &impl BorshSerialize) -> 
     bytes
 }
 
+/// Some rows, each after its header, as a cut stores them.
+#[derive(Clone, Copy)]
+pub struct EncodedRows<'a>(pub(crate) &'a [u8]);
+
+impl<'a> EncodedRows<'a> {
+    pub fn bytes(self) -> &'a [u8] {
+        self.0
+    }
+
+    /// Each one's table, number and encoding.
+    pub fn iter(self) -> impl Iterator<Item = (u16, u32, &'a [u8])> {
+        rows_in(self.0).map(|(header, encoded)| (header.table, header.row, encoded))
+    }
+}
+
 /// The rows in a buffer that was made here.
 pub(crate) fn rows_in(mut bytes: &[u8]) -> impl Iterator<Item = (Header, &[u8])> {
     std::iter::from_fn(move || {

@@ -8,6 +8,7 @@ use sha2::{Digest as _, Sha256};
 
 use crate::Listed;
 use crate::encoded::Header;
+use crate::roots::Root;
 
 pub type Digest = [u8; 32];
 
@@ -48,16 +49,32 @@ impl Shape {
 pub struct RowHashes {
     pub(crate) shapes: Vec<Shape>,
     pub(crate) rows: Vec<Vec<Digest>>,
+    /// Of the first tables. There are none until a [`root`](Self::root) is asked for.
+    roots: Vec<Root>,
 }
 
 impl RowHashes {
-    /// Of all the rows, and of a `shell` with this hash.
+    /// Of all the rows, and of a `shell` with this hash. It hashes only what is above a changed row.
+    pub fn root(&mut self, shell: Digest) -> Digest {
+        let tables = || self.shapes.iter().zip(&self.rows);
+        let new = tables().skip(self.roots.len()).map(|(shape, rows)| Root::of(shape, rows));
+        self.roots.extend(new);
+        let roots = self.roots.iter_mut().zip(tables());
+        let roots = roots.map(|(root, (shape, rows))| root.refresh(shape, rows));
+        hash_of(Vec::from_iter(roots.chain([shell])).as_flattened())
+    }
+
+    /// The same as versions 2 and 3 made it, which reads every row's hash.
     pub fn digest(&self, shell: Digest) -> Digest {
         let tables = self.shapes.iter().zip(&self.rows).map(|(shape, rows)| shape.digest(rows));
         hash_of(Vec::from_iter(tables.chain([shell])).as_flattened())
     }
 
     pub(crate) fn reshape(&mut self, shapes: Vec<Shape>) {
+        let has_grown = |(old, new): &(&Shape, &Shape)| {
+            old.len <= new.len && (old.blank, old.is_numbered) == (new.blank, new.is_numbered)
+        };
+        self.roots.truncate(self.shapes.iter().zip(&shapes).take_while(has_grown).count());
         self.rows.resize(shapes.len(), vec![]);
         for (rows, shape) in self.rows.iter_mut().zip(&shapes) {
             rows.resize(shape.len as usize, Digest::default());
@@ -66,6 +83,10 @@ impl RowHashes {
     }
 
     pub(crate) fn set(&mut self, header: &Header, encoded: &[u8]) {
-        self.rows[usize::from(header.table)][header.row as usize] = hash_of(encoded);
+        let (table, new) = (usize::from(header.table), hash_of(encoded));
+        let old = std::mem::replace(&mut self.rows[table][header.row as usize], new);
+        if let Some(root) = self.roots.get_mut(table).filter(|_| old != new) {
+            root.replace(&self.shapes[table], header.row, old, new);
+        }
     }
 }

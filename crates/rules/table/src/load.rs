@@ -16,17 +16,18 @@ use crate::encoded::{HEADER_BYTES, Header, rows_in};
 use crate::hashes::{Digest, Shape, hash_of};
 use crate::listed::{AnyTable, stored_among};
 use crate::table::CHUNK;
-use crate::{Contents, Listed, Row, RowHashes, Table};
+use crate::{Contents, EncodedRows, Listed, Row, RowHashes, Table};
 
 /// Rows are decoded in batches of about this size, and this many wait for a thread that is free.
 const BATCH_BYTES: usize = 60 << 10;
 const BATCHES_WAITING_MAX: usize = 16;
 
 /// Fills `tables` with the newest copy of each row in what was `saved`, oldest first, and leaves each
-/// reader just after its rows. No row is then dirty.
+/// reader just after its rows. No row is then dirty. Those copies are also shown to `see`.
 pub fn load(
     tables: Vec<Listed>,
     saved: Vec<(&Contents, &mut (impl BufRead + Send))>,
+    see: impl Fn(EncodedRows) -> io::Result<()> + Sync,
 ) -> io::Result<RowHashes> {
     let (mut shapes, (Contents(newest), _)) =
         (Shape::of(&tables), saved.last().ok_or(InvalidData)?);
@@ -49,6 +50,7 @@ pub fn load(
     let fillings = tables.iter().zip(&mut hashes.rows).map(|(table, rows)| table.filling(rows));
     let fillings = Vec::from_iter(fillings);
     let decode = |batch: Vec<u8>| {
+        see(EncodedRows(&batch))?;
         rows_in(&batch).try_for_each(|(it, row)| fillings[usize::from(it.table)].put(it.row, row))
     };
     let (sender, waiting) = mpsc::sync_channel(BATCHES_WAITING_MAX);

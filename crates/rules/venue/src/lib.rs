@@ -28,6 +28,7 @@ mod parts;
 mod pause;
 mod preview;
 mod reading;
+mod records;
 mod reports;
 mod scopes;
 mod settlement;

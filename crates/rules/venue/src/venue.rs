@@ -189,6 +189,12 @@ impl Rules for Venue {
         self.traders.accounts.len()
     }
 
+    const SOURCES: &'static [certified::Source] = crate::records::SOURCES;
+
+    fn totals(&self) -> certified::Totals {
+        certified::Totals::Venue(self.certified_totals())
+    }
+
     fn has_work(&self) -> bool {
         let Self { shared, traders: Traders { queues, .. }, books, treasury, .. } = self;
         let money_waits = match shared.pause {

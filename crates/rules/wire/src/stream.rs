@@ -130,6 +130,32 @@ pub enum Request {
     /// To a follower, before `Hello`. It gets no answer. The follower passes the rest of the connection
     /// on to its leader, if that has this identity, and otherwise hangs up.
     Forward { leader: Key },
+    /// Best sent to a follower, from version 4 of the rules. Answered by `Evidence`.
+    Evidence(Evidence),
+}
+
+/// What can be asked of a ledger's certified state. `docs/state-format.md` has the answers' bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Evidence {
+    /// The newest certified state, once there is one stamped `from` or later.
+    State { from: Stamp, records: Selection },
+    /// Part of a whole tree of the state with this hash. An answer that is not a full page is the last.
+    Page { state: Hash, tree: u8, offset: u64 },
+    /// The first of the messages at these positions, if they are unacknowledged or were so lately.
+    Messages { peer: LedgerId, lane_epoch: u32, lane: u8, start: u64, end: u64 },
+}
+
+/// Which of a certified state's records are wanted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Selection {
+    None,
+    Owner(Key),
+    /// The replica keeps the state while its pages are read.
+    All,
+}
+
+impl Evidence {
+    pub const PAGE_BYTES: usize = 1 << 20;
 }
 
 /// What a connection's first call asked for.
@@ -279,6 +305,7 @@ pub enum Response {
     Restores(Vec<Restore>),
     Delivered(Delivered),
     Outcome(SignedOutcome),
+    Evidence(Bytes),
 }
 
 impl Response {

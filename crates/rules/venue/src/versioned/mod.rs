@@ -190,6 +190,13 @@ impl Rules for Versioned {
         with_venue!(self, it => it.counted_rows(), _ => 0)
     }
 
+    const SOURCES: &'static [certified::Source] = crate::records::SOURCES;
+
+    fn totals(&self) -> certified::Totals {
+        let Self::V4(venue) = self else { unreachable!("only version 4 is certified") };
+        venue.totals()
+    }
+
     fn has_work(&self) -> bool {
         with_venue!(self, it => it.has_work(), _ => false)
     }

@@ -1,0 +1,108 @@
+//! A state with its signatures, and the keys that they must be under.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use link::Signers;
+use wire::{Attestation, Certificate, Deployment, Key, KeySet, LedgerId, Signed};
+
+use crate::records::trees_of;
+use crate::{Fault, Record, State, read_tree};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CertifiedState {
+    pub state: State,
+    /// Three, in rising order of replica.
+    pub attestations: Vec<Attestation>,
+    pub lineage: Lineage,
+}
+
+/// What leads from the deployment file to the keys of one of a ledger's links.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Lineage {
+    /// The ledger at the link's other end.
+    pub peer: LedgerId,
+    /// If the link has been repaired: each change of operators before its last repair, and then that.
+    pub repair: Vec<Signed>,
+    /// One for each epoch since.
+    pub handovers: Vec<Certificate>,
+}
+
+/// A certified state, with none of its trees or with each of them, whole or pruned.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StateProof {
+    pub certified: CertifiedState,
+    pub trees: Vec<Bytes>,
+}
+
+/// A state that three keys signed which the ledger has had at some time. Only its peers' states, or
+/// later keys that are known, can show that they have been retired.
+pub struct Authentic<'a> {
+    state: &'a State,
+    /// Oldest first. The last ones signed.
+    signers: Vec<Signers>,
+}
+
+impl CertifiedState {
+    pub fn verify(&self, deployment: &Deployment, ledger: LedgerId) -> Result<Authentic<'_>, Fault> {
+        let Self { state, attestations, lineage } = self;
+        if (state.deployment, state.ledger) != (deployment.id, ledger) {
+            return Err(Fault::Misaddressed);
+        }
+        let signers = lineage.follow(deployment, ledger).ok_or(Fault::BrokenLineage(ledger))?;
+        let (authentic, bytes) = (Authentic { state, signers }, State::signing_bytes(state.hash()));
+        match link::is_quorum(&bytes, attestations, &authentic.signers().keys) {
+            true => Ok(authentic),
+            false => Err(Fault::NoQuorum(ledger)),
+        }
+    }
+}
+
+impl Lineage {
+    fn follow(&self, deployment: &Deployment, ledger: LedgerId) -> Option<Vec<Signers>> {
+        let mut last = Signers::of_link(deployment, (ledger, self.peer), &self.repair).ok()?;
+        let mut all = vec![last];
+        for handover in &self.handovers {
+            last = last.next(handover).ok()?;
+            all.push(last);
+        }
+        Some(all)
+    }
+}
+
+impl<'a> Authentic<'a> {
+    pub fn state(&self) -> &'a State {
+        self.state
+    }
+
+    pub fn signers(&self) -> Signers {
+        *self.signers.last().expect("a lineage has a start")
+    }
+
+    /// Whether `keys` signed it, or handed over to those that did.
+    pub fn descends_from(&self, keys: &KeySet) -> bool {
+        self.signers.iter().any(|it| it.keys == *keys)
+    }
+
+    /// Whether a linked ledger's state confirms its keys. A frozen link's end says nothing either
+    /// way, since it may have been frozen for their theft.
+    pub fn is_confirmed_by(&self, witness: &Authentic) -> Result<bool, Fault> {
+        let (ledger, witness) = (self.state.ledger, witness.state);
+        match witness.link(ledger).filter(|link| !link.frozen) {
+            None => Ok(false),
+            Some(link) if self.descends_from(&link.peer_keys) => Ok(true),
+            Some(_) => Err(Fault::RetiredKeys { ledger, witness: witness.ledger }),
+        }
+    }
+
+    /// All of `owner`'s records in each of its `trees`, or with no owner all records.
+    pub fn records<'t>(
+        &self,
+        trees: &'t [Bytes],
+        owner: Option<&Key>,
+    ) -> Result<Vec<Vec<Record<'t>>>, Fault> {
+        if [trees.len(), self.state.roots.len()] != [trees_of(self.state.ledger); 2] {
+            return Err(Fault::Incomplete);
+        }
+        trees.iter().zip(&self.state.roots).map(|(it, root)| read_tree(it, *root, owner)).collect()
+    }
+}

@@ -1,0 +1,157 @@
+//! Keeping the trees up to date from the rows that a cut has copied.
+//!
+//! Records are no part of a ledger's stored state. Each is derived from one stored row, on the thread
+//! that records cuts, and replaces whatever that row gave before.
+
+use std::io;
+
+use smallvec::SmallVec;
+use wire::Key;
+
+use crate::pruned::{path_of, prefix_of};
+use crate::tree::Change;
+use crate::{Record, Tree, numbers};
+
+/// Where one tree's records come from.
+pub struct Source {
+    /// Its place among the rules' stored tables.
+    pub table: u16,
+    /// Drafts the records in the row with this number and this encoding.
+    pub read: fn(u32, &[u8], &mut Draft) -> io::Result<()>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Owner {
+    Key(Key),
+    /// The owner of this row of the first tree's table.
+    OfRow(u32),
+}
+
+/// The records in some rows that have been written.
+#[derive(Default)]
+pub struct Draft {
+    /// Each row's tree and number, and the place of its first record.
+    rows: Vec<(usize, u32, usize)>,
+    /// Each record's owner and id, and where its numbers begin.
+    records: Vec<(Owner, u64, usize)>,
+    numbers: Vec<u8>,
+}
+
+impl Draft {
+    /// Adds a row of one of the rules' tables, if that is among the `sources`.
+    pub fn add(&mut self, sources: &[Source], table: u16, row: u32, bytes: &[u8]) -> io::Result<()> {
+        let Some(tree) = sources.iter().position(|it| it.table == table) else { return Ok(()) };
+        self.rows.push((tree, row, self.records.len()));
+        (sources[tree].read)(row, bytes, self)
+    }
+
+    pub(crate) fn begin(&mut self, owner: Owner, id: u64) {
+        self.records.push((owner, id, self.numbers.len()));
+    }
+
+    /// Begins a record, unless this row's last one is `owner`'s.
+    pub(crate) fn go_on_with(&mut self, owner: Owner) {
+        let first = self.rows.last().map_or(0, |(.., first)| *first);
+        if self.records[first..].last().is_none_or(|(last, ..)| *last != owner) {
+            self.begin(owner, 0);
+        }
+    }
+
+    #[inline]
+    pub(crate) fn write<const N: usize>(&mut self, list: [i128; N]) {
+        list.into_iter().for_each(|number| numbers::write(number, &mut self.numbers));
+    }
+
+    /// The rows of `tree`, each with its records.
+    fn rows_of(
+        &self,
+        tree: usize,
+    ) -> impl Iterator<Item = (u32, impl Iterator<Item = (Owner, u64, &[u8])>)> {
+        let rows = self.rows.iter().enumerate().filter(move |(_, it)| it.0 == tree);
+        rows.map(|(place, &(_, row, first))| {
+            let end = self.rows.get(place + 1).map_or(self.records.len(), |next| next.2);
+            let records = (first..end).map(|place| {
+                let (owner, id, start) = self.records[place];
+                let end = self.records.get(place + 1).map_or(self.numbers.len(), |next| next.2);
+                (owner, id, &self.numbers[start..end])
+            });
+            (row, records)
+        })
+    }
+}
+
+/// A record that a row gave.
+#[derive(Clone, Copy, PartialEq)]
+struct Given {
+    owner: Key,
+    prefix: u64,
+    id: u64,
+}
+
+impl Given {
+    fn change(self, numbers: &[u8]) -> Change<'_> {
+        let Self { owner, prefix, id } = self;
+        Change { path: path_of(prefix, id), record: Record { owner, id, numbers } }
+    }
+}
+
+/// All of a ledger's trees.
+#[derive(Default)]
+pub struct Forest {
+    trees: Vec<Tree>,
+    /// By tree and row.
+    given: Vec<Vec<SmallVec<[Given; 1]>>>,
+    /// No row is in two of them.
+    drafts: Vec<Draft>,
+}
+
+impl Forest {
+    /// Takes rows that the next [`update`](Self::update) applies.
+    pub fn add(&mut self, draft: Draft) {
+        self.drafts.extend(Some(draft).filter(|it| !it.rows.is_empty()));
+    }
+
+    /// Applies the rows of one cut to this many trees, and returns them.
+    pub fn update(&mut self, trees: usize) -> Vec<Tree> {
+        self.trees.resize_with(trees, Tree::default);
+        self.given.resize_with(trees, Vec::new);
+        let drafts = std::mem::take(&mut self.drafts);
+        for tree in 0..trees {
+            let mut changes = vec![];
+            for (row, records) in drafts.iter().flat_map(|it| it.rows_of(tree)) {
+                self.replace_row(tree, row as usize, records, &mut changes);
+            }
+            self.trees[tree].apply(changes);
+        }
+        self.trees.clone()
+    }
+
+    fn replace_row<'a>(
+        &mut self,
+        tree: usize,
+        row: usize,
+        records: impl Iterator<Item = (Owner, u64, &'a [u8])>,
+        changes: &mut Vec<Change<'a>>,
+    ) {
+        if row >= self.given[tree].len() {
+            self.given[tree].resize(row + 1, SmallVec::new());
+        }
+        let (old, mut new) = (std::mem::take(&mut self.given[tree][row]), SmallVec::new());
+        for (owner, id, numbers) in records {
+            let same_owner = match owner {
+                Owner::OfRow(row) => self.given[0].get(row as usize).and_then(|it| it.first()),
+                Owner::Key(key) => old.first().filter(|it| it.owner == key),
+            };
+            let given = match (same_owner, owner) {
+                (Some(other), _) => Given { id, ..*other },
+                (None, Owner::Key(owner)) => Given { owner, prefix: prefix_of(&owner), id },
+                // A full statement then finds that the records fall short of the totals.
+                (None, Owner::OfRow(_)) => continue,
+            };
+            new.push(given);
+            changes.push(given.change(numbers));
+        }
+        changes.extend(old.into_iter().filter(|it| !new.contains(it)).map(|it| it.change(&[])));
+        self.given[tree][row] = new;
+    }
+}

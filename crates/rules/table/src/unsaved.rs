@@ -1,0 +1,40 @@
+//! Changed rows that were copied only to be hashed. They wait for the next changes that are saved.
+
+use std::collections::BTreeMap;
+
+use crate::encoded::{HEADER_BYTES, rows_in};
+use crate::{Contents, EncodedRows, Part};
+
+impl Part {
+    /// No row but those that have changed.
+    pub const NONE: Self = Self { number: usize::MAX, of: 1 };
+}
+
+/// The newest copy of each, with its header, by table and row.
+#[derive(Default)]
+pub struct Unsaved(BTreeMap<(u16, u32), Vec<u8>>);
+
+impl Unsaved {
+    pub fn keep(&mut self, rows: EncodedRows) {
+        let mut rest = rows.0;
+        for (header, encoded) in rows_in(rows.0) {
+            let whole = rest.split_off(..HEADER_BYTES + encoded.len()).expect("it was just read");
+            self.0.insert((header.table, header.row), whole.to_vec());
+        }
+    }
+
+    /// Adds the rows that `contents` lacks to it, and returns them. It has newer copies of the others.
+    pub fn add_to(&mut self, Contents(tables): &mut Contents) -> Vec<Vec<u8>> {
+        let mut kept = std::mem::take(&mut self.0);
+        kept.retain(|&(table, row), _| {
+            let Some((len, rows)) = tables.get_mut(usize::from(table)) else { return false };
+            let is_lacking = row < *len && !rows.contains(row);
+            if is_lacking {
+                rows.grow(*len);
+                rows.insert(row);
+            }
+            is_lacking
+        });
+        kept.into_values().collect()
+    }
+}
