@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use client::{At, Ledger};
 use host::shedding::Shedding;
 use parking_lot::Mutex;
@@ -13,7 +14,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
-use wire::stream::{Consistency, Dialect, Request, Response};
+use wire::stream::{Consistency, Dialect, Evidence, Request, Response};
 use wire::*;
 
 use crate::feed::Topics;
@@ -32,6 +33,10 @@ pub struct Upstream {
     pub(crate) follower: Ledger,
     /// For committed reads, which then neither wait behind linearizable ones nor need a leader.
     survivor: Ledger,
+    /// For evidence, whose answers are slow or large, and hold up no query here.
+    prover: Ledger,
+    evidence_turns: Arc<Semaphore>,
+    evidence: Batched<Vec<u8>, Result<Bytes, Refusal>>,
     pub(crate) topics: Topics,
     pub(crate) lanes: Lanes,
     pub(crate) metrics: Arc<Metrics>,
@@ -70,6 +75,9 @@ impl Upstream {
             leader: leader.clone(),
             follower: follower.clone(),
             survivor: follower.survivor(),
+            prover: follower.separate(),
+            evidence_turns: Arc::new(Semaphore::new(QUERIES_MAX)),
+            evidence: Batched::new(),
             topics: Topics::new(follower),
             lanes: Lanes::default(),
             shedding: Arc::default(),
@@ -160,6 +168,19 @@ impl Upstream {
             }
         })
         .await
+    }
+
+    /// Part of the certified state, unchecked. Callers who wait together for the same share one answer.
+    pub async fn evidence(self: Arc<Self>, asked: Evidence) -> Result<Bytes, Refusal> {
+        let upstream = self.clone();
+        let ask = async move {
+            let _turn = turn(&upstream.evidence_turns).await?;
+            match upstream.prover.forward(&Request::Evidence(asked)).await {
+                Response::Evidence(bytes) => Ok(bytes),
+                other => Err(refusal_in(other)),
+            }
+        };
+        self.evidence.get(encode(&asked), ask).await
     }
 
     /// What became of a command, signed by one of `replicas` if any of them still serves.

@@ -45,6 +45,7 @@ impl<R: Rules> BorshDeserialize for InFaultyMemory<R> {
 #[deny(clippy::missing_trait_methods)]
 impl<R: Rules> Rules for InFaultyMemory<R> {
     const AWAITS_PROOFS: bool = R::AWAITS_PROOFS;
+    const SOURCES: &'static [certified::Source] = R::SOURCES;
 
     fn found(deployment: &Deployment, ledger: LedgerId) -> Self {
         Self { flipped: 0, rules: R::found(deployment, ledger) }
@@ -111,6 +112,10 @@ impl<R: Rules> Rules for InFaultyMemory<R> {
 
     fn counted_rows(&self) -> u32 {
         self.rules.counted_rows()
+    }
+
+    fn totals(&self) -> certified::Totals {
+        self.rules.totals()
     }
 
     fn has_work(&self) -> bool {

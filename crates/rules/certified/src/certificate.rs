@@ -43,7 +43,11 @@ pub struct Authentic<'a> {
 }
 
 impl CertifiedState {
-    pub fn verify(&self, deployment: &Deployment, ledger: LedgerId) -> Result<Authentic<'_>, Fault> {
+    pub fn verify(
+        &self,
+        deployment: &Deployment,
+        ledger: LedgerId,
+    ) -> Result<Authentic<'_>, Fault> {
         let Self { state, attestations, lineage } = self;
         if (state.deployment, state.ledger) != (deployment.id, ledger) {
             return Err(Fault::Misaddressed);

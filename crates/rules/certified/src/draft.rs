@@ -39,7 +39,13 @@ pub struct Draft {
 
 impl Draft {
     /// Adds a row of one of the rules' tables, if that is among the `sources`.
-    pub fn add(&mut self, sources: &[Source], table: u16, row: u32, bytes: &[u8]) -> io::Result<()> {
+    pub fn add(
+        &mut self,
+        sources: &[Source],
+        table: u16,
+        row: u32,
+        bytes: &[u8],
+    ) -> io::Result<()> {
         let Some(tree) = sources.iter().position(|it| it.table == table) else { return Ok(()) };
         self.rows.push((tree, row, self.records.len()));
         (sources[tree].read)(row, bytes, self)

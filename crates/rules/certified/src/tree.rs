@@ -87,8 +87,9 @@ impl Tree {
 
     /// The same for records in any order.
     fn rebuilt<'a>(records: impl Iterator<Item = Record<'a>>, depth: u32) -> Self {
-        let placed = |record: Record<'a>| {
-            Change { path: path_of(prefix_of(&record.owner), record.id), record }
+        let placed = |record: Record<'a>| Change {
+            path: path_of(prefix_of(&record.owner), record.id),
+            record,
         };
         let mut records = Vec::from_iter(records.map(placed));
         records.sort_unstable_by_key(|it| it.path);

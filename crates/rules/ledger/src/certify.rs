@@ -62,7 +62,8 @@ impl<R: Rules> Ledger<R> {
 
     fn lineage_of(&self, link: &Link) -> Option<Lineage> {
         let (outbox, epochs) = (link.outbox(), link.lane_epoch()..link.outbox().epoch());
-        let handovers = outbox.handovers().iter().filter(|it| epochs.contains(&it.checkpoint.epoch));
+        let handovers =
+            outbox.handovers().iter().filter(|it| epochs.contains(&it.checkpoint.epoch));
         let handovers = Vec::from_iter(handovers.cloned());
         let repair = if link.lane_epoch() == 0 { vec![] } else { self.last_repair_of(link)? };
         (handovers.len() == epochs.len()).then(|| Lineage { peer: link.peer(), repair, handovers })

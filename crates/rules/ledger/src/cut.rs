@@ -147,6 +147,8 @@ impl Recorder {
     fn start(&mut self, start: Start, out: &mut impl Write) -> io::Result<Running> {
         let Start { number, block, mut contents, sources, read_shell } = start;
         let (shell, certifiable) = read_shell();
+        // The rows that a load has drafted must be applied before any newer copies.
+        self.forest.update(sources.len());
         if let Some(number) = number {
             assert_eq!(number, self.chain.next, "a chain has no gaps");
             let unsaved = self.unsaved.add_to(&mut contents);

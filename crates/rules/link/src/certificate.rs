@@ -27,12 +27,14 @@ pub fn is_quorum(bytes: &[u8], attestations: &[Attestation], keys: &KeySet) -> b
     let shaped = attestations.len() == QUORUM
         && attestations.is_sorted_by(|first, second| first.replica < second.replica)
         && attestations.iter().all(|attestation| attestation.replica.index() < keys.0.len());
-    let signatures = attestations.iter().map(|it| (keys.0[it.replica.index()], bytes, it.signature));
+    let signatures =
+        attestations.iter().map(|it| (keys.0[it.replica.index()], bytes, it.signature));
     shaped && wire::all_verify(signatures)
 }
 
 pub(crate) fn require_quorum(certificate: &Certificate, keys: &KeySet) -> Result<(), ProofFault> {
-    let is_final = is_quorum(&certificate.checkpoint.signing_bytes(), &certificate.attestations, keys);
+    let is_final =
+        is_quorum(&certificate.checkpoint.signing_bytes(), &certificate.attestations, keys);
     if is_final { Ok(()) } else { Err(ProofFault::NoQuorum) }
 }
 

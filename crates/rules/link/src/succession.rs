@@ -42,7 +42,9 @@ impl Signers {
                 (Some(Operation::RepairLink { repair }), 0) if repair.peer == peer => {
                     return Ok(signers(repair.epoch, repair.own_keys));
                 }
-                _ => return Err(Refusal::invalid("its commands do not lead to this link's repair")),
+                _ => {
+                    return Err(Refusal::invalid("its commands do not lead to this link's repair"));
+                }
             }
         }
         Ok(signers(0, deployment.first_keys(ledger, peer)?))

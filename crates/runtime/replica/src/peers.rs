@@ -62,6 +62,11 @@ pub enum Note {
         batch: u64,
         signature: Signature,
     },
+    /// From version 4: the sender's signature on the state after this block.
+    SignedState {
+        block: u64,
+        signature: Signature,
+    },
 }
 
 /// One replica's signature on a checkpoint.

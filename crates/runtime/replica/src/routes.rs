@@ -45,6 +45,7 @@ impl Routes {
                 _ = self.sign.send(sign::News::Restored);
             }
             Progress::Hashed(own) => _ = self.sign.send(sign::News::Fingerprint(own)),
+            Progress::Cut(state) => _ = self.sign.send(sign::News::Cut(state)),
         }
     }
 
@@ -61,6 +62,9 @@ impl Routes {
                 Ok(Note::Gathering) => _ = self.sign.send(sign::News::Gathering(ReplicaId(from))),
                 Ok(Note::Fingerprint(theirs)) => {
                     _ = self.sign.send(sign::News::PeerFingerprint(ReplicaId(from), theirs));
+                }
+                Ok(Note::SignedState { block, signature }) => {
+                    _ = self.sign.send(sign::News::SignedState(ReplicaId(from), block, signature));
                 }
                 Ok(Note::AskClock { term, asked_at, stamp }) => {
                     let status = node.status.borrow().clone();

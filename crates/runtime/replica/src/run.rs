@@ -152,9 +152,11 @@ async fn start<R: Rules>(
     let reads = serve::start_reads(&node, reader.clone(), to_feeds.clone(), tasks);
     let (lead, task) = lead::start::<R>(&node, rechecks, reader.clone(), for_lead, serving.clone());
     tasks.spawn_on(task, &leading);
+    let (finals, evidence) = sign::start(&node, for_sign, to_lead, tasks);
     let services = Services {
         lead,
-        finals: sign::start(&node, for_sign, to_lead, tasks),
+        finals,
+        evidence,
         forwarding: Arc::new(Forwarding::new(replicas.clone())),
         reads: reads.clone(),
         feeds: to_feeds,

@@ -31,6 +31,7 @@ enum Answered {
     /// The view is copied only to be written, so that callers who wait together hold it once.
     Query(u64, Result<Arc<At<View>>, Refusal>),
     Outcome(u64, Result<Box<SignedOutcome>, Refusal>),
+    Evidence(u64, Result<Bytes, Refusal>),
     Relay(Box<Result<Response, Refusal>>),
 }
 
@@ -177,6 +178,12 @@ impl Session {
                 self.calls
                     .push(answer.map(move |it| Answered::Outcome(id, it.map(Box::new))).boxed());
             }
+            Request::Evidence(asked) => {
+                self.queries += 1;
+                self.permit.throttle.charge(SUBSCRIPTION_COST);
+                let answer = upstream.evidence(asked);
+                self.calls.push(answer.map(move |it| Answered::Evidence(id, it)).boxed());
+            }
             Request::Cursor { source, lane } => {
                 self.relay_calls.push(id, bytes, RelayCall::Cursor { source, lane })
             }
@@ -271,6 +278,15 @@ impl Session {
                 Answered::Outcome(id, answer) => {
                     self.queries -= 1;
                     self.answer_or_refuse(id, answer.map(|it| Response::Outcome(*it)));
+                }
+                Answered::Evidence(id, answer) => {
+                    self.queries -= 1;
+                    match answer {
+                        Ok(bytes) => self.write_if_room(id, bytes.len(), |dialect, out| {
+                            dialect.write(Response::Evidence(bytes), out)
+                        }),
+                        Err(refusal) => self.refuse(id, refusal),
+                    }
                 }
                 Answered::Relay(answer) => {
                     for id in self.relay_calls.answered() {

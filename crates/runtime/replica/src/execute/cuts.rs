@@ -1,18 +1,19 @@
 //! Cuts the state at blocks that every replica picks alike, for snapshots and for comparing.
 //!
 //! A cut comes at the start of a period, and only after enough work or bytes to be worth saving. So a busy
-//! ledger never has much to replay, and an idle one writes almost nothing.
+//! ledger never has much to replay, and an idle one writes almost nothing. From version 4 the other periods
+//! begin with a cut that is only hashed, so that the certified state is always recent.
 
 use std::sync::Arc;
 
 use consensus::{Cut, CutSlot, Cuts, Packer, Position};
 use host::{Host, Worker};
-use ledger::{CUTS_KEPT, Cutting, Ledger, Recorder, Rules};
+use ledger::{CUTS_KEPT, Chain, Cutting, Ledger, Recorder, Rules};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use wire::{Message, Payload, Span, Stamp};
 
-use super::History;
-use crate::fingerprint::{Fingerprint, Sink, Subject, starts_period};
+use super::{History, Progress};
+use crate::fingerprint::{Fingerprint, Subject, starts_period};
 
 /// A cut is due after this much effort, which takes about a tenth of a second to replay.
 const EFFORT_MAX: u64 = 1 << 16;
@@ -28,6 +29,8 @@ const PUT_OFF_MAX: Span = Span::seconds(3);
 /// How many turns of copying may wait for the recorder. More would only fill memory.
 const TURNS_AHEAD_MAX: usize = 8;
 
+type Publish = Arc<dyn Fn(Progress) + Send + Sync>;
+
 pub struct Cutter {
     period: Span,
     schedule: Schedule,
@@ -36,12 +39,13 @@ pub struct Cutter {
     turns: Arc<Semaphore>,
     /// Told when the recorder has room for another turn.
     rows_wait: Arc<Notify>,
-    sink: Sink,
+    publish: Publish,
     history: Arc<dyn History>,
     /// `None` until there is a state.
     cuts: Option<Cuts>,
-    next_number: u64,
-    running: Option<(Cutting, Position, CutSlot)>,
+    chain: Chain,
+    /// With its place on disk, if it is to be saved.
+    running: Option<(Cutting, Option<(Position, CutSlot)>)>,
 }
 
 /// Whether a cut is due after a period in which a ledger's effort went from `before` to `after`.
@@ -94,7 +98,7 @@ impl Cutter {
         host: &Host,
         period: Span,
         rows_wait: Arc<Notify>,
-        sink: Sink,
+        publish: Publish,
         history: Arc<dyn History>,
     ) -> Self {
         Self {
@@ -103,17 +107,17 @@ impl Cutter {
             recorder: host.worker("cuts", Default::default()),
             turns: Arc::new(Semaphore::new(TURNS_AHEAD_MAX)),
             rows_wait,
-            sink,
+            publish,
             history,
             cuts: None,
-            next_number: 0,
+            chain: Chain::default(),
             running: None,
         }
     }
 
     /// Goes on with the chain of a state that has just been loaded, and has this `effort`.
     pub fn restart(&mut self, effort: u64, recorder: Recorder, cuts: Cuts) {
-        (self.schedule, self.next_number) = (Schedule::starting_at(effort), recorder.next_number());
+        (self.schedule, self.chain) = (Schedule::starting_at(effort), recorder.chain());
         (self.running, self.cuts) = (None, Some(cuts));
         self.recorder.submit(|old| *old = (recorder, Packer::default()));
     }
@@ -133,12 +137,17 @@ impl Cutter {
     ) {
         self.schedule.bytes += bytes;
         self.schedule.messages += messages;
-        if starts_period(previous, ledger.last().stamp, self.period)
-            && self.schedule.begin_period(self.period, ledger.effort())
-            && let Some(slot) = self.cuts.as_ref().and_then(Cuts::reserve)
-        {
-            self.running = Some((ledger.begin_cut(self.next_number), position, slot));
-            self.next_number += 1;
+        if !starts_period(previous, ledger.last().stamp, self.period) {
+            return;
+        }
+        let is_due = self.schedule.begin_period(self.period, ledger.effort())
+            || ledger.lacks_records(self.chain);
+        if let Some(slot) = self.cuts.as_ref().filter(|_| is_due).and_then(Cuts::reserve) {
+            // Only an unsaved cut can be running, since any other would hold the slot.
+            self.finish(ledger);
+            self.running = Some((ledger.begin_cut(&mut self.chain), Some((position, slot))));
+        } else if !is_due && self.running.is_none() && self.schedule.put_off == Span(0) {
+            self.running = ledger.begin_unsaved_cut(self.chain).map(|cutting| (cutting, None));
         }
     }
 
@@ -173,15 +182,18 @@ impl Cutter {
             pieces.push(cutting.step(ledger));
         }
         let finished = self.running.take_if(|(cutting, ..)| cutting.is_finished());
-        let (sink, history) = (self.sink.clone(), self.history.clone());
+        let (publish, history) = (self.publish.clone(), self.history.clone());
         let rows_wait = self.rows_wait.clone();
         self.recorder.submit(move |(recorder, packer)| {
             let cut = pieces.into_iter().filter_map(|piece| recorder.add(piece, packer)).last();
             drop(turn);
             rows_wait.notify_one();
-            let Some((cut, (_, position, slot))) = cut.zip(finished) else { return };
-            let ledger::Cut { number, block, hash } = cut;
-            sink(Fingerprint { block: block.number, subject: Subject::State, hash });
+            let Some((cut, (_, saved))) = cut.zip(finished) else { return };
+            let ledger::Cut { number, block, hash, certifiable } = cut;
+            let fingerprint = Fingerprint { block: block.number, subject: Subject::State, hash };
+            publish(Progress::Hashed(fingerprint));
+            certifiable.into_iter().for_each(|it| publish(Progress::Cut(Box::new(it))));
+            let Some((number, (position, slot))) = number.zip(saved) else { return };
             let (needs, bytes) = ((number as usize).min(CUTS_KEPT - 1), packer.finish());
             slot.fill(Cut { position, hash: hash.0, needs, bytes, history: history.save() });
         });

@@ -53,13 +53,12 @@ struct State<R> {
 impl<R: Rules> Executor<R> {
     pub fn new(host: &Host, config: &Config, outputs: Outputs) -> Self {
         let publish = outputs.publish.clone();
-        let hashes = Arc::new(move |hash| publish(Progress::Hashed(hash)));
         let (period, rows_wait) = (config.options.snapshot_period, Arc::<Notify>::default());
         Self {
             host: host.clone(),
             file: (config.deployment.clone(), config.ledger),
             state: None,
-            cutter: Cutter::new(host, period, rows_wait.clone(), hashes, outputs.history.clone()),
+            cutter: Cutter::new(host, period, rows_wait.clone(), publish, outputs.history.clone()),
             outputs,
             exports: Exports::new(),
             rows_wait,

@@ -103,6 +103,8 @@ pub enum Progress {
     Restored(u64),
     /// A hash of the state, which may come some blocks late.
     Hashed(Fingerprint),
+    /// From version 4: what there is to certify of the same state.
+    Cut(Box<ledger::Certifiable>),
 }
 
 /// What is kept about past blocks. Snapshots must stay in step with it.

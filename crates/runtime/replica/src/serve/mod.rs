@@ -3,6 +3,7 @@
 mod backlog;
 mod catch_up;
 mod deliveries;
+mod evidence;
 mod exports;
 mod feeds;
 mod forwarding;
@@ -37,6 +38,7 @@ pub struct Services {
     pub reads: reads::Reads,
     pub feeds: UnboundedSender<FeedNews>,
     pub finals: sign::Finals,
+    pub evidence: Arc<sign::Evidence>,
     pub archive: Arc<Archive>,
     pub exports: Exports,
     pub notices: Noticeboard,

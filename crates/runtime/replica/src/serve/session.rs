@@ -21,7 +21,7 @@ use super::backlog::Backlog;
 use super::deliveries::Deliveries;
 use super::exports::export;
 use super::feeds::Opening;
-use super::{FeedNews, Services, streams};
+use super::{FeedNews, Services, evidence, streams};
 use crate::connection::{Connection, Reply};
 use crate::execute::Wanted;
 use crate::lead::Submission;
@@ -80,6 +80,7 @@ struct Session {
     questions: Arc<Semaphore>,
     streams: JoinSet<()>,
     by_call: BTreeMap<u64, AbortHandle>,
+    building: Arc<tokio::sync::Mutex<()>>,
     deliveries: Deliveries,
     /// Those that have been read, and go to the leader's task together.
     commands: Vec<Submission>,
@@ -99,6 +100,7 @@ impl Session {
             questions,
             streams,
             by_call,
+            building: Arc::default(),
             deliveries,
             commands: vec![],
             backlog: Backlog::default(),
@@ -264,6 +266,17 @@ impl Session {
             }
             Request::State => {
                 self.stream(&reply, export(services.clone(), reply.clone(), Wanted::State));
+            }
+            Request::Evidence(asked) => {
+                let (building, turn) = (self.building.clone(), self.question(bytes).await);
+                while self.streams.try_join_next().is_some() {}
+                self.streams.spawn(evidence::answer(
+                    services.clone(),
+                    reply,
+                    asked,
+                    building,
+                    turn,
+                ));
             }
             Request::Unsubscribe => match self.by_call.remove(&id) {
                 Some(stream) => stream.abort(),

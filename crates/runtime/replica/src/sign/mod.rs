@@ -1,9 +1,11 @@
-//! Signs checkpoints, gathers certificates, and compares this replica's state with its peers'.
+//! Signs checkpoints and states, gathers certificates, and compares this replica's state with its peers'.
 
 mod audience;
 mod comparison;
+mod evidence;
 mod keys;
 mod notary;
+mod states;
 mod tally;
 
 use std::sync::Arc;
@@ -11,11 +13,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio::task::JoinSet;
-use wire::ReplicaId;
+use wire::{ReplicaId, Signature};
 
 use comparison::{Comparison, Verdict};
+pub use evidence::{Certified, Evidence, Newest};
 use notary::Notary;
 pub use notary::{Finals, certified_block};
+use states::States;
 
 use crate::execute::Executed;
 use crate::fingerprint::Fingerprint;
@@ -33,6 +37,9 @@ pub enum News {
     PeerFingerprint(ReplicaId, Fingerprint),
     /// This peer has readers of proofs.
     Gathering(ReplicaId),
+    Cut(Box<ledger::Certifiable>),
+    /// This peer has signed the state after this block.
+    SignedState(ReplicaId, u64, Signature),
 }
 
 /// Starts the task that signs and compares, and returns where its certificates appear.
@@ -41,29 +48,39 @@ pub fn start(
     mut news: UnboundedReceiver<News>,
     lead: UnboundedSender<lead::News>,
     tasks: &mut JoinSet<()>,
-) -> Finals {
+) -> (Finals, Arc<Evidence>) {
     let notary = Notary::new(node.clone(), lead);
     let finals = notary.finals();
     let comparison = Comparison::new(node.config.replica);
-    let mut signer = Signer { node: node.clone(), notary, comparison };
+    let evidence = Arc::new(Evidence::new(node.host.clone()));
+    let states = States::new(node.clone(), evidence.clone());
+    let mut signer =
+        Signer { node: node.clone(), notary, states, evidence: evidence.clone(), comparison };
     tasks.spawn(async move {
         while let Some(news) = news.recv().await {
             signer.learn(news).await;
         }
     });
-    finals
+    (finals, evidence)
 }
 
 struct Signer {
     node: Arc<Node>,
     notary: Notary,
+    states: States,
+    evidence: Arc<Evidence>,
     comparison: Comparison,
 }
 
 impl Signer {
     async fn learn(&mut self, news: News) {
         match news {
-            News::Block(block) => self.notary.sign(&block).await,
+            News::Block(block) => {
+                self.notary.sign(&block).await;
+                self.evidence.follow(&block.head.links, self.node.now());
+            }
+            News::Cut(state) => self.states.sign(*state, &mut self.notary.keys).await,
+            News::SignedState(from, block, signature) => self.states.count(from, block, signature),
             News::Signed(signings) => {
                 signings.into_iter().for_each(|(from, signing)| self.notary.count(from, signing));
             }
@@ -76,6 +93,7 @@ impl Signer {
             News::Fingerprint(_) => {}
             News::Restored => {
                 self.notary.forget();
+                self.states.forget();
                 self.comparison = Comparison::new(self.node.config.replica);
             }
         }
@@ -90,6 +108,7 @@ impl Signer {
                 tracing::error!(?fingerprint, "three peers agree on another state; rebuilding");
                 node.metrics.divergences.inc();
                 self.notary.forget();
+                self.states.forget();
                 node.consensus.rebuild();
             }
             _ => {}

@@ -50,7 +50,7 @@ pub fn certified_block(finals: &Finals, head: &Head) -> u64 {
 
 pub struct Notary {
     node: Arc<Node>,
-    keys: Keys,
+    pub keys: Keys,
     pub audience: Audience,
     links: BTreeMap<LedgerId, Gathering>,
     finals: Finals,
