@@ -212,6 +212,27 @@ tests:
           - { labels: '{alertname="TidewaterFundCapNear"}', value: 1 }
           - { labels: '{alertname="TidewaterOpenInterestCapNear"}', value: 1 }
 
+  - name: unbacked credit is an alert at once, and a lack of statements after three minutes
+    interval: 5s
+    input_series:
+      - series: tidewater_gateway_unbacked{form="full", instance="g"}
+        values: 0x4 1x60
+      - series: tidewater_gateway_backing_proven_seconds{form="short", instance="g"}
+        values: 0+5x4 20x60
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20s
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 60s
+        exp_samples:
+          - { labels: '{alertname="TidewaterUnbacked"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="TidewaterUnbacked"}', value: 1 }
+          - { labels: '{alertname="TidewaterBackingUnproven"}', value: 1 }
+
   - name: a stuck history is an alert long before it loses blocks, and again when it does
     interval: 5s
     input_series:

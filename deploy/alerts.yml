@@ -243,6 +243,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer"
           action: "Start it again. Its history loses what the replicas discard meanwhile; see tidewater_history_kept_seconds."
+      - alert: TidewaterUnbacked
+        expr: tidewater_gateway_unbacked > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The ledgers' signed states show that the venue counts on collateral that is not there"
+          action: "Save the evidence with `tidewater backing export FILE --full`, which names the liens. Then suspend and repair that link."
+      - alert: TidewaterBackingUnproven
+        expr: time() - tidewater_gateway_backing_proven_seconds{form="short"} > 120
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has had no statement of backing for {{ $value | humanizeDuration }}"
+          action: "`tidewater backing` says which ledger cannot be compared, and why."
       - alert: TidewaterHistoryStuck
         expr: tidewater_gateway_history_stuck == 1
         for: 15s

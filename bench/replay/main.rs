@@ -76,7 +76,7 @@ struct Executed {
 #[derive(Default)]
 struct Cuts {
     period: Option<u64>,
-    count: u64,
+    chain: ledger::Chain,
     running: Option<Cutting>,
 }
 
@@ -84,8 +84,8 @@ impl Cuts {
     fn after_block(&mut self, ledger: &mut Ledger<Versioned>) -> Vec<Piece> {
         let period = Some(ledger.last().stamp.0 / CUT_PERIOD.0);
         if self.running.is_none() && period > self.period {
-            self.running = Some(ledger.begin_cut(self.count));
-            (self.period, self.count) = (period, self.count + 1);
+            self.running = Some(ledger.begin_cut(&mut self.chain));
+            self.period = period;
         }
         let step = || {
             let piece = self.running.as_mut()?.step(ledger);

@@ -7,6 +7,7 @@ mod failure;
 mod output;
 mod printer;
 mod rehearsal;
+mod seen_keys;
 mod served;
 mod service;
 mod target;

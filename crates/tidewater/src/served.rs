@@ -29,7 +29,12 @@ pub fn record(id: DeploymentId, file: &Path) -> io::Result<()> {
 }
 
 fn folder() -> Option<PathBuf> {
+    Some(state_folder()?.join("deployments"))
+}
+
+/// Where this user's commands keep what outlasts them.
+pub fn state_folder() -> Option<PathBuf> {
     let chosen = env::var_os("XDG_STATE_HOME").filter(|it| !it.is_empty()).map(PathBuf::from);
     let state = chosen.or_else(|| Some(env::home_dir()?.join(".local/state")))?;
-    Some(state.join("tidewater/deployments"))
+    Some(state.join("tidewater"))
 }

@@ -23,6 +23,7 @@ mod operations;
 mod orders;
 mod pages;
 mod problem;
+mod proofs;
 mod queries;
 mod relaying;
 mod remote;
@@ -37,7 +38,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::middleware::{from_fn, from_fn_with_state, map_response};
 use axum::routing::get;
-use gateway::Gateway;
+use gateway::{DailyStatements, Gateway};
 use history::History;
 use utoipa_axum::router::OpenApiRouter;
 
@@ -53,7 +54,13 @@ use crate::guards::Parameters;
 use crate::problem::{Fault, Problem};
 
 /// Every route. Without a `history`, those that need one say so.
-pub fn router(gateway: Gateway, history: Option<History>, risk: RiskDesk, sites: Sites) -> Router {
+pub fn router(
+    gateway: Gateway,
+    history: Option<(History, DailyStatements)>,
+    risk: RiskDesk,
+    sites: Sites,
+) -> Router {
+    let (history, daily) = history.unzip();
     let of_history = lists::routes()
         .merge(markets::routes())
         .layer(from_fn_with_state(gateway.clone(), archive::mark_reach))
@@ -64,6 +71,7 @@ pub fn router(gateway: Gateway, history: Option<History>, risk: RiskDesk, sites:
         .merge(queries::routes())
         .merge(risk_desk::routes().with_state(risk))
         .merge(pages::routes())
+        .merge(proofs::routes(daily))
         .merge(relaying::listing())
         .merge(of_history.with_state(Archive::new(gateway.clone(), history)))
         // A command's receipt is never refused for want of room, so commands come after this.

@@ -45,6 +45,7 @@ pub enum Fault {
     RiskOff,
     NoSuchOrder,
     NotRecorded,
+    NoStatement,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, ToSchema)]
@@ -142,6 +143,10 @@ impl Fault {
             Fault::NoSuchOrder => (
                 StatusCode::NOT_FOUND,
                 "the account has no such order: it was refused or never sent, or it ended with no fill too long ago",
+            ),
+            Fault::NoStatement => (
+                StatusCode::NOT_FOUND,
+                "this gateway's history has no statement of that day; see /v1/backing/days",
             ),
             Fault::HistoryOff => (
                 StatusCode::NOT_FOUND,

@@ -128,6 +128,11 @@ impl Remote {
         self.parse(self.get(route)?)
     }
 
+    /// An answer of any size, as it arrives.
+    pub fn reader(&self, route: &str) -> Result<impl Read + use<>, RemoteError> {
+        Ok(self.get(route)?.into_body().into_reader())
+    }
+
     /// Whether any answer so far was given while a ledger was silent, and so may lack its latest blocks.
     pub fn was_stored_only(&self) -> bool {
         self.was_stored_only.load(Ordering::Relaxed)

@@ -29,6 +29,7 @@ mod export;
 mod feed;
 mod feeds;
 mod finder;
+mod key_memory;
 mod lanes;
 mod lateness;
 mod ledger;
@@ -36,6 +37,7 @@ mod meanings;
 mod names;
 mod outbox;
 mod proofs;
+mod proven;
 mod queries;
 mod quorum;
 mod records;
@@ -66,9 +68,11 @@ pub use error::{Error, Result};
 pub use export::Export;
 pub use feed::{Feed, FeedItem};
 pub use feeds::{Feeds, GATEWAY_SUBSCRIPTIONS_MAX};
+pub use key_memory::{KeyMemory, SeenKeys};
 pub use lanes::{LaneSurvey, Route, survey_lanes};
 pub use ledger::Ledger;
 pub use proofs::Proofs;
+pub use proven::Proven;
 pub use queries::At;
 pub use records::{Records, Summaries, Summary};
 pub use stages::{LedgerStage, ListedLedger, list_ledgers};
@@ -95,6 +99,13 @@ pub struct Options {
     /// get a payment or an order signed twice, so turn it on only for a gateway that you run
     /// (journal/trusting-a-gateway.md).
     pub trusts_gateway: bool,
+    /// Check a gateway's answers about accounts, margin and holdings against proofs, and give what is
+    /// proven in their place. It is off because such a read takes up to a second while anything changes,
+    /// so turn it on where a person or a slow loop reads (journal/certified-state.md).
+    pub proves_reads: bool,
+    /// How old a proven state may be, by this machine's clock.
+    pub proof_age_max: Span,
+    pub key_memory: Arc<dyn KeyMemory>,
     /// How far ahead of the ledger's clock a command's deadline is set. A price report gets less.
     pub deadline: Span,
     /// The same, if it is less, for a command that [opens risk](wire::Action::opens_risk). The default
@@ -116,6 +127,9 @@ impl Default for Options {
         Self {
             gateway: None,
             trusts_gateway: false,
+            proves_reads: false,
+            proof_age_max: Span::seconds(10),
+            key_memory: Arc::new(key_memory::InProcess::default()),
             deadline: Span::seconds(20),
             order_deadline: Span::seconds(3),
             clock_skew_max: Span::seconds(5),
@@ -133,6 +147,7 @@ pub struct Client {
     /// The same ledgers without the gateway, if there is one.
     direct: Arc<[Ledger]>,
     known: Arc<Mutex<names::Known>>,
+    verifier: Arc<proven::Verifier>,
 }
 
 impl Client {
@@ -151,12 +166,16 @@ impl Client {
         let meanings = Arc::new(meanings::Meanings::new(&deployment));
         let connect = |id| Ledger::new(&host, &directory, &meanings, id, options.clone());
         let direct: Arc<[Ledger]> = deployment.ledger_ids().map(connect).collect();
-        let ledgers = match &options.gateway {
+        let mut ledgers = match &options.gateway {
             Some(gateway) => direct.iter().map(|ledger| ledger.through(gateway)).collect(),
             None => direct.clone(),
         };
+        let verifier = Arc::new(proven::Verifier::new(deployment.clone(), &ledgers, &options));
+        if options.proves_reads && options.gateway.is_some() {
+            ledgers = ledgers.iter().map(|ledger| ledger.checked_by(&verifier)).collect();
+        }
         let known = names::Known { listed: deployment.names(), held: vec![] };
-        Self { ledgers, direct, known: Arc::new(known.into()), deployment }
+        Self { ledgers, direct, known: Arc::new(known.into()), verifier, deployment }
     }
 
     /// The same deployment through its replicas, even if this client uses a gateway.

@@ -3,6 +3,7 @@
 use wire::stream::{Consistency, Request, Response};
 use wire::*;
 
+use crate::proven::is_provable;
 use crate::{Error, Ledger, Result};
 
 /// A value, and the block that it was read at.
@@ -26,6 +27,18 @@ macro_rules! typed {
 
 impl Ledger {
     pub async fn query(&self, query: Query, consistency: Consistency) -> Result<At<View>> {
+        let Some(verifier) = self.verifier().filter(|_| is_provable(&query)) else {
+            return self.unchecked_query(query, consistency).await;
+        };
+        let answer = self.unchecked_query(query.clone(), consistency).await?;
+        Box::pin(verifier.correct(self, query, answer)).await
+    }
+
+    pub(crate) async fn unchecked_query(
+        &self,
+        query: Query,
+        consistency: Consistency,
+    ) -> Result<At<View>> {
         match self.ask(&Request::Query { query, consistency }).await? {
             Response::View { at, view } => {
                 self.meanings().note(&view);

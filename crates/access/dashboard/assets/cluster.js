@@ -1,6 +1,7 @@
 // The operator's page: ledgers, links, collateral and risk.
 
 import { get, names, read } from "./api.js";
+import { backing } from "./backing.js";
 import { liquidations } from "./history.js";
 import { panel } from "./panel.js";
 import {
@@ -22,6 +23,7 @@ export const clusterPanels = () => [
   panel("Ledgers", ledgers),
   panel("Links", links),
   panel("Credit against locked collateral", collateral, { wide: true }),
+  panel("Proof of backing", backing),
   panel("Markets", markets),
   panel("Supply and outflow", limits),
   panel("Expiries ahead", expiries, { wide: true }),

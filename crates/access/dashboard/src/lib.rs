@@ -25,6 +25,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/dashboard/panel.js", SCRIPT, include_str!("../assets/panel.js")),
     ("/dashboard/parts.js", SCRIPT, include_str!("../assets/parts.js")),
     ("/dashboard/cluster.js", SCRIPT, include_str!("../assets/cluster.js")),
+    ("/dashboard/backing.js", SCRIPT, include_str!("../assets/backing.js")),
     ("/dashboard/risk.js", SCRIPT, include_str!("../assets/risk.js")),
     ("/dashboard/chart.js", SCRIPT, include_str!("../assets/chart.js")),
     ("/dashboard/account.js", SCRIPT, include_str!("../assets/account.js")),

@@ -10,6 +10,7 @@ mod accept;
 pub mod archive;
 mod backlog;
 mod checks;
+mod daily;
 mod feed;
 mod findings;
 pub mod limits;
@@ -19,6 +20,7 @@ mod pool;
 mod proofs;
 mod quota;
 mod sharing;
+mod statements;
 pub mod stream;
 mod submissions;
 mod subscriptions;
@@ -37,10 +39,12 @@ use wire::{Deployment, Key, LedgerId, Refusal};
 
 pub use accept::Permit;
 pub use archive::{HistoryState, HistoryStatus};
+pub use daily::DailyStatements;
 pub use feed::{Step, Subscriber};
 pub use metrics::Metrics;
 pub use proofs::{Courier, ProofReader};
 pub use quota::Quota;
+pub use statements::Statement;
 pub use submissions::{CommandAnswer, Submissions};
 pub use subscriptions::Subscriptions;
 pub use turns::{Turn, Turns};
@@ -49,6 +53,7 @@ pub use upstream::Upstream;
 use crate::limits::*;
 use crate::places::Places;
 use crate::sharing::{Batched, Recent};
+use crate::statements::Statements;
 use crate::unsent::Unsent;
 
 /// What all of a gateway's connections share. Cheap to clone.
@@ -70,6 +75,7 @@ struct Inner {
     /// Turns to ask every ledger about one trader. They are no one ledger's, which may be down.
     whereabouts_turns: Arc<Semaphore>,
     whereabouts: Batched<Key, Result<Arc<Whereabouts>, Refusal>>,
+    statements: Statements,
     history: Mutex<Option<Vec<HistoryStatus>>>,
     metrics: Arc<Metrics>,
 }
@@ -107,6 +113,7 @@ impl Gateway {
             unfinished,
             whereabouts_turns: Arc::new(Semaphore::new(QUERIES_MAX)),
             whereabouts: Batched::new(),
+            statements: Statements::new(leaders.followers()),
             history,
             metrics,
         }))

@@ -84,6 +84,12 @@ pub const SURVEY_TIME: Duration = Duration::from_secs(2);
 /// How long it serves further callers.
 pub const SURVEY_KEPT: Duration = Duration::from_millis(500);
 
+/// How long a short statement of backing serves further callers, and a full one.
+pub const SHORT_STATEMENT_KEPT: Duration = Duration::from_secs(1);
+pub const FULL_STATEMENT_KEPT: Duration = Duration::from_secs(20);
+/// Statements of single accounts that are made at once. Further ones wait their turn.
+pub const STATEMENTS_MAX: usize = 16;
+
 /// How many clients a process with `files_max` open files can hold, and still reach its `ledgers`.
 /// It keeps at most half of the files for itself.
 pub(crate) fn connections_within(files_max: u64, ledgers: usize) -> usize {

@@ -7,6 +7,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 
 type ByLedger = Family<[(&'static str, String); 1], Gauge>;
+type ByForm = ByLedger;
 
 pub struct Metrics {
     pub(crate) connections: Gauge,
@@ -17,6 +18,8 @@ pub struct Metrics {
     pub(crate) resnapshots: Counter,
     pub(crate) shared_proofs: Counter,
     pub(crate) executed: ByLedger,
+    pub(crate) unbacked: ByForm,
+    pub(crate) backing_proven: ByForm,
     pub(crate) history_through: ByLedger,
     pub(crate) history_gaps: ByLedger,
     pub(crate) history_gap_found: ByLedger,
@@ -53,6 +56,18 @@ impl Default for Metrics {
                 Counter::default(),
             ),
             executed: add(to, "executed_block", "The follower's newest block", Family::default()),
+            unbacked: add(
+                to,
+                "unbacked",
+                "What the last statement found not backed",
+                Family::default(),
+            ),
+            backing_proven: add(
+                to,
+                "backing_proven_seconds",
+                "The Unix time of the last statement that compared every ledger",
+                Family::default(),
+            ),
             history_through: add(to, "history_block", "The last block stored", Family::default()),
             history_gaps: add(to, "history_gaps", "Runs of blocks not stored", Family::default()),
             history_gap_found: add(

@@ -8,6 +8,7 @@ mod encodings;
 mod files;
 mod ledgers;
 mod pair;
+mod statements;
 
 use host::Random;
 
@@ -18,7 +19,7 @@ pub struct Target {
     pub examples: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 13] = [
+pub const TARGETS: [Target; 15] = [
     Target { name: "frames", run: encodings::frames, examples: encodings::frame_examples },
     Target { name: "stream", run: encodings::stream, examples: encodings::stream_examples },
     Target { name: "json", run: encodings::json, examples: encodings::json_examples },
@@ -40,6 +41,8 @@ pub const TARGETS: [Target; 13] = [
     },
     Target { name: "scenario", run: files::scenario, examples: files::scenario_examples },
     Target { name: "audit", run: audits::audit, examples: audits::examples },
+    Target { name: "backing", run: statements::statement, examples: statements::statement_examples },
+    Target { name: "leaves", run: statements::records, examples: statements::record_examples },
 ];
 
 /// One of `examples` with a few random changes, which favour the extremes of integers.

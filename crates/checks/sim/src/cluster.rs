@@ -110,6 +110,7 @@ impl Cluster {
         if setup.has_upgrade {
             cluster.add_actor("activators", Job::User, actors::activators);
         }
+        cluster.add_actor("verifier", Job::User, actors::verifier);
         cluster.add_actor("observer", Job::Referee, actors::observer);
         cluster
     }

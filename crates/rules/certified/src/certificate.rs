@@ -38,6 +38,7 @@ pub struct StateProof {
 /// later keys that are known, can show that they have been retired.
 pub struct Authentic<'a> {
     state: &'a State,
+    lineage: &'a Lineage,
     /// Oldest first. The last ones signed.
     signers: Vec<Signers>,
 }
@@ -53,7 +54,8 @@ impl CertifiedState {
             return Err(Fault::Misaddressed);
         }
         let signers = lineage.follow(deployment, ledger).ok_or(Fault::BrokenLineage(ledger))?;
-        let (authentic, bytes) = (Authentic { state, signers }, State::signing_bytes(state.hash()));
+        let (authentic, bytes) =
+            (Authentic { state, lineage, signers }, State::signing_bytes(state.hash()));
         match link::is_quorum(&bytes, attestations, &authentic.signers().keys) {
             true => Ok(authentic),
             false => Err(Fault::NoQuorum(ledger)),
@@ -80,6 +82,15 @@ impl<'a> Authentic<'a> {
 
     pub fn signers(&self) -> Signers {
         *self.signers.last().expect("a lineage has a start")
+    }
+
+    /// The ledger at the other end of the link whose epochs its lineage counts.
+    pub fn peer(&self) -> LedgerId {
+        self.lineage.peer
+    }
+
+    pub fn follows_repair(&self) -> bool {
+        !self.lineage.repair.is_empty()
     }
 
     /// Whether `keys` signed it, or handed over to those that did.

@@ -17,6 +17,10 @@ pub enum Fault {
          have been retired"
     )]
     RetiredKeys { ledger: LedgerId, witness: LedgerId },
+    #[error("the keys of ledger {0} that signed are older than some that have been seen")]
+    OutdatedKeys(LedgerId),
+    #[error("no linked ledger confirms that the keys of ledger {0} are its latest")]
+    Unconfirmed(LedgerId),
     #[error("the records do not lead to the root that was signed")]
     WrongRoot,
     #[error("records that it needs have been left out")]

@@ -13,6 +13,7 @@ mod pruned;
 pub mod records;
 mod state;
 mod tree;
+mod valuation;
 
 pub use certificate::{Authentic, CertifiedState, Lineage, StateProof};
 pub use draft::{Draft, Forest, Owner, Source};
@@ -20,3 +21,4 @@ pub use fault::Fault;
 pub use pruned::{Record, read_tree};
 pub use state::*;
 pub use tree::Tree;
+pub use valuation::{Valuation, bounded};

@@ -2,9 +2,9 @@
 //!
 //! These are public formats. They must stay as they are however a ledger comes to store its state.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    Amount, AssetId, FinePrice, Height, LedgerId, Lien, LienId, MarketId, SeizureId, Size, Usd,
+    Amount, AssetId, FinePrice, Height, LedgerId, Lien, LienId, MarketId, Seizure, SeizureId, Size,
+    Usd,
 };
 
 use crate::numbers::Numbers;
@@ -22,7 +22,7 @@ pub fn trees_of(ledger: LedgerId) -> usize {
     1 + if ledger == LedgerId::VENUE { SEIZURES } else { LIENS }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Position {
     pub market: MarketId,
     pub size: Size,
@@ -37,16 +37,6 @@ pub struct Claim {
     pub asset: AssetId,
     pub amount: Amount,
     pub expiry: Height,
-}
-
-/// A seizure whose result has not reached the venue, and the cash that it has given for it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Seizure {
-    pub id: SeizureId,
-    pub lien: LienId,
-    pub asset: AssetId,
-    pub amount: Amount,
-    pub value: Usd,
 }
 
 impl Draft {
@@ -68,11 +58,12 @@ impl Draft {
         self.write([ledger, serial, asset.0.into(), amount.wide(), expiry.0.into()]);
     }
 
-    /// So must its seizures.
-    pub fn seizure(&mut self, owner: Owner, Seizure { id, lien, asset, amount, value }: Seizure) {
+    /// So must its unconfirmed seizures, each on a lien with this `expiry`.
+    pub fn seizure(&mut self, owner: Owner, seizure: Seizure, expiry: Height) {
+        let Seizure { id, lien, asset, amount, value, reason } = seizure;
         self.go_on_with(owner);
-        let (ledger, serial) = (lien.ledger.0.into(), lien.serial.into());
-        self.write([id.0.into(), ledger, serial, asset.0.into(), amount.wide(), value.0]);
+        self.write([id.0.into(), lien.ledger.0.into(), lien.serial.into(), asset.0.into()]);
+        self.write([amount.wide(), value.0, reason as i128, expiry.0.into()]);
     }
 
     pub fn balance(&mut self, owner: wire::Key, asset: AssetId, free: Amount) {
@@ -108,10 +99,13 @@ impl<'a> Record<'a> {
         })
     }
 
-    pub fn seizures(&self) -> impl Iterator<Item = Result<Seizure, Fault>> + use<'a> {
+    /// Each with its lien's expiry.
+    pub fn seizures(&self) -> impl Iterator<Item = Result<(Seizure, Height), Fault>> + use<'a> {
         list(Numbers(self.numbers), |it| {
             let (id, lien, asset) = (SeizureId(it.read()?), lien_id(it)?, AssetId(it.read()?));
-            Ok(Seizure { id, lien, asset, amount: Amount(it.read()?), value: Usd(it.read()?) })
+            let (amount, value) = (Amount(it.read()?), Usd(it.read()?));
+            let reason = wire::decode(&[it.read()?]).map_err(Fault::malformed)?;
+            Ok((Seizure { id, lien, asset, amount, value, reason }, Height(it.read()?)))
         })
     }
 

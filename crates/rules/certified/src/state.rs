@@ -40,7 +40,7 @@ pub struct LinkEnd {
     pub lane_epoch: u32,
     pub peer_keys: KeySet,
     /// At the venue: a height that the peer cannot have passed. It is [`Height::NEVER`] for a retired
-    /// ledger, and the wall clocks' estimate after an outage that nothing measured.
+    /// ledger, and [unmeasured](Height::unmeasured) after an outage that only wall clocks timed.
     pub upper: Option<Height>,
     /// By lane.
     pub sent: Vec<Frontier>,
@@ -78,6 +78,8 @@ pub struct AssetCount {
     pub ledger: LedgerId,
     /// Zero until it has been reported.
     pub price: Price,
+    /// While it is, units that were locked since may give less credit than that price would.
+    pub in_doubt: bool,
     pub haircut: Rate,
     pub conversion_fee: Rate,
     pub claimed: Amount,

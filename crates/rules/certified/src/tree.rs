@@ -55,6 +55,10 @@ impl Tree {
         self.hash
     }
 
+    pub fn record_bytes(&self) -> u64 {
+        self.record_bytes
+    }
+
     fn leaf(bytes: &[u8], records: u64) -> Self {
         let record_bytes = bytes.len() as u64;
         let written_bytes = LEAF_HEADER_BYTES + record_bytes;

@@ -2,7 +2,7 @@
 
 use certified::{Lineage, LinkEnd, State, Tree};
 use link::Link;
-use wire::{Hash, Height, KeySet, Operation, Refusal, Signed};
+use wire::{Hash, KeySet, Operation, Refusal, Signed};
 
 use crate::{Ledger, Rules};
 
@@ -39,7 +39,7 @@ impl<R: Rules> Ledger<R> {
             restating: view.restating,
             lane_epoch: view.lane_epoch,
             peer_keys: view.peer_keys,
-            upper: view.bound.and_then(|bound| bound.upper).map(Height::estimate),
+            upper: view.bound.and_then(|bound| bound.upper),
             sent: link.outbox().lanes().iter().map(|it| whole(it).frontier().clone()).collect(),
             applied: view.inbound,
         }

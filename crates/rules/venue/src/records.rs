@@ -7,7 +7,7 @@ use std::io;
 
 use borsh::BorshDeserialize;
 use certified::{AssetCount, Draft, MarketMark, Owner, Source, VenueTotals, records};
-use wire::{Key, Seizure, SeizureId, Usd};
+use wire::{Key, SeizureId, Usd};
 
 use crate::Venue;
 use crate::state::account::FUND;
@@ -44,9 +44,7 @@ fn read_claims(_: u32, row: &[u8], draft: &mut Draft) -> io::Result<()> {
 
 fn read_seizures(_: u32, row: &[u8], draft: &mut Draft) -> io::Result<()> {
     for_each_in(row, |((place, _), seizure): ((Place, SeizureId), _)| {
-        let Seizure { id, lien, asset, amount, value, .. } = seizure;
-        let seizure = records::Seizure { id, lien, asset, amount, value };
-        draft.seizure(Owner::OfRow(place.account.0), seizure);
+        draft.seizure(Owner::OfRow(place.account.0), seizure, place.expiry);
     })
 }
 
@@ -66,6 +64,7 @@ impl Venue {
             name: asset.terms.name.clone(),
             ledger: asset.terms.ledger,
             price: asset.pricing.price,
+            in_doubt: asset.pricing.in_doubt(),
             haircut: asset.terms.haircut,
             conversion_fee: asset.terms.conversion_fee,
             claimed: totals.claimed,

@@ -72,7 +72,10 @@ impl Gateway {
             let listener = host.net.listen(address).await?;
             tracing::info!(address = listener.address(), tls = tls.is_some(), "serving HTTP");
             let sites = api::Sites { has_certificate: tls.is_some(), allowed: self.allow_host };
-            let history = writer.as_ref().map(history::Writer::history);
+            let daily = folder.map(gateway::DailyStatements::of);
+            daily.iter().for_each(|it| drop(tokio::spawn(it.clone().keep(gateway.clone()))));
+            tokio::spawn(gateway.clone().watch_backing(self.history));
+            let history = writer.as_ref().map(history::Writer::history).zip(daily);
             let monitor = risk::Monitor::start(gateway.followers().clone());
             let risk = api::RiskDesk::new(monitor, self.risk);
             let router = api::router(gateway.clone(), history, risk, sites);

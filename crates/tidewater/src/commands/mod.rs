@@ -1,6 +1,7 @@
 //! The subcommands. A struct's doc comment is its help, and its `after_help` is its example.
 
 mod audit;
+mod backing;
 mod completions;
 mod demo;
 mod doctor;
@@ -95,6 +96,7 @@ commands! {
     WhatIf(risk::what_if::WhatIf),
 
     // Checking
+    Backing(backing::Backing),
     Sim(sim::Sim),
     Drill(drill::Drill),
     Load(load::Load),

@@ -21,6 +21,7 @@ use crate::directory::Directory;
 use crate::finder::{Dialer, Finder};
 use crate::meanings::Meanings;
 use crate::outbox::Outbox;
+use crate::proven::Verifier;
 use crate::redial::{Access, Redialer, Wanted};
 use crate::roster::identities_of;
 use crate::unsent::Unsent;
@@ -29,9 +30,9 @@ use crate::{Connection, Endpoint, Error, Options, Result};
 /// A report that has waited longer would replace a newer one, and version 3 would take it for new.
 const REPORT_LIFE_MAX: Span = Span::seconds(2);
 
-/// A handle on one ledger. Clones share a connection.
+/// A handle on one ledger. Clones share a connection. If it has a verifier, that checks its reads.
 #[derive(Clone)]
-pub struct Ledger(Arc<Inner>);
+pub struct Ledger(Arc<Inner>, Option<Arc<Verifier>>);
 
 struct Inner {
     name: String,
@@ -63,19 +64,22 @@ impl Ledger {
         let info = &deployment.ledgers[id.index()];
         let dialer = Dialer { host: host.clone(), deployment: deployment.id, ledger: id };
         let finder = Arc::new(Finder::new(dialer.clone(), directory.clone()));
-        Self(Arc::new(Inner {
-            name: info.name.clone(),
-            pace: deployment.protocol.pace,
-            redialer: Redialer::new(dialer, Access::Replicas(finder, Wanted::Leader)),
-            options,
-            direct: None,
-            meanings: meanings.clone(),
-            names: Default::default(),
-            clock_reading: Default::default(),
-            last_seen: Default::default(),
-            outbox: Outbox::default(),
-            unsent: Arc::default(),
-        }))
+        Self(
+            Arc::new(Inner {
+                name: info.name.clone(),
+                pace: deployment.protocol.pace,
+                redialer: Redialer::new(dialer, Access::Replicas(finder, Wanted::Leader)),
+                options,
+                direct: None,
+                meanings: meanings.clone(),
+                names: Default::default(),
+                clock_reading: Default::default(),
+                last_seen: Default::default(),
+                outbox: Outbox::default(),
+                unsent: Arc::default(),
+            }),
+            None,
+        )
     }
 
     /// The same ledger through a gateway.
@@ -84,19 +88,38 @@ impl Ledger {
     }
 
     fn sibling(&self, access: Access, direct: Option<Ledger>) -> Self {
-        Self(Arc::new(Inner {
-            name: self.0.name.clone(),
-            pace: self.0.pace,
-            redialer: Redialer::new(self.redialer().dialer().clone(), access),
-            options: self.0.options.clone(),
-            direct,
-            meanings: self.0.meanings.clone(),
-            names: Default::default(),
-            clock_reading: Default::default(),
-            last_seen: Default::default(),
-            outbox: Outbox::default(),
-            unsent: self.0.unsent.clone(),
-        }))
+        Self(
+            Arc::new(Inner {
+                name: self.0.name.clone(),
+                pace: self.0.pace,
+                redialer: Redialer::new(self.redialer().dialer().clone(), access),
+                options: self.0.options.clone(),
+                direct,
+                meanings: self.0.meanings.clone(),
+                names: Default::default(),
+                clock_reading: Default::default(),
+                last_seen: Default::default(),
+                outbox: Outbox::default(),
+                unsent: self.0.unsent.clone(),
+            }),
+            self.1.clone(),
+        )
+    }
+
+    pub(crate) fn checked_by(&self, verifier: &Arc<Verifier>) -> Self {
+        Self(self.0.clone(), Some(verifier.clone()))
+    }
+
+    pub(crate) fn verifier(&self) -> Option<&Verifier> {
+        self.1.as_deref()
+    }
+
+    pub(crate) fn without_gateway(&self) -> &Self {
+        self.0.direct.as_ref().unwrap_or(self)
+    }
+
+    pub fn host(&self) -> &Host {
+        &self.redialer().dialer().host
     }
 
     pub fn id(&self) -> LedgerId {

@@ -12,6 +12,7 @@ mod terms;
 mod traders;
 mod user;
 mod vandal;
+mod verifier;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -33,6 +34,7 @@ pub(crate) use reporters::reporters;
 pub(crate) use terms::terms;
 pub(crate) use traders::traders;
 pub(crate) use vandal::vandal;
+pub(crate) use verifier::verifier;
 
 use crate::logbook::{Logbook, Seat, variant_name};
 use crate::setup::Setup;

@@ -59,7 +59,9 @@ impl User {
                         logbook.did_not_run(command.request)
                     }
                     Error::Unknown { .. } => {}
-                    Error::Protocol { .. } | Error::ClockAhead { .. } => logbook.fail(error),
+                    Error::Protocol { .. } | Error::ClockAhead { .. } | Error::Unproven { .. } => {
+                        logbook.fail(error)
+                    }
                 }
                 return None;
             }

@@ -101,10 +101,10 @@ pub enum Progress {
     Executed(Arc<Executed>),
     /// The state has been replaced with the one after this block.
     Restored(u64),
+    /// From version 4: what there is to certify of a state, some blocks late.
+    Cut(Box<ledger::Certifiable>),
     /// A hash of the state, which may come some blocks late.
     Hashed(Fingerprint),
-    /// From version 4: what there is to certify of the same state.
-    Cut(Box<ledger::Certifiable>),
 }
 
 /// What is kept about past blocks. Snapshots must stay in step with it.

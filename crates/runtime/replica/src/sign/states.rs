@@ -19,6 +19,8 @@ use crate::peers::Note;
 const OPEN_MAX: usize = 3;
 /// How many of a faster peer's signatures wait for this replica.
 const EARLY_MAX: usize = 16;
+/// Trees this small are kept with no reader too, so that the first need not wait for the next cut.
+const ALWAYS_KEPT_BYTES_MAX: u64 = 4 << 20;
 
 struct Open {
     certified: CertifiedState,
@@ -69,7 +71,8 @@ impl States {
             attestations.push(Attestation { replica: own, signature });
         }
         // The next cut copies whatever it changes in trees that are still held.
-        let trees = self.evidence.has_readers(node.now()).then_some(trees);
+        let is_small = trees.iter().map(Tree::record_bytes).sum::<u64>() <= ALWAYS_KEPT_BYTES_MAX;
+        let trees = (is_small || self.evidence.has_readers(node.now())).then_some(trees);
         let certified = CertifiedState { state, attestations, lineage };
         self.open.push_back(Open { certified, hash, keys, trees });
         self.open.drain(..self.open.len().saturating_sub(OPEN_MAX));

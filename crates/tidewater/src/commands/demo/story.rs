@@ -1,8 +1,12 @@
 //! The story. SALT is worth $1 and has a 2% haircut; takers pay 0.045% and makers 0.015%.
 
+use std::cell::RefCell;
+
+use certified::Totals;
 use client::Trader;
 use cluster::Process;
 use futures::future::try_join_all;
+use wire::stream::Selection;
 use wire::*;
 
 use super::forgery;
@@ -21,6 +25,7 @@ pub async fn tell(stage: &Stage) -> Outcome {
     a_winner_leaves(stage, &carol).await?;
     a_loser_is_liquidated(stage, &carol).await?;
     a_forgery_is_refused(stage).await?;
+    the_backing_is_proven(stage).await?;
     relays_stop(stage, &carol).await?;
     a_leader_is_killed(stage, &carol).await?;
     a_lien_expires(stage).await?;
@@ -91,8 +96,31 @@ async fn a_forgery_is_refused(stage: &Stage) -> Outcome {
     stage.check("her credit", Usd::ZERO, mallory.account().await?.margin.credit)
 }
 
+async fn the_backing_is_proven(stage: &Stage) -> Outcome {
+    stage.chapter("4. Anyone can check that margin is backed")?;
+    stage.step(
+        "A statement of every account and lien is verified, with only the deployment file.",
+    )?;
+    let (client, kept) = (stage.client.followers(), RefCell::new(None));
+    let check = async || {
+        let checked = backing::check(&client, Selection::All).await?;
+        let proven = checked.report.assets[SALT.index()].backed;
+        *kept.borrow_mut() = Some(checked);
+        Ok(proven)
+    };
+    stage.expect("Carol's SALT, proven to be locked", Amount::whole(1_000_000), check).await?;
+    let backing::Checked { mut statement, report, .. } = kept.take().expect("it was checked");
+    stage.check("the verdict", "backed", &word(&report.verdict))?;
+    stage.step("Mallory edits the statement to show 1000000 more in the pool.")?;
+    if let Totals::Venue(totals) = &mut statement.venue.certified.state.totals {
+        totals.assets[SALT.index()].pool += Amount::whole(1_000_000);
+    }
+    let verified = statement.verify(client.deployment());
+    stage.check("the verifier's answer", "refused", verified.map_or("refused", |_| "accepted"))
+}
+
 async fn relays_stop(stage: &Stage, carol: &Trader) -> Outcome {
-    stage.chapter("4. Relays stop, new risk is refused, and trading resumes")?;
+    stage.chapter("5. Relays stop, new risk is refused, and trading resumes")?;
     let (dave, _) = join(stage, "Dave", 50_000, Usd::whole(49_000)).await?;
     stage.step("Every relay is killed. Dave tries to buy 1 BTC.")?;
     stage.cluster.kill_all(RELAYS);
@@ -112,7 +140,7 @@ async fn relays_stop(stage: &Stage, carol: &Trader) -> Outcome {
 }
 
 async fn a_leader_is_killed(stage: &Stage, carol: &Trader) -> Outcome {
-    stage.chapter("5. A leader is killed, and nothing acknowledged is lost")?;
+    stage.chapter("6. A leader is killed, and nothing acknowledged is lost")?;
     stage.step("Carol places 50 orders. Tidewater's leader is killed, and she places 50 more.")?;
     let leader = Process::Replica(LedgerId::VENUE, stage.cluster.leader(LedgerId::VENUE).await?);
     let bid = |size| persist(move || carol.place(limit(SOL, Side::Buy, size, 199)));
@@ -127,7 +155,7 @@ async fn a_leader_is_killed(stage: &Stage, carol: &Trader) -> Outcome {
 }
 
 async fn a_lien_expires(stage: &Stage) -> Outcome {
-    stage.chapter("6. An abandoned lien expires")?;
+    stage.chapter("7. An abandoned lien expires")?;
     stage.step(
         "Erin locks 1000 SALT for 10 s. Then the last relay dies, so Tidewater can drop nothing.",
     )?;

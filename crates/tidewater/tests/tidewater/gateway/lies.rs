@@ -13,14 +13,14 @@ use super::*;
 const FERRO: AssetId = AssetId(1);
 
 /// Passes calls on to the real gateway, and changes its answers.
-struct Liar {
-    address: String,
+pub struct Liar {
+    pub address: String,
     /// Every command that it was given.
     commands: Arc<Mutex<Vec<Command>>>,
 }
 
 impl Liar {
-    async fn start(rig: &Rig, lie: fn(&mut Response)) -> Self {
+    pub async fn start(rig: &Rig, lie: fn(&mut Response)) -> Self {
         start_gateway(rig).await;
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
@@ -63,7 +63,7 @@ impl Liar {
 }
 
 /// The deployment, with replicas where nothing listens.
-fn without_addresses(rig: &Rig) -> Deployment {
+pub fn without_addresses(rig: &Rig) -> Deployment {
     let mut deployment = Deployment::clone(rig.site().deployment());
     let replicas = deployment.ledgers.iter_mut().flat_map(|it| &mut it.replicas);
     replicas.for_each(|it| it.client_address = "127.0.0.1:1".into());

@@ -7,6 +7,7 @@ mod http;
 mod lies;
 mod orders;
 mod outcome_cases;
+mod proofs;
 mod relaying;
 mod released;
 pub mod silence;

@@ -1,0 +1,45 @@
+//! A statement, and its file.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use certified::{CertifiedState, Fault, StateProof};
+use wire::Payload;
+use wire::stream::Selection;
+
+const MAGIC: &[u8] = b"tidewater/backing/1\0";
+/// About twenty times a full statement at the size of the brief.
+pub const STATEMENT_BYTES_MAX: u64 = 2 << 30;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Statement {
+    /// None for the short form, one owner's for an account's, and all for the full form.
+    pub records: Selection,
+    pub venue: StateProof,
+    /// One for each collateral ledger, unless its state could not be had.
+    pub homes: Vec<Option<Home>>,
+}
+
+/// One collateral ledger's part.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Home {
+    /// A state that has applied nothing which the venue's has not sent.
+    pub before: StateProof,
+    /// If that one has not sent all that the venue's has applied, a later one that has.
+    pub after: Option<CertifiedState>,
+    /// By lane, the one to the venue first: the messages from the least position that any of the
+    /// states names up to the greatest.
+    pub messages: [Vec<Payload>; 3],
+}
+
+impl Statement {
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = MAGIC.to_vec();
+        wire::append(self, &mut bytes);
+        bytes
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Fault> {
+        let other =
+            || Fault::malformed("it is not a statement of backing, or is of a later format");
+        borsh::from_slice(bytes.strip_prefix(MAGIC).ok_or_else(other)?).map_err(Fault::malformed)
+    }
+}

@@ -1,0 +1,112 @@
+//! What someone without three current keys can make of a statement.
+
+use certified::{Fault, Totals};
+use fixtures::key;
+use tidewater_backing::{Doubt, Statement, Verdict};
+use wire::stream::Selection;
+use wire::*;
+
+use crate::world::{VENUE, World, attest, deployment, forms, trader};
+
+fn busy(records: Selection) -> Statement {
+    <World>::busy(records)
+}
+
+#[test]
+fn a_changed_byte_is_refused_or_changes_nothing_that_is_reported() {
+    let deployment = deployment();
+    for (records, first) in forms().into_iter().zip(0..) {
+        let bytes = busy(records).to_bytes();
+        let verify = |bytes: &[u8]| Statement::from_bytes(bytes)?.verify(&deployment);
+        let honest = verify(&bytes).unwrap();
+        assert_eq!(honest.verdict, Verdict::Backed);
+        // The forms share their layout, so together they try every place.
+        for place in (first..bytes.len()).step_by(3) {
+            let mut changed = bytes.clone();
+            changed[place] ^= 1 << (place % 8);
+            // A small tree is one leaf, which proves another owner's absence just as well.
+            let is_of_another = |it: &tidewater_backing::Report| {
+                it.account.as_ref().is_some_and(|it| it.key != trader(0).public())
+            };
+            assert!(
+                verify(&changed).map_or(true, |it| it == honest || is_of_another(&it)),
+                "byte {place}"
+            );
+            assert!(verify(&bytes[..place]).is_err());
+        }
+    }
+}
+
+#[test]
+fn two_true_keys_sign_nothing() {
+    let mut statement = busy(Selection::None);
+    let certified = &mut statement.venue.certified;
+    let Totals::Venue(totals) = &mut certified.state.totals else { panic!("not the venue") };
+    totals.fund_value = Usd::whole(1_000_000);
+    for third in [key("link", VENUE, 0), key("link", LedgerId(1), 2), key("operator", VENUE, 2)] {
+        let certified = &mut statement.venue.certified;
+        let keys = |seat| if seat < 2 { key("link", VENUE, seat) } else { third.clone() };
+        certified.attestations = attest(&certified.state, keys);
+        assert_eq!(statement.verify(&deployment()), Err(Fault::NoQuorum(VENUE)));
+    }
+}
+
+#[test]
+fn retired_keys_are_exposed_by_any_linked_ledger_and_prove_nothing_without_one() {
+    let mut world: World = World::traded();
+    world.venue.rotate("second");
+    world.settle();
+    let mut statement = world.statement_now(Selection::All);
+    let certified = &mut statement.venue.certified;
+    certified.lineage.handovers.clear();
+    certified.attestations = attest(&certified.state, |seat| key("link", VENUE, seat));
+    for witness in [1, 2].map(LedgerId) {
+        assert_eq!(
+            statement.verify(&deployment()),
+            Err(Fault::RetiredKeys { ledger: VENUE, witness })
+        );
+        statement.homes[witness.index() - 1] = None;
+    }
+    let report = statement.verify(&deployment()).unwrap();
+    assert_eq!(
+        (report.verdict, report.ledgers[0].doubt),
+        (Verdict::Unproven, Some(Doubt::KeysUnconfirmed))
+    );
+}
+
+#[test]
+fn nothing_can_be_left_out_or_swapped() {
+    let fault = |records, spoil: &dyn Fn(&mut Statement)| {
+        let mut statement = busy(records);
+        spoil(&mut statement);
+        statement.verify(&deployment()).unwrap_err()
+    };
+    let (all, wrong_messages) = (Selection::All, Fault::WrongMessages(LedgerId(1)));
+    for lane in 0..3 {
+        assert_eq!(
+            fault(all, &|it| drop(it.homes[0].as_mut().unwrap().messages[lane].pop())),
+            wrong_messages
+        );
+    }
+    assert_eq!(fault(all, &|it| it.homes.swap(0, 1)), Fault::Misaddressed);
+    assert_eq!(fault(all, &|it| it.venue.trees.swap(1, 2)), Fault::WrongRoot);
+    assert_eq!(fault(all, &|it| drop(it.venue.trees.pop())), Fault::Incomplete);
+    assert_eq!(fault(Selection::None, &|it| it.records = all), Fault::Incomplete);
+    assert!(matches!(fault(all, &|it| drop(it.homes.pop())), Fault::Malformed(_)));
+}
+
+#[test]
+fn no_number_that_the_venues_keys_sign_makes_the_verifier_panic() {
+    let honest = busy(Selection::All);
+    let encoded = encode(&honest.venue.certified.state);
+    for (place, byte) in (0..encoded.len() - 16).step_by(3).zip([0xff, 0x7f].into_iter().cycle()) {
+        let (mut statement, mut encoded) = (honest.clone(), encoded.clone());
+        encoded[place..place + 8].fill(byte);
+        let Ok(state) = decode(&encoded) else { continue };
+        statement.venue.certified.attestations = attest(&state, |seat| key("link", VENUE, seat));
+        statement.venue.certified.state = state;
+        if let Ok(report) = statement.verify(&deployment()) {
+            assert!(report.assets.iter().all(|it| it.backed <= Amount::whole(2_500)), "{report:?}");
+        }
+    }
+}

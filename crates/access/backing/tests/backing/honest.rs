@@ -1,0 +1,238 @@
+//! Whatever honest ledgers do, their statements verify, or say which ledger cannot be compared.
+
+use std::collections::BTreeMap;
+
+use certified::Valuation;
+use certified::records::{BALANCES, LIENS};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewater_backing::{Doubt, Report, Verdict};
+use wire::stream::Selection;
+use wire::*;
+
+use crate::world::{LIFE, Snapshot, VENUE, WINDOW, World, deployment, forms, trader};
+
+const TRADERS: usize = 5;
+
+fn report(world: &mut World) -> Report {
+    world.statement_now(Selection::All).verify(&deployment()).unwrap()
+}
+
+fn doubts(report: &Report) -> Vec<Option<Doubt>> {
+    report.ledgers.iter().map(|it| it.doubt).collect()
+}
+
+#[test]
+fn the_full_form_adds_up_what_winners_are_owed_and_what_can_pay_them() {
+    let report = report(&mut World::traded());
+    let cover = report.cover.unwrap();
+    // The fall costs the buyer 200. It paid 4.5 in fees, and the seller 1.5.
+    assert_eq!(
+        [cover.owed, cover.debts, cover.surplus],
+        [198_500_000, 204_500_000, 6_000_000].map(Usd)
+    );
+    assert_eq!(
+        (report.verdict, report.claims, report.fund_value),
+        (Verdict::Backed, 4, cover.surplus)
+    );
+    assert_eq!(report.assets[0].backed, Amount::whole(2_000));
+}
+
+#[test]
+fn a_debt_past_its_liens_is_a_deficit() {
+    let mut world: World = World::new();
+    for number in 0..2 {
+        world.lock(0, &trader(number), 1_100 + 9_000 * number as u64, Span::seconds(20));
+    }
+    world.settle();
+    world.trade(&trader(0), &trader(1), 100);
+    world.mark = Price::whole(98);
+    // No seizure gets through before the liens expire.
+    (0..25).for_each(|_| world.pass(Span::seconds(1)));
+    let report = report(&mut world);
+    assert_eq!((report.verdict, report.cover.unwrap().debts), (Verdict::Deficit, Usd::ZERO));
+    assert_eq!(report.assets[0].credit, Usd::ZERO);
+}
+
+#[test]
+fn keys_are_followed_through_rotations_before_the_peers_have_heard_of_them() {
+    let mut world: World = World::traded();
+    for name in ["second", "third"] {
+        world.venue.rotate(name);
+        world.homes[0].rotate(name);
+        assert_eq!(report(&mut world).verdict, Verdict::Backed);
+        world.settle();
+        assert_eq!(report(&mut world).verdict, Verdict::Backed);
+    }
+}
+
+#[test]
+fn a_restored_ledger_signs_nothing_and_is_compared_again_once_repaired() {
+    let mut world: World = World::traded();
+    let backup = world.homes[0].solo.clone();
+    world.lock(0, &trader(0), 700, LIFE);
+    world.settle();
+    world.homes[0].restore(&backup);
+    assert_eq!(world.homes[0].try_to_certify().err(), Some(Refusal::AwaitingRepair));
+
+    world.repair(0, 5);
+    assert_eq!(doubts(&report(&mut world)), [None, Some(Doubt::UnderRepair), None]);
+    world.settle();
+    let report = report(&mut world);
+    assert_eq!(
+        (report.verdict, report.assets[0].credited),
+        (Verdict::Backed, Amount::whole(2_000))
+    );
+    assert!(report.ledgers[1].restored.is_some());
+}
+
+#[test]
+fn a_frozen_or_missing_ledger_leaves_the_verdict_open_unless_it_is_retired() {
+    let mut world: World = World::traded();
+    world.venue.operate(Operation::SuspendLink { peer: LedgerId(2) });
+    let frozen = report(&mut world);
+    assert_eq!((frozen.verdict, frozen.ledgers[2].doubt), (Verdict::Unproven, Some(Doubt::Frozen)));
+
+    let without_it = |world: &mut World| {
+        let mut statement = world.statement_now(Selection::All);
+        statement.homes[1] = None;
+        statement.verify(&deployment()).unwrap().verdict
+    };
+    assert_eq!(without_it(&mut world), Verdict::Unproven);
+    world.venue.operate(Operation::RetireLedger { ledger: LedgerId(2) });
+    assert_eq!(without_it(&mut world), Verdict::Backed);
+}
+
+#[test]
+fn states_in_the_wrong_order_or_far_apart_prove_nothing() {
+    let mut world: World = World::traded();
+    let (early, venue) = (world.certify_homes(), world.venue.certify());
+    let lien = world.lock(0, &trader(0), 500, LIFE);
+    world.settle();
+    world.venue.run(&trader(0), Action::Release { lien, amount: None }).unwrap();
+    world.settle();
+    let (late, later_venue) = (world.certify_homes(), world.venue.certify());
+    world.pass(Span(3 * WINDOW.0));
+    let last = world.certify_homes();
+    for (before, venue, after, doubt) in [
+        (&late, &venue, &late, Doubt::OutOfOrder),
+        (&early, &later_venue, &early, Doubt::OutOfOrder),
+        (&early, &later_venue, &last, Doubt::FarApart),
+    ] {
+        let report =
+            world.statement(Selection::All, before, venue, after).verify(&deployment()).unwrap();
+        assert_eq!((report.verdict, report.ledgers[1].doubt), (Verdict::Unproven, Some(doubt)));
+    }
+}
+
+/// One random thing. Relays are left to chance too, so each link is dark at times.
+fn act(
+    world: &mut World,
+    random: &mut ChaCha8Rng,
+    liens: &mut Vec<(usize, LienId)>,
+    is_dark: bool,
+) {
+    let (number, home) = (random.random_range(0..TRADERS), random.random_range(0..2));
+    let (owner, lien) = liens[random.random_range(liens.len().saturating_sub(12)..liens.len())];
+    let (owner, at) = (&trader(owner), lien.ledger.index() - 1);
+    let (amount, asset) = (Amount::whole(random.random_range(1..30)), AssetId(home as u16));
+    let life = Span::seconds(random.random_range(16..30));
+    match random.random_range(0..20) {
+        0..2 => liens.push((number, world.lock(home, &trader(number), 300, life))),
+        2 => _ = world.homes[at].run(owner, Action::TopUp { lien, amount, life: None }),
+        3 => _ = world.homes[at].run(owner, Action::Extend { lien, life }),
+        4 => _ = world.venue.run(owner, Action::Release { lien, amount: Some(amount) }),
+        5 => _ = world.homes[at].run(owner, Action::Release { lien, amount: None }),
+        6 => _ = world.homes[home].run(&trader(number), Action::FundPool { asset, amount }),
+        7 => {
+            _ = world
+                .venue
+                .run(owner, Action::Payout { asset, value: Usd::whole(10), cut_max: Rate::ONE })
+        }
+        8..11 => world.trade(owner, &trader(number), random.random_range(1..25)),
+        11 => world.mark = Price::whole(random.random_range(96..105)),
+        12..14 => world.pass(Span::millis(random.random_range(100..900))),
+        _ if is_dark && home == 0 => {}
+        14..17 => world.relay_from(home),
+        lane => world.relay_to(home, lane % 2),
+    }
+}
+
+/// Requires that the records of `owner` say what the ledgers' own views do.
+fn compare_with_views(world: &World, venue: &Snapshot, homes: &[Snapshot; 2], owner: Key) {
+    let (deployment, proof) = (deployment(), venue.proof(Selection::Owner(owner)));
+    let state = proof.certified.verify(&deployment, VENUE).unwrap();
+    let valuation = Valuation::of(state.state(), deployment.protocol).unwrap();
+    let proven = valuation.account(&state.records(&proof.trees, Some(&owner)).unwrap()).unwrap();
+    let view = world.venue.solo.ledger.query(&Query::Account { account: owner });
+    let Ok(View::Account(mut view)) = view else { panic!("no account") };
+    view.positions.iter_mut().for_each(|it| it.liquidation_price = None);
+    assert_eq!(
+        (&proven.positions, &proven.claims, &proven.seizures),
+        (&view.positions, &view.claims, &view.seizures)
+    );
+    assert_eq!(proven.margin, Margin { initial: Usd::ZERO, free: Usd::ZERO, ..view.margin });
+
+    for (home, snapshot) in world.homes.iter().zip(homes) {
+        let (id, proof) = (home.solo.id(), snapshot.proof(Selection::Owner(owner)));
+        let records = proof
+            .certified
+            .verify(&deployment, id)
+            .unwrap()
+            .records(&proof.trees, Some(&owner))
+            .unwrap();
+        let mut liens = Vec::from_iter(records[LIENS].iter().map(|it| it.lien(id).unwrap()));
+        liens.sort_by_key(|it| it.id);
+        let balances = records[BALANCES].iter().map(|it| it.balance().unwrap()).collect();
+        let proven = View::Holdings(Holdings { balances, liens, keepers: vec![] });
+        assert_eq!(home.solo.ledger.query(&Query::Holdings { owner }), Ok(proven));
+    }
+}
+
+#[test]
+fn every_bracket_of_a_random_history_verifies_and_its_records_are_the_views() {
+    let mut seen = BTreeMap::<&str, usize>::new();
+    for seed in 0..4 {
+        let (mut random, mut world) = (ChaCha8Rng::seed_from_u64(seed), World::new());
+        let mut liens = vec![(0, world.lock(0, &trader(0), 5_000, LIFE))];
+        let mut past = vec![];
+        for step in 0..150 {
+            (0..8)
+                .for_each(|_| act(&mut world, &mut random, &mut liens, (60..110).contains(&step)));
+            let (venue, homes) = (world.venue.certify(), world.certify_homes());
+            compare_with_views(&world, &venue, &homes, trader(step % (TRADERS + 1)).public());
+            past.push((venue, homes));
+            let middle = step.saturating_sub(random.random_range(0..3));
+            let (before, venue) =
+                (&past[middle.saturating_sub(random.random_range(0..4))].1, &past[middle].0);
+            let statement = world.statement(
+                forms()[step % 4 / 2 * 2 + usize::from(step % 4 == 1)],
+                before,
+                venue,
+                &past[step].1,
+            );
+            let report = statement.verify(&deployment()).unwrap();
+            assert!(report.verdict <= Verdict::Deficit, "seed {seed}, step {step}: {report:#?}");
+            assert!(report.assets.iter().all(|it| it.backed == it.credited));
+
+            let totals = venue.certified.state.venue_totals().unwrap();
+            let messages =
+                statement.homes.iter().flatten().flat_map(|it| it.messages.iter().flatten());
+            for message in messages.map(|it| it.message().unwrap()) {
+                let kind = match message {
+                    Message::Locked { .. } => "locks",
+                    Message::Drop { .. } => "drops",
+                    Message::Seize { .. } => "seizures",
+                    Message::Payout { .. } => "payouts",
+                    Message::SeizureResult { executed: false, .. } => "late seizures",
+                    _ => continue,
+                };
+                *seen.entry(kind).or_default() += 1;
+            }
+            if totals.markets[0].funding_index != FinePrice(0) {
+                *seen.entry("funding").or_default() += 1;
+            }
+        }
+    }
+    assert_eq!(seen.len(), 6, "{seen:?}");
+}

@@ -1,0 +1,7 @@
+//! Statements over the real rules, with no replicas.
+
+mod forgeries;
+mod honest;
+mod planted;
+mod vectors;
+mod world;

@@ -1,0 +1,320 @@
+//! Reads that rest on three link keys' signatures, whoever passed them on.
+//!
+//! The deployment file cannot show that keys were retired. So a linked ledger is asked which keys it
+//! now accepts, and the latest that have been seen are remembered.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use certified::records::{BALANCES, LIENS};
+use certified::{Authentic, Fault, Record, StateProof, Valuation, require_recent};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+use wire::stream::{Consistency, Evidence, Request, Response, Selection};
+use wire::*;
+
+use crate::{At, Client, Error, KeyMemory, Ledger, Result, SeenKeys};
+
+/// How long a linked ledger's word on a ledger's keys is taken before it is asked again.
+const CONFIRMED_FOR: Duration = Duration::from_secs(60);
+/// How long it is waited for, if the keys are remembered.
+const WITNESS_WAIT: Duration = Duration::from_millis(750);
+/// Keys may be rotated between the two ledgers' states, which a later pair then agrees on.
+const TRIES: usize = 3;
+
+/// A value that three of a ledger's link keys have signed for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Proven<T> {
+    pub at: BlockInfo,
+    /// When that block was, by the replicas' wall clocks.
+    pub time: Stamp,
+    pub value: T,
+}
+
+/// What a client's ledgers share to check proofs.
+pub(crate) struct Verifier {
+    deployment: Arc<Deployment>,
+    /// By ledger: where proofs come from, which is a follower or the gateway.
+    provers: Vec<Ledger>,
+    age_max: Span,
+    memory: Arc<dyn KeyMemory>,
+    /// By ledger: the keys that a linked ledger last confirmed, and when.
+    confirmed: Mutex<Vec<Option<(KeySet, Instant)>>>,
+}
+
+impl Ledger {
+    /// Part of the certified state, as it was sent.
+    pub async fn evidence(&self, asked: Evidence) -> Result<Bytes> {
+        match self.ask(&Request::Evidence(asked)).await? {
+            Response::Evidence(bytes) => Ok(bytes),
+            _ => Err(Error::Protocol { expected: "evidence" }),
+        }
+    }
+
+    /// The newest certified state, once there is one stamped `from` or later. Nothing is checked.
+    pub async fn state_proof(&self, from: Stamp, records: Selection) -> Result<StateProof> {
+        let bytes = self.evidence(Evidence::State { from, records }).await?;
+        decode(&bytes).map_err(|why| self.unproven(why))
+    }
+
+    pub fn unproven(&self, cause: impl ToString) -> Error {
+        Error::Unproven { ledger: self.name().to_owned(), cause: cause.to_string() }
+    }
+}
+
+impl Client {
+    /// An account's cash, positions, claims and seizures, and the margin that follows from those. One
+    /// that does not exist is proven to be empty. Its orders are left out.
+    ///
+    /// The state is no older than [`Options::proof_age_max`](crate::Options::proof_age_max), and is
+    /// stamped `from` or later. Pass a receipt's stamp to see what that command did.
+    pub async fn proven_account(&self, account: Key, from: Stamp) -> Result<Proven<Account>> {
+        let proven = self.verifier.account(account, from).await?;
+        Ok(Proven { at: proven.at, time: proven.time, value: proven.value.0 })
+    }
+
+    /// The same for all of an owner's balances and liens on one ledger. Its keepers are left out.
+    pub async fn proven_holdings(
+        &self,
+        ledger: LedgerId,
+        owner: Key,
+        from: Stamp,
+    ) -> Result<Proven<Holdings>> {
+        self.verifier.holdings(self.ledger(ledger)?.id(), owner, from).await
+    }
+
+    /// Refuses a state whose keys are older than those that this client remembers.
+    pub fn require_latest_keys(&self, state: &Authentic) -> Result<(), Fault> {
+        self.verifier.recall(state).map(drop)
+    }
+
+    /// The earliest stamp that a state could have and be recent enough.
+    pub fn earliest_provable(&self) -> Stamp {
+        self.verifier.earliest()
+    }
+}
+
+impl Verifier {
+    pub fn new(deployment: Arc<Deployment>, ledgers: &[Ledger], options: &crate::Options) -> Self {
+        Self {
+            provers: ledgers.iter().map(Ledger::follower).collect(),
+            age_max: options.proof_age_max,
+            memory: options.key_memory.clone(),
+            confirmed: vec![None; ledgers.len()].into(),
+            deployment,
+        }
+    }
+
+    fn now(&self) -> Stamp {
+        Stamp(self.provers[0].host().clock.wall_micros())
+    }
+
+    fn earliest(&self) -> Stamp {
+        Stamp(self.now().0.saturating_sub(self.age_max.0))
+    }
+
+    /// Also tells whether the price of any of its collateral is in doubt.
+    async fn account(&self, owner: Key, from: Stamp) -> Result<Proven<(Account, bool)>> {
+        let value = |state: &Authentic, records: &[Vec<Record>]| {
+            let valuation = Valuation::of(state.state(), self.deployment.protocol)?;
+            let account = valuation.account(records)?;
+            let is_in_doubt = |it: &Claim| valuation.totals.assets[it.asset.index()].in_doubt;
+            let in_doubt = account.claims.iter().any(is_in_doubt);
+            Ok((account, in_doubt))
+        };
+        self.read(LedgerId::VENUE, owner, from, value).await
+    }
+
+    async fn holdings(
+        &self,
+        ledger: LedgerId,
+        owner: Key,
+        from: Stamp,
+    ) -> Result<Proven<Holdings>> {
+        if ledger == LedgerId::VENUE {
+            return Err(Refusal::WrongLedger.into());
+        }
+        let value = |_: &Authentic, records: &[Vec<Record>]| {
+            let mut holdings = Holdings {
+                balances: records[BALANCES]
+                    .iter()
+                    .map(Record::balance)
+                    .collect::<Result<_, _>>()?,
+                liens: records[LIENS].iter().map(|it| it.lien(ledger)).collect::<Result<_, _>>()?,
+                keepers: vec![],
+            };
+            holdings.balances.sort_by_key(|it| it.asset);
+            holdings.liens.sort_by_key(|it| it.id);
+            Ok(holdings)
+        };
+        self.read(ledger, owner, from, value).await
+    }
+
+    async fn read<T>(
+        &self,
+        ledger: LedgerId,
+        owner: Key,
+        from: Stamp,
+        value: impl Fn(&Authentic, &[Vec<Record>]) -> Result<T, Fault>,
+    ) -> Result<Proven<T>> {
+        let (prover, mut from) = (&self.provers[ledger.index()], from.max(self.earliest()));
+        let unproven = |fault| prover.unproven(fault);
+        for tries_left in (0..TRIES).rev() {
+            let proof = prover.state_proof(from, Selection::Owner(owner)).await?;
+            let authentic = self.check(&proof, ledger).map_err(unproven)?;
+            let (at, time) = (authentic.state().block, authentic.state().time());
+            if at.stamp < from {
+                return Err(prover.unproven("it is of an earlier state than was asked for"));
+            }
+            let records = authentic.records(&proof.trees, Some(&owner)).map_err(unproven)?;
+            match self.confirm_keys(&authentic).await {
+                Ok(()) => {
+                    return Ok(Proven {
+                        at,
+                        time,
+                        value: value(&authentic, &records).map_err(unproven)?,
+                    });
+                }
+                Err(Fault::RetiredKeys { .. } | Fault::OutdatedKeys(_)) if tries_left > 0 => {
+                    from = at.stamp.after(Span(1));
+                }
+                Err(fault) => return Err(unproven(fault)),
+            }
+        }
+        unreachable!("the last try returns")
+    }
+
+    fn check<'a>(&self, proof: &'a StateProof, ledger: LedgerId) -> Result<Authentic<'a>, Fault> {
+        let authentic = proof.certified.verify(&self.deployment, ledger)?;
+        require_recent(authentic.state().time(), self.now(), self.age_max).map(|()| authentic)
+    }
+
+    /// The keys that are remembered of a state's ledger, unless they outdate it.
+    fn recall(&self, state: &Authentic) -> Result<Option<SeenKeys>, Fault> {
+        let ledger = state.state().ledger;
+        match self.memory.recall(self.deployment.id, ledger) {
+            Some(seen) if seen.outdate(state) => Err(Fault::OutdatedKeys(ledger)),
+            seen => Ok(seen),
+        }
+    }
+
+    async fn confirm_keys(&self, state: &Authentic<'_>) -> Result<(), Fault> {
+        let (ledger, signed, seen) =
+            (state.state().ledger, SeenKeys::of(state), self.recall(state)?);
+        let confirmed = self.confirmed.lock()[ledger.index()];
+        if confirmed.is_some_and(|(keys, at)| keys == signed.keys && at.elapsed() < CONFIRMED_FOR) {
+            return Ok(());
+        }
+        // A trader must be able to see its collateral while the venue is down.
+        let is_known = seen.is_some_and(|seen| state.descends_from(&seen.keys));
+        let wait = if is_known { WITNESS_WAIT } else { self.provers[0].patience() };
+        if !timeout(wait, self.ask_witnesses(state)).await.unwrap_or(Ok(false))? && !is_known {
+            return Err(Fault::Unconfirmed(ledger));
+        }
+        self.confirmed.lock()[ledger.index()] = Some((signed.keys, Instant::now()));
+        if seen != Some(signed) {
+            self.memory.remember(self.deployment.id, ledger, signed);
+        }
+        Ok(())
+    }
+
+    /// Goes by the first linked ledger that has anything to say.
+    async fn ask_witnesses(&self, state: &Authentic<'_>) -> Result<bool, Fault> {
+        let ask = async |peer: LedgerId| {
+            let proof = self.provers[peer.index()].state_proof(self.earliest(), Selection::None);
+            let Ok(proof) = proof.await else { return Ok(false) };
+            let witness = self.check(&proof, peer).ok().filter(|it| self.recall(it).is_ok());
+            witness.map_or(Ok(false), |witness| state.is_confirmed_by(&witness))
+        };
+        let peers = self.deployment.peers_of(state.state().ledger);
+        let mut answers = FuturesUnordered::from_iter(peers.map(ask));
+        while let Some(is_confirmed) = answers.next().await {
+            if is_confirmed? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// A gateway's `answer`, with what is proven in place of its word. If the newest state agrees
+    /// with it, that is all. Otherwise this waits for a state that is no older than the answer.
+    pub async fn correct(
+        &self,
+        ledger: &Ledger,
+        query: Query,
+        answer: At<View>,
+    ) -> Result<At<View>> {
+        let corrected = match self.overlay(ledger.id(), &query, &answer, Stamp(0)).await {
+            Ok(newest) if newest.value != answer.value && newest.at.stamp < answer.at.stamp => {
+                self.overlay(ledger.id(), &query, &answer, answer.at.stamp).await
+            }
+            newest => newest,
+        };
+        match corrected {
+            // A gateway could say so only to have its word taken, so the replicas themselves are asked.
+            Err(Error::Refused(Refusal::NotActivated { .. } | Refusal::Malformed { .. })) => {
+                let read =
+                    ledger.without_gateway().unchecked_query(query, Consistency::Linearizable);
+                read.await.map_err(|why| {
+                    ledger.unproven(format_args!(
+                        "the gateway has no proofs, as before version 4 is activated, and {why}"
+                    ))
+                })
+            }
+            corrected => corrected,
+        }
+    }
+
+    async fn overlay(
+        &self,
+        ledger: LedgerId,
+        query: &Query,
+        answer: &At<View>,
+        from: Stamp,
+    ) -> Result<At<View>> {
+        Ok(match (query, answer.value.clone()) {
+            (&Query::Holdings { owner }, View::Holdings(Holdings { keepers, .. })) => {
+                let Proven { at, value, .. } = self.holdings(ledger, owner, from).await?;
+                At { at, value: View::Holdings(Holdings { keepers, ..value }) }
+            }
+            (&Query::Margin { account }, View::Margin(told)) => {
+                let Proven { at, value: (proven, in_doubt), .. } =
+                    self.account(account, from).await?;
+                At { at, value: View::Margin(margin_of(proven.margin, told, in_doubt)) }
+            }
+            (&Query::Account { account }, View::Account(told)) => {
+                let Proven { at, value: (proven, in_doubt), .. } =
+                    self.account(account, from).await?;
+                let Account { mut positions, claims, seizures, .. } = proven;
+                for position in &mut positions {
+                    let same = told.positions.iter().find(|it| it.market == position.market);
+                    let same = same.filter(|it| it.size == position.size);
+                    position.liquidation_price = same.and_then(|it| it.liquidation_price);
+                }
+                let margin = margin_of(proven.margin, told.margin, in_doubt);
+                let account = Account { margin, positions, claims, seizures, ..*told };
+                At { at, value: View::Account(Box::new(account)) }
+            }
+            _ => return Err(Error::Protocol { expected: "the view that was asked for" }),
+        })
+    }
+}
+
+/// Whether a proof covers the answer to `query`.
+pub(crate) fn is_provable(query: &Query) -> bool {
+    matches!(query, Query::Account { .. } | Query::Margin { .. } | Query::Holdings { .. })
+}
+
+/// The `proven` figures, and those that depend on orders as they were `told`. While a collateral price is
+/// `in_doubt` the venue may give less credit than the records show.
+fn margin_of(proven: Margin, told: Margin, in_doubt: bool) -> Margin {
+    let withheld = match in_doubt {
+        true => proven.credit - told.credit.clamp(Usd::ZERO, proven.credit),
+        false => Usd::ZERO,
+    };
+    let (credit, equity) = (proven.credit - withheld, proven.equity - withheld);
+    Margin { credit, equity, initial: told.initial, free: told.free, ..proven }
+}

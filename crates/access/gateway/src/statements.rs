@@ -1,0 +1,124 @@
+//! Statements of backing: those that callers share, and the regular ones behind the metrics.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use backing::{Form, Report, Verdict};
+use bytes::Bytes;
+use client::Client;
+use host::Priority;
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
+use wire::stream::Selection;
+use wire::{Key, Refusal};
+
+use crate::Gateway;
+use crate::limits::{FULL_STATEMENT_KEPT, SHORT_STATEMENT_KEPT, STATEMENTS_MAX};
+use crate::sharing::{Batched, Recent};
+use crate::upstream::turn;
+
+/// How often the metrics get a short statement, and a full one.
+const SHORT_EVERY: Duration = Duration::from_secs(5);
+const FULL_EVERY: Duration = Duration::from_secs(300);
+/// How soon a full one is tried again, unless it proved something.
+const FULL_RETRY: Duration = Duration::from_secs(45);
+
+/// A statement that has verified.
+pub struct Statement {
+    pub file: Bytes,
+    pub report: Report,
+}
+
+type Made = Result<Arc<Statement>, Refusal>;
+
+pub(crate) struct Statements {
+    /// With connections of its own, since pages are large.
+    client: Client,
+    short: Recent<(), Made>,
+    full: Recent<(), Made>,
+    of_accounts: Batched<Key, Made>,
+    turns: Arc<Semaphore>,
+}
+
+impl Statements {
+    pub fn new(client: Client) -> Self {
+        Self {
+            client,
+            short: Recent::new(SHORT_STATEMENT_KEPT),
+            full: Recent::new(FULL_STATEMENT_KEPT),
+            of_accounts: Batched::new(),
+            turns: Arc::new(Semaphore::new(STATEMENTS_MAX)),
+        }
+    }
+}
+
+impl Gateway {
+    /// A recent statement with these `records`. However many ask, the replicas are asked at a bounded rate.
+    pub async fn statement(&self, records: Selection) -> Made {
+        let (statements, gateway) = (&self.0.statements, self.clone());
+        let make = async move { gateway.make_statement(records).await };
+        match records {
+            Selection::None => statements.short.get((), make).await,
+            Selection::All => statements.full.get((), make).await,
+            Selection::Owner(owner) => statements.of_accounts.get(owner, make).await,
+        }
+    }
+
+    async fn make_statement(&self, records: Selection) -> Made {
+        let Statements { client, turns, .. } = &self.0.statements;
+        let _turn = match records {
+            Selection::Owner(_) => Some(turn(turns).await?),
+            Selection::None | Selection::All => None,
+        };
+        let checked = backing::check(client, records).await.map_err(client::Error::into_refusal)?;
+        let backing::Checked { statement, report, .. } = checked;
+        let file = self.0.host.compute_at(Priority::Low, move || statement.to_bytes()).await;
+        self.note(&report);
+        Ok(Arc::new(Statement { file: file.into(), report }))
+    }
+
+    fn note(&self, report: &Report) {
+        let form = match report.form {
+            Form::Short => "short",
+            Form::Full => "full",
+            Form::Account => return,
+        };
+        let (metrics, labels) = (&self.0.metrics, [("form", form.to_owned())]);
+        if let Some(problem) = report.problems.first() {
+            tracing::error!(count = report.problem_count, problem, "credit is not backed");
+        }
+        // A statement that proves nothing must not end an alert.
+        if report.verdict != Verdict::Unproven {
+            metrics.unbacked.get_or_create(&labels).set(report.problem_count as i64);
+            metrics.backing_proven.get_or_create(&labels).set((report.as_of.0 / 1_000_000) as i64);
+        }
+    }
+
+    /// Keeps the metrics of backing up to date for ever. Only if it `reads_all` does that take in every lien.
+    pub async fn watch_backing(self, reads_all: bool) {
+        let started = (self.0.host.clock.wall_micros() / 1_000_000) as i64;
+        let proven =
+            || self.0.metrics.backing_proven.get_or_create(&[("form", "short".to_owned())]).clone();
+        proven().set(started);
+        let short = async {
+            loop {
+                match self.statement(Selection::None).await {
+                    Err(Refusal::NotActivated { .. }) => self.0.metrics.backing_proven.clear(),
+                    Err(why) => tracing::debug!(%why, "no statement of backing can be made"),
+                    Ok(_) => {}
+                }
+                sleep(SHORT_EVERY).await;
+            }
+        };
+        let full = async {
+            loop {
+                sleep(FULL_RETRY).await;
+                let made = self.statement(Selection::All).await;
+                if made.is_ok_and(|it| it.report.verdict != Verdict::Unproven) {
+                    sleep(FULL_EVERY - FULL_RETRY).await;
+                }
+            }
+        };
+        if reads_all { _ = tokio::join!(short, full) } else { short.await }
+    }
+}

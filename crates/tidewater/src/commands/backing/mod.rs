@@ -1,0 +1,205 @@
+//! `tidewater backing`, with `export` and `verify`.
+
+mod show;
+
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use backing::{Checked, Report, STATEMENT_BYTES_MAX, Statement, Verdict};
+use host::Host;
+use jiff::civil::Date;
+use serde_json::json;
+use wire::stream::Selection;
+use wire::{Deployment, Key, Span, Stamp};
+
+use crate::api_address::ApiAddress;
+use crate::failure::{Failure, Outcome};
+use crate::output::{Output, print_aside};
+use crate::target::{DeploymentFile, Target};
+
+/// Prove that the venue's credit is backed by liens, and that its winners can be paid
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
+#[command(after_help = "\
+It exits with 3 if credit is not backed or the evidence is forged, and with 1 if a ledger cannot be
+compared or winners are owed more than there is.
+
+Example:
+  tidewater backing
+  tidewater backing --full
+  tidewater backing export today.backing --full
+  tidewater backing verify today.backing --deployment deployment.toml")]
+pub struct Backing {
+    #[command(subcommand)]
+    action: Option<Action>,
+    #[command(flatten)]
+    scope: Scope,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    Export(Export),
+    Verify(Verify),
+}
+
+#[derive(clap::Args)]
+struct Scope {
+    /// Compare every claim with its lien, and add up every account. Otherwise only totals are compared
+    #[arg(long)]
+    full: bool,
+    /// Compare only this account's claims with their liens
+    #[arg(long, value_name = "KEY", conflicts_with = "full")]
+    account: Option<Key>,
+}
+
+/// Save a statement, which anyone can verify with only the deployment file
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  tidewater backing export mine.backing --account KEY
+  tidewater backing export january.backing --day 2027-01-31")]
+struct Export {
+    /// The file to write, which must not exist yet
+    file: PathBuf,
+    #[command(flatten)]
+    scope: Scope,
+    /// Fetch the full statement that a gateway's history kept at the end of this day, in UTC
+    #[arg(long, value_name = "DATE", conflicts_with = "account")]
+    day: Option<Date>,
+    #[command(flatten)]
+    api: ApiAddress,
+    #[command(flatten)]
+    target: Target,
+}
+
+/// Check a saved statement offline
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater backing verify today.backing --age-max 1h")]
+struct Verify {
+    file: PathBuf,
+    /// Refuse a statement that is older than this
+    #[arg(long, value_name = "DURATION")]
+    age_max: Option<Span>,
+    #[command(flatten)]
+    deployment: DeploymentFile,
+}
+
+impl Backing {
+    pub async fn run(self, output: Output) -> Outcome {
+        match self.action {
+            None => conclude(&self.scope.check(&self.target).await?.report, output),
+            Some(Action::Export(export)) => export.run(output).await,
+            Some(Action::Verify(verify)) => verify.run(output),
+        }
+    }
+}
+
+impl Scope {
+    async fn check(&self, target: &Target) -> Outcome<Checked> {
+        let all = if self.full { Selection::All } else { Selection::None };
+        let records = self.account.map_or(all, Selection::Owner);
+        let checked = backing::check(&target.connect()?.followers(), records).await?;
+        checked
+            .omissions
+            .iter()
+            .for_each(|why| print_aside(format_args!("note: this leaves out {why}")));
+        Ok(checked)
+    }
+}
+
+impl Export {
+    async fn run(self, output: Output) -> Outcome {
+        if self.file.exists() {
+            return Err(Failure::bad_input(
+                "exists",
+                format!("{} exists already", self.file.display()),
+            ));
+        }
+        let (bytes, report) = match self.day {
+            Some(day) => self.fetch(day)?,
+            None => self
+                .scope
+                .check(&self.target)
+                .await
+                .map(|it| (it.statement.to_bytes(), it.report))?,
+        };
+        cluster::files::write_new(&self.file, &bytes, 0o644)
+            .map_err(|it| unusable(&self.file, it))?;
+        print_aside(format_args!("Saved {} bytes in {}.", bytes.len(), self.file.display()));
+        conclude(&report, output)
+    }
+
+    fn fetch(&self, day: Date) -> Outcome<(Vec<u8>, Report)> {
+        let deployment = &self.target.deployment;
+        let file = self.api.connect(deployment)?.reader(&format!("/v1/backing/days/{day}"))?;
+        let bytes = read_bounded(file)?;
+        let report = verify(&bytes, &deployment.read()?)?;
+        // The gateway chose the statement, and could give any day's.
+        let next = day.tomorrow().map(|it| it.to_string()).unwrap_or_default();
+        if !report.as_of.to_string().starts_with(&next) || report.form != backing::Form::Full {
+            let why = format!("the gateway gave another statement than that of {day}");
+            return Err(Failure::promise_broken(why));
+        }
+        Ok((bytes, report))
+    }
+}
+
+impl Verify {
+    fn run(self, output: Output) -> Outcome {
+        let bytes = std::fs::File::open(&self.file).and_then(read_bounded);
+        let bytes = bytes.map_err(|why| unusable(&self.file, why))?;
+        let report = verify(&bytes, &self.deployment.read()?)?;
+        if let Some(limit) = self.age_max {
+            let too_old =
+                |why| Failure::new("too_old", format!("the statement is genuine, but {why}"));
+            certified::require_recent(report.as_of, now(), limit).map_err(too_old)?;
+        }
+        conclude(&report, output)
+    }
+}
+
+fn now() -> Stamp {
+    Stamp(Host::real().clock.wall_micros())
+}
+
+fn unusable(file: &Path, why: std::io::Error) -> Failure {
+    Failure::bad_input("io", format!("{}: {why}", file.display()))
+}
+
+fn read_bounded(source: impl Read) -> std::io::Result<Vec<u8>> {
+    let mut bytes = vec![];
+    match source.take(STATEMENT_BYTES_MAX + 1).read_to_end(&mut bytes)? as u64 {
+        ..=STATEMENT_BYTES_MAX => Ok(bytes),
+        _ => Err(std::io::Error::other("it is larger than a statement's limit of 2 GiB")),
+    }
+}
+
+fn verify(bytes: &[u8], deployment: &Deployment) -> Outcome<Report> {
+    let statement =
+        Statement::from_bytes(bytes).map_err(|why| Failure::bad_input("malformed", why))?;
+    statement.verify(deployment).map_err(|why| Failure {
+        code: "not_genuine",
+        ..Failure::promise_broken(format_args!("the statement is not genuine: {why}"))
+    })
+}
+
+/// Prints the report, and fails unless all is backed.
+fn conclude(report: &Report, output: Output) -> Outcome {
+    let age = Span::millis(now().since(report.as_of).0 / 1_000);
+    let mut data = json!(report);
+    data["age_ms"] = json!(age.0 / 1_000);
+    output.show(&data, show::report(report, age))?;
+    match report.verdict {
+        Verdict::Backed => Ok(()),
+        Verdict::Deficit => {
+            Err(Failure::new("deficit", "winners are owed more than can be collected"))
+        }
+        Verdict::Unproven => Err(Failure::new("unproven", "a ledger could not be compared")),
+        Verdict::Unbacked => Err(Failure {
+            code: "unbacked",
+            ..Failure::promise_broken("the venue counts on collateral that is not there")
+        }),
+    }
+}

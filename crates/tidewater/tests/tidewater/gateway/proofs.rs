@@ -1,0 +1,211 @@
+//! Statements of backing and proven reads, through honest and lying gateways.
+
+use std::sync::{Arc, Mutex};
+
+use certified::{State, StateProof};
+use client::{Client, Error, Options};
+use host::Host;
+use wire::stream::*;
+
+use super::lies::{Liar, without_addresses};
+use super::*;
+use crate::shell::Shell;
+
+const NOW: Stamp = Stamp(0);
+
+/// The verdict of `tidewater backing` with these options, whatever its status.
+async fn verdict(shell: &Shell, options: &str) -> Value {
+    let output = shell.run(&format!("backing {options} --json")).await;
+    serde_json::from_slice::<Value>(&output.stdout).unwrap_or_default()["verdict"].take()
+}
+
+/// Gives a ledger new link keys, and returns the old ones.
+async fn rotate(rig: &Rig, ledger: LedgerId) -> Vec<SecretKey> {
+    let folders = (0..KEYS as u8).map(|seat| rig.site().replica_keys(ledger, ReplicaId(seat)));
+    let paths = Vec::from_iter(folders.map(|it| it.link_path()));
+    let new = |seat: usize| cluster::keys::create(&paths[seat].with_file_name("link-next.key"));
+    let keys = KeySet(std::array::from_fn(|seat| new(seat).unwrap().public()));
+    rig.operate(ledger, Operation::RotateKeys { keys }).await.unwrap();
+    paths.iter().map(|path| cluster::keys::read(path).unwrap()).collect()
+}
+
+#[tokio::test]
+async fn a_statement_is_made_saved_and_verified_with_no_cluster() {
+    let (rig, mut web) = open().await;
+    let ((alice, _), (bob, _)) = (rig.margined("alice", 1_000).await, rig.margined("bob", 1_000).await);
+    trade(&alice, &bob, limit(Side::Buy, 10, 100)).await;
+    let (shell, own) = (&rig.shell, format!("--account {}", alice.key()));
+    let through = format!("--full --gateway {}", rig.cluster.gateway(0).unwrap().stream);
+    let proven = async || shell.run("backing --json").await.stdout;
+    let locked = |it: Vec<u8>| serde_json::from_slice::<Value>(&it).unwrap_or_default()["assets"][0]["backed"].take();
+    becomes(json!("2000"), async || locked(proven().await)).await;
+    for options in ["--full", &own, &through] {
+        becomes(json!("backed"), || verdict(shell, options)).await;
+    }
+
+    // A dark link and a rotation on each ledger make no false alarm.
+    rig.cluster.kill(RELAY);
+    rig.funded("alice", 5).await.lock(SALT, Amount::whole(5), DAY).await.unwrap();
+    for ledger in [VENUE, SALTMARSH] {
+        rotate(&rig, ledger).await;
+    }
+    becomes(json!("backed"), || verdict(shell, "--full")).await;
+    rig.cluster.start(RELAY).unwrap();
+
+    becomes(json!("backed"), async || Web::open(&web.address).await.json("GET", "/v1/backing?form=full", "").await.1["verdict"].take()).await;
+    assert_eq!(web.metric("gateway_unbacked{form=\"full\"}").await, 0.0);
+    assert_eq!(web.send("GET", "/v1/backing?form=account", "").await.0, 400);
+    becomes(1, async || web.peek("/v1/backing/days").await["days"].as_array().unwrap().len().min(1)).await;
+    let day = web.get("/v1/backing/days").await["days"][0].take();
+    shell.text(&format!("backing export day.backing --day {}", day.as_str().unwrap())).await;
+    shell.fails("backing export old.backing --day 2020-01-31", 1, "no_statement").await;
+    shell.fails("backing export day.backing", 2, "exists").await;
+
+    let file = std::fs::read(shell.path().join("day.backing")).unwrap();
+    let offline = Shell::new();
+    std::fs::write(offline.path().join("d.toml"), without_addresses(&rig).to_toml()).unwrap();
+    let verify = |name: &str, bytes: &[u8]| {
+        std::fs::write(offline.path().join(name), bytes).unwrap();
+        format!("backing verify {name} --deployment d.toml")
+    };
+    let text = offline.text(&verify("true", &file)).await;
+    assert!(text.starts_with("Backed") && text.contains(" old.") && text.contains("It does not prove"), "{text}");
+    offline.fails(&(verify("true", &file) + " --age-max 1ms"), 1, "too_old").await;
+    let mut forged = backing::Statement::from_bytes(&file).unwrap();
+    forged.venue.certified.state.block.stamp.0 += 1;
+    offline.fails(&verify("forged", &forged.to_bytes()), 3, "not_genuine").await;
+    offline.fails(&verify("cut", &file[..file.len() - 1]), 2, "malformed").await;
+    rig.finish().await;
+}
+
+fn inflate_views(response: &mut Response) {
+    match response {
+        Response::View { view: View::Holdings(it), .. } => it.balances[0].free = Amount::whole(9_999),
+        Response::View { view: View::Account(it), .. } => it.margin.cash = Usd::whole(9_999),
+        _ => {}
+    }
+}
+
+#[tokio::test]
+async fn the_command_line_shows_what_is_proven_and_not_what_a_gateway_says() {
+    let rig = Rig::start().await;
+    let liar = Liar::start(&rig, inflate_views).await;
+    let (alice, _) = rig.margined("alice", 1_000).await;
+    rig.funded("alice", 7).await;
+    let read = async |command: &str, pointer: &str, options: &str| {
+        let line = format!("{command} {} --gateway {} {options} --json", alice.key(), liar.address);
+        let shown = serde_json::from_slice::<Value>(&rig.shell.run(&line).await.stdout);
+        shown.unwrap_or_default().pointer(pointer).cloned()
+    };
+    for (command, pointer, truth) in [("account", "/account/margin/cash", "0"), ("collateral", "/free/0/free", "7")] {
+        becomes(Some(json!("9999")), || read(command, pointer, "--unproven")).await;
+        becomes(true, async || {
+            let shown = read(command, pointer, "").await;
+            assert!(shown.as_ref().is_none_or(|it| it == truth), "{shown:?}");
+            shown.is_some()
+        })
+        .await;
+    }
+}
+
+/// What the liar of the test below does to each proof of saltmarsh's records.
+type Lie = Box<dyn Fn(&mut StateProof) + Send>;
+static LIE: Mutex<Option<Lie>> = Mutex::new(None);
+
+fn change_proofs(response: &mut Response) {
+    let (Response::Evidence(bytes), Some(lie)) = (response, &*LIE.lock().unwrap()) else { return };
+    let mut proof: StateProof = decode(bytes).unwrap();
+    if proof.certified.state.ledger == SALTMARSH {
+        lie(&mut proof);
+        *bytes = encode(&proof).into();
+    }
+}
+
+#[tokio::test]
+async fn no_false_balance_absence_old_state_or_retired_key_is_accepted() {
+    let rig = Rig::start().await;
+    let liar = Liar::start(&rig, change_proofs).await;
+    let (alice, nobody) = (rig.funded("alice", 7).await.key(), SecretKey::from_phrase("nobody").public());
+    let funded = rig.ledger(SALTMARSH).overview().await.unwrap().at.stamp;
+    let connect = |proof_age_max| {
+        let options = Options { gateway: liar.address.parse().ok(), proof_age_max, ..Options::default() };
+        Client::with_options(Host::real(), without_addresses(&rig), options)
+    };
+    let client = connect(Span::hours(1));
+    let free = async |client: &Client, owner, from| {
+        let proven = client.proven_holdings(SALTMARSH, owner, from).await;
+        proven.map(|it| it.value.balances.iter().map(|it| it.free).sum::<Amount>())
+    };
+    becomes(Ok(Amount::whole(7)), || free(&client, alice, funded)).await;
+    becomes(Ok(Amount::ZERO), || free(&client, nobody, NOW)).await;
+    let is_refused = async |client: &Client, from, lie: Lie, cause: &str| {
+        *LIE.lock().unwrap() = Some(lie);
+        becomes(true, async || match free(client, alice, from).await {
+            Err(Error::Unproven { cause: found, .. }) => found.contains(cause),
+            other => other.map(|it| panic!("{it} was accepted")).unwrap_or(false),
+        })
+        .await;
+    };
+
+    let more = |proof: &mut StateProof| {
+        let mut tree = proof.trees[0].to_vec();
+        *tree.last_mut().unwrap() += 1;
+        proof.trees[0] = tree.into();
+    };
+    is_refused(&client, NOW, Box::new(more), "do not lead to the root").await;
+    is_refused(&client, NOW, Box::new(|it| it.trees[0] = vec![0; 5].into()), "do not lead to the root").await;
+    let pruned = |it: &mut StateProof| it.trees[0] = encode(&(2_u8, it.certified.state.roots[0])).into();
+    is_refused(&client, NOW, Box::new(pruned), "left out").await;
+
+    let old = Arc::new(rig.ledger(SALTMARSH).state_proof(funded, Selection::Owner(alice)).await.unwrap());
+    let replay = || -> Lie {
+        let old = old.clone();
+        Box::new(move |it| *it = StateProof::clone(&old))
+    };
+    is_refused(&client, old.certified.state.block.stamp.after(Span(1)), replay(), "an earlier state").await;
+    let hasty = connect(Span::seconds(2));
+    becomes(true, async || hasty.earliest_provable() > old.certified.state.block.stamp).await;
+    is_refused(&hasty, NOW, replay(), "old, and the limit is 2s").await;
+
+    // A thief has the founding keys, once they are retired, and hides the handover.
+    *LIE.lock().unwrap() = None;
+    let retired = rotate(&rig, SALTMARSH).await;
+    let is_known = async || {
+        let proof = rig.ledger(VENUE).state_proof(NOW, Selection::None).await;
+        proof.is_ok_and(|it| it.certified.state.links[0].peer_keys.0[0] != retired[0].public())
+    };
+    becomes(true, is_known).await;
+    let rotated = rig.ledger(SALTMARSH).overview().await.unwrap().at.stamp.after(Span::seconds(2));
+    becomes(Ok(Amount::whole(7)), || free(&client, alice, rotated)).await;
+    let forge = || -> Lie {
+        let retired = retired.clone();
+        Box::new(move |proof| {
+            let bytes = State::signing_bytes(proof.certified.state.hash());
+            proof.certified.lineage.handovers.clear();
+            for it in &mut proof.certified.attestations {
+                it.signature = retired[it.replica.index()].sign(&bytes);
+            }
+        })
+    };
+    is_refused(&client, NOW, forge(), "older than some that have been seen").await;
+    is_refused(&connect(Span::hours(1)), NOW, forge(), "may have been retired").await;
+}
+
+#[tokio::test]
+async fn a_gateway_cannot_have_its_word_taken_by_saying_that_it_has_no_proofs() {
+    let rig = Rig::start().await;
+    let deny = |response: &mut Response| match response {
+        Response::Evidence(_) => *response = Response::Refused(Refusal::NotActivated { needed: 4, active: 3 }),
+        _ => inflate_views(response),
+    };
+    let (liar, alice) = (Liar::start(&rig, deny).await, rig.funded("alice", 7).await.key());
+    let read = async |deployment: Deployment, seconds| {
+        let (gateway, patience) = (liar.address.parse().ok(), std::time::Duration::from_secs(seconds));
+        let options = Options { gateway, proves_reads: true, patience, ..Options::default() };
+        let client = Client::with_options(Host::real(), deployment, options);
+        let holdings = client.ledger(SALTMARSH).unwrap().holdings(alice).await;
+        holdings.map(|it| it.value.balances[0].free).map_err(|it| it.code())
+    };
+    assert_eq!(read(Deployment::clone(rig.site().deployment()), 60).await, Ok(Amount::whole(7)));
+    becomes(Err("unproven"), || read(without_addresses(&rig), 2)).await;
+}
