@@ -172,7 +172,7 @@ impl Client {
         };
         let verifier = Arc::new(proven::Verifier::new(deployment.clone(), &ledgers, &options));
         if options.proves_reads && options.gateway.is_some() {
-            ledgers = ledgers.iter().map(|ledger| ledger.checked_by(&verifier)).collect();
+            ledgers = ledgers.iter().map(|ledger| ledger.checked_by(Some(&verifier))).collect();
         }
         let known = names::Known { listed: deployment.names(), held: vec![] };
         Self { ledgers, direct, known: Arc::new(known.into()), verifier, deployment }

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use certified::records::{BALANCES, LIENS};
 use certified::{Authentic, Fault, Record, StateProof, Valuation, require_recent};
 use futures::StreamExt;
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -239,12 +240,24 @@ impl Verifier {
         Ok(false)
     }
 
-    /// A gateway's `answer`, with what is proven in place of its word. If the newest state agrees
-    /// with it, that is all. Otherwise this waits for a state that is no older than the answer.
-    pub async fn correct(
+    /// Asks a gateway, and puts what is proven in place of its word. If the newest state agrees with its
+    /// answer, that is all. Otherwise this waits for a state that is no older than the answer.
+    pub fn query(
+        &self,
+        ledger: Ledger,
+        query: Query,
+        how: Consistency,
+    ) -> BoxFuture<'_, Result<At<View>>> {
+        Box::pin(async move {
+            let answer = ledger.query(query.clone(), how).await?;
+            self.correct(&ledger, (query, how), answer).await
+        })
+    }
+
+    async fn correct(
         &self,
         ledger: &Ledger,
-        query: Query,
+        (query, how): (Query, Consistency),
         answer: At<View>,
     ) -> Result<At<View>> {
         let corrected = match self.overlay(ledger.id(), &query, &answer, Stamp(0)).await {
@@ -256,8 +269,7 @@ impl Verifier {
         match corrected {
             // A gateway could say so only to have its word taken, so the replicas themselves are asked.
             Err(Error::Refused(Refusal::NotActivated { .. } | Refusal::Malformed { .. })) => {
-                let read =
-                    ledger.without_gateway().unchecked_query(query, Consistency::Linearizable);
+                let read = ledger.without_gateway().query(query, how);
                 read.await.map_err(|why| {
                     ledger.unproven(format_args!(
                         "the gateway has no proofs, as before version 4 is activated, and {why}"

@@ -27,18 +27,9 @@ macro_rules! typed {
 
 impl Ledger {
     pub async fn query(&self, query: Query, consistency: Consistency) -> Result<At<View>> {
-        let Some(verifier) = self.verifier().filter(|_| is_provable(&query)) else {
-            return self.unchecked_query(query, consistency).await;
-        };
-        let answer = self.unchecked_query(query.clone(), consistency).await?;
-        Box::pin(verifier.correct(self, query, answer)).await
-    }
-
-    pub(crate) async fn unchecked_query(
-        &self,
-        query: Query,
-        consistency: Consistency,
-    ) -> Result<At<View>> {
+        if let Some(verifier) = self.verifier().filter(|_| is_provable(&query)) {
+            return verifier.query(self.checked_by(None), query, consistency).await;
+        }
         match self.ask(&Request::Query { query, consistency }).await? {
             Response::View { at, view } => {
                 self.meanings().note(&view);

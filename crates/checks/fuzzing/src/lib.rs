@@ -41,7 +41,11 @@ pub const TARGETS: [Target; 15] = [
     },
     Target { name: "scenario", run: files::scenario, examples: files::scenario_examples },
     Target { name: "audit", run: audits::audit, examples: audits::examples },
-    Target { name: "backing", run: statements::statement, examples: statements::statement_examples },
+    Target {
+        name: "backing",
+        run: statements::statement,
+        examples: statements::statement_examples,
+    },
     Target { name: "leaves", run: statements::records, examples: statements::record_examples },
 ];
 

@@ -43,7 +43,8 @@ pub(crate) fn records(bytes: &[u8]) {
     statement.venue.certified.state.roots[tree] = Hash::of(&[&[0], leaf]);
     sign(&mut statement.venue.certified);
     drop(statement.verify(&VECTORS.0));
-    statement.records = wire::stream::Selection::Owner(fixtures::key("trader", wire::LedgerId::VENUE, 0).public());
+    statement.records =
+        wire::stream::Selection::Owner(fixtures::key("trader", wire::LedgerId::VENUE, 0).public());
     drop(statement.verify(&VECTORS.0));
 }
 

@@ -106,8 +106,8 @@ impl Ledger {
         )
     }
 
-    pub(crate) fn checked_by(&self, verifier: &Arc<Verifier>) -> Self {
-        Self(self.0.clone(), Some(verifier.clone()))
+    pub(crate) fn checked_by(&self, verifier: Option<&Arc<Verifier>>) -> Self {
+        Self(self.0.clone(), verifier.cloned())
     }
 
     pub(crate) fn verifier(&self) -> Option<&Verifier> {

@@ -32,12 +32,15 @@ async fn rotate(rig: &Rig, ledger: LedgerId) -> Vec<SecretKey> {
 #[tokio::test]
 async fn a_statement_is_made_saved_and_verified_with_no_cluster() {
     let (rig, mut web) = open().await;
-    let ((alice, _), (bob, _)) = (rig.margined("alice", 1_000).await, rig.margined("bob", 1_000).await);
+    let ((alice, _), (bob, _)) =
+        (rig.margined("alice", 1_000).await, rig.margined("bob", 1_000).await);
     trade(&alice, &bob, limit(Side::Buy, 10, 100)).await;
     let (shell, own) = (&rig.shell, format!("--account {}", alice.key()));
     let through = format!("--full --gateway {}", rig.cluster.gateway(0).unwrap().stream);
     let proven = async || shell.run("backing --json").await.stdout;
-    let locked = |it: Vec<u8>| serde_json::from_slice::<Value>(&it).unwrap_or_default()["assets"][0]["backed"].take();
+    let locked = |it: Vec<u8>| {
+        serde_json::from_slice::<Value>(&it).unwrap_or_default()["assets"][0]["backed"].take()
+    };
     becomes(json!("2000"), async || locked(proven().await)).await;
     for options in ["--full", &own, &through] {
         becomes(json!("backed"), || verdict(shell, options)).await;
@@ -52,10 +55,17 @@ async fn a_statement_is_made_saved_and_verified_with_no_cluster() {
     becomes(json!("backed"), || verdict(shell, "--full")).await;
     rig.cluster.start(RELAY).unwrap();
 
-    becomes(json!("backed"), async || Web::open(&web.address).await.json("GET", "/v1/backing?form=full", "").await.1["verdict"].take()).await;
+    becomes(json!("backed"), async || {
+        Web::open(&web.address).await.json("GET", "/v1/backing?form=full", "").await.1["verdict"]
+            .take()
+    })
+    .await;
     assert_eq!(web.metric("gateway_unbacked{form=\"full\"}").await, 0.0);
     assert_eq!(web.send("GET", "/v1/backing?form=account", "").await.0, 400);
-    becomes(1, async || web.peek("/v1/backing/days").await["days"].as_array().unwrap().len().min(1)).await;
+    becomes(1, async || {
+        web.peek("/v1/backing/days").await["days"].as_array().unwrap().len().min(1)
+    })
+    .await;
     let day = web.get("/v1/backing/days").await["days"][0].take();
     shell.text(&format!("backing export day.backing --day {}", day.as_str().unwrap())).await;
     shell.fails("backing export old.backing --day 2020-01-31", 1, "no_statement").await;
@@ -69,7 +79,10 @@ async fn a_statement_is_made_saved_and_verified_with_no_cluster() {
         format!("backing verify {name} --deployment d.toml")
     };
     let text = offline.text(&verify("true", &file)).await;
-    assert!(text.starts_with("Backed") && text.contains(" old.") && text.contains("It does not prove"), "{text}");
+    assert!(
+        text.starts_with("Backed") && text.contains(" old.") && text.contains("It does not prove"),
+        "{text}"
+    );
     offline.fails(&(verify("true", &file) + " --age-max 1ms"), 1, "too_old").await;
     let mut forged = backing::Statement::from_bytes(&file).unwrap();
     forged.venue.certified.state.block.stamp.0 += 1;
@@ -80,7 +93,9 @@ async fn a_statement_is_made_saved_and_verified_with_no_cluster() {
 
 fn inflate_views(response: &mut Response) {
     match response {
-        Response::View { view: View::Holdings(it), .. } => it.balances[0].free = Amount::whole(9_999),
+        Response::View { view: View::Holdings(it), .. } => {
+            it.balances[0].free = Amount::whole(9_999)
+        }
         Response::View { view: View::Account(it), .. } => it.margin.cash = Usd::whole(9_999),
         _ => {}
     }
@@ -97,7 +112,9 @@ async fn the_command_line_shows_what_is_proven_and_not_what_a_gateway_says() {
         let shown = serde_json::from_slice::<Value>(&rig.shell.run(&line).await.stdout);
         shown.unwrap_or_default().pointer(pointer).cloned()
     };
-    for (command, pointer, truth) in [("account", "/account/margin/cash", "0"), ("collateral", "/free/0/free", "7")] {
+    for (command, pointer, truth) in
+        [("account", "/account/margin/cash", "0"), ("collateral", "/free/0/free", "7")]
+    {
         becomes(Some(json!("9999")), || read(command, pointer, "--unproven")).await;
         becomes(true, async || {
             let shown = read(command, pointer, "").await;
@@ -125,10 +142,12 @@ fn change_proofs(response: &mut Response) {
 async fn no_false_balance_absence_old_state_or_retired_key_is_accepted() {
     let rig = Rig::start().await;
     let liar = Liar::start(&rig, change_proofs).await;
-    let (alice, nobody) = (rig.funded("alice", 7).await.key(), SecretKey::from_phrase("nobody").public());
+    let (alice, nobody) =
+        (rig.funded("alice", 7).await.key(), SecretKey::from_phrase("nobody").public());
     let funded = rig.ledger(SALTMARSH).overview().await.unwrap().at.stamp;
     let connect = |proof_age_max| {
-        let options = Options { gateway: liar.address.parse().ok(), proof_age_max, ..Options::default() };
+        let options =
+            Options { gateway: liar.address.parse().ok(), proof_age_max, ..Options::default() };
         Client::with_options(Host::real(), without_addresses(&rig), options)
     };
     let client = connect(Span::hours(1));
@@ -153,16 +172,30 @@ async fn no_false_balance_absence_old_state_or_retired_key_is_accepted() {
         proof.trees[0] = tree.into();
     };
     is_refused(&client, NOW, Box::new(more), "do not lead to the root").await;
-    is_refused(&client, NOW, Box::new(|it| it.trees[0] = vec![0; 5].into()), "do not lead to the root").await;
-    let pruned = |it: &mut StateProof| it.trees[0] = encode(&(2_u8, it.certified.state.roots[0])).into();
+    is_refused(
+        &client,
+        NOW,
+        Box::new(|it| it.trees[0] = vec![0; 5].into()),
+        "do not lead to the root",
+    )
+    .await;
+    let pruned =
+        |it: &mut StateProof| it.trees[0] = encode(&(2_u8, it.certified.state.roots[0])).into();
     is_refused(&client, NOW, Box::new(pruned), "left out").await;
 
-    let old = Arc::new(rig.ledger(SALTMARSH).state_proof(funded, Selection::Owner(alice)).await.unwrap());
+    let old =
+        Arc::new(rig.ledger(SALTMARSH).state_proof(funded, Selection::Owner(alice)).await.unwrap());
     let replay = || -> Lie {
         let old = old.clone();
         Box::new(move |it| *it = StateProof::clone(&old))
     };
-    is_refused(&client, old.certified.state.block.stamp.after(Span(1)), replay(), "an earlier state").await;
+    is_refused(
+        &client,
+        old.certified.state.block.stamp.after(Span(1)),
+        replay(),
+        "an earlier state",
+    )
+    .await;
     let hasty = connect(Span::seconds(2));
     becomes(true, async || hasty.earliest_provable() > old.certified.state.block.stamp).await;
     is_refused(&hasty, NOW, replay(), "old, and the limit is 2s").await;
@@ -195,12 +228,15 @@ async fn no_false_balance_absence_old_state_or_retired_key_is_accepted() {
 async fn a_gateway_cannot_have_its_word_taken_by_saying_that_it_has_no_proofs() {
     let rig = Rig::start().await;
     let deny = |response: &mut Response| match response {
-        Response::Evidence(_) => *response = Response::Refused(Refusal::NotActivated { needed: 4, active: 3 }),
+        Response::Evidence(_) => {
+            *response = Response::Refused(Refusal::NotActivated { needed: 4, active: 3 })
+        }
         _ => inflate_views(response),
     };
     let (liar, alice) = (Liar::start(&rig, deny).await, rig.funded("alice", 7).await.key());
     let read = async |deployment: Deployment, seconds| {
-        let (gateway, patience) = (liar.address.parse().ok(), std::time::Duration::from_secs(seconds));
+        let (gateway, patience) =
+            (liar.address.parse().ok(), std::time::Duration::from_secs(seconds));
         let options = Options { gateway, proves_reads: true, patience, ..Options::default() };
         let client = Client::with_options(Host::real(), deployment, options);
         let holdings = client.ledger(SALTMARSH).unwrap().holdings(alice).await;
