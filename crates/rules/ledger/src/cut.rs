@@ -14,6 +14,7 @@ use std::io::{self, BufRead, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use certified::{Draft, Forest, Source, State, Tree};
 use parking_lot::Mutex;
+use runner::Runner;
 use table::{Batch, Changes, Contents, Digest, EncodedRows, Part, RowHashes, Unsaved};
 use table::{hash_of, in_parallel, require};
 use wire::{BlockInfo, Hash, Version};
@@ -79,7 +80,12 @@ pub struct Piece {
 impl Cutting {
     /// Copies a few more rows of the ledger that it was begun on.
     pub fn step<R: Rules>(&mut self, ledger: &mut Ledger<R>) -> Piece {
-        let rows = self.changes.step(ledger.tables(), STEP_ROWS);
+        self.step_on(&Runner::default(), ledger)
+    }
+
+    /// The same, with a few for each of `runner`'s threads.
+    pub fn step_on<R: Rules>(&mut self, runner: &Runner, ledger: &mut Ledger<R>) -> Piece {
+        let rows = self.changes.step_on(runner, ledger.tables(), STEP_ROWS);
         Piece { start: self.start.take(), rows, is_last: self.is_finished() }
     }
 

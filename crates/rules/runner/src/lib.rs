@@ -51,8 +51,11 @@ impl Runner {
 
     /// Says that a block of about so many `steps` is beginning, so that threads can wake meanwhile.
     pub fn expect(&self, steps: usize) {
-        let steps = if self.shards > 0 { usize::MAX } else { steps };
-        self.threads.iter().for_each(|threads| threads.expect(steps));
+        match &self.threads {
+            Some(threads) if self.shards > 0 => threads.use_all(),
+            Some(threads) => threads.expect(steps),
+            None => {}
+        }
     }
 
     /// How many shards to cut so many `steps` into. A step takes about a microsecond.
@@ -63,6 +66,11 @@ impl Runner {
             (0, Some(threads)) => threads.shards(steps),
             (shards, _) => shards,
         }
+    }
+
+    /// How many threads the last block used.
+    pub fn threads(&self) -> usize {
+        self.threads.as_ref().map_or(1, |threads| threads.in_use())
     }
 
     /// Whether it may ever ask for more than one shard.

@@ -68,13 +68,16 @@ impl Threads {
         })
     }
 
-    /// How many threads the last block used.
-    pub fn in_use(&self) -> usize {
+    pub(crate) fn in_use(&self) -> usize {
         self.in_use.load(Relaxed)
     }
 
     fn is_caller(&self) -> bool {
         self.pool.current_thread_index() == Some(0)
+    }
+
+    pub(crate) fn use_all(&self) {
+        self.in_use.store(self.pool.current_num_threads(), Relaxed);
     }
 
     pub(crate) fn expect(&self, steps: usize) {

@@ -3,6 +3,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use runner::Runner;
 
 use crate::bits::Bits;
 use crate::encoded::rows_in;
@@ -48,9 +49,16 @@ impl Changes {
     }
 
     /// Copies up to `rows` more rows, and hands them over with those that writes have copied.
-    pub fn step(&mut self, tables: Vec<Listed>, mut rows: usize) -> Batch {
+    pub fn step(&mut self, tables: Vec<Listed>, rows: usize) -> Batch {
+        self.step_on(&Runner::default(), tables, rows)
+    }
+
+    /// The same, with up to so many `rows` for each of `runner`'s threads.
+    pub fn step_on(&mut self, runner: &Runner, tables: Vec<Listed>, rows: usize) -> Batch {
+        let mut rows = rows.saturating_mul(runner.threads());
         let tables = stored_among(tables).into_iter().take(self.tables).zip(0..);
-        let buffers = tables.flat_map(|(it, number)| it.encode(&self.ticket, number, &mut rows));
+        let buffers =
+            tables.flat_map(|(it, number)| it.encode(&self.ticket, number, &mut rows, runner));
         let batch = Batch { shapes: self.shapes.take(), buffers: buffers.collect() };
         self.is_finished = rows > 0;
         batch

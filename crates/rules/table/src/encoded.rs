@@ -20,7 +20,8 @@ pub(crate) struct Header {
 
 pub(crate) const HEADER_BYTES: usize = 10;
 
-/// Collects the encoded rows of one table.
+/// Collects encoded rows of one table. Those of different threads lie side by side.
+#[repr(align(128))]
 pub(crate) struct Encoder<T> {
     table: u16,
     encode: fn(&T, &mut Room) -> io::Result<()>,
@@ -56,6 +57,11 @@ impl<T> Encoder<T> {
     {
         let encode = |item: &T, room: &mut Room| item.serialize(room);
         Self { table, encode, full: vec![], buffer: vec![], used: 0 }
+    }
+
+    /// An empty one for the same table.
+    pub fn another(&self) -> Self {
+        Self { full: vec![], buffer: vec![], used: 0, ..*self }
     }
 
     /// Returns false, and adds nothing, if `item` is too large.

@@ -3,6 +3,7 @@
 use std::any::Any;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use runner::Runner;
 
 use crate::bits::Bits;
 use crate::changes::Buffer;
@@ -25,14 +26,16 @@ enum Kind<'a> {
 }
 
 impl<'a> Listed<'a> {
-    pub fn stored<T: Row + BorshSerialize + BorshDeserialize>(table: &'a mut Table<T>) -> Self {
+    pub fn stored<T: Row + Sync + BorshSerialize + BorshDeserialize>(
+        table: &'a mut Table<T>,
+    ) -> Self {
         Self { kind: Kind::Stored { table, is_numbered: true }, index: None }
     }
 
     /// A stored table whose rows point to lists, which `warm_lists` starts fetching from memory.
     pub fn stored_with_lists<T>(table: &'a mut Table<T>, warm_lists: fn(&T)) -> Self
     where
-        T: Row + BorshSerialize + BorshDeserialize,
+        T: Row + Sync + BorshSerialize + BorshDeserialize,
     {
         table.warm_lists = warm_lists;
         Self::stored(table)
@@ -41,7 +44,7 @@ impl<'a> Listed<'a> {
     /// A stored table in which replicas may give the same item different rows.
     pub(crate) fn unnumbered<T>(table: &'a mut Table<T>) -> Self
     where
-        T: Row + BorshSerialize + BorshDeserialize,
+        T: Row + Sync + BorshSerialize + BorshDeserialize,
     {
         Self { kind: Kind::Stored { table, is_numbered: false }, index: None }
     }
@@ -145,13 +148,19 @@ pub(crate) trait StoredTable: AnyTable {
     fn fill(&mut self, rows: Box<dyn Any>);
     fn owe_changes(&mut self, ticket: &Ticket, number: u16, part: Part) -> Bits;
     /// Hands over the changes that it owes, as `hand_over` does rows.
-    fn encode(&mut self, ticket: &Ticket, number: u16, more: &mut usize) -> Vec<Buffer>;
+    fn encode(
+        &mut self,
+        ticket: &Ticket,
+        number: u16,
+        more: &mut usize,
+        runner: &Runner,
+    ) -> Vec<Buffer>;
     fn blank(&self) -> Digest;
     /// An empty table of the same type, with a row to come for each of `hashes`.
     fn filling<'a>(&self, hashes: &'a mut [Digest]) -> Box<dyn Filling + 'a>;
 }
 
-impl<T: Row + BorshSerialize + BorshDeserialize> StoredTable for Table<T> {
+impl<T: Row + Sync + BorshSerialize + BorshDeserialize> StoredTable for Table<T> {
     fn len(&self) -> u32 {
         Table::len(self)
     }
@@ -178,13 +187,18 @@ impl<T: Row + BorshSerialize + BorshDeserialize> StoredTable for Table<T> {
         Table::owe_changes(self, ticket, Encoder::new(number), part)
     }
 
-    fn encode(&mut self, ticket: &Ticket, number: u16, more: &mut usize) -> Vec<Buffer> {
-        let large = Table::hand_over(self, ticket, more).expect("a listed table is never replaced");
+    fn encode(
+        &mut self,
+        ticket: &Ticket,
+        number: u16,
+        more: &mut usize,
+        runner: &Runner,
+    ) -> Vec<Buffer> {
+        let (encoded, large) = Table::encode(self, ticket, more, runner);
         let large = large
             .into_iter()
             .map(|(row, item)| -> Buffer { Box::new(move || encode_large(number, row, &item)) });
-        let encoded = self.take_encoded(ticket, *more > 0).into_iter();
-        encoded.map(|bytes| -> Buffer { Box::new(|| bytes) }).chain(large).collect()
+        encoded.into_iter().map(|bytes| -> Buffer { Box::new(|| bytes) }).chain(large).collect()
     }
 
     fn blank(&self) -> Digest {

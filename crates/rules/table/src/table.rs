@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
+use runner::Runner;
 
 use crate::bits::{Bits, Part};
 use crate::encoded::Encoder;
@@ -15,7 +16,9 @@ use crate::{Writes, prefetch};
 pub(crate) const CHUNK: usize = 512;
 
 /// How many rows' lists are fetched at once, for copying.
-const WARM_BATCH: usize = 16;
+const WARM_BATCH: usize = 8;
+/// Encoding this many rows takes about a microsecond.
+const ROWS_PER_STEP: usize = 4;
 
 /// What a table holds. A row is cloned between two writes, so that must be quick however large it is.
 pub trait Row: Clone + Default + Send + 'static {}
@@ -55,8 +58,9 @@ pub struct Ticket(Arc<()>);
 struct Reader<T> {
     ticket: Weak<()>,
     owed: Bits,
-    /// If it has one, only the rows that are too large for it are `copied`.
-    encoder: Option<Encoder<T>>,
+    /// One for each shard that has copied rows. If it has any, only the rows that are too large for them
+    /// are `copied`.
+    encoders: Vec<Encoder<T>>,
     copied: Vec<(u32, T)>,
 }
 
@@ -65,8 +69,15 @@ impl<T: Row> Reader<T> {
         self.ticket.as_ptr() == Arc::as_ptr(&ticket.0)
     }
 
+    /// Up to `more` of the rows that it is owed, which are taken off `more`.
+    fn next_rows(&mut self, more: &mut usize) -> Vec<u32> {
+        let rows = Vec::from_iter(std::iter::from_fn(|| self.owed.pop()).take(*more));
+        *more -= rows.len();
+        rows
+    }
+
     fn copy(&mut self, row: u32, item: &T) {
-        if !self.encoder.as_mut().is_some_and(|encoder| encoder.push(row, item)) {
+        if !self.encoders.first_mut().is_some_and(|encoder| encoder.push(row, item)) {
             self.copied.push((row, item.clone()));
         }
     }
@@ -250,31 +261,71 @@ impl<T: Row> Table<T> {
         self.tracking.settled.clear();
         self.tracking.readers.retain(|reader| reader.ticket.strong_count() > 0);
         let ticket = Arc::downgrade(&ticket.0);
-        self.tracking.readers.push(Reader { ticket, owed, encoder, copied: vec![] });
+        self.tracking.readers.push(Reader {
+            ticket,
+            owed,
+            encoders: Vec::from_iter(encoder),
+            copied: vec![],
+        });
     }
 
     /// Hands over the rows that writes have copied for `ticket`, and up to `more` others that it is
     /// owed, which are taken off `more`. Returns `None` if this table has never heard of `ticket`.
     pub(crate) fn hand_over(&mut self, ticket: &Ticket, more: &mut usize) -> Option<Vec<(u32, T)>> {
         let reader = self.tracking.readers.iter_mut().find(|it| it.has(ticket))?;
-        let rows = Vec::from_iter(std::iter::from_fn(|| reader.owed.pop()).take(*more));
-        *more -= rows.len();
-        rows.iter().for_each(|row| prefetch(at(&self.chunks, *row)));
-        for batch in rows.chunks(WARM_BATCH) {
-            batch.iter().for_each(|row| (self.warm_lists)(at(&self.chunks, *row)));
-            batch.iter().for_each(|row| reader.copy(*row, at(&self.chunks, *row)));
-        }
+        let rows = reader.next_rows(more);
+        read_rows(&self.chunks, &rows, self.warm_lists, |row, item| reader.copy(row, item));
         Some(std::mem::take(&mut reader.copied))
     }
 
-    /// The buffers that are full of rows encoded for `ticket`, and the last one too if it `is_done`.
-    pub(crate) fn take_encoded(&mut self, ticket: &Ticket, is_done: bool) -> Vec<Vec<u8>> {
+    /// Encodes up to `more` of the rows that `ticket` is owed, in shards, and takes them off `more`.
+    /// Returns the buffers that are full, or all if no row is left, and the rows that are too large.
+    pub(crate) fn encode(
+        &mut self,
+        ticket: &Ticket,
+        more: &mut usize,
+        runner: &Runner,
+    ) -> (Vec<Vec<u8>>, Vec<(u32, T)>)
+    where
+        T: Sync,
+    {
         let reader = self.tracking.readers.iter_mut().find(|it| it.has(ticket));
-        let encoder = reader.and_then(|it| it.encoder.as_mut()).expect("it is owed changes");
-        if is_done {
-            encoder.seal();
+        let reader = reader.expect("a listed table is never replaced");
+        let (rows, Reader { encoders, copied, .. }) = (reader.next_rows(more), reader);
+        let share = rows.len().div_ceil(runner.shards(rows.len() / ROWS_PER_STEP)).max(1);
+        while encoders.len() < rows.len().div_ceil(share) {
+            encoders.push(encoders[0].another());
         }
-        encoder.take_full()
+        let (chunks, warm_lists) = (&self.chunks, self.warm_lists);
+        let large =
+            runner.run(rows.chunks(share).zip(encoders.iter_mut()).collect(), |(rows, encoder)| {
+                let mut large = vec![];
+                read_rows(chunks, rows, warm_lists, |row, item| {
+                    large.extend((!encoder.push(row, item)).then(|| (row, item.clone())));
+                });
+                large
+            });
+        copied.extend(large.into_iter().flatten());
+        if *more > 0 {
+            encoders.iter_mut().for_each(Encoder::seal);
+        }
+        (encoders.iter_mut().flat_map(Encoder::take_full).collect(), std::mem::take(copied))
+    }
+}
+
+/// Lets `read` see each of `rows`, once it has been fetched from memory with its lists.
+fn read_rows<T>(
+    chunks: &[Box<[T; CHUNK]>],
+    rows: &[u32],
+    warm_lists: fn(&T),
+    mut read: impl FnMut(u32, &T),
+) {
+    let batch = |number: usize| rows.chunks(WARM_BATCH).nth(number).unwrap_or_default();
+    for number in 0..rows.len().div_ceil(WARM_BATCH) + 2 {
+        batch(number).iter().for_each(|row| prefetch(at(chunks, *row)));
+        let [listed, due] = [1, 2].map(|back| number.checked_sub(back).map_or(&[][..], batch));
+        listed.iter().for_each(|row| warm_lists(at(chunks, *row)));
+        due.iter().for_each(|row| read(*row, at(chunks, *row)));
     }
 }
 

@@ -19,9 +19,9 @@ pub struct Unordered<K: Key, V: Entry> {
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct RowHint(pub(crate) u32);
 
-pub trait Entry: Clone + Send + BorshSerialize + BorshDeserialize + 'static {}
+pub trait Entry: Clone + Send + Sync + BorshSerialize + BorshDeserialize + 'static {}
 
-impl<T: Clone + Send + BorshSerialize + BorshDeserialize + 'static> Entry for T {}
+impl<T: Clone + Send + Sync + BorshSerialize + BorshDeserialize + 'static> Entry for T {}
 
 pub trait Key: Entry + Ord + Hash + Copy {}
 

@@ -279,7 +279,7 @@ impl World {
             let part = Part { number: self.blocks / 1_000 % CUTS_KEPT, of: CUTS_KEPT };
             let (mut changes, _) = Changes::begin(self.venue.tables(), part);
             while !changes.is_finished() {
-                changes.step(self.venue.tables(), 256);
+                changes.step_on(&runner(), self.venue.tables(), 256);
             }
         });
         self.current.shells.0.push(cloning);

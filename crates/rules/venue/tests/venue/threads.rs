@@ -22,6 +22,8 @@ fn digests(runner: &Runner, seed: u64) -> Vec<Digest> {
     let mut history = History::new(seed, false);
     (history.desk.shadow, history.desk.runner) = (None, runner.clone());
     let (mut cut, mut hashes) = (None, RowHashes::default());
+    // With more threads a cut would end in an earlier block.
+    let shards = Runner::default().with_shards(runner.shards(0));
     let mut block = || {
         let (after, mut actions) = history.draw();
         actions.extend((0..DRAWS).filter_map(|_| history.act()));
@@ -30,7 +32,8 @@ fn digests(runner: &Runner, seed: u64) -> Vec<Digest> {
 
         let begin = || Changes::begin(desk.venue.tables(), Part::WHOLE).0;
         let mut saved = vec![];
-        let batch = cut.get_or_insert_with(begin).step(desk.venue.tables(), ROWS_PER_BLOCK);
+        let batch =
+            cut.get_or_insert_with(begin).step_on(&shards, desk.venue.tables(), ROWS_PER_BLOCK);
         batch.store(&mut hashes, &mut saved).unwrap();
         let rows = cut.take_if(|it| it.is_finished()).map(|_| hashes.digest(Digest::default()));
 

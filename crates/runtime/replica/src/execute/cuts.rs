@@ -9,6 +9,7 @@ use std::sync::Arc;
 use consensus::{Cut, CutSlot, Cuts, Packer, Position};
 use host::{Host, Worker};
 use ledger::{CUTS_KEPT, Chain, Cutting, Ledger, Recorder, Rules};
+use runner::Runner;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use wire::{Message, Payload, Span, Stamp};
 
@@ -32,6 +33,7 @@ const TURNS_AHEAD_MAX: usize = 8;
 type Publish = Arc<dyn Fn(Progress) + Send + Sync>;
 
 pub struct Cutter {
+    pub runner: Runner,
     period: Span,
     schedule: Schedule,
     /// Hashes and compresses what is copied.
@@ -102,6 +104,7 @@ impl Cutter {
         history: Arc<dyn History>,
     ) -> Self {
         Self {
+            runner: Runner::default(),
             period,
             schedule: Schedule::default(),
             recorder: host.worker("cuts", Default::default()),
@@ -177,9 +180,9 @@ impl Cutter {
         turn: Option<OwnedSemaphorePermit>,
     ) {
         let Some((cutting, ..)) = &mut self.running else { return };
-        let mut pieces = vec![cutting.step(ledger)];
+        let mut pieces = vec![cutting.step_on(&self.runner, ledger)];
         while !cutting.is_finished() && !is_time_up() {
-            pieces.push(cutting.step(ledger));
+            pieces.push(cutting.step_on(&self.runner, ledger));
         }
         let finished = self.running.take_if(|(cutting, ..)| cutting.is_finished());
         let (publish, history) = (self.publish.clone(), self.history.clone());

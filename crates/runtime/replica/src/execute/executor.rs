@@ -8,8 +8,9 @@ use bytes::Bytes;
 use consensus::{Cuts, Position, Saved};
 use host::Host;
 use ledger::{CheckedBlock, Ledger, Rules};
+use runner::Runner;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
-use wire::{Deployment, Event, Key, LedgerId, Operation};
+use wire::{Deployment, Event, Key, LedgerId, Operation, ReplicaId};
 
 use super::agreement::require_agreement;
 use super::cuts::{Cutter, ordinary_messages};
@@ -36,6 +37,9 @@ pub struct Committed {
 pub struct Executor<R> {
     host: Host,
     file: (Arc<Deployment>, LedgerId),
+    replica: ReplicaId,
+    /// It is made with the first state, since threads help only the one that starts them.
+    runner: Option<Runner>,
     state: Option<State<R>>,
     outputs: Outputs,
     cutter: Cutter,
@@ -46,6 +50,7 @@ pub struct Executor<R> {
 
 struct State<R> {
     ledger: Ledger<R>,
+    runner: Runner,
     preparation: Preparation<R>,
     reporters: Arc<[Key]>,
 }
@@ -57,6 +62,8 @@ impl<R: Rules> Executor<R> {
         Self {
             host: host.clone(),
             file: (config.deployment.clone(), config.ledger),
+            replica: config.replica,
+            runner: None,
             state: None,
             cutter: Cutter::new(host, period, rows_wait.clone(), publish, outputs.history.clone()),
             outputs,
@@ -74,6 +81,8 @@ impl<R: Rules> Executor<R> {
         let (mut ledger, recorder) = load::<R>(saved)?;
         require_agreement(&self.file.0, self.file.1, &ledger).map_err(io::Error::other)?;
         ledger.prepare();
+        let runner = self.runner.take().unwrap_or_else(|| self.new_runner());
+        self.cutter.runner = self.runner.insert(runner.clone()).clone();
         let outputs = &self.outputs;
         let is_disowned = outputs.diverged.load(Relaxed) || outputs.given_up.load(Relaxed);
         outputs.history.reopen(*ledger.last(), !is_disowned);
@@ -81,7 +90,8 @@ impl<R: Rules> Executor<R> {
         outputs.replicas.send_replace(ledger.replicas().to_vec());
         outputs.version.send_replace(ledger.version());
         let preparation = Preparation::new(&self.host);
-        let state = State { preparation, reporters: ledger.rules().reporters().into(), ledger };
+        let reporters = ledger.rules().reporters().into();
+        let state = State { ledger, runner, preparation, reporters };
         outputs.head.send_replace(Some(state.head(position, 0)));
         outputs.diverged.store(false, Relaxed);
         outputs.given_up.store(false, Relaxed);
@@ -89,6 +99,15 @@ impl<R: Rules> Executor<R> {
         self.state = Some(state);
         self.exports.restart();
         Ok(())
+    }
+
+    /// Only the venue has phases. Its simulated replicas each have a different number of shards.
+    fn new_runner(&self) -> Runner {
+        match (self.file.1, self.host.threads.are_real()) {
+            (LedgerId::VENUE, true) => Runner::for_cores(self.host.threads.parallelism()),
+            (LedgerId::VENUE, false) => Runner::simulated(self.replica.index() as u64),
+            _ => Runner::default(),
+        }
     }
 
     /// Passes an entry that has no block.
@@ -145,6 +164,7 @@ impl<R: Rules> Executor<R> {
         metrics.time(Stage::ExecutionWait, committed_at, began);
         metrics.time(Stage::Execution, began, began + executed.took);
         metrics.blocks.inc();
+        metrics.block_threads.inc_by(state.runner.threads() as u64);
         metrics.commands.inc_by(block.commands.len() as u64);
         report_forgeries(&block, &executed.effects, metrics);
         metrics.proofs.inc_by(block.proofs.len() as u64);
@@ -187,7 +207,7 @@ impl<R: Rules> State<R> {
         let (began, is_upgrade) =
             (host.clock.boot_micros(), block.version != self.ledger.version());
         let ledger::Executed { effects, checkpoints, work } =
-            self.ledger.apply(position.index, position.term, block);
+            self.ledger.apply_on(self.runner.clone(), position.index, position.term, block);
         let mut operations = vec![];
         let mut commands = block.commands.iter().flatten();
         if commands.any(|it| it.command().action.operation().is_some()) || is_upgrade {
