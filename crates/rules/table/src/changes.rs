@@ -3,13 +3,14 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use runner::Runner;
 
 use crate::bits::Bits;
 use crate::encoded::rows_in;
 use crate::hashes::Shape;
 use crate::listed::stored_among;
 use crate::table::Ticket;
-use crate::{Listed, Part, RowHashes};
+use crate::{EncodedRows, Listed, Part, RowHashes};
 
 /// The rows written since the last `Changes` began, and a part of the others.
 /// So once each part has had its turn, those hold every row.
@@ -48,9 +49,16 @@ impl Changes {
     }
 
     /// Copies up to `rows` more rows, and hands them over with those that writes have copied.
-    pub fn step(&mut self, tables: Vec<Listed>, mut rows: usize) -> Batch {
+    pub fn step(&mut self, tables: Vec<Listed>, rows: usize) -> Batch {
+        self.step_on(&Runner::default(), tables, rows)
+    }
+
+    /// The same, with up to so many `rows` for each of `runner`'s threads.
+    pub fn step_on(&mut self, runner: &Runner, tables: Vec<Listed>, rows: usize) -> Batch {
+        let mut rows = rows.saturating_mul(runner.threads());
         let tables = stored_among(tables).into_iter().take(self.tables).zip(0..);
-        let buffers = tables.flat_map(|(it, number)| it.encode(&self.ticket, number, &mut rows));
+        let buffers =
+            tables.flat_map(|(it, number)| it.encode(&self.ticket, number, &mut rows, runner));
         let batch = Batch { shapes: self.shapes.take(), buffers: buffers.collect() };
         self.is_finished = rows > 0;
         batch
@@ -60,13 +68,22 @@ impl Changes {
 impl Batch {
     /// Writes the rows, and hashes them in place of their older copies.
     pub fn store(self, hashes: &mut RowHashes, out: &mut impl io::Write) -> io::Result<()> {
+        self.hash(hashes, |rows| out.write_all(rows.bytes()))
+    }
+
+    /// Hashes the rows in place of their older copies, and hands them on while they are in the cache.
+    pub fn hash(
+        self,
+        hashes: &mut RowHashes,
+        mut hand_on: impl FnMut(EncodedRows) -> io::Result<()>,
+    ) -> io::Result<()> {
         if let Some(shapes) = self.shapes {
             hashes.reshape(shapes);
         }
         self.buffers.into_iter().try_for_each(|buffer| {
             let bytes = buffer();
             rows_in(&bytes).for_each(|(header, encoded)| hashes.set(&header, encoded));
-            out.write_all(&bytes)
+            hand_on(EncodedRows(&bytes))
         })
     }
 }
