@@ -298,6 +298,7 @@ impl History {
         self.world.allowance = Block::ALLOWANCE_USUAL;
         let ample = [(); 4].map(|()| self.newcomer(1e7, STABLE));
         for _ in 0..4 {
+            self.quote_unevenly();
             let (mut cancels, mut orders) = (vec![], vec![]);
             for trader in ample {
                 for OpenOrder { id, order } in self.account(trader).orders {
@@ -339,6 +340,23 @@ impl History {
             orders.shuffle(&mut self.rng);
             self.world.act_as_if_alone([cancels, orders].concat());
         }
+    }
+
+    /// A maker puts nearly all its margin into one quote, and the rest into quotes that never fill.
+    fn quote_unevenly(&mut self) {
+        let maker = self.newcomer(5_000.0, STABLE);
+        let far = self.all_markets().map(|market| {
+            let kind = OrderKind::Limit { price: self.near(market, 0.8) };
+            self.place(maker, NewOrder::new(market, Side::Buy, self.lots(market, 100.0), kind))
+        });
+        let far = Vec::from_iter(far);
+        self.world.act(far);
+        let (market, side, share) = (self.market(), self.side(), self.pick(&[0.9, 0.997, 0.998]));
+        let most = real(self.account(maker).margin.free.0) / self.initial_margin(market);
+        let kind = OrderKind::PostOnly { price: self.near(market, 1.0) };
+        let quote =
+            self.place(maker, NewOrder::new(market, side, self.lots(market, most * share), kind));
+        self.world.act(vec![quote]);
     }
 
     /// Few prices, so that time decides between most orders.
