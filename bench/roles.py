@@ -18,6 +18,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
+from typing import Any
 
 from blocks import DIRECT, process_of
 
@@ -43,6 +44,13 @@ def read(process: Path, address: str) -> Reading:
         name = "main" if task.name == process.name else (task / "comm").read_text().strip()
         reading.seconds[name] += int((task / "schedstat").read_text().split()[0])
     return reading
+
+
+def read_ledger(drill: int, ledger: dict[str, Any]) -> list[Reading]:
+    return [
+        read(process_of(drill, ledger["name"], seat), replica["metrics_address"])
+        for seat, replica in enumerate(ledger["replica"])
+    ]
 
 
 def show_roles(before: list[list[Reading]], after: list[list[Reading]], seconds: float) -> None:
@@ -104,24 +112,18 @@ def main(program: str, scenario: str, start: str, end: str) -> None:
             next(line for line in drill.stderr if re.match(r"\s*1s .*orders/s", line))
             began = time.time() - 1
             deployment = tomllib.loads(Path(folder, "data/deployment.toml").read_text())
-            ledgers = [
-                [
-                    (process_of(drill.pid, ledger["name"], seat), replica["metrics_address"])
-                    for seat, replica in enumerate(ledger["replica"])
-                ]
-                for ledger in deployment["ledger"]
-            ]
             readings = []
             for second in (start, end):
                 time.sleep(max(0, began + float(second) - time.time()))
-                readings.append([[read(*replica) for replica in it] for it in ledgers])
+                readings.append([read_ledger(drill.pid, it) for it in deployment["ledger"]])
             show_roles(readings[0], readings[1], float(end) - float(start))
             result, progress = drill.communicate()
         rates = re.findall(r"^\s*\d+s +(\d+) orders/s", progress, re.MULTILINE)
         print("thousands of orders each second:", *(int(it) // 1000 for it in rates))
         show_steps(Path(folder, "data/logs"), began)
+    print("refused:", *(f"{code} {n}" for code, n in json.loads(result)["refusals"].items()))
     sys.stdout.flush()
-    subprocess.run([FIGURES], input=json.dumps(json.loads(result)), text=True, check=True)
+    subprocess.run([FIGURES], input=result, text=True, check=True)
 
 
 if __name__ == "__main__":

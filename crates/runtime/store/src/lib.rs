@@ -19,6 +19,7 @@ mod packed;
 mod part;
 mod recover;
 mod replay;
+mod scan;
 mod sealed;
 mod segment;
 mod shared;

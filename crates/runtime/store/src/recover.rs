@@ -7,6 +7,7 @@
 use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
+use std::thread;
 
 use host::{Folder, Host};
 use parking_lot::Mutex;
@@ -103,8 +104,13 @@ impl Found {
     fn survey(folder: &dyn Folder, testimony: Option<Testimony>) -> Result<Self> {
         let names = folder.list()?;
         let numbers: Vec<u64> = names.iter().filter_map(|name| Segment::number_in(name)).collect();
-        let replay = Replay::run(folder, &numbers, testimony.map(|testimony| testimony.mark))?;
-        let (snapshot, snapshot_damage) = match Checked::open(folder) {
+        let (replay, checked) = thread::scope(|scope| {
+            let checking = scope.spawn(|| Checked::open(folder));
+            let replay = Replay::run(folder, &numbers, testimony.map(|testimony| testimony.mark));
+            (replay, checking.join().expect("checking never panics"))
+        });
+        let replay = replay?;
+        let (snapshot, snapshot_damage) = match checked {
             Err(Error::Damaged(damage)) => (None, Some(damage)),
             opened => (opened?, None),
         };

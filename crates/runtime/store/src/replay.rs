@@ -6,11 +6,11 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use borsh::BorshDeserialize;
 use host::Folder;
 
-use crate::batch::{HEADER_BYTES, Header, Mark, Record, State};
+use crate::batch::{Mark, Record, State};
 use crate::index::{Index, Source};
+use crate::scan::{Scan, Write, scan_all};
 use crate::segment::{Place, Segment, Used};
 use crate::{Error, Result};
 
@@ -42,8 +42,8 @@ impl Replay {
         witnessed: Option<Mark>,
     ) -> Result<Self> {
         let mut replay = Self { witnessed, ..Self::default() };
-        for &number in numbers {
-            match Segment::open(folder, number).and_then(|segment| replay.read(segment)) {
+        for scan in scan_all(folder, numbers) {
+            match scan.and_then(|scan| replay.read(scan)) {
                 Err(Error::Damaged(damage)) => return Ok(Self { damage: Some(damage), ..replay }),
                 other => other?,
             }
@@ -73,18 +73,11 @@ impl Replay {
         Ok(segment.file.sync()?)
     }
 
-    fn read(&mut self, segment: Segment) -> Result<()> {
-        let mut bytes = vec![0; segment.capacity as usize];
-        segment.file.read_at(0, &mut bytes)?;
-        let (salt, start) = (segment.salt, segment.start as usize);
+    fn read(&mut self, Scan { segment, writes, stray_write }: Scan) -> Result<()> {
         let mut unused = Some(segment);
-        let mut offset = start;
-
-        while let Some(header) = Header::parse(salt, &bytes[offset..])
-            && let Some(body) = header.body(&bytes[offset..])
-        {
-            let records = decode(body).filter(|_| self.mark.is_none_or(|m| m == header.previous));
-            let Some(records) = records else {
+        for Write { header, range, records } in writes {
+            let Some(records) = records.filter(|_| self.mark.is_none_or(|it| it == header.previous))
+            else {
                 if unused.is_some() {
                     return Err(Error::Damaged(self.describe_break()));
                 }
@@ -93,32 +86,24 @@ impl Replay {
                 self.stray_write = Some(u64::MAX);
                 return Ok(());
             };
-            self.ends_at_start = unused.is_some()
-                && matches!(records[..], [Decoded { record: Record::State(_), .. }]);
-            self.segments.extend(unused.take().map(Used::new));
-            self.apply(records, offset + HEADER_BYTES);
-            self.last_write = offset..offset + HEADER_BYTES + body.len();
-            offset = self.last_write.end;
+            self.ends_at_start = unused.is_some() && matches!(records[..], [(Record::State(_), _)]);
+            self.segments.extend(unused.take().map(|segment| Used { segment, highest_index: None }));
+            self.apply(records);
+            self.last_write = range;
             self.mark = Some(header.mark());
             self.holds_witnessed |= self.mark == self.witnessed;
             self.stray_write = None;
         }
-
-        let rest = &bytes[offset..];
-        let strays = memchr::memmem::find_iter(rest, &salt)
-            .filter_map(|at| Header::parse(salt, &rest[at..]))
-            .map(|header| header.mark().writes);
-        self.stray_write = self.stray_write.max(strays.max());
+        self.stray_write = self.stray_write.max(stray_write);
         Ok(())
     }
 
-    fn apply(&mut self, records: Vec<Decoded<'_>>, body_offset: usize) {
+    fn apply(&mut self, records: Vec<(Record, Option<Place>)>) {
         let used = self.segments.back_mut().expect("the segment was just added");
-        for Decoded { record, payload, offset } in records {
+        for (record, place) in records {
             match record {
                 Record::Entry { id, .. } => {
-                    let place = Place::of(payload, &used.segment, (body_offset + offset) as u64);
-                    self.index.push(id, Source::Disk(place));
+                    self.index.push(id, Source::Disk(place.expect("an entry has a payload")));
                     used.holds(id.index);
                 }
                 Record::Truncate { from } => self.index.truncate(from),
@@ -144,27 +129,4 @@ impl Replay {
             None => "the log is damaged at its start".to_owned(),
         }
     }
-}
-
-struct Decoded<'a> {
-    record: Record,
-    payload: &'a [u8],
-    /// Of the payload, within the batch's body.
-    offset: usize,
-}
-
-fn decode(body: &[u8]) -> Option<Vec<Decoded<'_>>> {
-    let mut rest = body;
-    let mut records = Vec::new();
-    while !rest.is_empty() {
-        let record = Record::deserialize(&mut rest).ok()?;
-        let length = match record {
-            Record::Entry { id, .. } if id.index == u64::MAX => return None,
-            Record::Entry { length, .. } => length as usize,
-            _ => 0,
-        };
-        let offset = body.len() - rest.len();
-        records.push(Decoded { record, payload: rest.split_off(..length)?, offset });
-    }
-    Some(records)
 }
