@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Shows where the processor time of a drill goes: `bench/roles.py PROGRAM SCENARIO FROM UNTIL`.
+"""Shows where the processor time of a drill goes: `bench/roles.py PROGRAM SCENARIO FROM-UNTIL...`.
 
-Between those two seconds of the drill it reads each thread's time from /proc and each replica's
+Between each two such seconds of the drill it reads each thread's time from /proc and each replica's
 counters from /metrics. It prints hundredths of a core by role and thread, the checks of each order,
 and then the drill's figures, with what the venue's replicas logged after each fault. Linux only.
 """
@@ -99,7 +99,7 @@ def show_steps(logs: Path, since: float) -> None:
     )
 
 
-def main(program: str, scenario: str, start: str, end: str) -> None:
+def main(program: str, scenario: str, *windows: str) -> None:
     with tempfile.TemporaryDirectory() as folder:
         options = ["--json", f"--data={folder}/data", f"--plot={folder}/timeline.svg"]
         with subprocess.Popen(
@@ -112,11 +112,12 @@ def main(program: str, scenario: str, start: str, end: str) -> None:
             next(line for line in drill.stderr if re.match(r"\s*1s .*orders/s", line))
             began = time.time() - 1
             deployment = tomllib.loads(Path(folder, "data/deployment.toml").read_text())
-            readings = []
-            for second in (start, end):
-                time.sleep(max(0, began + float(second) - time.time()))
-                readings.append([read_ledger(drill.pid, it) for it in deployment["ledger"]])
-            show_roles(readings[0], readings[1], float(end) - float(start))
+            for window in windows:
+                (start, end), readings = map(float, window.split("-")), []
+                for second in (start, end):
+                    time.sleep(max(0, began + second - time.time()))
+                    readings.append([read_ledger(drill.pid, it) for it in deployment["ledger"]])
+                show_roles(readings[0], readings[1], end - start)
             result, progress = drill.communicate()
         rates = re.findall(r"^\s*\d+s +(\d+) orders/s", progress, re.MULTILINE)
         print("thousands of orders each second:", *(int(it) // 1000 for it in rates))

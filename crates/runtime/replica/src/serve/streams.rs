@@ -2,8 +2,10 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use tokio::time::sleep;
 use wire::stream::{BEAT_PACES_MAX, Response};
 use wire::{
     Checkpoint, Cursor, LedgerId, RUN_MESSAGES_MIN, Refusal, Span, Stamp, URGENT_LANE, lanes_from,
@@ -13,6 +15,10 @@ use super::{Reply, Services};
 use crate::execute::Head;
 use crate::limits::STREAMS_MAX;
 use crate::records::{Bookmark, SummaryBookmark};
+
+/// The venue's proofs leave at most once in this many microseconds. No margin waits for them, and one
+/// for each block would cost three relays and five replicas a delivery and a certificate's check.
+const VENUE_PROOF_GAP: u64 = 20_000;
 
 /// One stream's place within the limit, until it is dropped.
 pub struct StreamPermit(Reply);
@@ -123,7 +129,7 @@ pub async fn proofs(
         let (newest, before) = (finals.borrow_and_update().clone(), cursor);
         let proof = newest
             .and_then(|it| it.outbox().prove(&it.certificate, lane, &mut cursor, RUN_MESSAGES_MIN));
-        let mut has_more = false;
+        let (mut has_more, mut next_at) = (false, 0);
         if let Some(proof) = proof {
             let beat = Some(beat(&proof.certificate.checkpoint, period));
             let hands_over = cursor.epoch != before.epoch;
@@ -131,11 +137,20 @@ pub async fn proofs(
             if hands_over || !proof.run.messages.is_empty() || beat != last_beat {
                 last_beat = beat.filter(|_| !hands_over);
                 reply.send(Response::Proof(proof));
+                if node.config.ledger == LedgerId::VENUE {
+                    // All streams then wake together, and bring the receiver the same checkpoint.
+                    next_at = (node.now() + 1).next_multiple_of(VENUE_PROOF_GAP);
+                }
             }
         }
         if has_more {
             tokio::task::yield_now().await;
-        } else if finals.changed().await.is_err() {
+            continue;
+        }
+        if let Some(rest) = next_at.checked_sub(node.now()) {
+            sleep(Duration::from_micros(rest)).await;
+        }
+        if finals.changed().await.is_err() {
             return Refusal::unavailable("this replica is stopping");
         }
     }
