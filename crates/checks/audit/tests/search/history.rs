@@ -156,18 +156,18 @@ pub const CRASHES: Mix = Mix {
 pub const CROWDS: Mix = Mix {
     name: "no_crowd",
     kinds: steps![
-        spend_twice 8, close_together 4, fail_together 2, hit_every_quote 4, melee 10, drift_apart 3, stop 2, amend 1,
+        spend_twice 8, exit_everywhere 3, close_together 4, fail_together 2, hit_every_quote 4, melee 10, drift_apart 3, stop 2, amend 1,
         withdraw 2, slide 1, jump 1, collapse 1, silence 1, halt 1, link 1, lapse 1, loosen 1, allowance 1
     ],
     themes: &[
         ("", ""),
-        ("spend_twice", "jump collapse silence halt link lapse allowance"),
+        ("spend_twice exit_everywhere", "jump collapse silence halt link lapse allowance"),
         ("melee stop", "jump collapse silence halt link lapse"),
         ("close_together fail_together hit_every_quote", "silence halt link lapse"),
         ("collapse silence lapse", ""),
     ],
     diligence: [0.2, 0.5, 0.8],
-    opening: History::loosen,
+    opening: History::begin_crowd,
 };
 
 /// Blocks of many commands, each compared with running them one at a time.
@@ -184,6 +184,7 @@ pub struct History {
     rng: ChaCha8Rng,
     markets: u16,
     orders: u128,
+    traders_max: usize,
 }
 
 impl History {
@@ -248,8 +249,13 @@ impl History {
             prices.push(Price(mark));
         }
         prices.extend([1, 1, 50].map(Price::whole));
-        let mut history =
-            Self { world: World::found(&it, prices, verbose), rng, markets, orders: 0 };
+        let mut history = Self {
+            world: World::found(&it, prices, verbose),
+            rng,
+            markets,
+            orders: 0,
+            traders_max: TRADERS_MAX,
+        };
         history.world.pass(4);
         if history.rng.random() {
             history.caps();
@@ -318,10 +324,10 @@ impl History {
     /// A new key with about this much credit, while there are keys left.
     fn newcomer(&mut self, credit: f64, asset: AssetId) -> usize {
         let count = self.world.traders.len();
-        if count < TRADERS_MAX {
+        if count < self.traders_max {
             self.world.traders.push(SecretKey::from_phrase(&format!("trader {count}")));
         }
-        let trader = if count < TRADERS_MAX { count } else { self.anyone() };
+        let trader = if count < self.traders_max { count } else { self.anyone() };
         let kept = 1.0 - real(self.world.books().asset(asset).haircut.wide());
         let life = self.life();
         self.lock(trader, asset, credit / kept.max(0.1), life);

@@ -100,7 +100,7 @@ fn no_crowd_spends_its_margin_twice() {
         "stops fired",
         "amendments",
     ];
-    search(&CROWDS, 30, &wanted);
+    search(&CROWDS, 80, &wanted);
 }
 
 #[test]

@@ -24,6 +24,21 @@ impl History {
         (0..self.markets).map(MarketId)
     }
 
+    /// Each step needs new accounts, whose margin it knows. The first also has empty books.
+    pub(super) fn begin_crowd(&mut self) {
+        self.traders_max = 80;
+        self.lift_caps();
+        self.loosen();
+        self.pick(&[Self::exit_everywhere, Self::spend_twice])(self);
+    }
+
+    fn lift_caps(&mut self) {
+        for asset in ASSETS {
+            self.world
+                .operate(Operation::SetSupplyCap { asset, cap: Amount::whole(10_000_000_000) });
+        }
+    }
+
     /// Gives markets thin and unequal margins, and perhaps a rebate.
     pub(super) fn loosen(&mut self) {
         let margins = [(20, 10), (20, 10), (20, 16), (50, 25), (100, 25), (100, 50)];
@@ -90,7 +105,7 @@ impl History {
 
     /// A trader with positions in some markets, `cover` times their initial margin, and an accomplice.
     fn thin_ring(&mut self, cover: f64) -> [usize; 2] {
-        let mut markets = Vec::from_iter(self.all_markets().filter(|_| self.rng.random_bool(0.6)));
+        let mut markets = Vec::from_iter(self.all_markets().filter(|_| self.rng.random_bool(0.75)));
         markets.extend(markets.is_empty().then_some(MarketId(0)));
         let sizes = Vec::from_iter(markets.iter().map(|_| self.pick(&[40_000.0, 200_000.0])));
         let margins = markets.iter().zip(&sizes).map(|(it, size)| self.initial_margin(*it) * size);
@@ -107,14 +122,17 @@ impl History {
 
     /// In one block, a trader closes at a loss and opens at a loss. Either would use up its margin.
     pub(super) fn spend_twice(&mut self) {
-        let cover = self.pick(&[1.05, 1.5, 2.5, 2.5, 4.0]);
+        let cover = self.pick(&[1.05, 1.5, 2.0, 2.3, 4.0]);
         let parties = self.thin_ring(cover);
         if self.rng.random_bool(0.4) {
             self.drift_apart();
         }
         let (account, mut earlier, mut now) = (self.account(parties[0]), vec![], vec![]);
         let spare = real(account.margin.free.0).max(100.0) * self.pick(&[0.2, 0.45, 0.7, 0.98]);
+        // Half the time, it does the same in every market.
+        let alike = self.rng.random_bool(0.5).then(|| self.rng.get_word_pos());
         for market in self.all_markets() {
+            alike.inspect(|draws| self.rng.set_word_pos(*draws));
             let worse = self.pick(&[0.0, 0.004, 0.015, 0.03, 0.0499, 0.0499]);
             let held = account.positions.iter().find(|it| it.market == market);
             let order = match held.filter(|_| self.rng.random_bool(0.8)) {
@@ -136,6 +154,22 @@ impl History {
         }
         self.world.act(earlier);
         self.world.act(now);
+    }
+
+    /// A trader rests an exit from each position at the band's edge, and can pay for only some of them.
+    pub(super) fn exit_everywhere(&mut self) {
+        let cover = self.pick(&[1.5, 1.8, 2.1, 2.4, 3.0]);
+        let ([loser, winner], mut exits, mut takers) = (self.thin_ring(cover), vec![], vec![]);
+        for Position { market, size, .. } in self.account(loser).positions {
+            let (side, size) = (closing(size), size.max(-size));
+            let price = self.worse(market, side, 0.0499);
+            let exit = NewOrder::new(market, side, size, OrderKind::Limit { price });
+            let kind = OrderKind::ImmediateOrCancel { price };
+            exits.push(self.place(loser, NewOrder { reduce_only: true, ..exit }));
+            takers.push(self.place(winner, NewOrder { side: side.opposite(), kind, ..exit }));
+        }
+        self.world.act(exits);
+        self.world.act(takers);
     }
 
     /// Each mark moves a little, by itself, so that one position's gain offsets another's loss.
@@ -296,10 +330,11 @@ impl History {
     /// cancels and shrinking first. Some have ample margin. The others use all of theirs, with one order each.
     pub(super) fn queue_up(&mut self) {
         self.world.allowance = Block::ALLOWANCE_USUAL;
+        self.lift_caps();
         let ample = [(); 4].map(|()| self.newcomer(1e7, STABLE));
         for _ in 0..4 {
-            self.quote_unevenly();
-            let (mut cancels, mut orders) = (vec![], vec![]);
+            let taker = self.quote_unevenly();
+            let (mut cancels, mut orders) = (vec![], vec![self.place(ample[0], taker)]);
             for trader in ample {
                 for OpenOrder { id, order } in self.account(trader).orders {
                     let price = self.quote_for(order.market, order.side);
@@ -327,6 +362,9 @@ impl History {
             for _ in 0..3 {
                 let (market, side, thin) =
                     (self.market(), self.side(), self.newcomer(2_000.0, STABLE));
+                if self.rng.random() {
+                    self.quote_far(thin);
+                }
                 let most = real(self.account(thin).margin.free.0) / self.initial_margin(market);
                 let share = self.pick(&[0.8, 0.9, 0.97, 0.999, 1.01]);
                 let (price, slippage) = (self.worse(market, side, 0.01), Rate(10_000));
@@ -342,21 +380,28 @@ impl History {
         }
     }
 
-    /// A maker puts nearly all its margin into one quote, and the rest into quotes that never fill.
-    fn quote_unevenly(&mut self) {
+    /// A maker puts nearly all its margin into one quote. Returns an order that would take it.
+    fn quote_unevenly(&mut self) -> NewOrder {
         let maker = self.newcomer(5_000.0, STABLE);
+        self.quote_far(maker);
+        let (market, side, share) = (self.market(), self.side(), self.pick(&[0.9, 0.998, 0.9984]));
+        let most = real(self.account(maker).margin.free.0) / self.initial_margin(market);
+        let kind = OrderKind::PostOnly { price: self.near(market, 1.0) };
+        let quote =
+            self.place(maker, NewOrder::new(market, side, self.lots(market, most * share), kind));
+        self.world.act(vec![quote]);
+        let kind = OrderKind::Market { slippage: Rate(1_000) };
+        NewOrder::new(market, side.opposite(), self.lots(market, 300_000.0), kind)
+    }
+
+    /// Gives a trader a small order in every market, which never fills.
+    fn quote_far(&mut self, maker: usize) {
         let far = self.all_markets().map(|market| {
             let kind = OrderKind::Limit { price: self.near(market, 0.8) };
             self.place(maker, NewOrder::new(market, Side::Buy, self.lots(market, 100.0), kind))
         });
         let far = Vec::from_iter(far);
         self.world.act(far);
-        let (market, side, share) = (self.market(), self.side(), self.pick(&[0.9, 0.997, 0.998]));
-        let most = real(self.account(maker).margin.free.0) / self.initial_margin(market);
-        let kind = OrderKind::PostOnly { price: self.near(market, 1.0) };
-        let quote =
-            self.place(maker, NewOrder::new(market, side, self.lots(market, most * share), kind));
-        self.world.act(vec![quote]);
     }
 
     /// Few prices, so that time decides between most orders.
