@@ -22,10 +22,10 @@ pub struct Shadow {
     held: BTreeMap<AssetId, i128>,
     /// The part of those that is held for its owners.
     for_owners: BTreeMap<SeizureId, Seizure>,
-    /// When each asset's price was last reported.
+    /// When each asset's last accepted price was reported.
     reported: BTreeMap<AssetId, Stamp>,
-    /// The last reported prices that have yet to be accepted.
-    unread: BTreeMap<AssetId, Price>,
+    /// The last reported prices that have yet to be accepted, and when they came.
+    unread: BTreeMap<AssetId, (Price, Stamp)>,
     /// The assets in doubt, each with the suspect price, if any, that was last reported.
     fallen: BTreeMap<AssetId, Price>,
 }
@@ -97,11 +97,14 @@ impl Shadow {
     fn follow_reports(&mut self, desk: &Desk, listings: &Listings) {
         for asset in desk.deployment.assets.iter().map(|it| it.id) {
             if desk.reporting && !(desk.dead_feeds && asset == ETH) {
-                self.reported.insert(asset, desk.now);
-                self.unread.insert(asset, desk.prices[asset.index()]);
+                self.unread.insert(asset, (desk.prices[asset.index()], desk.now));
             }
             let ListedAsset { price, doubt, .. } = &listings.assets[asset.index()];
-            if doubt.is_none() && self.unread.get(&asset) == price.as_ref() {
+            if let Some(&(unread, at)) = self.unread.get(&asset)
+                && doubt.is_none()
+                && Some(unread) == *price
+            {
+                self.reported.insert(asset, at);
                 self.unread.remove(&asset);
                 self.accounts.values_mut().for_each(|it| _ = it.before_fall.remove(&asset));
             }
