@@ -105,7 +105,7 @@ impl Job for Handovers<'_> {
     }
 
     fn steps(&self) -> u8 {
-        (2 * self.takings.len()) as u8
+        (3 * self.takings.len()) as u8
     }
 }
 
@@ -217,7 +217,7 @@ impl Exchange<'_> {
         }
         context.in_runs(
             &mut markets,
-            |(places, _)| places.len(),
+            |(places, _)| 2 + places.len(),
             |_, markets| {
                 for (places, pairing) in markets {
                     places

@@ -118,23 +118,25 @@ impl AccountRef<'_> {
         kind: FillKind,
         tried: &mut Option<Rank>,
     ) -> Option<Taker> {
-        let mut offered = SmallVec::<[Rank; 16]>::new();
-        for (position, market) in self.open_positions() {
-            if band_edge(market, &books[position.market], position.closing_side()).is_some() {
-                offered.push(rank(&position, market));
-            }
+        let last = *tried;
+        let ranks = self.open_positions().map(|(it, market)| (rank(&it, market), it));
+        let mut untried =
+            SmallVec::<[_; 16]>::from_iter(ranks.filter(|it| last.is_none_or(|last| it.0 < last)));
+        let mut offer = |&(rank, position): &(Rank, NetPosition)| {
+            *tried = Some(rank);
+            let size = step_size(&position, &self.shared.listings[position.market]);
+            self.forced_order(&books[position.market], standing, &position, size, kind)
+        };
+        // The largest is often taken, so the other books are read only if it is not.
+        let largest = (0..untried.len()).max_by_key(|place| untried[*place].0)?;
+        if let Some(taker) = offer(&untried.swap_remove(largest)) {
+            return Some(taker);
         }
-        // The largest is nearly always taken, so they are not sorted.
-        loop {
-            let untried = offered.iter().filter(|it| tried.is_none_or(|tried| **it < tried));
-            let (_, Reverse(market)) = *tried.insert(*untried.max()?);
-            let position = self.account.net(market);
-            let size = step_size(&position, &self.shared.listings[market]);
-            if let Some(taker) = self.forced_order(&books[market], standing, &position, size, kind)
-            {
-                return Some(taker);
-            }
-        }
+        untried.retain(|(_, it)| {
+            books[it.market].depth.best_price(it.closing_side().opposite()).is_some()
+        });
+        untried.sort_unstable_by_key(|(rank, _)| Reverse(*rank));
+        untried.iter().find_map(offer)
     }
 
     /// The largest position, or a fifth of it.

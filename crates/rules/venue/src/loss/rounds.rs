@@ -5,19 +5,26 @@
 //! others beat to the bids plans again at once, and ends off the book if it may not wait.
 
 use ledger::Context;
-use wire::{FeeTier, FillKind, MarketId, Price, Rate, Refusal, Side, Size, Usd};
+use wire::{
+    FeeTier, FillKind, MarketId, NewOrder, OrderKind, Price, Rate, Refusal, Side, Size, Usd,
+};
 
 use super::closing::{Close, Goal};
 use crate::budget::Budget;
 use crate::math::magnitude;
+use crate::parts::{Shared, Traders};
 use crate::scopes::Exchange;
 use crate::shards::ForAccount;
 use crate::state::account::{AccountId, FUND};
+use crate::state::book::Book;
 use crate::state::listings::MarketState;
 use crate::trading::fees::Rates;
 use crate::trading::matcher::{Contested, Matcher};
 use crate::trading::matching::{Taken, Taker};
 use crate::trading::pass::Job;
+
+/// About how long a forced order takes, for sharing markets among threads. See [`Job::steps`].
+const ORDER_STEPS: usize = 12;
 
 /// An account's turn to be closed.
 pub(super) struct Turn {
@@ -58,12 +65,21 @@ impl ForcedOrders<'_> {
 }
 
 impl Job for ForcedOrders<'_> {
+    /// All of [`Traders::warm_order`].
+    const WARM_STAGES: usize = 6;
+
     fn market(&self) -> MarketId {
         self.takers[self.orders[0].0].market
     }
 
     fn steps(&self) -> u8 {
-        (4 * self.orders.len()).try_into().unwrap_or(u8::MAX)
+        (ORDER_STEPS * self.orders.len()).try_into().unwrap_or(u8::MAX)
+    }
+
+    fn warm(&self, stage: usize, book: &Book, traders: &Traders, shared: &Shared) {
+        let &Taker { id, market, side, size, limit, .. } = &self.takers[self.orders[0].0];
+        let order = NewOrder::new(market, side, size, OrderKind::Limit { price: limit });
+        traders.warm_order(shared, stage, book, id, &order, limit);
     }
 }
 
