@@ -136,9 +136,9 @@ impl Allowance {
         self.matching.steps
     }
 
-    /// Counts the resting orders that an instruction met or removed on `budget`.
-    pub fn count_matching(&mut self, budget: &Budget) {
-        self.matching.steps += budget.spent;
+    /// Counts the resting orders that an instruction met or removed.
+    pub fn count_matching(&mut self, steps: u32) {
+        self.matching.steps += steps;
     }
 
     /// The makers that an account's next order may meet, or the claims that its release may seize.
@@ -167,7 +167,7 @@ impl Allowance {
 
     /// Counts what was spent of a [`budget_for`](Self::budget_for) the account.
     pub fn charge_account(&mut self, id: AccountId, budget: &Budget) {
-        self.count_matching(budget);
+        self.count_matching(budget.spent);
         if budget.spent <= 1 {
             return;
         }

@@ -92,7 +92,7 @@ impl Venue {
             }
             if market.is_open() {
                 let [old, new] = [old, price].map(|mark| Due::at(mark, self.shared.now));
-                self.books[market.terms.id].stops.leave(old, new, self.traders.orders.arrivals);
+                self.books.move_mark(market.terms.id, old, new, self.traders.orders.arrivals);
             }
             markets.push(MarketPrice { market: id, price });
             moves.market(id, old, price);
@@ -132,7 +132,8 @@ impl Venue {
                 announce(Priced::Market { market: market.terms.id }, &market.pricing);
                 if was_sure {
                     let last = Due::at(market.mark(), now);
-                    self.books[market.terms.id].stops.leave(
+                    self.books.move_mark(
+                        market.terms.id,
                         last,
                         Due::NOTHING,
                         self.traders.orders.arrivals,

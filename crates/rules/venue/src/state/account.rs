@@ -13,7 +13,7 @@ use super::breaches::Breaches;
 use super::collections::{ByMarket, PerMarket, Sorted};
 use super::holding::{Holding, Holdings};
 use super::listings::Listings;
-use super::open_orders::{Chain, OpenOrders, Slot};
+use super::open_orders::{OpenOrders, Slot};
 use super::orders::{Order, Purpose};
 use super::positions::Positions;
 use super::stake::{Exposure, NetPosition, Position, Quote, Stake};
@@ -298,7 +298,7 @@ impl Account {
     fn pack_orders(&mut self) {
         let old = std::mem::take(&mut self.orders);
         for quote in self.quotes.items_mut().iter_mut().chain(&mut self.exits) {
-            for order in old.walk(std::mem::replace(&mut quote.orders, Chain::default())) {
+            for order in old.walk(std::mem::take(&mut quote.orders)) {
                 self.orders.insert(&mut quote.orders, *order);
             }
         }

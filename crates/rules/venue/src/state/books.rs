@@ -9,6 +9,7 @@ use super::book::Book;
 use super::collections::Sorted;
 use super::depth::{Depth, Maker};
 use super::holders::{Holders, Payers};
+use super::stops::{Due, Soonest};
 
 /// How many threads rebuild the books, which is the slowest part of indexing a loaded state.
 const INDEXING_THREADS: u32 = 6;
@@ -20,9 +21,31 @@ pub(crate) struct Books {
     pub next_to_fire: u16,
     /// For each market that has deleveraged since the last sweep ended.
     pub payers: Sorted<MarketId, Payers>,
+    /// By market, where it is known: its stops have no turn sooner than this. So most blocks read no book for them.
+    #[borsh(skip)]
+    pub soonest: Vec<Soonest>,
 }
 
 impl Books {
+    #[inline]
+    pub fn may_have_turns(&self, market: MarketId, due: Due) -> bool {
+        self.soonest.get(market.index()).is_none_or(|it| it.is_reached(due))
+    }
+
+    /// Must follow whatever may bring a turn of the market's stops nearer.
+    pub fn note_stops(&mut self, market: MarketId) {
+        self.soonest.resize(self.markets.len(), Soonest::default());
+        self.soonest[market.index()] = self[market].stops.soonest();
+    }
+
+    /// Follows a market's mark from `old` to `new`, so that no stop that arrived by `arrival` misses `old`.
+    pub fn move_mark(&mut self, market: MarketId, old: Due, new: Due, arrival: u64) {
+        if self.may_have_turns(market, old) {
+            self[market].stops.leave(old, new, arrival);
+            self.note_stops(market);
+        }
+    }
+
     /// Lists the holders and the resting orders of each market afresh.
     pub fn index(&mut self, accounts: &Accounts) -> std::io::Result<()> {
         let (count, share) = (self.markets.len(), accounts.len().div_ceil(INDEXING_THREADS));

@@ -22,13 +22,15 @@ pub(crate) struct Resting {
 }
 
 type Run = VecDeque<Resting>;
+/// A run, and a bound on its arrivals that is below the next run's first.
+type Bounded = (u64, Arc<Run>);
 
 #[derive(Clone, Default)]
 pub(super) struct Level {
     pub size: Size,
     newest: Run,
-    /// The runs before it, which are never empty. Each has a bound on its arrivals, below the next one's first.
-    older: Option<Arc<VecDeque<(u64, Arc<Run>)>>>,
+    /// The runs before it, which are never empty.
+    older: Option<Arc<VecDeque<Bounded>>>,
 }
 
 impl Level {

@@ -22,6 +22,8 @@ const RETRY: Wait = 2;
 /// An order's rank in its wait, and then its arrival. The lowest falls due first.
 type Place = (u64, u64);
 
+pub(crate) type HeldKey = (AccountId, Wait, Place);
+
 /// How soon a fired order is tried again. Marks move no more often by default.
 const RETRY_AFTER: Span = Span::millis(100);
 /// The least time between tries of one account's fired orders in one market, which bounds the work
@@ -35,7 +37,7 @@ const HIDING_MAX: usize = 64;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Stops {
-    held: Sorted<(AccountId, Wait, Place), Held>,
+    held: Sorted<HeldKey, Held>,
     /// For each wait, the first order of each account that is not in `queue`.
     firsts: [Sorted<Place, AccountId>; WAITS.len()],
     queue: Sorted<AccountId>,
@@ -64,6 +66,23 @@ struct Reached {
 /// For each wait, the highest rank that is due.
 #[derive(Clone, Copy)]
 pub(crate) struct Due([u64; WAITS.len()]);
+
+/// For each wait, the rank at which a market next has a turn to serve. By default it has one now.
+#[derive(Clone, Copy)]
+pub(crate) struct Soonest([Option<u64>; WAITS.len()]);
+
+impl Default for Soonest {
+    fn default() -> Self {
+        Self([Some(0); WAITS.len()])
+    }
+}
+
+impl Soonest {
+    #[inline]
+    pub fn is_reached(&self, due: Due) -> bool {
+        self.0.iter().zip(due.0).any(|(rank, due)| rank.is_some_and(|rank| rank <= due))
+    }
+}
 
 impl Due {
     /// While the mark is in doubt.
@@ -97,14 +116,14 @@ impl Held {
     pub fn of(order: &Order) -> Self {
         Self { id: order.id, is_stop: matches!(order.terms.trigger, Some(Trigger::Stop { .. })) }
     }
-}
 
-fn key_of(account: AccountId, order: &Order) -> (AccountId, Wait, Place) {
-    let (wait, rank) = match (order.retry_at, order.terms.trigger) {
-        (Some(at), _) => (RETRY, at.0),
-        (None, trigger) => trigger_rank(order.terms.side, trigger.expect("it is held")),
-    };
-    (account, wait, (rank, order.arrival))
+    pub fn key_of(account: AccountId, order: &Order) -> HeldKey {
+        let (wait, rank) = match (order.retry_at, order.terms.trigger) {
+            (Some(at), _) => (RETRY, at.0),
+            (None, trigger) => trigger_rank(order.terms.side, trigger.expect("it is held")),
+        };
+        (account, wait, (rank, order.arrival))
+    }
 }
 
 impl Stops {
@@ -114,16 +133,16 @@ impl Stops {
 
     /// An order that is due already goes straight to the queue. Otherwise a stream of such orders
     /// could stay ahead of all others in `firsts`. So does one that could hide its account from a pass.
-    pub fn hold(&mut self, account: AccountId, order: &Order, due: Due) {
-        let key @ (_, wait, (rank, _)) = key_of(account, order);
+    pub fn hold(&mut self, key: HeldKey, held: Held, due: Due) {
+        let (account, wait, (rank, _)) = key;
         if due.covers(wait, rank) || self.is_passing() {
             self.enqueue(account);
         }
-        self.reindex(account, wait, |stops| stops.held.insert(key, Held::of(order)));
+        self.reindex(account, wait, |stops| stops.held.insert(key, held));
     }
 
-    pub fn let_go(&mut self, account: AccountId, order: &Order) {
-        let key @ (_, wait, _) = key_of(account, order);
+    pub fn let_go(&mut self, key: HeldKey) {
+        let (account, wait, _) = key;
         self.reindex(account, wait, |stops| stops.held.remove(&key));
     }
 
@@ -139,9 +158,14 @@ impl Stops {
     }
 
     pub fn has_turns(&self, due: Due) -> bool {
-        !self.queue.is_empty()
-            || self.is_passing()
-            || WAITS.iter().any(|wait| self.first_due(*wait, due).is_some())
+        self.soonest().is_reached(due)
+    }
+
+    pub fn soonest(&self) -> Soonest {
+        if !self.queue.is_empty() || self.is_passing() {
+            return Soonest::default();
+        }
+        Soonest(self.firsts.each_ref().map(|it| it.get_min().map(|((rank, _), _)| *rank)))
     }
 
     fn is_passing(&self) -> bool {

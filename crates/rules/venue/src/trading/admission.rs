@@ -28,6 +28,7 @@ use crate::state::listings::{MarketState, is_within};
 use crate::state::open_orders::Slot;
 use crate::state::orders::{Order, Purpose, Ticket, limit_of};
 use crate::state::stake::Exposure;
+use crate::state::stops::Held;
 
 /// The counts as a round begins. An instruction's id and arrival follow them by its place in the block.
 pub(super) struct Round {
@@ -36,6 +37,7 @@ pub(super) struct Round {
     pub early_arrivals: u64,
     pub arrivals: u64,
     pub kept: u64,
+    pub may_be_last: bool,
 }
 
 /// What a shard of accounts has made of its commands.
@@ -45,7 +47,7 @@ pub(super) struct Admitted {
     /// By command. One that waits has the results of its first instructions.
     pub outcomes: Vec<(u32, Outcome)>,
     /// By command: the steps that a `cancel_all` took.
-    pub removals: Vec<(u32, Budget)>,
+    pub removals: Vec<(u32, u32)>,
     /// In order of account.
     pub grants: Vec<Grant>,
     pub added_orders: i64,
@@ -258,7 +260,7 @@ impl<'a, 'b> Admission<'a, 'b> {
         let (mut budget, change) = (Budget::new(MAKERS_ASSURED), OrderChange::Cancelled);
         let requests = &mut self.out.requests;
         let orders = self.owner.void_orders(self.context, requests, market, change, &mut budget);
-        self.out.removals.push((self.source.command, budget));
+        self.out.removals.push((self.source.command, budget.spent()));
         Ok(InstructionResult::Cancelled { orders })
     }
 
@@ -291,7 +293,10 @@ impl<'a, 'b> Admission<'a, 'b> {
         let arrival = self.round.early_arrivals + 1 + u64::from(self.out.requests.place);
         let order = Order::new(ticket, arrival, retry_at);
         self.owner.account.add_order(order, &self.owner.shared.listings);
-        self.out.requests.edit(order.terms.market, Edit::Hold(self.owner.id, Box::new(order)));
+        self.out.requests.edit(
+            order.terms.market,
+            Edit::Hold(Held::key_of(self.owner.id, &order), Held::of(&order)),
+        );
     }
 
     /// Checks a well-formed order as if `replaced` were gone, and sends it to its market. The market

@@ -139,11 +139,12 @@ impl Matcher<'_> {
     #[inline]
     fn judged(&mut self, id: AccountId) -> (&Participant, &Start) {
         let place = self.join(id);
-        if self.sheet.participants[place].start.is_none() {
-            self.sheet.participants[place].start = Some(self.start_of(id));
-        }
-        let participant = &self.sheet.participants[place];
-        (participant, participant.start.as_ref().expect("it has just been given one"))
+        let start = self.sheet.participants[place].start.unwrap_or_else(|| {
+            self.sheet.starts.push(self.start_of(id));
+            self.sheet.starts.len() as u32 - 1
+        });
+        self.sheet.participants[place].start = Some(start);
+        (&self.sheet.participants[place], &self.sheet.starts[start as usize])
     }
 
     fn start_of(&self, id: AccountId) -> Start {

@@ -66,8 +66,8 @@ impl Matcher<'_> {
         let Deal { market, kind, side, size, price, .. } = *deal;
         let places = deal.legs().map(|(party, _)| self.join(party.id));
         places.into_iter().for_each(|place| self.pay_funding(place));
-        self.sheet.trades.push(self.events.len() as u32);
-        self.events.push(Event::Trade { id: None, market, side, price, size, kind });
+        self.sheet.trades.push(self.sheet.events.len() as u32);
+        self.sheet.events.push(Event::Trade { id: None, market, side, price, size, kind });
         for (place, (party, side)) in places.into_iter().zip(deal.legs()) {
             self.sheet.fees += party.fee;
             self.fill(place, deal, party, side);
@@ -83,7 +83,7 @@ impl Matcher<'_> {
         let change = position.take_funding(self.market);
         self.sheet.funding_dust.push((market, dust));
         let (account, cash) = self.move_cash(place, change);
-        self.events.push(Event::Cash {
+        self.sheet.events.push(Event::Cash {
             account,
             reason: CashReason::Funding { market },
             change,
@@ -99,7 +99,7 @@ impl Matcher<'_> {
             participant.cash += std::mem::take(&mut self.sheet.fees);
         }
         participant.cash += change;
-        participant.cash_events.push(self.events.len() as u32);
+        participant.cash_events.push(self.sheet.events.len() as u32);
         (self.traders.accounts[participant.id].key, participant.cash)
     }
 
@@ -134,6 +134,6 @@ impl Matcher<'_> {
             position,
             cash,
         };
-        self.events.push(Event::Fill { account, fill });
+        self.sheet.events.push(Event::Fill { account, fill });
     }
 }

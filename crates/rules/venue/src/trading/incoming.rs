@@ -1,5 +1,7 @@
 //! An order's turn at its market: the checks that need the book, its fills, and what is left after.
 
+use std::mem::ManuallyDrop;
+
 use wire::{FillKind, InstructionResult, NewOrder, OrderChange, OrderKind, Price, Refusal, Size};
 
 use super::form::{RESTING_MAX, can_rest, check_value};
@@ -67,8 +69,10 @@ impl Matcher<'_> {
 
     fn receive_slowly(&mut self, incoming: &mut Incoming) -> Result<(), Contested> {
         let Incoming { account, grant, source, .. } = *incoming;
-        let Progress { steps, mut running } =
-            incoming.progress.take().map_or(Progress { steps: 0, running: None }, |it| *it);
+        let Progress { steps, mut running } = incoming
+            .progress
+            .take()
+            .map_or(Progress { steps: 0, running: None }, |it| *ManuallyDrop::into_inner(it));
         let mut budget = self.budget_for(account);
         budget.spend(steps as usize);
         self.participant_mut(account).granted += grant;
@@ -76,7 +80,8 @@ impl Matcher<'_> {
             Ok(result) => result,
             Err(Halt::Refused(refusal)) => InstructionResult::Refused { refusal },
             Err(Halt::Contested) => {
-                incoming.progress = Some(Box::new(Progress { steps: budget.spent(), running }));
+                incoming.progress =
+                    Some(ManuallyDrop::new(Box::new(Progress { steps: budget.spent(), running })));
                 return Err(Contested);
             }
         };

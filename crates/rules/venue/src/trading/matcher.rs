@@ -3,10 +3,12 @@
 //! It sees each account as the pass found it, with its own changes laid over that. They are kept on a
 //! [`Sheet`] until the accounts settle.
 
+use std::ops::Range;
+
 use foldhash::HashMap;
 use wire::{Event, MarketId, OrderId, Usd};
 
-use super::clearing::Grant;
+use super::clearing::{Grant, Start};
 use super::participant::Participant;
 use super::requests::{Edit, Reply};
 use crate::budget::{Allowance, Budget};
@@ -30,7 +32,6 @@ pub(crate) struct Matcher<'a> {
     pub book: &'a mut Book,
     pub(super) traders: &'a Traders,
     pub(super) company: Company<'a>,
-    pub(super) events: &'a mut Vec<Event>,
     pub(super) sheet: &'a mut Sheet,
     /// Where this market's participants begin on the sheet.
     pub(super) first_participant: usize,
@@ -53,10 +54,15 @@ pub(super) enum Company<'a> {
 /// What some markets have done in a pass, in their order.
 #[derive(Default)]
 pub(super) struct Sheet {
+    /// The places of the markets that it is for.
+    pub markets: Range<usize>,
+    pub events: Vec<Event>,
     pub participants: Vec<Participant>,
     /// The accounts and places of those that must settle, so that sorting them reads little.
     pub changed: Vec<(AccountId, u32)>,
     by_account: HashMap<(MarketId, AccountId), u32>,
+    /// How the current market's participants stood, for those that it has judged.
+    pub starts: Vec<Start>,
     /// Where each changed order is among its participant's.
     by_order: HashMap<OrderId, u32>,
     /// The places of the trades' events, which are not numbered yet.
@@ -64,9 +70,29 @@ pub(super) struct Sheet {
     /// What the fund has earned since it last took part.
     pub fees: Usd,
     pub funding_dust: Vec<(MarketId, i128)>,
-    /// The makers that orders have met, while their markets were not alone.
+    /// The markets that have held an order for its trigger.
+    pub holding: Vec<MarketId>,
+    /// While their markets were not alone: how many orders met one maker, and those that met more.
+    pub single_steps: u32,
     pub charges: Vec<(AccountId, Budget)>,
     pub replies: Vec<Reply>,
+}
+
+impl Sheet {
+    pub fn new(markets: Range<usize>) -> Self {
+        Self { markets, ..Self::default() }
+    }
+
+    /// For what is usual of so many `jobs`, which are the more likely to fill the more `steps` they have.
+    pub fn make_room(&mut self, jobs: usize, steps: usize) {
+        let fills = (steps - jobs) / 2;
+        self.events.reserve(2 * jobs + 5 * fills);
+        self.participants.reserve(2 * fills);
+        self.changed.reserve(2 * fills);
+        self.by_account.reserve(2 * fills);
+        self.by_order.reserve(fills);
+        self.trades.reserve(fills);
+    }
 }
 
 impl<'a> Matcher<'a> {
@@ -109,7 +135,8 @@ impl<'a> Matcher<'a> {
     /// Ends the market's part in the pass.
     #[inline]
     pub(super) fn finish(self) {
-        let Sheet { participants, changed, .. } = self.sheet;
+        let Sheet { participants, changed, starts, .. } = self.sheet;
+        starts.clear();
         let own =
             participants[self.first_participant..].iter().zip(self.first_participant as u32..);
         changed.extend(own.filter(|it| it.0.has_changed()).map(|(it, place)| (it.id, place)));
@@ -117,7 +144,10 @@ impl<'a> Matcher<'a> {
 
     #[inline]
     pub(super) fn edit(&mut self, edit: &Edit) {
-        edit.make(self.shared, self.market.terms.id, self.book, self.events);
+        if let Edit::Hold(..) = edit {
+            self.sheet.holding.push(self.id());
+        }
+        edit.make(self.shared, self.market.terms.id, self.book, &mut self.sheet.events);
     }
 
     #[inline]
@@ -189,7 +219,9 @@ impl<'a> Matcher<'a> {
     pub(super) fn charge(&mut self, id: AccountId, budget: Budget) {
         match &mut self.company {
             Company::Alone(allowance) => allowance.charge_account(id, &budget),
-            Company::Shared { .. } if budget.spent() == 0 => {}
+            Company::Shared { .. } if budget.spent() <= 1 => {
+                self.sheet.single_steps += budget.spent()
+            }
             Company::Shared { quota, .. } => {
                 *quota = quota.saturating_sub(budget.spent() - 1);
                 self.sheet.charges.push((id, budget));

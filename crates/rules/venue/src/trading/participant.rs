@@ -3,7 +3,6 @@
 use smallvec::SmallVec;
 use wire::{MarketId, Usd};
 
-use super::clearing::Start;
 use crate::state::account::{Account, AccountId};
 use crate::state::orders::Order;
 use crate::state::stake::Stake;
@@ -25,7 +24,8 @@ pub(super) struct Participant {
     pub exits_ended: [u64; 2],
     /// The margin that was kept back for its orders that have come in so far.
     pub granted: Usd,
-    pub start: Option<Start>,
+    /// Its place among the sheet's starts, once it has been judged.
+    pub start: Option<u32>,
 }
 
 impl Participant {

@@ -1,5 +1,7 @@
 //! What accounts ask of markets. An account changes its own records at once, and the book follows.
 
+use std::mem::ManuallyDrop;
+
 use ledger::Context;
 use wire::{Event, InstructionResult, MarketId, OrderChange, Price, Size, Usd};
 
@@ -13,10 +15,12 @@ use crate::state::book::Book;
 use crate::state::depth::Maker;
 use crate::state::open_orders::Slot;
 use crate::state::orders::{Order, Ticket};
-use crate::state::stops::Due;
+use crate::state::stops::{Due, Held, HeldKey};
 
 /// An order that is likely to fill takes about as long as this many that only rest.
 const TAKER_STEPS: u8 = 5;
+/// The turn of the block's first instruction. Edits have the turns before it.
+const FIRST_ORDER: u32 = 1 << 31;
 
 pub(super) enum Request {
     Edit(MarketId, Edit),
@@ -27,8 +31,8 @@ pub(super) enum Request {
 /// margin that they free may have been spent.
 pub(super) enum Edit {
     Shrink { maker: Maker, by: Size },
-    Hold(AccountId, Box<Order>),
-    LetGo(AccountId, Box<Order>),
+    Hold(HeldKey, Held),
+    LetGo(HeldKey),
 }
 
 /// An order that has passed its account's checks.
@@ -43,8 +47,9 @@ pub(super) struct Incoming {
     /// The margin that was kept back for it.
     pub grant: Usd,
     pub source: Source,
-    /// How far it had got when it was contested.
-    pub progress: Option<Box<Progress>>,
+    /// How far it had got when it was contested. It is always taken again, so a block's requests can be
+    /// freed without reading them, which would fetch each from another core.
+    pub progress: Option<ManuallyDrop<Box<Progress>>>,
 }
 
 /// Which instruction of which command.
@@ -72,17 +77,23 @@ pub(super) struct Requests {
 }
 
 impl Requests {
+    /// Adds them to `jobs`. Edits take their turns in this order, which is that of their accounts.
+    pub fn route<'a>(&'a mut self, jobs: &mut Vec<(Route, &'a mut Request)>) {
+        let routes = self.routes.iter().zip(jobs.len() as u32..);
+        let routes = routes.map(|(route, place)| Route { turn: route.turn.max(place), ..*route });
+        jobs.extend(routes.zip(&mut self.list));
+    }
+
     #[inline]
     pub fn edit(&mut self, market: MarketId, edit: Edit) {
-        // One instruction may let an order go and hold it again, and the sort keeps that order.
-        self.routes.push(Route { market, is_late: false, steps: 1, place: self.place });
+        self.routes.push(Route { market, steps: 1, turn: 0 });
         self.list.push(Request::Edit(market, edit));
     }
 
     #[inline]
     pub fn send(&mut self, order: Incoming, may_fill: bool) {
         let (market, steps) = (order.ticket.order.market, if may_fill { TAKER_STEPS } else { 1 });
-        self.routes.push(Route { market, is_late: true, steps, place: self.place });
+        self.routes.push(Route { market, steps, turn: FIRST_ORDER + self.place });
         self.list.push(Request::Incoming(order));
     }
 }
@@ -95,6 +106,10 @@ impl Job for Request {
             Self::Edit(market, _) => *market,
             Self::Incoming(it) => it.ticket.order.market,
         }
+    }
+
+    fn steps(&self) -> u8 {
+        1
     }
 
     #[inline]
@@ -123,11 +138,11 @@ impl Edit {
                 let size = book.depth.shrink(maker, *by);
                 events.push(Event::Level { market, side: maker.side, price: maker.price, size });
             }
-            Self::Hold(account, order) => {
+            Self::Hold(key, held) => {
                 let due = Due::at(shared.listings[market].mark(), shared.now);
-                book.stops.hold(*account, order, due);
+                book.stops.hold(*key, *held, due);
             }
-            Self::LetGo(account, order) => book.stops.let_go(*account, order),
+            Self::LetGo(key) => book.stops.let_go(*key),
         }
     }
 
@@ -137,7 +152,7 @@ impl Edit {
         let is_let_go = size == Size::ZERO && order.terms.trigger.is_some();
         match Maker::of(account, order) {
             Some(maker) => Some(Self::Shrink { maker, by: order.terms.size - size }),
-            None => is_let_go.then(|| Self::LetGo(account, Box::new(*order))),
+            None => is_let_go.then(|| Self::LetGo(Held::key_of(account, order))),
         }
     }
 }

@@ -7,7 +7,7 @@ use super::requests::Edit;
 use crate::state::account::AccountId;
 use crate::state::depth::Maker;
 use crate::state::orders::{Order, Ticket};
-use crate::state::stops::Due;
+use crate::state::stops::Held;
 
 impl Matcher<'_> {
     /// Puts an order on the book, or holds it if it has a trigger. The caller announces it.
@@ -26,9 +26,9 @@ impl Matcher<'_> {
         match Maker::of(id, order) {
             Some(maker @ Maker { side, price, .. }) => {
                 let size = self.book.depth.add(&maker);
-                self.events.push(Event::Level { market: self.id(), side, price, size });
+                self.sheet.events.push(Event::Level { market: self.id(), side, price, size });
             }
-            None => self.book.stops.hold(id, order, Due::at(self.market.mark(), self.shared.now)),
+            None => self.edit(&Edit::Hold(Held::key_of(id, order), Held::of(order))),
         }
     }
 
@@ -46,7 +46,11 @@ impl Matcher<'_> {
 
     #[inline]
     pub(super) fn announce_order(&mut self, id: AccountId, order: OpenOrder, change: OrderChange) {
-        self.events.push(Event::Order { account: self.traders.accounts[id].key, order, change });
+        self.sheet.events.push(Event::Order {
+            account: self.traders.accounts[id].key,
+            order,
+            change,
+        });
     }
 
     pub(super) fn cancel_order(&mut self, id: AccountId, order: &Order, change: OrderChange) {

@@ -7,6 +7,7 @@ use ledger::Context;
 use wire::{Action, Done, InstructionResult, Key, Outcome, Refusal};
 
 use super::admission::{Admission, Admitted, Round, answer_stranger};
+use super::pass::Orders;
 use super::requests::{Reply, Request, Source};
 use crate::Venue;
 use crate::scopes::Exchange;
@@ -82,8 +83,13 @@ fn instruction_count(action: &Action) -> u32 {
 }
 
 impl Venue {
-    /// Gives an outcome to each of the traders' `commands` that has none.
-    pub(crate) fn run_in_rounds(&mut self, context: &mut Context, commands: &mut [Pending]) {
+    /// Gives an outcome to each of the traders' `commands` that has none. If they `end_block`, no other follows.
+    pub(crate) fn run_in_rounds(
+        &mut self,
+        context: &mut Context,
+        commands: &mut [Pending],
+        end_block: bool,
+    ) {
         let (queued, places) = self.queue(context, commands);
         let mut has_others = queued.iter().any(|it| !matches!(it.action, Action::Trade { .. }));
         let mut backlogs =
@@ -99,7 +105,8 @@ impl Venue {
             }
             let counts = &mut self.traders.orders;
             let (early_arrivals, arrivals) = (counts.arrivals, counts.arrivals + u64::from(places));
-            let round = Round { ids, early_arrivals, arrivals, kept: counts.kept };
+            let round =
+                Round { ids, early_arrivals, arrivals, kept: counts.kept, may_be_last: end_block };
             counts.arrivals = arrivals + u64::from(places);
             backlogs = self.exchange().run_round(context, &round, commands, &mut backlogs);
             has_others &= !backlogs.is_empty();
@@ -195,7 +202,7 @@ impl Exchange<'_> {
         for shard in &mut shards {
             self.traders.orders.add(shard.added_orders);
             grants.append(&mut shard.grants);
-            jobs.extend(shard.requests.routes.iter().copied().zip(&mut shard.requests.list));
+            shard.requests.route(&mut jobs);
             for (command, outcome) in shard.outcomes.drain(..) {
                 let command = &mut commands[command as usize];
                 match outcome {
@@ -205,13 +212,16 @@ impl Exchange<'_> {
                     outcome => command.outcome = Some(outcome),
                 }
             }
-            for (command, budget) in &shard.removals {
-                self.allowance.count_matching(budget);
-                commands[*command as usize].steps += budget.spent();
+            for &(command, steps) in &shard.removals {
+                self.allowance.count_matching(steps);
+                commands[command as usize].steps += steps;
             }
         }
 
-        let replies = self.run_pass(context, jobs, &grants, |matcher, request| match request {
+        let waiting = backlogs.iter().filter(|it| !it.commands.is_empty());
+        let waiting = Vec::from_iter(waiting.map(Backlog::shortened));
+        let orders = Orders { grants: &grants, are_last: round.may_be_last && waiting.is_empty() };
+        let replies = self.run_pass(context, jobs, orders, |matcher, request| match request {
             Request::Edit(_, edit) => {
                 matcher.edit(edit);
                 Ok(())
@@ -223,7 +233,7 @@ impl Exchange<'_> {
             command.results()[instruction as usize] = result;
             command.steps += steps;
         }
-        backlogs.iter().filter(|it| !it.commands.is_empty()).map(Backlog::shortened).collect()
+        waiting
     }
 }
 

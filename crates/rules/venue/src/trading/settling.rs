@@ -1,7 +1,7 @@
 //! Accounts take over what the markets have done, in the order of the markets' events.
 
 use ledger::Context;
-use wire::{Event, OrderChange, Side, Size, Trade, TradeId, Usd};
+use wire::{Event, OrderChange, Side, Size, Stamp, Trade, TradeId, Usd};
 
 use super::matcher::Sheet;
 use super::participant::Participant;
@@ -10,20 +10,26 @@ use crate::scopes::{AccountMut, Exchange};
 use crate::shards::{ForAccount, Shard};
 use crate::state::WARM_BATCH;
 use crate::state::account::{AccountId, FUND};
+use crate::state::book::Book;
 use crate::state::orders::Purpose;
 
 struct Settlement<'a> {
     account: AccountId,
-    /// What to add to the places of its events.
-    offset: u32,
+    sheet: u32,
     participant: &'a Participant,
+}
+
+/// The cash from earlier markets that one of a sheet's events leaves out.
+struct Correction {
+    sheet: u32,
+    event: u32,
+    cash: Usd,
 }
 
 /// What settling has found.
 #[derive(Default)]
 struct Settled {
-    /// The places of events, and the cash from earlier markets that they leave out.
-    corrections: Vec<(u32, Usd)>,
+    corrections: Vec<Correction>,
     added_orders: i64,
 }
 
@@ -34,33 +40,50 @@ impl ForAccount for Settlement<'_> {
 }
 
 impl Exchange<'_> {
-    /// Each sheet comes with what to add to the places of its events.
-    pub(super) fn settle(&mut self, context: &mut Context, sheets: &[(u32, Sheet)]) {
-        let (mut all, mut of_fund) = (vec![], Settled::default());
-        all.reserve(sheets.iter().map(|it| it.1.changed.len()).sum());
-        for (offset, sheet) in sheets {
+    /// Ends a pass. The first of its `sheets` has the block's earlier events. An account that has changed
+    /// is left touched, unless `reviews` are due.
+    pub(super) fn settle(&mut self, context: &mut Context, sheets: Vec<Sheet>, reviews: bool) {
+        let corrections = self.settle_accounts(context, &sheets, reviews);
+        let mut books = &mut self.books.markets[sheets[0].markets.start..];
+        let (trades, now) = (&mut self.traders.orders.trades, self.shared.now);
+        let shards = Vec::from_iter(sheets.into_iter().zip(0..).map(|(sheet, place)| {
+            let books = books.split_off_mut(..sheet.markets.len()).expect("each market has a book");
+            let last_trade = std::mem::replace(trades, *trades + sheet.trades.len() as u64);
+            (sheet, place, books, last_trade)
+        }));
+        // Each sheet's events and books are still in the cache of the thread that wrote them.
+        let done = context.runner.run(shards, |(mut sheet, place, books, last_trade)| {
+            corrections.iter().filter(|it| it.sheet == place).for_each(|it| sheet.correct(it));
+            sheet.number_trades(books, last_trade, now);
+            sheet.events
+        });
+        let of_reviews = std::mem::take(&mut context.events);
+        let mut lists = done.into_iter().chain([of_reviews]);
+        context.events = lists.next().expect("a pass has a sheet");
+        lists.for_each(|mut events| context.events.append(&mut events));
+    }
+
+    fn settle_accounts(
+        &mut self,
+        context: &mut Context,
+        sheets: &[Sheet],
+        reviews: bool,
+    ) -> Vec<Correction> {
+        let (mut all, mut whole) = (vec![], Settled::default());
+        all.reserve(sheets.iter().map(|it| it.changed.len()).sum());
+        for (sheet, number) in sheets.iter().zip(0..) {
             for &(account, place) in &sheet.changed {
                 let participant = &sheet.participants[place as usize];
-                let settlement = Settlement { account, offset: *offset, participant };
+                let settlement = Settlement { account, sheet: number, participant };
                 match account {
-                    FUND => self.account_mut(FUND).settle(&[settlement], &mut of_fund),
+                    FUND => _ = self.account_mut(FUND).settle(&[settlement], &mut whole),
                     _ => all.push(settlement),
                 }
             }
-            if sheet.fees != Usd::ZERO {
-                self.traders.accounts[FUND].cash += sheet.fees;
-            }
-            for (market, dust) in &sheet.funding_dust {
-                self.traders.totals.funding_dust[market.index()] += dust;
-            }
-            sheet
-                .charges
-                .iter()
-                .for_each(|(id, budget)| self.allowance.charge_account(*id, budget));
-            sheet.trades.iter().for_each(|place| self.number_trade(context, offset + place));
+            self.add_up(sheet);
         }
         all.sort_by_key(|it| it.account);
-        let settle = |shard: &mut Shard, _: &mut Context, all: &mut [Settlement]| {
+        let settle = |shard: &mut Shard, context: &mut Context, all: &mut [Settlement]| {
             let (mut settled, mut warmed, mut place) = (Settled::default(), 0, 0);
             for own in all.chunk_by(|a, b| a.account == b.account) {
                 if place >= warmed {
@@ -68,40 +91,63 @@ impl Exchange<'_> {
                     shard.warm_participants(all[place..warmed].iter().map(|it| it.participant));
                 }
                 place += own.len();
-                shard.account_mut(own[0].account).settle(own, &mut settled);
+                let mut owner = shard.account_mut(own[0].account);
+                match owner.settle(own, &mut settled) {
+                    true if reviews => owner.review_now(context),
+                    true => owner.touch(),
+                    false => {}
+                }
             }
             settled
         };
-        let shards = self.traders.in_shards(context, self.shared, &mut all, settle);
-        for Settled { corrections, added_orders } in shards.into_iter().chain([of_fund]) {
-            self.traders.orders.add(added_orders);
-            for (place, earlier) in corrections {
-                match &mut context.events[place as usize] {
-                    Event::Fill { fill, .. } => fill.cash += earlier,
-                    Event::Cash { cash, .. } => *cash += earlier,
-                    _ => unreachable!("no other event names cash"),
-                }
-            }
+        for mut settled in self.traders.in_shards(context, self.shared, &mut all, settle) {
+            whole.added_orders += settled.added_orders;
+            whole.corrections.append(&mut settled.corrections);
+        }
+        self.traders.orders.add(whole.added_orders);
+        whole.corrections
+    }
+
+    /// Takes over what is no one trader's.
+    fn add_up(&mut self, sheet: &Sheet) {
+        if sheet.fees != Usd::ZERO {
+            self.traders.accounts[FUND].cash += sheet.fees;
+        }
+        for (market, dust) in &sheet.funding_dust {
+            self.traders.totals.funding_dust[market.index()] += dust;
+        }
+        sheet.holding.iter().for_each(|market| self.books.note_stops(*market));
+        self.allowance.count_matching(sheet.single_steps);
+        sheet.charges.iter().for_each(|(id, budget)| self.allowance.charge_account(*id, budget));
+    }
+}
+
+impl Sheet {
+    fn correct(&mut self, correction: &Correction) {
+        match &mut self.events[correction.event as usize] {
+            Event::Fill { fill, .. } => fill.cash += correction.cash,
+            Event::Cash { cash, .. } => *cash += correction.cash,
+            _ => unreachable!("no other event names cash"),
         }
     }
 
-    /// Gives the next id to the trade whose event is at `place`, and to its two fills.
-    fn number_trade(&mut self, context: &mut Context, place: u32) {
-        let [
-            Event::Trade { id, market, side, price, size, kind },
-            Event::Fill { fill: taker, .. },
-            Event::Fill { fill: maker, .. },
-            ..,
-        ] = &mut context.events[place as usize..]
-        else {
-            unreachable!("a trade is followed by its fills")
-        };
-        self.traders.orders.trades += 1;
-        *id = Some(TradeId(self.traders.orders.trades));
-        (taker.trade, maker.trade) = (*id, *id);
-        let (id, stamp, side, price, size, kind) =
-            (*id, self.shared.now, *side, *price, *size, *kind);
-        self.books[*market].trades.push(Trade { id, stamp, side, price, size, kind });
+    /// Gives the ids after `last` to its trades and their fills. `books` are its markets'.
+    fn number_trades(&mut self, books: &mut [Book], last: u64, stamp: Stamp) {
+        for (place, number) in self.trades.iter().zip(last + 1..) {
+            let [
+                Event::Trade { id, market, side, price, size, kind },
+                Event::Fill { fill: taker, .. },
+                Event::Fill { fill: maker, .. },
+                ..,
+            ] = &mut self.events[*place as usize..]
+            else {
+                unreachable!("a trade is followed by its fills")
+            };
+            [*id, taker.trade, maker.trade] = [Some(TradeId(number)); 3];
+            let trade =
+                Trade { id: *id, stamp, side: *side, price: *price, size: *size, kind: *kind };
+            books[market.index() - self.markets.start].trades.push(trade);
+        }
     }
 }
 
@@ -118,25 +164,24 @@ impl Shard<'_, '_> {
 }
 
 impl AccountMut<'_> {
-    fn settle(&mut self, own: &[Settlement], settled: &mut Settled) {
+    /// Returns whether it must be touched.
+    #[must_use]
+    fn settle(&mut self, own: &[Settlement], settled: &mut Settled) -> bool {
         settled.added_orders -= i64::from(self.account.orders().len());
-        let has_filled = own.iter().any(|it| it.participant.has_filled());
-        let mut settle = |owner: &mut Changing| {
-            for Settlement { offset, participant, .. } in own {
-                let earlier = owner.account.cash - participant.cash_before;
-                if earlier != Usd::ZERO {
-                    let places = participant.cash_events.iter();
-                    settled.corrections.extend(places.map(|place| (offset + place, earlier)));
-                }
-                owner.take_over(participant);
-            }
-        };
-        if has_filled || self.account.claims == 0 {
-            self.change(settle);
-        } else {
-            settle(&mut self.neutral());
+        for &Settlement { sheet, participant, .. } in own {
+            let cash = self.account.cash - participant.cash_before;
+            let stale = participant.cash_events.iter().filter(|_| cash != Usd::ZERO);
+            settled.corrections.extend(stale.map(|&event| Correction { sheet, event, cash }));
+            self.neutral().take_over(participant);
         }
         settled.added_orders += i64::from(self.account.orders().len());
+        self.account.claims == 0 || own.iter().any(|it| it.participant.has_filled())
+    }
+
+    /// In place of a touch, while its row is at hand.
+    fn review_now(&mut self, context: &mut Context) {
+        self.queues.touched().push(self.id);
+        self.review_if_touched(context);
     }
 }
 

@@ -1,6 +1,8 @@
 //! Stops and take-profits. One that has fired is tried again and again, until it is filled, rests on
 //! the book or is cancelled, or its position is gone.
 
+use std::collections::VecDeque;
+
 use ledger::Context;
 use wire::{
     NewOrder, OrderChange, OrderKind, Price, Rate, Refusal, Side, Size, Stamp, Trigger, Usd,
@@ -31,26 +33,30 @@ impl Books {
     }
 
     fn has_turns(&self, market: &MarketState, now: Stamp) -> bool {
-        market.is_open() && self[market.terms.id].stops.has_turns(Due::at(market.mark(), now))
+        let (id, due) = (market.terms.id, Due::at(market.mark(), now));
+        self.may_have_turns(id, due) && market.is_open() && self[id].stops.has_turns(due)
     }
 }
 
 impl Exchange<'_> {
     /// Markets take turns, and so do the accounts in each.
     pub(crate) fn fire_triggers(&mut self, context: &mut Context, budget: &mut Budget) {
-        let busy = self
-            .shared
-            .listings
-            .markets
-            .iter()
-            .filter(|market| self.books.has_turns(market, self.shared.now));
-        let mut markets: std::collections::VecDeque<_> = busy.map(|it| it.terms.id).collect();
+        let mut markets = VecDeque::new();
+        for market in &self.shared.listings.markets {
+            if self.books.may_have_turns(market.terms.id, Due::at(market.mark(), self.shared.now)) {
+                self.books.note_stops(market.terms.id);
+                markets.extend(
+                    self.books.has_turns(market, self.shared.now).then_some(market.terms.id),
+                );
+            }
+        }
         markets.rotate_left(markets.partition_point(|id| id.0 < self.books.next_to_fire));
         while !budget.is_spent()
             && let Some(market) = markets.pop_front()
         {
             self.books.next_to_fire = market.0 + 1;
             self.in_market(context, market, |matcher| matcher.serve_turn(budget));
+            self.books.note_stops(market);
             if self.books.has_turns(&self.shared.listings[market], self.shared.now) {
                 markets.push_back(market);
             }

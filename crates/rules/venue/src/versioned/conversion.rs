@@ -149,7 +149,7 @@ fn books(old: &venue_v3::Venue) -> Books {
     Books {
         markets: old.listings.markets.iter().map(|it| book(it, &old.orders)).collect(),
         next_to_fire: old.timers.next_market,
-        payers: Sorted::default(),
+        ..Books::default()
     }
 }
 
