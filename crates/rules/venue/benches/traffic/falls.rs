@@ -53,10 +53,10 @@ impl Losses {
     }
 }
 
-/// The same fall in 40 s, in 4 s and at once.
+/// The same fall in 40 s, in 10 s, in 4 s and at once.
 pub fn run(scale: f64, version: Version) {
     let loaded = World::load(Population { has_even_sides: true, ..BRIEF }, scale, version);
-    for moves in [200, 20, 1] {
+    for moves in [200, 50, 20, 1] {
         let mut world = loaded.clone();
         world.venue.prepare();
         world.phase("calm", 2, STEADY, CALM);
