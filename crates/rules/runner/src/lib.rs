@@ -5,6 +5,7 @@
 //! shard runs first. This crate knows nothing of ledgers.
 
 mod crowding;
+mod helpers;
 mod split;
 mod threads;
 
@@ -49,13 +50,17 @@ impl Runner {
         Self { shards, ..self }
     }
 
-    /// Says that a block of about so many `steps` is beginning, so that threads can wake meanwhile.
-    pub fn expect(&self, steps: usize) {
+    /// Wakes the threads that a block of about so many `steps` can use, and keeps them ready until it ends.
+    pub fn begin_block(&self, steps: usize) {
         match &self.threads {
             Some(threads) if self.shards > 0 => threads.use_all(),
-            Some(threads) => threads.expect(steps),
+            Some(threads) => threads.begin_block(steps),
             None => {}
         }
+    }
+
+    pub fn end_block(&self) {
+        self.threads.iter().for_each(|threads| threads.end_block());
     }
 
     /// How many shards to cut so many `steps` into. A step takes about a microsecond.
@@ -139,7 +144,7 @@ fn every_runner_returns_the_results_in_order_and_some_run_out_of_order() {
     let items = Vec::from_iter(0..5_000);
     for runner in [Runner::default(), threads] {
         for runner in [0, 1, 2, 7, 100].map(|shards| runner.clone().with_shards(shards)) {
-            runner.expect(items.len());
+            runner.begin_block(items.len());
             assert_eq!(runner.flat_map(&items, 1, <[_]>::to_vec), items);
             assert_eq!(runner.flat_map(&items[..0], 1, <[_]>::to_vec), []);
         }

@@ -115,6 +115,11 @@ impl Allowance {
         work.matching = std::mem::take(&mut self.matching).steps;
     }
 
+    /// Whether any task used its whole share in the last block.
+    pub fn is_behind(&self) -> bool {
+        self.behind != 0
+    }
+
     /// Charges for work that could not wait, which leaves the tasks that much less.
     pub fn take_first(&mut self, steps: usize) {
         self.budget.spend(steps);

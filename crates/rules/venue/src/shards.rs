@@ -4,7 +4,7 @@
 //! their steps, so a busy account gets a shard of its own. Whatever else a shard changes is handed back
 //! in order of account, so nothing depends on the cuts.
 
-use ledger::{Context, Rules};
+use ledger::Context;
 use table::Lent;
 use wire::{Command, LedgerId, Message};
 
@@ -71,8 +71,9 @@ impl Venue {
     ) {
         if context.runner.may_split() {
             let asked: usize = commands.iter().map(|command| command.action.steps()).sum();
-            let background = if self.has_work() { context.allowance as usize } else { 0 };
-            context.runner.expect(asked + inbox.len() + background);
+            let background =
+                if self.allowance.is_behind() { context.allowance as usize } else { 0 };
+            context.runner.begin_block(asked + inbox.len() + background);
         }
     }
 }
