@@ -117,7 +117,9 @@ impl Helpers {
                 self.wake_after(number);
                 while signals.has_jobs.load(Relaxed)
                     && rayon_core::yield_now() != Some(Yield::Executed)
-                {}
+                {
+                    std::hint::spin_loop();
+                }
             }
             let now = Instant::now();
             last_used = if is_called { now } else { last_used };

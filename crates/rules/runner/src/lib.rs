@@ -114,6 +114,17 @@ impl Runner {
         }
     }
 
+    /// Does `work`, which may have phases, while a helper does a `chore`.
+    pub fn beside<R>(&self, chore: impl FnOnce() + Send, work: impl FnOnce() -> R) -> R {
+        match &self.threads {
+            Some(threads) => threads.beside(chore, work),
+            None => {
+                chore();
+                work()
+            }
+        }
+    }
+
     /// Lets `work` read runs of `items`, of so many `steps` each, and joins the lists that it returns.
     pub fn flat_map<T: Sync, R: Send>(
         &self,

@@ -17,7 +17,7 @@ use rustix::time::ClockId;
 use crate::helpers::{Helpers, read};
 
 /// A shard has at least this many steps, or handing it over would cost more than it saves.
-const SHARD_STEPS_MIN: usize = 8;
+const SHARD_STEPS_MIN: usize = 6;
 /// Each thread has up to this many shards, so that one which finishes early can take another's.
 const SHARDS_PER_THREAD: usize = 2;
 /// A block gets a thread for each this many steps, since waking one takes tens of microseconds.
@@ -88,6 +88,18 @@ impl Threads {
             0 => most.max(1),
             each => threads * each.min(SHARDS_PER_THREAD),
         }
+    }
+
+    /// The chore is the pool's oldest job, so a helper takes it when the next phase begins.
+    pub(crate) fn beside<R>(&self, chore: impl FnOnce() + Send, work: impl FnOnce() -> R) -> R {
+        if !self.is_caller() {
+            chore();
+            return work();
+        }
+        rayon_core::in_place_scope(|scope| {
+            scope.spawn(|_| chore());
+            work()
+        })
     }
 
     pub(crate) fn run<T: Send, R: Send>(

@@ -16,7 +16,7 @@ pub struct Unordered<K: Key, V: Entry> {
 }
 
 /// The row in which a key was last found. A wrong one does no harm.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default)]
 pub struct RowHint(pub(crate) u32);
 
 pub trait Entry: Clone + Send + Sync + BorshSerialize + BorshDeserialize + 'static {}

@@ -14,6 +14,7 @@
 
 mod budget;
 mod change;
+mod chores;
 mod collateral;
 mod delisting;
 mod figures;

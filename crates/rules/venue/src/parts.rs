@@ -15,7 +15,7 @@ use wire::{AssetId, Deployment, MarketId, Pause, Stamp, VenueTerms};
 use crate::collateral::calls::Calls;
 use crate::collateral::requests::HomeReleases;
 use crate::collateral::stages::Ageing;
-use crate::collateral::statement::Repairs;
+use crate::collateral::statement::{Count, Repairs};
 use crate::loss::fund::Fund;
 use crate::loss::review::Trouble;
 use crate::loss::sweep::{Move, Swept};
@@ -100,6 +100,9 @@ pub(crate) struct Treasury {
     pub calls: Calls,
     pub home_releases: HomeReleases,
     pub repairs: Repairs,
+    /// What this block has yet to add to the totals in `repairs`.
+    #[borsh(skip)]
+    pub uncounted: Vec<Count>,
     pub counts: Counts,
 }
 

@@ -30,6 +30,11 @@ impl ForAccount for AccountId {
     fn account(&self) -> AccountId {
         *self
     }
+
+    /// Judging an account, whose rows are seldom in the cache.
+    fn steps(&self) -> usize {
+        2
+    }
 }
 
 impl<T: Send> ForAccount for (AccountId, T) {

@@ -98,33 +98,9 @@ impl Rules for Venue {
         // Then top-ups, before anyone is found in breach.
         self.receive_all(context, inbox);
         self.run_task(Task::Stages, |it, budget| it.custody().age_claims(context, budget));
-        self.run_task(Task::Revisits, |it, budget| it.traders.revisit_watched(budget));
-        self.review_touched(context);
-        self.custody().reckon();
-
-        // Then losses, before any order can fill.
-        self.run_task(Task::Switches, |it, budget| {
-            it.traders.fire_switches(context, &it.shared, budget)
+        let outcomes = self.with_chores(context, |it, context| {
+            it.judge_and_trade(context, (inbox, commands), reported, rechecked)
         });
-        self.run_task(Task::Bankruptcies, |it, budget| {
-            it.sweep_bankrupt(context, budget);
-            it.custody().write_down(context, budget);
-        });
-        self.pause_if_unfinished(context);
-        if self.shared.pause.is_none() {
-            self.work_while_running(context, rechecked);
-        } else if self.is_sweeping() {
-            self.seize_queued(context);
-        }
-
-        self.custody().run_home_releases(context, inbox, rechecked);
-        let outcomes = self.run_commands(context, commands, reported);
-        self.run_task(Task::Cancels, |it, budget| {
-            it.exchange().remove_void_orders(context, budget)
-        });
-        self.review_touched(context);
-        self.custody().close_empty_accounts();
-        self.custody().reckon();
         self.allowance.end_block(&mut context.work);
         context.runner.end_block();
         let events = context.events.split_off(0);
@@ -225,6 +201,44 @@ impl Rules for Venue {
 }
 
 impl Venue {
+    /// The rest of a block, once prices and claims are up to date.
+    fn judge_and_trade(
+        &mut self,
+        context: &mut Context,
+        (inbox, commands): (&[(LedgerId, Message)], &[&Command]),
+        reported: Vec<Outcome>,
+        rechecked: bool,
+    ) -> Vec<Outcome> {
+        self.run_task(Task::Revisits, |it, budget| it.traders.revisit_watched(budget));
+        self.review_touched(context);
+        self.custody().reckon();
+
+        // Then losses, before any order can fill.
+        self.run_task(Task::Switches, |it, budget| {
+            it.traders.fire_switches(context, &it.shared, budget)
+        });
+        self.run_task(Task::Bankruptcies, |it, budget| {
+            it.sweep_bankrupt(context, budget);
+            it.custody().write_down(context, budget);
+        });
+        self.pause_if_unfinished(context);
+        if self.shared.pause.is_none() {
+            self.work_while_running(context, rechecked);
+        } else if self.is_sweeping() {
+            self.seize_queued(context);
+        }
+
+        self.custody().run_home_releases(context, inbox, rechecked);
+        let outcomes = self.run_commands(context, commands, reported);
+        self.run_task(Task::Cancels, |it, budget| {
+            it.exchange().remove_void_orders(context, budget)
+        });
+        self.review_touched(context);
+        self.custody().close_empty_accounts();
+        self.custody().reckon();
+        outcomes
+    }
+
     /// Moves to the block's stamp and bounds, and returns how long it is since the last block.
     fn advance(&mut self, context: &mut Context) -> Span {
         if self.shared.now == Stamp(0) {

@@ -4,19 +4,18 @@
 //! its phase ends. The only total that such a rule reads is the room under a supply cap, so locks go to
 //! shards only when no order of them could use that up.
 
-use table::RowHint;
-use wire::{Amount, AssetId, Height, HeldSeizure, Key, LienId, Seizure, SeizureReason, Usd};
+use wire::{
+    Amount, AssetId, Height, HeldSeizure, Key, LedgerId, LienId, Seizure, SeizureId, SeizureReason,
+    Usd,
+};
 
+use super::statement::Count;
 use crate::parts::Treasury;
 use crate::scopes::Custody;
-use crate::state::account::AccountId;
 use crate::state::claims::Claimed;
 
 pub(crate) trait Bookkeeping {
     fn post(&mut self, asset: AssetId, entry: Entry);
-
-    /// Counts a seizure that has reached its pool. `hint` says where its owner's totals may be.
-    fn confirm(&mut self, owner: (AccountId, Key), seizure: &Seizure, hint: &mut RowHint);
 
     /// What is left under the asset's cap, outside the holders' reserves.
     fn room(&self, asset: AssetId) -> Amount;
@@ -47,15 +46,20 @@ pub(crate) enum Entry {
     /// A seizure has been issued for so much cash.
     Issued(Usd),
     Held(Box<HeldSeizure>),
+    /// A seizure has reached its pool.
+    Confirmed {
+        id: SeizureId,
+        ledger: LedgerId,
+        owner: Key,
+        amount: Amount,
+        reason: SeizureReason,
+    },
     Late(Box<Seizure>),
 }
 
 /// What a shard has yet to post.
 #[derive(Default)]
-pub(crate) struct Journal {
-    entries: Vec<(AssetId, Entry)>,
-    confirmed: Vec<((AccountId, Key), Seizure, RowHint)>,
-}
+pub(crate) struct Journal(Vec<(AssetId, Entry)>);
 
 impl Bookkeeping for Treasury {
     #[inline]
@@ -73,6 +77,14 @@ impl Bookkeeping for Treasury {
                 self.counts.seizures += 1;
             }
             Entry::Held(seizure) => totals.held.add(*seizure),
+            Entry::Confirmed { id, ledger, owner, amount, reason } => {
+                totals.pool += amount;
+                match reason {
+                    SeizureReason::Held => totals.held.confirm(id),
+                    _ => totals.outflow.add_seizure(amount),
+                }
+                self.uncounted.push(Count { ledger, owner, asset, amount, is_payout: false });
+            }
             Entry::Late(seizure) => {
                 self.fund.booked -= seizure.value;
                 self.counts.late_seizures += 1;
@@ -82,16 +94,6 @@ impl Bookkeeping for Treasury {
                 }
             }
         }
-    }
-
-    fn confirm(&mut self, (_, owner): (AccountId, Key), seizure: &Seizure, hint: &mut RowHint) {
-        let totals = &mut self[seizure.asset];
-        totals.pool += seizure.amount;
-        match seizure.reason {
-            SeizureReason::Held => totals.held.confirm(seizure.id),
-            _ => totals.outflow.add_seizure(seizure.amount),
-        }
-        self.repairs.count_seizure(seizure.lien.ledger, owner, seizure, hint);
     }
 
     fn room(&self, asset: AssetId) -> Amount {
@@ -110,12 +112,8 @@ impl Bookkeeping for Journal {
             // Only an asset with no cap notes its locks.
             Entry::Locked { .. } => {}
             Entry::Reserve { old, new } if old == new => {}
-            entry => self.entries.push((asset, entry)),
+            entry => self.0.push((asset, entry)),
         }
-    }
-
-    fn confirm(&mut self, owner: (AccountId, Key), seizure: &Seizure, hint: &mut RowHint) {
-        self.confirmed.push((owner, *seizure, *hint));
     }
 
     fn room(&self, _: AssetId) -> Amount {
@@ -130,17 +128,7 @@ impl Bookkeeping for Journal {
 impl Custody<'_> {
     /// Posts the journals of a phase's shards.
     pub(super) fn post(&mut self, journals: Vec<Journal>) {
-        for Journal { entries, confirmed } in journals {
-            entries.into_iter().for_each(|(asset, entry)| self.treasury.post(asset, entry));
-            for (owner, seizure, old_hint) in confirmed {
-                let mut hint = old_hint;
-                self.treasury.confirm(owner, &seizure, &mut hint);
-                if hint != old_hint
-                    && let Some(holding) = self.traders.accounts[owner.0].holding_mut(seizure.asset)
-                {
-                    holding.totals = hint;
-                }
-            }
-        }
+        let entries = journals.into_iter().flat_map(|Journal(entries)| entries);
+        entries.for_each(|(asset, entry)| self.treasury.post(asset, entry));
     }
 }

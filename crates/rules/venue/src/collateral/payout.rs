@@ -7,6 +7,7 @@ use wire::{
 };
 
 use super::release::check_backlog;
+use super::statement::Count;
 use crate::CLAIM_VALUE_MIN;
 use crate::loss::fund::Reckoned;
 use crate::margin::Staged;
@@ -183,7 +184,8 @@ impl Custody<'_> {
         let (listed, totals) = (&self.shared.listings[asset], &mut self.treasury[asset]);
         totals.pool -= amount;
         context.send(listed.terms.ledger, Message::Payout { payout: id, to, asset, amount });
-        self.treasury.repairs.count_payout(listed.terms.ledger, to, asset, amount);
+        let ledger = listed.terms.ledger;
+        self.treasury.uncounted.push(Count { ledger, owner: to, asset, amount, is_payout: true });
         self.treasury.counts.last_payout += 1;
         self.treasury.fund.booked -= value;
         context.emit(Event::Payout { account: self.traders.accounts[from].key, payout });

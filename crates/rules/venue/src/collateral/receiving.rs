@@ -38,6 +38,10 @@ impl ForAccount for Routed {
         let (Self::Lock(Lock { place, .. }) | Self::Result { place, .. }) = self;
         place.account
     }
+
+    fn steps(&self) -> usize {
+        if matches!(self, Self::Lock(_)) { 3 } else { 1 }
+    }
 }
 
 impl Venue {
@@ -53,6 +57,7 @@ impl Venue {
                     || !self.custody().route(context, &mut batch, *source, message)
                 {
                     self.custody().apply(context, &mut batch);
+                    self.do_chores();
                     if !self.collect_statement(context, *source, message) {
                         self.custody().receive(context, *source, message);
                     }
@@ -160,7 +165,7 @@ impl AccountMut<'_> {
 }
 
 impl Traders {
-    /// Warms what finding the accounts of `messages` reads, and the calendar that their locks change.
+    /// Warms what finding the accounts of `messages` reads.
     fn warm_routes(&self, messages: &[(LedgerId, Message)]) {
         for (_, message) in messages {
             match message {
@@ -172,13 +177,10 @@ impl Traders {
                 _ => {}
             }
         }
-        let mut expiries = SmallVec::<[_; WARM_BATCH]>::new();
-        for (source, message) in messages {
-            if let Message::Locked { owner, expiry, .. } = message {
+        for (_, message) in messages {
+            if let Message::Locked { owner, .. } = message {
                 self.accounts.guess(owner).inspect(|id| self.accounts.warm_row(*id));
-                expiries.push((*source, *expiry));
             }
         }
-        self.claims.warm_expiries(&expiries);
     }
 }

@@ -24,6 +24,7 @@ impl Venue {
         height: Height,
     ) {
         self.custody().settle_held_units_on(context, ledger);
+        self.do_chores();
         let comparison = self.custody().compare(ledger, &stated, height);
         let differences = &comparison.differences;
         let cash_moved = differences.iter().map(|it| Usd(it.cash.0.abs())).sum();
@@ -134,7 +135,7 @@ impl Custody<'_> {
     ) {
         self.treasury.counts.last_payout += 1;
         let payout = PayoutId(self.treasury.counts.last_payout);
-        self.treasury.repairs.count_payout(ledger, to, asset, amount);
+        self.treasury.repairs.of(ledger).totals.add_paid(to, asset, amount);
         context.emit(Event::PayoutResent { payout, to, asset, amount });
         context.send(ledger, Message::Payout { payout, to, asset, amount });
     }

@@ -3,7 +3,6 @@
 //! late result takes exactly that cash back.
 
 use ledger::Context;
-use table::RowHint;
 use wire::{
     Amount, CashReason, ClaimChange, Event, Height, HeldSeizure, LedgerId, Message, Priced, Rate,
     Refusal, Seizure, SeizureId, SeizureReason, Usd,
@@ -27,7 +26,7 @@ use crate::state::links::Phase;
 const UNCONFIRMED_MAX: usize = 16;
 
 /// About how many microseconds it takes to issue one account's seizures, and to review it.
-const ISSUE_STEPS: usize = 2;
+const ISSUE_STEPS: usize = 3;
 
 /// Seizures from one account that are worked out. They get their ids as they are issued.
 pub(crate) struct Plan {
@@ -271,7 +270,12 @@ impl AccountMut<'_> {
             owner.remove_seizures(treasury, place, &[seizure]);
             context.emit(Event::SeizureSettled { account: owner.account.key, seizure, executed });
             match executed {
-                true => owner.confirm_seizure(treasury, &seizure),
+                true => {
+                    let Seizure { id, lien, amount, reason, .. } = seizure;
+                    let (ledger, owner) = (lien.ledger, owner.account.key);
+                    treasury
+                        .post(place.asset, Entry::Confirmed { id, ledger, owner, amount, reason })
+                }
                 false => owner.reverse_seizure(context, treasury, &seizure),
             }
         };
@@ -335,12 +339,6 @@ impl Changing<'_> {
         self.count_seizure_in_sweep(&seizure);
         treasury.post(place.asset, Entry::Issued(value));
         context.send(lien.ledger, Message::Seize { seizure: number, lien, amount });
-    }
-
-    fn confirm_seizure(&mut self, treasury: &mut impl Bookkeeping, seizure: &Seizure) {
-        let (owner, mut no_hint) = ((self.id, self.account.key), RowHint::default());
-        let holding = self.account.holding_mut(seizure.asset);
-        treasury.confirm(owner, seizure, holding.map_or(&mut no_hint, |it| &mut it.totals));
     }
 
     fn reverse_seizure(

@@ -193,6 +193,7 @@ impl Custody<'_> {
         budget: &mut Budget,
     ) {
         while *cursor != target {
+            self.traders.claims.calendar.catch_up();
             let forwards = *cursor < target;
             let next = match forwards {
                 true => self.traders.claims.calendar.between(ledger, *cursor..target).next(),

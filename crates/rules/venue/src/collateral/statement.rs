@@ -7,10 +7,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::{Context, LinkState, Reading, TotalsByOwner};
-use table::RowHint;
 use wire::{
-    Amount, AssetId, Difference, Height, Key, LedgerId, Message, PAGE_MAX, Refusal, Seizure,
-    Statement, StatementPage, Totals, Usd,
+    Amount, AssetId, Difference, Height, Key, LedgerId, Message, PAGE_MAX, Refusal, Statement,
+    StatementPage, Totals, Usd,
 };
 
 use crate::Venue;
@@ -54,6 +53,16 @@ pub(super) struct StatedLien {
     pub expiry: Height,
 }
 
+/// A seizure that has been confirmed or a payout that has been issued, for its owner's totals.
+#[derive(Clone)]
+pub(crate) struct Count {
+    pub ledger: LedgerId,
+    pub owner: Key,
+    pub asset: AssetId,
+    pub amount: Amount,
+    pub is_payout: bool,
+}
+
 impl Repairs {
     pub fn grow(&mut self, collateral_ledgers: usize) {
         self.0.resize_with(collateral_ledgers, LinkBooks::default);
@@ -89,21 +98,16 @@ impl Repairs {
         }
     }
 
-    pub fn count_seizure(
-        &mut self,
-        ledger: LedgerId,
-        owner: Key,
-        seizure: &Seizure,
-        hint: &mut RowHint,
-    ) {
-        let books = self.of(ledger);
-        if !books.skips_seizures {
-            books.totals.add_seized_near(owner, seizure.asset, seizure.amount, hint);
+    /// Adds `uncounted` to the totals, and leaves it empty.
+    pub fn count(&mut self, uncounted: &mut Vec<Count>) {
+        for Count { ledger, owner, asset, amount, is_payout } in uncounted.drain(..) {
+            let books = self.of(ledger);
+            if is_payout {
+                books.totals.add_paid(owner, asset, amount);
+            } else if !books.skips_seizures {
+                books.totals.add_seized(owner, asset, amount);
+            }
         }
-    }
-
-    pub fn count_payout(&mut self, ledger: LedgerId, to: Key, asset: AssetId, amount: Amount) {
-        self.of(ledger).totals.add_paid(to, asset, amount);
     }
 
     pub fn totals(&self, ledger: LedgerId, after: Option<Totals>) -> Result<Vec<Totals>, Refusal> {

@@ -7,6 +7,7 @@ use std::ops::{Range, RangeInclusive};
 
 use wire::{Height, LedgerId};
 
+use super::WARM_BATCH;
 use super::collections::Sorted;
 use super::stripes::{Grouped, Stripes};
 
@@ -22,6 +23,8 @@ pub(crate) type Date = (Height, u64);
 pub(crate) struct Calendar {
     liens: Stripes<(LedgerId, Date), (), 0>,
     steps: Sorted<(LedgerId, u64)>,
+    /// The liens that are yet to be added or removed, in turn, and whether each is added.
+    changes: Vec<(LedgerId, Date, bool)>,
 }
 
 impl Grouped for (LedgerId, Date) {
@@ -44,14 +47,37 @@ impl Calendar {
         self.liens.as_index()
     }
 
-    pub fn add(&mut self, ledger: LedgerId, date: Date) {
+    /// Has a lien added or removed when it next [catches up](Self::catch_up).
+    pub fn note(&mut self, ledger: LedgerId, date: Date, is_added: bool) {
+        self.changes.push((ledger, date, is_added));
+    }
+
+    pub fn catch_up(&mut self) {
+        let mut changes = std::mem::take(&mut self.changes);
+        for batch in changes.chunks(WARM_BATCH) {
+            self.liens.warm(batch.iter().map(|(ledger, date, _)| (*ledger, *date).group()));
+            for &(ledger, date, is_added) in batch {
+                if is_added { self.add(ledger, date) } else { self.remove(ledger, date) }
+            }
+        }
+        changes.clear();
+        self.changes = changes;
+    }
+
+    /// Gives way to the calendar that it stood in for, and hands on what it has noted.
+    pub fn restore(&mut self, real: Self) {
+        let mut stand_in = std::mem::replace(self, real);
+        self.changes.append(&mut stand_in.changes);
+    }
+
+    fn add(&mut self, ledger: LedgerId, date: Date) {
         if self.is_empty_around(ledger, date) {
             self.steps.add((ledger, step_of(date)));
         }
         self.liens.insert((ledger, date), ());
     }
 
-    pub fn remove(&mut self, ledger: LedgerId, date: Date) {
+    fn remove(&mut self, ledger: LedgerId, date: Date) {
         self.liens.remove(&(ledger, date));
         if self.is_empty_around(ledger, date) {
             self.steps.remove(&(ledger, step_of(date)));
@@ -63,16 +89,13 @@ impl Calendar {
         ledger: LedgerId,
         dates: Range<Date>,
     ) -> impl DoubleEndedIterator<Item = Date> {
+        debug_assert!(self.changes.is_empty(), "it must catch up first");
         let steps = (ledger, step_of(dates.start))..=(ledger, step_of(dates.end));
         let liens = self.steps.range(steps).flat_map(move |((_, step), ())| {
             let (first, last) = dates_in(*step).into_inner();
             self.within(ledger, first.max(dates.start)..=last.min(dates.end))
         });
         liens.filter(move |date| *date != dates.end)
-    }
-
-    pub fn warm(&self, expiries: &[(LedgerId, Height)]) {
-        self.liens.warm(expiries.iter().map(|(ledger, expiry)| (*ledger, (*expiry, 0)).group()));
     }
 
     fn is_empty_around(&self, ledger: LedgerId, date: Date) -> bool {

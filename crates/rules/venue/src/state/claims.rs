@@ -159,10 +159,6 @@ impl Claims {
         self.seized.adopt(seized);
     }
 
-    pub fn warm_expiries(&self, expiries: &[(LedgerId, Height)]) {
-        self.calendar.warm(expiries);
-    }
-
     pub fn warm_seizure(&self, id: SeizureId) {
         self.seized_places.warm(&id);
     }
@@ -209,6 +205,7 @@ impl Claims {
             self.remember(place);
             self.add_seizures(place, &[seizure]);
         }
+        self.calendar.catch_up();
     }
 
     fn remove_elsewhere(&mut self, place: Place) {
@@ -254,11 +251,11 @@ impl ClaimRows for Claims {
             IndexChange::Remember(place) if self.place(place.lien()).is_some() => {}
             IndexChange::Remember(place) => {
                 self.places.insert(&place.lien(), place);
-                self.calendar.add(place.ledger, (place.expiry, place.serial));
+                self.calendar.note(place.ledger, (place.expiry, place.serial), true);
             }
             IndexChange::Forget(place) => {
                 self.places.remove(&place.lien(), place);
-                self.calendar.remove(place.ledger, (place.expiry, place.serial));
+                self.calendar.note(place.ledger, (place.expiry, place.serial), false);
             }
             IndexChange::Seized(place, id) => self.seized_places.insert(&id, (place, id)),
             IndexChange::Settled(place, id) => self.seized_places.remove(&id, (place, id)),

@@ -3,7 +3,6 @@
 use std::ops::{AddAssign, Index, SubAssign};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use table::RowHint;
 use wire::{Amount, AssetId, Height, Seizure, Usd};
 
 use super::collections::Inline;
@@ -31,9 +30,6 @@ pub(crate) struct Holding {
     pub reserve: Amount,
     /// The part of its claims that no position or withdrawal has come to rest on.
     pub unused: Amount,
-    /// Where its owner's totals for this asset were last found. It only saves a search, and is not stored.
-    #[borsh(skip)]
-    pub totals: RowHint,
 }
 
 /// An account's holdings, in order of asset. Most accounts have one or two.
@@ -73,8 +69,8 @@ impl SubAssign for Tally {
 
 impl Holding {
     fn empty(asset: AssetId, soonest: Height) -> Self {
-        let (backing, reserve, unused, totals) = Default::default();
-        Self { asset, staged_at: None, soonest, backing, later: None, reserve, unused, totals }
+        let (backing, reserve, unused) = Default::default();
+        Self { asset, staged_at: None, soonest, backing, later: None, reserve, unused }
     }
 
     /// In order of phase.

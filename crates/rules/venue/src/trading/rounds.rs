@@ -144,16 +144,25 @@ impl Venue {
         commands: &mut [Pending],
         backlogs: &mut Vec<Backlog>,
     ) {
-        let mut ready = vec![];
+        let (mut ready, mut owners) = (vec![], vec![]);
         backlogs.retain_mut(|Backlog { commands: own, .. }| {
             while let [next, rest @ ..] = own
                 && !matches!(next.action, Action::Trade { .. })
             {
+                if let Action::Release { lien, .. } | Action::ReleaseWithLimits { lien, .. } =
+                    next.action
+                    && owners.len() < WARM_BATCH
+                {
+                    self.traders.claims.warm_lien(*lien);
+                    owners.push(next.account);
+                }
                 ready.push(next.command);
                 *own = rest;
             }
             !own.is_empty()
         });
+        self.traders.accounts.warm(&owners, &self.shared.listings);
+        self.traders.claims.warm(&owners);
         ready.sort_unstable();
         ready.into_iter().for_each(|place| self.run_alone(context, &mut commands[place as usize]));
     }

@@ -165,6 +165,7 @@ fn treasury(old: &venue_v3::Venue) -> Treasury {
         calls: same(&old.calls),
         home_releases: same(&old.links.awaited.releases),
         repairs: repairs(&old.repairs),
+        uncounted: vec![],
         counts: same(&(
             counts.seizures,
             counts.late_seizures,
