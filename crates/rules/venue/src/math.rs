@@ -16,7 +16,12 @@ pub(crate) fn mul_div_floor(a: i128, b: i128, c: i128) -> i128 {
         _ => a.checked_mul(b),
     };
     let Some(product) = product else { return widest(a, b, c) };
-    // Dividing without a sign takes half as long. `!x` is −x − 1, so a negative rounds down too.
+    floor_div(product, c)
+}
+
+/// Dividing without a sign takes half as long. `!x` is −x − 1, so a negative rounds down too.
+#[inline]
+fn floor_div(product: i128, c: i128) -> i128 {
     let sign = product >> 127;
     sign ^ ((sign ^ product).cast_unsigned() / c.cast_unsigned()).cast_signed()
 }
@@ -36,7 +41,7 @@ pub(crate) fn mul_div_ceil(a: i128, b: i128, c: i128) -> i128 {
 fn scale_floor(a: i128, b: i128) -> Usd {
     #[cold]
     fn wide(a: i128, b: i128) -> i128 {
-        (a * b).div_euclid(MICRO)
+        floor_div(a * b, MICRO)
     }
     let narrow = i64::try_from(a).ok().zip(i64::try_from(b).ok());
     Usd(match narrow.and_then(|(a, b)| a.checked_mul(b)) {

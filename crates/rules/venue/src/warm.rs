@@ -4,18 +4,24 @@
 //! order needs the one before, but the same step of many orders can be waited for together. So work
 //! is taken a batch at a time, and each pointer is followed for the whole batch before the next.
 
+use smallvec::SmallVec;
 use wire::{Instruction, MarketId, NewOrder, OrderKind, OrderRef, Price, Side, Size};
 
 use crate::parts::{Shared, Traders};
 use crate::shards::Shard;
+use crate::state::WARM_BATCH;
 use crate::state::account::AccountId;
 use crate::state::book::Book;
 use crate::state::books::Books;
 use crate::state::depth::Maker;
 use crate::state::listings::is_within;
+use crate::state::orders::limit_of;
 
 /// No more of one account's instructions are fetched ahead. They may wait for another round.
 const INSTRUCTIONS_MAX: usize = 128;
+
+/// What is found for one batch. It seldom needs the heap.
+type Batch<T> = SmallVec<[T; 2 * WARM_BATCH]>;
 
 impl Shard<'_, '_> {
     /// Warms some accounts, and the orders and quotes that their instructions name.
@@ -25,26 +31,42 @@ impl Shard<'_, '_> {
         books: &Books,
     ) {
         senders.clone().for_each(|(id, _)| self.warm_row(id));
-        for (id, instructions) in senders.clone() {
-            let (account, mut is_judged) = (self.account(id).account, false);
-            account.orders().warm();
+        let mut all = Batch::new();
+        for (id, instructions) in senders {
+            let (account, mut is_judged, mut is_searched) =
+                (self.account(id).account, false, false);
             for instruction in instructions.take(INSTRUCTIONS_MAX) {
+                let (order, name) = match instruction {
+                    Instruction::Place { order } => {
+                        (Some(order), order.client_id.map(OrderRef::ClientId))
+                    }
+                    _ => (None, instruction.order()),
+                };
+                let rests = order.filter(|it| limit_of(it.kind).is_some()).map(|it| it.market);
+                rests
+                    .and_then(|it| books.markets.get(it.index()))
+                    .inspect(|it| it.depth.warm_sides());
                 is_judged |= !matches!(instruction, Instruction::Cancel { .. });
-                if let Instruction::Place { order } = instruction {
-                    books.markets.get(order.market.index()).inspect(|it| it.depth.warm_sides());
-                }
+                is_searched |= name.is_some() || rests.is_some();
+                all.push((account, order.map(|it| it.market), name, None));
+            }
+            if is_searched {
+                account.orders().warm();
             }
             if is_judged {
                 account.warm_standing(&self.shared.listings);
             }
         }
-        for (id, instructions) in senders {
-            let account = self.account(id).account;
-            for instruction in instructions.take(INSTRUCTIONS_MAX) {
-                match instruction {
-                    Instruction::Place { order } => account.warm_quote(order.market),
-                    _ => _ = instruction.order().inspect(|name| account.orders().warm_name(*name)),
-                }
+        for (account, market, name, slot) in &mut all {
+            market.inspect(|market| account.warm_quote(*market));
+            *slot = name.and_then(|name| account.orders().warm_name(name));
+        }
+        for (account, market, _, slot) in all {
+            if let Some(market) = market {
+                account.warm_addition(market);
+            } else if let Some(slot) = slot {
+                account.orders().warm_removal(slot);
+                account.warm_quote(account.orders()[slot].terms.market);
             }
         }
     }
@@ -76,12 +98,12 @@ impl Traders {
         order: &NewOrder,
         limit: Price,
     ) {
+        if stage == 0 {
+            table::prefetch(&self.accounts[owner].key);
+        }
         let side = order.side.opposite();
         let best = (stage > 1).then(|| book.depth.best_price(side)).flatten();
         let Some(best) = best.filter(|best| is_within(order.side, *best, limit)) else {
-            if stage == 0 {
-                table::prefetch(&self.accounts[owner].key);
-            }
             return book.warm(stage, order.side, limit);
         };
         if stage == 2 {
@@ -98,7 +120,7 @@ impl Traders {
                 self.warm_stake(shared, maker.account, order.market);
                 self.accounts[maker.account].orders().warm();
             }
-            5 => self.accounts[maker.account].orders().warm_name(OrderRef::Id(maker.id)),
+            5 => _ = self.accounts[maker.account].orders().warm_name(OrderRef::Id(maker.id)),
             _ => {}
         }
     }

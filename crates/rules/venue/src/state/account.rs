@@ -164,6 +164,12 @@ impl Account {
         self.quotes.get(market).inspect(|quote| table::prefetch(*quote));
     }
 
+    /// Warms what adding an order in `market` changes, after [`warm_quote`](Self::warm_quote).
+    #[inline]
+    pub fn warm_addition(&self, market: MarketId) {
+        self.orders.warm_addition(self.quotes.get(market).map(|it| it.orders).unwrap_or_default());
+    }
+
     #[inline]
     pub fn warm_position(&self, market: MarketId) {
         self.positions.warm_in(market);

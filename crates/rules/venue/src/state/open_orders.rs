@@ -1,7 +1,7 @@
 //! One account's orders, each on the list of its market and purpose.
 //!
-//! Adding, finding or removing one takes constant time. The first few are in one short list. The rest
-//! are in indexed pages that a clone shares, so that a large account is quick to copy.
+//! Adding, finding or removing one takes constant time. The first few are in one short list, which is
+//! searched. The rest are in pages, with indexes of them all. A clone shares those, so it is quick to make.
 
 use std::hash::{BuildHasher, Hash};
 use std::io;
@@ -90,6 +90,13 @@ impl Pages {
         index.iter_hash(widen(hash)).filter(move |it| it.0 == hash).map(|it| it.1)
     }
 
+    #[inline]
+    fn index(&mut self, order: &Order, slot: Slot) {
+        self.reindex(order, |index, hash| {
+            index.insert_unique(widen(hash), (hash, slot), |it| widen(it.0));
+        });
+    }
+
     /// Calls `change` with each index that lists `order`, and its hash there.
     #[inline]
     fn reindex(&mut self, order: &Order, change: impl Fn(&mut HashTable<(u32, Slot)>, u32)) {
@@ -128,11 +135,10 @@ impl OpenOrders {
 
     #[inline]
     pub fn find(&self, name: OrderRef) -> Option<Slot> {
-        let paged = self
-            .rest
-            .as_ref()
-            .and_then(|rest| rest.candidates(name).find(|slot| self.cell(*slot).is_named(name)));
-        paged.or_else(|| self.first.iter().position(|cell| cell.is_named(name)).map(Slot::at))
+        match &self.rest {
+            Some(rest) => rest.candidates(name).find(|slot| self.cell(*slot).is_named(name)),
+            None => self.first.iter().position(|cell| cell.is_named(name)).map(Slot::at),
+        }
     }
 
     #[inline]
@@ -165,10 +171,10 @@ impl OpenOrders {
         };
         self.link(ends, neighbours.first, neighbours.last);
         self.len -= 1;
-        if slot.place() >= FIRST_MAX {
-            self.pages_mut().reindex(&order, |index, hash| {
+        if let Some(rest) = &mut self.rest {
+            Arc::make_mut(rest).reindex(&order, |index, hash| {
                 let entry = index.find_entry(widen(hash), |it| it.1 == slot);
-                entry.ok().expect("a paged order is indexed").remove();
+                entry.ok().expect("every order is indexed").remove();
             });
         }
     }
@@ -191,20 +197,46 @@ impl OpenOrders {
     /// Warms what a search reads first.
     #[inline]
     pub fn warm(&self) {
-        prefetch(self.first.as_slice());
-        self.rest.as_ref().inspect(|rest| prefetch::<Pages>(rest));
+        match &self.rest {
+            Some(rest) => prefetch::<Pages>(rest),
+            None => prefetch(self.first.as_slice()),
+        }
     }
 
-    /// Warms the order of that name, after [`warm`](Self::warm).
+    /// Warms the order of that name, after [`warm`](Self::warm). Returns where it nearly always is.
     #[inline]
-    pub fn warm_name(&self, name: OrderRef) {
-        let slot = self.rest.as_ref().and_then(|rest| rest.candidates(name).next());
-        slot.inspect(|slot| self.warm_slot(*slot));
+    pub fn warm_name(&self, name: OrderRef) -> Option<Slot> {
+        match &self.rest {
+            Some(rest) => rest.candidates(name).next().inspect(|slot| self.warm_slot(*slot)),
+            None => self.find(name),
+        }
+    }
+
+    /// Warms what else removing an order changes.
+    #[inline]
+    pub fn warm_removal(&self, slot: Slot) {
+        if let Some(rest) = &self.rest {
+            let Chain { first, last } = self.neighbours(slot);
+            [first, last].into_iter().flatten().for_each(|slot| self.warm_slot(slot));
+            std::hint::black_box(rest.candidates(OrderRef::Id(self[slot].id)).next());
+        }
+    }
+
+    /// Warms what adding an order to a list changes.
+    #[inline]
+    pub fn warm_addition(&self, ends: Chain) {
+        if self.rest.is_some() {
+            [self.vacant, ends.last].into_iter().flatten().for_each(|slot| self.warm_slot(slot));
+        }
     }
 
     #[inline]
-    pub fn warm_slot(&self, slot: Slot) {
+    fn warm_slot(&self, slot: Slot) {
         prefetch(self.cell(slot));
+        // Writing to a page first reads its count of owners, which is just before its cells.
+        if let (Some(place), Some(rest)) = (slot.place().checked_sub(FIRST_MAX), &self.rest) {
+            prefetch(&rest.pages[place / PAGE][0]);
+        }
     }
 
     fn cells(&self) -> impl Iterator<Item = &Cell> {
@@ -225,7 +257,14 @@ impl OpenOrders {
         } else {
             let next = |place| (place + 1 < PAGE).then(|| Slot::at(room + place + 1));
             let page = std::array::from_fn(|place| Cell::Vacant { next: next(place) });
-            self.pages_mut().pages.push(Arc::new(page));
+            let rest = self.rest.get_or_insert_with(|| {
+                let (mut rest, cells) = (Pages::default(), self.first.iter().enumerate());
+                let orders =
+                    cells.filter_map(|(place, cell)| Some((cell.order()?, Slot::at(place))));
+                orders.for_each(|(order, slot)| rest.index(order, slot));
+                Arc::new(rest)
+            });
+            Arc::make_mut(rest).pages.push(Arc::new(page));
         }
         Slot::at(room)
     }
@@ -233,10 +272,8 @@ impl OpenOrders {
     #[inline]
     fn count(&mut self, order: &Order, slot: Slot) {
         self.len += 1;
-        if slot.place() >= FIRST_MAX {
-            self.pages_mut().reindex(order, |index, hash| {
-                index.insert_unique(widen(hash), (hash, slot), |it| widen(it.0));
-            });
+        if let Some(rest) = &mut self.rest {
+            Arc::make_mut(rest).index(order, slot);
         }
     }
 
@@ -285,7 +322,7 @@ impl OpenOrders {
 
     #[inline]
     fn pages_mut(&mut self) -> &mut Pages {
-        Arc::make_mut(self.rest.get_or_insert_default())
+        Arc::make_mut(self.rest.as_mut().expect("it has pages"))
     }
 }
 
