@@ -5,15 +5,19 @@
 //! a cut is made each second. Times are the thread's processor time, so that a busy machine adds
 //! little to them. Builds with the same rules print the same digest of all events and results.
 //!
-//! `threads=N` gives the venue so many threads, and times are then by the clock.
+//! `threads=N` gives the venue so many threads, and times are then by the clock. `ms=N` makes
+//! blocks that long, as a leader does when execution is behind. The scenario `loading` times a restart.
 //! `v3` runs the frozen rules of version 3. The scenario `activation` times the move from those to version 4.
 
 mod activation;
 mod crowd;
 mod falls;
+mod loading;
 mod scenarios;
 mod timings;
 mod world;
+
+use std::sync::atomic::Ordering::Relaxed;
 
 use wire::Version;
 
@@ -31,11 +35,16 @@ fn main() -> Result<(), String> {
             ("worst-day", _) => scenario = scenarios::worst_day,
             ("falls", _) => scenario = falls::run,
             ("activation", _) => scenario = |scale, _| activation::run(scale),
+            ("loading", _) => scenario = loading::run,
             ("v3", _) => version = Version::V3,
             (named, _) if let Some(count) = named.strip_prefix("threads=") => {
                 let count =
                     count.parse().map_err(|_| format!("{count} is no number of threads"))?;
                 timings::use_threads(count).map_err(|error| error.to_string())?;
+            }
+            (named, _) if let Some(millis) = named.strip_prefix("ms=") => {
+                let millis = millis.parse().ok().filter(|it| [1, 2, 4, 5, 10].contains(it));
+                world::BLOCK_MILLIS.store(millis.ok_or("ms is 1, 2, 4, 5 or 10")?, Relaxed);
             }
             (_, Ok(number @ 0.001..=10.0)) => scale = number,
             _ => return Err(format!("{argument} is no scenario, and no scale from 0.001 to 10")),

@@ -66,23 +66,25 @@ pub fn cascade(scale: f64, version: Version) {
     world.print_totals();
 }
 
+pub const WORST_DAY: Population = Population {
+    traders: 1_000_000,
+    breachers: 30_000,
+    resting_orders: 187_500,
+    markets: 500,
+    positions_each: 5.0,
+    liens_each: 1.6,
+    ledger_tenths: [6, 3, 1],
+    size_skew: 0.8,
+    trader_skew: 1.1,
+    orders_per_signature: 10,
+    has_even_sides: false,
+};
+pub const WORST_CRASH: Traffic =
+    Traffic { orders_per_s: 500e3, order_mix: [46, 44, 5, 5], lien_ops_per_s: 15e3, ..CRASH };
+
 pub fn worst_day(scale: f64, version: Version) {
-    let population = Population {
-        traders: 1_000_000,
-        breachers: 30_000,
-        resting_orders: 187_500,
-        markets: 500,
-        positions_each: 5.0,
-        liens_each: 1.6,
-        ledger_tenths: [6, 3, 1],
-        size_skew: 0.8,
-        trader_skew: 1.1,
-        orders_per_signature: 10,
-        has_even_sides: false,
-    };
+    let (population, crash) = (WORST_DAY, WORST_CRASH);
     let steady = Traffic { orders_per_s: 150e3, order_mix: [50, 46, 3, 1], ..STEADY };
-    let crash =
-        Traffic { orders_per_s: 500e3, order_mix: [46, 44, 5, 5], lien_ops_per_s: 15e3, ..CRASH };
     let slide = Weather { drift: SLIDE.drift / 2.0, ..CALM };
     let mut world = World::load(population, scale, version);
     world.phase("calm", 5, steady, CALM);

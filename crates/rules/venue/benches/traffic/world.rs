@@ -1,5 +1,7 @@
 //! The venue, and all that feeds it: the crowd, the reporters and the collateral ledgers.
 
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ledger::{CUTS_KEPT, Context, Peer, Rules};
@@ -19,6 +21,9 @@ const LIFE: u64 = 864_000;
 const ALLOWANCE: u32 = 200;
 /// How often the venue samples premiums, counting from its first block.
 const BLOCKS_PER_SAMPLE: usize = 5_000;
+
+/// How many milliseconds of traffic a busy block holds.
+pub static BLOCK_MILLIS: AtomicUsize = AtomicUsize::new(1);
 
 /// What happens to prices in a phase, in shares of a price for each move.
 #[derive(Clone, Copy)]
@@ -300,15 +305,20 @@ impl World {
         }
     }
 
-    /// Executes a millisecond of traffic, and returns how long the venue took.
+    /// Executes a block of traffic, and returns how long the venue took.
     pub fn busy_block(&mut self, traffic: Traffic, weather: Weather) -> Duration {
-        self.queue_traffic(traffic);
-        let has_prices = self.blocks % 200 == 100;
-        let has_samples = self.blocks.is_multiple_of(BLOCKS_PER_SAMPLE);
+        let millis = BLOCK_MILLIS.load(Relaxed);
+        (0..millis).for_each(|_| self.queue_traffic(traffic));
+        self.blocks += millis - 1;
+        let has_prices = (self.blocks + 100) % 200 < millis;
+        let has_samples = self.blocks % BLOCKS_PER_SAMPLE < millis;
         if has_prices {
             self.move_prices(weather);
         }
+        let allowance = self.allowance;
+        self.allowance *= millis as u32;
         let took = self.block();
+        self.allowance = allowance;
         self.current.blocks.0.push(took);
         self.current.price_blocks.0.extend(has_prices.then_some(took));
         self.current.sample_blocks.0.extend(has_samples.then_some(took));
@@ -319,11 +329,10 @@ impl World {
     pub fn phase(&mut self, name: &str, seconds: usize, traffic: Traffic, weather: Weather) {
         self.current = Timings::default();
         let helped = helpers_seconds();
-        for block in 0..seconds * 1_000 {
-            self.busy_block(traffic, weather);
-            if block % 1_000 == 999 {
-                self.cut();
-            }
+        for _ in 0..seconds {
+            (0..1_000 / BLOCK_MILLIS.load(Relaxed))
+                .for_each(|_| _ = self.busy_block(traffic, weather));
+            self.cut();
         }
         self.current.helpers_seconds = helpers_seconds() - helped;
         self.current.print(name, seconds);
