@@ -1,6 +1,6 @@
 """A typed client for Tidewater: `Client` blocks, and `AsyncClient` is the same for asyncio."""
 
-from . import events, models, orders, risk, treasury
+from . import events, models, orders, proofs, risk, treasury
 from .blocking import Client
 from .client import AsyncClient
 from .errors import (
@@ -33,6 +33,7 @@ __all__ = [
     "events",
     "models",
     "orders",
+    "proofs",
     "risk",
     "treasury",
 ]

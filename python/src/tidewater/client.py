@@ -13,7 +13,7 @@ from urllib.parse import quote, urlencode
 
 import aiohttp
 
-from . import feeds, models, risk, treasury
+from . import feeds, models, proofs, risk, treasury
 from .calls import VENUE, Call
 from .clocks import Clocks
 from .commands import Commands
@@ -25,6 +25,7 @@ from .history import OnGap, Pages, past_fill, period_query, refuse_gap, write_st
 from .keys import SecretKey, public_key, usable_key
 from .orders import reference
 from .outcomes import Outcomes
+from .proofs.reads import ProvenReads
 from .sockets import Sockets
 from .transport import Incomplete, Transport, pauses, read_json
 from .values import (
@@ -37,6 +38,7 @@ from .values import (
     duration_text,
     microseconds,
     named_id,
+    stamp,
 )
 
 Value = TypeVar("Value")
@@ -81,6 +83,7 @@ class AsyncClient:
         patience: float = 30.0,
         tls: SSLContext | None = None,
         trusts_gateway: bool = False,
+        proof_age_max: Duration = "10s",
     ) -> None:
         urls = [gateways] if isinstance(gateways, str) else gateways
         self._transport = Transport(urls, patience, tls)
@@ -88,6 +91,7 @@ class AsyncClient:
         account = account and public_key(account)
         self._key, self._acts_for = key, account
         self._directory = Directory(self._transport, deployment)
+        self._proven = ProvenReads(self._transport, self._directory, microseconds(proof_age_max))
         skew_max = None if deployment is None else microseconds(clock_skew_max)
         outcomes = Outcomes(self._transport, self._directory)
         clocks = Clocks(self._transport, self._directory, outcomes, skew_max)
@@ -318,6 +322,25 @@ class AsyncClient:
     async def collateral(self, account: str | None = None) -> models.Collateral:
         """Where the collateral is: free, locked, claimed or in flight."""
         return await self._transport.call(self._path(account) + "/collateral", treasury.read)
+
+    async def proven_account(
+        self, account: str | None = None, *, since: Time = 0
+    ) -> proofs.Proven[proofs.ProvenAccount]:
+        """An account or its absence, checked against the `deployment` file's keys.
+
+        The state is at most `proof_age_max` old, and is stamped `since` or later.
+        """
+        return await self._proven.account(self._owner(account), stamp(since))
+
+    async def proven_holdings(
+        self, ledger: str | int, owner: str | None = None, *, since: Time = 0
+    ) -> proofs.Proven[models.Holdings]:
+        """The same for all of an owner's balances and liens on one collateral ledger."""
+        return await self._proven.holdings(ledger, self._owner(owner), stamp(since))
+
+    async def backing(self, *, full: bool = False, account: str | None = None) -> proofs.Report:
+        """Fetches a statement of backing and verifies it here. Judge its `verdict` and `as_of`."""
+        return await self._proven.backing(full, account and self._owner(account))
 
     async def explain(
         self, seizure: int | None = None, *, breach: int | None = None, account: str | None = None

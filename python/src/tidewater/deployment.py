@@ -36,6 +36,7 @@ class Deployment(Names):
 
     id: str
     ledger: list[Json]
+    protocol: Json = {}
     later: Names = Names()
     added_links: list[list[str]] = []
 

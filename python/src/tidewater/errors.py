@@ -43,7 +43,7 @@ class Closed(Unreachable):
 
 
 class FalseAnswer(TidewaterError):
-    """A gateway contradicts the deployment file or this machine's clock. Nothing was signed."""
+    """An answer contradicts its proof, the deployment file or the clock. Nothing was signed."""
 
 
 class LockReturned(TidewaterError):

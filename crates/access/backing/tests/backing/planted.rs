@@ -82,7 +82,7 @@ fn problems<const BUG: u8>(records: Selection) -> Vec<String> {
 fn a_venue_that_grants_one_unit_too_much_is_caught_by_every_form() {
     let owner = trader(0).public();
     let expected =
-        format!("{owner} has credit for 1000.000001 ASSET1 on lien 1:1, which holds 1000 for it");
+        format!("{owner} has credit for 1000.000001 ASSET1 on lien 1-1, which holds 1000 for it");
     let [short, own, full] = forms().map(problems::<ONE_UNIT_MORE>);
     assert_eq!([own, full], [[expected.clone()], [expected]]);
     assert!(short[0].starts_with("the venue gives credit for 2000.000001 ASSET1"), "{short:?}");
@@ -106,7 +106,7 @@ fn so_is_a_longer_life_another_owner_a_larger_pool_and_a_lien_that_never_was() {
             "counts 5.000001 ASSET1 in its pool, which holds 5",
         ),
         (problems::<A_LARGER_DEPOSIT>(Selection::None), "counts 5.000001 in its pool"),
-        (problems::<A_LIEN_OF_ITS_OWN>(Selection::All), "on lien 1:77, which holds 0"),
+        (problems::<A_LIEN_OF_ITS_OWN>(Selection::All), "on lien 1-77, which holds 0"),
     ] {
         assert!(found.len() == 1 && found[0].contains(expected), "{found:?}");
     }

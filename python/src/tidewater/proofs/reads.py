@@ -1,0 +1,160 @@
+"""Reads that rest on three link keys' signatures, and not on the gateway that passed them on."""
+
+import asyncio
+import time
+from contextlib import suppress
+from typing import NamedTuple
+
+import aiohttp
+
+from .. import models
+from ..deployment import Deployment
+from ..directory import Directory
+from ..errors import Refused, TidewaterError
+from ..transport import Transport
+from .lineage import Keys
+from .reader import Reader, require
+from .records import Record, read_trees
+from .results import Proven, ProvenAccount, Report, decimal
+from .state import VENUE, RetiredKeys, State, read_proof
+from .statement import verify_statement
+from .valuation import Valuation
+
+CLOCK_SKEW_MAX = 5 * 10**6
+CONFIRMED_SECONDS = 60.0
+"""How long a linked ledger's word on a ledger's keys is taken before it is asked again."""
+WITNESS_SECONDS = 0.75
+"""How long it is waited for, if the keys are remembered."""
+SILENCE_SECONDS = 30.0
+"""A gateway waits for a cut, and for several to make a statement."""
+TRIES = 3
+"""Keys may be rotated between the two ledgers' states, which a later pair then agrees on."""
+
+
+class _Seen(NamedTuple):
+    peer: int
+    epoch: int
+    keys: Keys
+    at: float
+
+
+def _now() -> int:
+    return time.time_ns() // 1_000
+
+
+async def _body(_: str, response: aiohttp.ClientResponse) -> bytes:
+    return await response.read()
+
+
+class ProvenReads:
+    def __init__(self, transport: Transport, directory: Directory, age_max: int) -> None:
+        self._transport, self._directory, self._age_max = transport, directory, age_max
+        self._seen: dict[int, _Seen] = {}
+        """The latest keys that each ledger has signed with."""
+
+    async def account(self, owner: str, since: int) -> Proven[ProvenAccount]:
+        state, trees = await self._read(VENUE, owner, since)
+        value = Valuation(state, await self._deployment()).account(bytes.fromhex(owner), trees)
+        return Proven(at=state.block, time=state.time, value=value)
+
+    async def holdings(self, ledger: str | int, owner: str, since: int) -> Proven[models.Holdings]:
+        names = [it["name"].lower() for it in (await self._deployment()).ledger]
+        homes = {key: id for id, name in enumerate(names) for key in (id, name) if id != VENUE}
+        if (id := homes.get(ledger.lower() if isinstance(ledger, str) else ledger)) is None:
+            message = f"{ledger!r} is not a collateral ledger; there are {', '.join(names[1:])}"
+            raise Refused({"code": "unknown_ledger", "message": message})
+        state, trees = await self._read(id, owner, since)
+        balances, liens = (sorted(records) for records in trees)
+        value = models.Holdings(
+            balances=[models.Balance(asset=it.id, free=decimal(*it.first(1))) for it in balances],
+            liens=[_lien(id, it) for it in liens],
+        )
+        return Proven(at=state.block, time=state.time, value=value)
+
+    async def backing(self, full: bool, account: str | None) -> Report:
+        form = "full" if full else "account" if account else "short"
+        query = f"form={form}" + (f"&account={account}" if account else "")
+        deployment, statement = await self._deployment(), await self._get(f"/v1/backing/statement?{query}")
+        report = await asyncio.to_thread(verify_statement, statement, deployment)
+        owner = report.account.key if report.account else None
+        require((report.form, owner) == (form, account and account.lower()), "it is another statement")
+        return report
+
+    async def _deployment(self) -> Deployment:
+        if (file := await self._directory.file()) is None:
+            raise ValueError("a proof is checked with the deployment file, so pass `deployment`")
+        return file.deployment
+
+    async def _get(self, path: str) -> bytes:
+        return await self._transport.call(path, _body, silence=SILENCE_SECONDS)
+
+    async def _read(self, ledger: int, owner: str, since: int) -> tuple[State, list[list[Record]]]:
+        for tries_left in reversed(range(TRIES)):
+            state, trees = await self._state(ledger, since, f"&owner={owner}")
+            try:
+                await self._confirm_keys(state)
+                break
+            except RetiredKeys:
+                if not tries_left:
+                    raise
+                since = state.block.stamp + 1
+        return state, read_trees(state, trees, bytes.fromhex(owner))
+
+    async def _state(self, ledger: int, since: int = 0, query: str = "") -> tuple[State, list[bytes]]:
+        deployment, since = await self._deployment(), max(since, _now() - self._age_max)
+        reader = Reader(await self._get(f"/v1/ledgers/{ledger}/state?from={since}{query}"))
+        state, trees = read_proof(reader)
+        reader.finish()
+        state.verify(deployment, ledger)
+        age = _now() - state.time
+        require(age <= self._age_max, f"the proof is {age / 10**6:.1f} s old")
+        require(-age <= CLOCK_SKEW_MAX, "the proof is dated ahead of this machine's clock")
+        require(state.block.stamp >= since, "the proof is of an earlier state than was asked for")
+        return state, trees
+
+    def _recall(self, state: State) -> _Seen | None:
+        """What is remembered, if the state's keys come from it. Only a later repair may not."""
+        if (seen := self._seen.get(state.ledger)) is None or seen.keys in state.keys:
+            return seen
+        if state.lineage.repair and (state.lineage.peer != seen.peer or state.epoch > seen.epoch):
+            return None
+        raise RetiredKeys(f"ledger {state.ledger} has been seen to sign with later keys")
+
+    async def _confirm_keys(self, state: State) -> None:
+        seen, now = self._recall(state), time.monotonic()
+        if seen and seen.keys == state.keys[-1] and now - seen.at < CONFIRMED_SECONDS:
+            return
+        is_confirmed = False
+        # A trader must be able to see its collateral while the venue is down.
+        with suppress(TimeoutError):
+            async with asyncio.timeout(WITNESS_SECONDS if seen else None):
+                is_confirmed = await self._ask_witnesses(state)
+        require(is_confirmed or seen, f"no linked ledger confirms the keys of ledger {state.ledger}")
+        self._seen[state.ledger] = _Seen(state.lineage.peer, state.epoch, state.keys[-1], now)
+
+    async def _ask_witnesses(self, state: State) -> bool:
+        """Goes by the first linked ledger that has anything to say."""
+
+        async def ask(peer: int) -> State | None:
+            with suppress(TidewaterError):
+                self._recall(witness := (await self._state(peer))[0])
+                return witness
+            return None
+
+        peers = (await self._deployment()).links_from(state.ledger)
+        tasks = [asyncio.create_task(ask(peer)) for peer in peers]
+        try:
+            for answer in asyncio.as_completed(tasks):
+                if (witness := await answer) and state.is_confirmed_by(witness):
+                    return True
+            return False
+        finally:
+            for task in tasks:
+                task.cancel()
+
+
+def _lien(ledger: int, record: Record) -> models.Lien:
+    asset, expiry, *amounts = record.first(6)
+    named = zip(("locked", "remaining", "seized", "dropped"), map(decimal, amounts), strict=True)
+    fields = {"id": f"{ledger}-{record.id}", "owner": record.owner.hex(), "asset": asset}
+    return models.Lien.model_validate({**fields, "expiry": expiry, **dict(named)})

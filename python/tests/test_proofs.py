@@ -1,0 +1,111 @@
+"""The verifier of statements against the published vectors, and proven reads from a cluster."""
+
+import json
+import subprocess
+import sys
+import tomllib
+from decimal import Decimal
+from pathlib import Path
+
+import pytest
+
+from conftest import PROGRAM, ROOT, Cluster, eventually, patiently
+from tidewater import FalseAnswer, SecretKey, orders
+from tidewater.deployment import Deployment
+from tidewater.proofs import Report, verify_statement
+from tidewater.proofs.reads import ProvenReads
+
+VECTORS = json.loads((ROOT / "docs/state-vectors.json").read_text())
+DEPLOYMENT = Deployment.model_validate(tomllib.loads(VECTORS["deployment"]))
+
+
+def assert_same(report: Report, expected: dict) -> None:
+    """Python's report on an account has more of its figures, and its own words."""
+    found = report.model_dump(mode="json", exclude={"problems"})
+    if found["account"]:
+        found["account"] = {name: found["account"][name] for name in expected["account"]}
+    assert found == {name: expected[name] for name in found}
+
+
+@pytest.mark.parametrize("vector", VECTORS["statements"], ids=lambda it: it["name"])
+def test_each_published_statement_has_its_published_report(vector: dict) -> None:
+    statement = bytes.fromhex(vector["bytes"])
+    if vector["report"]:
+        assert_same(verify_statement(statement, DEPLOYMENT), vector["report"])
+    else:
+        with pytest.raises(FalseAnswer):
+            verify_statement(statement, DEPLOYMENT)
+
+
+@pytest.mark.parametrize("number", [2, 6])
+def test_a_changed_byte_is_refused_or_changes_nothing(number: int) -> None:
+    statement = bytes.fromhex(VECTORS["statements"][number]["bytes"])
+    honest, refused = verify_statement(statement, DEPLOYMENT), 0
+    places = range(0, len(statement), 7)
+    for place in places:
+        changed = bytearray(statement)
+        changed[place] ^= 1 << place % 8
+        try:
+            assert verify_statement(bytes(changed), DEPLOYMENT) == honest, place
+        except FalseAnswer:
+            refused += 1
+    assert refused > 0.99 * len(places)
+
+
+def test_proven_reads_agree_with_the_ledgers_and_show_absence(cluster: Cluster) -> None:
+    (key, client), (_, other) = cluster.trader(free=7, locked=500), cluster.trader(locked=500)
+    patiently(other.order, orders.place(0, "sell", 10, 100))
+    patiently(client.order, orders.place(0, "buy", 10))
+    reader = cluster.client(key, deployment=cluster.folder / "deployment.toml", proof_age_max="2m")
+
+    proven = eventually(lambda: (it := reader.proven_account()).value.positions and it)
+    assert [it.size for it in proven.value.positions] == [10]
+    assert proven.value.maintenance == Decimal(50)
+    assert [it.lien for it in proven.value.claims] == [it.lien for it in client.account().claims]
+    holdings = reader.proven_holdings("saltmarsh", since=proven.at.stamp).value
+    assert ([it.free for it in holdings.balances], [it.locked for it in holdings.liens]) == ([7], [500])
+
+    nobody = SecretKey.generate().public
+    assert reader.proven_account(nobody).value.claims == []
+    assert reader.proven_holdings(1, nobody).value.balances == []
+    report = eventually(lambda: (it := reader.backing(account=key.public)).verdict == "backed" and it)
+    assert report.account and report.account.key == key.public
+    with pytest.raises(ValueError, match="deployment"):
+        client.proven_account()
+
+
+def test_a_gateway_cannot_change_a_proof_or_replay_one(cluster: Cluster, monkeypatch) -> None:
+    key, _ = cluster.trader(free=7)
+    reader = cluster.client(key, deployment=cluster.folder / "deployment.toml", proof_age_max="2m")
+    answers, honest = [], ProvenReads._get
+
+    async def keep(self: ProvenReads, path: str) -> bytes:
+        answer = await honest(self, path)
+        answers.extend([answer] if "owner" in path else [])
+        return answer
+
+    monkeypatch.setattr(ProvenReads, "_get", keep)
+    proven = eventually(lambda: (it := reader.proven_holdings(1)).value.balances and it)
+
+    def refusal(answer: bytes, **options) -> str:
+        async def lie(self: ProvenReads, path: str) -> bytes:
+            return answer if "owner" in path else await honest(self, path)
+
+        monkeypatch.setattr(ProvenReads, "_get", lie)
+        with pytest.raises(FalseAnswer) as raised:
+            reader.proven_holdings(1, **options)
+        return str(raised.value)
+
+    seven, more = (b"\3" + (it * 10**6).to_bytes(3, "little") for it in (7, 8))
+    assert "root" in refusal(answers[-1].replace(seven, more))
+    assert "earlier state" in refusal(answers[-1], since=proven.at.stamp + 1)
+
+
+def test_both_verifiers_give_one_report_on_a_live_statement(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.trader(locked=500)
+    file, deployment = tmp_path / "full.backing", cluster.folder / "deployment.toml"
+    export = [PROGRAM, "backing", "export", file, "--full", "--json", "--deployment", deployment]
+    printed = eventually(lambda: subprocess.run(export, capture_output=True).stdout)
+    assert_same(verify_statement(file.read_bytes(), deployment), json.loads(printed))
+    ran = subprocess.run([sys.executable, "-m", "tidewater.proofs", file, deployment], capture_output=True)
+    assert json.loads(ran.stdout)["as_of"] == json.loads(printed)["as_of"]
