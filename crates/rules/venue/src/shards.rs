@@ -15,7 +15,6 @@ use crate::scopes::{AccountMut, AccountRef};
 use crate::state::WARM_BATCH;
 use crate::state::account::{Account, AccountId};
 use crate::state::claim_rows::ClaimRows;
-use crate::state::orders::Orders;
 
 /// A piece of work for one account.
 pub(crate) trait ForAccount: Send {
@@ -39,12 +38,24 @@ impl<T: Send> ForAccount for (AccountId, T) {
     }
 }
 
+/// An account, the steps that its work takes, and the work.
+pub(crate) struct Weighed<T>(pub AccountId, pub usize, pub T);
+
+impl<T: Send> ForAccount for Weighed<T> {
+    fn account(&self) -> AccountId {
+        self.0
+    }
+
+    fn steps(&self) -> usize {
+        self.1
+    }
+}
+
 /// The accounts that some of a phase's work names. It must not be asked for any other.
 pub(crate) struct Shard<'a, 'rows> {
     pub shared: &'a Shared,
     accounts: &'a mut Lent<'rows, Account>,
     claims: &'a mut dyn ClaimRows,
-    orders: &'a Orders,
     queues: &'a Queues,
     notes: &'a mut Notes,
     totals: &'a mut AccountTotals,
@@ -82,21 +93,14 @@ impl Traders {
         }
         self.claims.cover(self.accounts.len());
         self.queues.watch.cover(self.accounts.len());
-        let Self { accounts, claims, orders, queues, totals } = self;
+        let Self { accounts, claims, queues, totals, .. } = self;
         let runs =
             context.runner.split(items, T::steps, |one, next| one.account() == next.account());
         if runs.len() == 1 {
             let (mut rows, mut notes) = (accounts.rows().lend(), Notes::default());
             let (own_rows, own_notes) = (&mut rows, &mut notes);
-            let mut shard = Shard {
-                shared,
-                accounts: own_rows,
-                claims,
-                orders,
-                queues,
-                notes: own_notes,
-                totals,
-            };
+            let mut shard =
+                Shard { shared, accounts: own_rows, claims, queues, notes: own_notes, totals };
             let result = work(&mut shard, context, items);
             let writes = rows.writes();
             accounts.rows().take_back(writes);
@@ -117,7 +121,6 @@ impl Traders {
                 shared,
                 accounts: &mut rows,
                 claims: &mut claims,
-                orders,
                 queues,
                 notes: &mut notes,
                 totals: &mut totals,
@@ -152,16 +155,15 @@ impl Traders {
 
 impl Shard<'_, '_> {
     #[inline]
-    #[allow(dead_code, reason = "admission is about to use it")]
     pub fn account(&self, id: AccountId) -> AccountRef<'_> {
         AccountRef { shared: self.shared, id, account: &self.accounts[id.0], claims: self.claims }
     }
 
     #[inline]
     pub fn account_mut(&mut self, id: AccountId) -> AccountMut<'_> {
-        let Self { shared, accounts, claims, orders, queues, notes, totals } = self;
+        let Self { shared, accounts, claims, queues, notes, totals } = self;
         let (account, queues) = (&mut accounts[id.0], Queued::Later(queues, notes));
-        AccountMut { shared, id, account, claims: *claims, orders, queues, totals }
+        AccountMut { shared, id, account, claims: *claims, queues, totals }
     }
 
     /// Does `work` once for each account that `items` name, after it has had a batch of them `warm`ed.
@@ -190,6 +192,13 @@ impl Shard<'_, '_> {
     #[inline]
     pub fn warm_row(&self, id: AccountId) {
         self.accounts.warm(id.0);
+    }
+
+    /// Starts fetching what judging some accounts and changing their claims will read.
+    pub fn warm_with_claims(&self, ids: &[AccountId]) {
+        ids.iter().for_each(|id| self.warm_row(*id));
+        self.claims.warm(ids);
+        ids.iter().for_each(|id| self.accounts[id.0].warm_standing(&self.shared.listings));
     }
 
     /// Starts fetching what judging some accounts will read.

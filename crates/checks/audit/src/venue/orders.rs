@@ -33,6 +33,9 @@ pub struct Orders {
     /// The reduce-only orders, until their position ends.
     #[borsh(skip)]
     exits: BTreeSet<Exit>,
+    /// The later turn that an order has if its amendment sent it to the back, where events cannot tell.
+    #[borsh(skip)]
+    other_turns: Map<OrderId, u64>,
     /// How often orders have been made void.
     #[borsh(skip)]
     voidings: u64,
@@ -153,11 +156,20 @@ impl Orders {
         self.exits = self.open.iter().filter_map(|(id, order)| order.exit(*id)).collect();
     }
 
-    /// Cancels an account's reduce-only orders on one side of a market, without removing them.
-    pub fn void_exits(&mut self, account: Key, market: MarketId, side: Side) {
+    /// Cancels an account's reduce-only orders on one side of a market, without removing them. A stop
+    /// that `is_later` than the end of its position is meant for the next one.
+    pub fn void_exits(
+        &mut self,
+        account: Key,
+        market: MarketId,
+        side: Side,
+        is_later: impl Fn(OrderId) -> bool,
+    ) {
         let [first, last] = [0, u64::MAX].map(|id| (account, market, side, OrderId(id)));
-        while let Some(&exit @ (.., id)) = self.exits.range(first..=last).next() {
-            self.exits.remove(&exit);
+        let is_spared =
+            |id| is_later(id) && self.open.get(&id).is_some_and(|it| it.trigger.is_some());
+        let ended = Vec::from_iter(self.exits.extract_if(first..=last, |it| !is_spared(it.3)));
+        for (.., id) in ended {
             self.voidings += 1;
             self.open.entry(id).and_modify(|order| order.void = true);
         }
@@ -213,8 +225,24 @@ impl Orders {
     /// ahead of a resting `order`.
     pub fn ahead_of(&mut self, order: &Open, passed_over: Option<Key>) -> Option<OrderId> {
         let (price, turn) = order.place()?;
-        let (first, id) = self.first_open(order.market, order.side, passed_over)?;
-        (first.0 < price || first.1 < turn && turn > self.untimed).then_some(id)
+        loop {
+            let (first, id) = self.first_open(order.market, order.side, passed_over)?;
+            if !(first.0 < price || first.1 < turn && turn > self.untimed) {
+                return None;
+            }
+            let Some(later) = self.other_turns.remove(&id) else { return Some(id) };
+            self.open.entry(id).and_modify(|it| it.turn = later);
+            let queue = &mut self.queues[order.market.index()][order.side as usize];
+            queue.remove((first, id), is_current(&self.open));
+            queue.insert(((first.0, later), id));
+        }
+    }
+
+    /// The order that was just set may have asked for more, and so lost its place, but been cut to its position.
+    pub fn allow_last_place(&mut self, id: OrderId) {
+        if self.open.get(&id).is_some_and(|it| it.turn < self.turns) {
+            self.other_turns.insert(id, self.turns);
+        }
     }
 
     pub fn best_open_price(&mut self, market: MarketId, side: Side) -> Option<Price> {
@@ -312,6 +340,9 @@ impl Orders {
             if let Some((old, place)) = old.zip(from) {
                 let queue = &mut slot(&mut self.queues, old.market.index())[old.side as usize];
                 queue.remove((place, id), is_current(&self.open));
+                if old.reduce_only {
+                    self.other_turns.remove(&id);
+                }
             }
             if let Some(place) = to {
                 slot(&mut self.queues, market.index())[side as usize].insert((place, id));

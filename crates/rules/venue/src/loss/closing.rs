@@ -1,121 +1,182 @@
-//! Closing a solvent account's positions against its will: on the book if possible, and its fee.
+//! Closing a solvent account's positions against its will: which goes next, at what limit, and its fee.
 
 use std::cmp::Reverse;
 
-use ledger::Context;
 use smallvec::SmallVec;
 use wire::{FillKind, MICRO, MarketId, Price, Rate, Side, Size, Span, Usd};
 
-use super::backstop::Closing;
-use crate::budget::Budget;
+use super::backstop::{Cause, Closing};
+use super::liquidation::Need;
+use super::rounds::Turn;
 use crate::math::{lots_floor, magnitude, mul_div_floor, share_ceil, share_floor, value_floor};
 use crate::parts::Shared;
-use crate::scopes::{AccountRef, Exchange};
+use crate::scopes::AccountRef;
 use crate::standing::Standing;
-use crate::state::account::AccountId;
 use crate::state::book::Book;
+use crate::state::books::Books;
 use crate::state::listings::{MarketState, is_within};
 use crate::state::stake::NetPosition;
-use crate::trading::matching::{NEAR_MARK, Taker};
+use crate::trading::clearing::NEAR_MARK;
+use crate::trading::matching::Taker;
 
 /// A position worth more than this is closed a fifth at a time.
 const WHOLE_STEP_MAX: Usd = Usd::whole(100_000);
 const STEPS: i64 = 5;
-/// With more accounts than this in breach, the book is plainly not coping, and none waits for it.
-const WAITING_MAX: u64 = 1_000;
+/// The most positions that one turn closes, which bounds the work of planning it.
+const CLOSES_PER_TURN: usize = 16;
 /// How long liquidations are free after the operators make terms stricter.
 const FEE_WAIVER: Span = Span::hours(1);
 
-impl Exchange<'_> {
-    /// One step of a liquidation. It closes the largest position that the book will take. If it
-    /// takes none, and waiting is too dangerous, the largest is closed off the book at the mark.
-    /// One that is the result of a `lapsed` claim never waits.
-    pub(super) fn liquidate(
-        &mut self,
-        context: &mut Context,
-        id: AccountId,
-        standing: &Standing,
+/// A position's place in the order of liquidation, which is highest first.
+type Rank = (Usd, Reverse<MarketId>);
+
+/// What one turn is for, and how much of the book it has tried.
+#[derive(Clone, Copy)]
+pub(super) enum Goal {
+    Liquidate {
+        /// Whether a lapse caused it.
         lapsed: bool,
-        budget: &mut Budget,
-    ) {
-        self.clear_orders(context, id, budget);
-        let kind = if lapsed { FillKind::Lapse } else { FillKind::Liquidation };
-        let (mut largest, mut offered) = (None, SmallVec::<[_; 16]>::new());
-        for position in self.traders.accounts[id].positions().nets() {
-            let market = &self.shared.listings[position.market];
-            if market.is_open() {
-                let rank = (position.maintenance(market), Reverse(position.market));
-                largest = largest.max(Some(rank));
-                let edge = band_edge(market, &self.books[position.market], position.closing_side());
-                offered.extend(edge.map(|_| rank));
+        /// Whether too many are in breach for any to wait for the book.
+        is_crowded: bool,
+        tried: Option<Rank>,
+    },
+    /// Close this much of one position for a lapse.
+    Free { market: MarketId, size: Size, has_tried: bool },
+}
+
+pub(super) enum Close {
+    OnBook(Taker),
+    /// Any of them may be left out from the end.
+    OffBook(Closings),
+}
+
+type Closings = SmallVec<[Closing; 1]>;
+
+impl Goal {
+    pub fn of(need: Need, is_crowded: bool) -> Option<Self> {
+        match need {
+            Need::Liquidate { lapsed } => Some(Self::Liquidate { lapsed, is_crowded, tried: None }),
+            Need::Close(market, size) => Some(Self::Free { market, size, has_tried: false }),
+            Need::Seize | Need::CancelOrders | Need::DropLapsed => None,
+        }
+    }
+}
+
+impl AccountRef<'_> {
+    /// Its turn, unless it waits for the book.
+    pub(super) fn turn(&self, books: &Books, standing: &Standing, mut goal: Goal) -> Option<Turn> {
+        let close = Some(self.next_close(books, standing, &mut goal)?);
+        let initial = (self.margin_to_free() > Usd::ZERO).then_some(standing.exposure.initial);
+        Some(Turn { id: self.id, goal, close, initial })
+    }
+
+    /// The next thing to try for `goal`, which notes it.
+    pub(super) fn next_close(
+        &self,
+        books: &Books,
+        standing: &Standing,
+        goal: &mut Goal,
+    ) -> Option<Close> {
+        match *goal {
+            Goal::Liquidate { lapsed, is_crowded, ref mut tried } => {
+                let kind = if lapsed { FillKind::Lapse } else { FillKind::Liquidation };
+                if let Some(taker) = self.largest_offer(books, standing, kind, tried) {
+                    return Some(Close::OnBook(taker));
+                }
+                let may_wait =
+                    !lapsed && !is_crowded && !standing.is_deep(standing.excused_equity());
+                let closings =
+                    (!may_wait).then(|| self.largest_closings(*standing, lapsed, is_crowded));
+                closings.filter(|it| !it.is_empty()).map(Close::OffBook)
+            }
+            Goal::Free { market, size, ref mut has_tried } => {
+                let position = self.account.net(market);
+                let order = (!std::mem::replace(has_tried, true)).then(|| {
+                    self.forced_order(&books[market], standing, &position, size, FillKind::Lapse)
+                });
+                let closing = Closing {
+                    size,
+                    ..Closing::whole(self.shared, self.id, position, Cause::Lapse)
+                };
+                Some(order.flatten().map_or(Close::OffBook([closing].into()), Close::OnBook))
             }
         }
-        // The largest is nearly always taken, so the others are sorted only if it is not.
-        let first = offered.iter().copied().max();
-        let rest = std::iter::once_with(move || {
-            offered.sort_unstable();
-            offered.into_iter().rev().skip(1)
-        });
-        for (_, Reverse(market)) in first.into_iter().chain(rest.flatten()) {
-            let position = self.traders.accounts[id].net(market);
-            let size = step_size(&position, &self.shared.listings[market]);
-            let (account, book) = (self.account(id), &self.books[market]);
-            let Some(taker) = account.forced_order(book, standing, &position, size, kind) else {
-                continue;
-            };
-            if self.close_on_book(context, &taker, budget) {
-                return;
-            }
-        }
-        let deep = standing.is_deep(standing.excused_equity());
-        let crowded = self.traders.queues.trouble.in_breach > WAITING_MAX;
-        if let Some((_, Reverse(market))) = largest.filter(|_| lapsed || deep || crowded) {
-            let largest = &self.traders.accounts[id].net(market);
-            let size = match deep {
-                true => magnitude(largest.size),
-                false => step_size(largest, &self.shared.listings[market]),
-            };
-            self.close_off_book(context, &Closing::new(id, largest, lapsed), size, budget);
-        }
     }
 
-    /// Closes up to `size` of one position for a lapse: on the book, or if that takes none, off it.
-    pub(super) fn close_for_lapse(
-        &mut self,
-        context: &mut Context,
-        id: AccountId,
-        market: MarketId,
-        size: Size,
-        budget: &mut Budget,
-    ) {
-        let (standing, position) =
-            (self.account_mut(id).current_standing(), self.traders.accounts[id].net(market));
-        let (account, book) = (self.account(id), &self.books[market]);
-        if let Some(taker) = account.forced_order(book, &standing, &position, size, FillKind::Lapse)
-            && self.close_on_book(context, &taker, budget)
-        {
-            return;
-        }
-        self.close_off_book(context, &Closing::new(id, &position, true), size, budget);
+    fn open_positions(&self) -> impl Iterator<Item = (NetPosition, &MarketState)> {
+        let positions = self.account.positions().nets();
+        positions
+            .map(|it| (it, &self.shared.listings[it.market]))
+            .filter(|(_, market)| market.is_open())
     }
 
-    /// Returns whether the book took any of the order, or may yet do so.
-    fn close_on_book(&mut self, context: &mut Context, taker: &Taker, budget: &mut Budget) -> bool {
-        let taken = self.take(context, taker, budget);
-        taken.filled > Size::ZERO || taken.stopped.is_some() || budget.is_spent()
-    }
-
-    /// The fee for a forced trade of a signed `size`.
-    pub(crate) fn closing_fee(
-        &mut self,
-        id: AccountId,
+    /// An order for the largest position that the book may take, of those below the last `tried`.
+    fn largest_offer(
+        &self,
+        books: &Books,
+        standing: &Standing,
         kind: FillKind,
-        market: MarketId,
-        size: Size,
-        price: Price,
-    ) -> Usd {
-        let standing = self.account_mut(id).current_standing();
-        self.account(id).closing_fee(&standing, kind, market, size, price)
+        tried: &mut Option<Rank>,
+    ) -> Option<Taker> {
+        let mut offered = SmallVec::<[Rank; 16]>::new();
+        for (position, market) in self.open_positions() {
+            if band_edge(market, &books[position.market], position.closing_side()).is_some() {
+                offered.push(rank(&position, market));
+            }
+        }
+        // The largest is nearly always taken, so they are not sorted.
+        loop {
+            let untried = offered.iter().filter(|it| tried.is_none_or(|tried| **it < tried));
+            let (_, Reverse(market)) = *tried.insert(*untried.max()?);
+            let position = self.account.net(market);
+            let size = step_size(&position, &self.shared.listings[market]);
+            if let Some(taker) = self.forced_order(&books[market], standing, &position, size, kind)
+            {
+                return Some(taker);
+            }
+        }
+    }
+
+    /// The largest position, or a fifth of it.
+    ///
+    /// A crowd's turns come seldom, and each costs more than a close. So there it goes on to what its
+    /// next turns would close, and the further liquidation falls behind, the less each close costs.
+    fn largest_closings(&self, mut standing: Standing, lapsed: bool, is_crowded: bool) -> Closings {
+        let goes_on = is_crowded
+            && !standing.is_unsure()
+            && !standing.has_lapsed
+            && self.margin_to_free() <= Usd::ZERO;
+        let open = self.open_positions().map(|(it, market)| (rank(&it, market), it));
+        let mut open = SmallVec::<[_; 16]>::from_iter(open);
+        let (mut closings, mut last_freed) = (Closings::new(), None);
+        while let Some((place, position)) = open.iter_mut().max_by_key(|(rank, _)| *rank) {
+            let market = &self.shared.listings[position.market];
+            let cause = if lapsed { Cause::Lapse } else { Cause::Loss };
+            let mut closing = Closing::whole(self.shared, self.id, *position, cause);
+            if !standing.is_deep(standing.excused_equity()) {
+                closing.size = step_size(position, market);
+            }
+            position.size += closing.side.signed(closing.size);
+            let freed = std::mem::replace(place, rank(position, market)).0 - place.0;
+            // Markets run in any order. While the closes shrink, none of them is needless in any.
+            if closing.size == Size::ZERO
+                || last_freed.replace(freed).is_some_and(|last| last < freed)
+            {
+                break;
+            }
+            match closings.iter_mut().find(|it| it.market == closing.market) {
+                Some(earlier) => earlier.size += closing.size,
+                None => closings.push(closing),
+            }
+            // A close at the mark changes nothing else that a breach is judged by.
+            standing.exposure.maintenance -= freed;
+            let is_needed =
+                || matches!(self.need(&standing), Some(Need::Liquidate { lapsed: false }));
+            if !goes_on || lapsed || closings.len() == CLOSES_PER_TURN || !is_needed() {
+                break;
+            }
+        }
+        closings
     }
 }
 
@@ -149,7 +210,7 @@ impl AccountRef<'_> {
     }
 
     /// An order for `size` of `position`, within the band and no worse than the bankruptcy price,
-    /// if the book has anything within the band.
+    /// if the book has anything that good.
     fn forced_order(
         &self,
         book: &Book,
@@ -168,6 +229,7 @@ impl AccountRef<'_> {
         let bankruptcy = market.beyond_mark(side, room);
         let limit = if is_within(side, bankruptcy, edge) { bankruptcy } else { edge };
         Some(Taker { id: self.id, order: None, kind, market: position.market, side, size, limit })
+            .filter(|taker| taker.finds_a_maker(book))
     }
 
     /// Whether the claims that have lapsed on dark links would end a breach, used or not.
@@ -187,6 +249,13 @@ impl AccountRef<'_> {
     }
 }
 
+impl Taker {
+    pub(super) fn finds_a_maker(&self, book: &Book) -> bool {
+        let best = book.depth.best_price(self.side.opposite());
+        best.is_some_and(|price| is_within(self.side, price, self.limit))
+    }
+}
+
 impl Shared {
     /// Nobody pays a liquidation fee for a breach that the operators may have caused.
     pub(crate) fn waive_liquidation_fees(&mut self) {
@@ -196,8 +265,12 @@ impl Shared {
 
 /// The worst price within the band for `side`, if the book has anything that good.
 fn band_edge(market: &MarketState, book: &Book, side: Side) -> Option<Price> {
-    let (best, _) = book.best(side.opposite())?;
+    let best = book.depth.best_price(side.opposite())?;
     Some(market.worst_price(side, Rate::ONE)).filter(|edge| is_within(side, best, *edge))
+}
+
+fn rank(position: &NetPosition, market: &MarketState) -> Rank {
+    (position.maintenance(market), Reverse(position.market))
 }
 
 fn step_size(position: &NetPosition, market: &MarketState) -> Size {
