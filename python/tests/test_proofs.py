@@ -63,12 +63,17 @@ def test_proven_reads_agree_with_the_ledgers_and_show_absence(cluster: Cluster) 
     assert proven.value.maintenance == Decimal(50)
     assert [it.lien for it in proven.value.claims] == [it.lien for it in client.account().claims]
     holdings = reader.proven_holdings("saltmarsh", since=proven.at.stamp).value
-    assert ([it.free for it in holdings.balances], [it.locked for it in holdings.liens]) == ([7], [500])
+    assert ([it.free for it in holdings.balances], [it.locked for it in holdings.liens]) == (
+        [7],
+        [500],
+    )
 
     nobody = SecretKey.generate().public
     assert reader.proven_account(nobody).value.claims == []
     assert reader.proven_holdings(1, nobody).value.balances == []
-    report = eventually(lambda: (it := reader.backing(account=key.public)).verdict == "backed" and it)
+    report = eventually(
+        lambda: (it := reader.backing(account=key.public)).verdict == "backed" and it
+    )
     assert report.account and report.account.key == key.public
     with pytest.raises(ValueError, match="deployment"):
         client.proven_account()
@@ -101,11 +106,15 @@ def test_a_gateway_cannot_change_a_proof_or_replay_one(cluster: Cluster, monkeyp
     assert "earlier state" in refusal(answers[-1], since=proven.at.stamp + 1)
 
 
-def test_both_verifiers_give_one_report_on_a_live_statement(cluster: Cluster, tmp_path: Path) -> None:
+def test_both_verifiers_give_one_report_on_a_live_statement(
+    cluster: Cluster, tmp_path: Path
+) -> None:
     cluster.trader(locked=500)
     file, deployment = tmp_path / "full.backing", cluster.folder / "deployment.toml"
     export = [PROGRAM, "backing", "export", file, "--full", "--json", "--deployment", deployment]
     printed = eventually(lambda: subprocess.run(export, capture_output=True).stdout)
     assert_same(verify_statement(file.read_bytes(), deployment), json.loads(printed))
-    ran = subprocess.run([sys.executable, "-m", "tidewater.proofs", file, deployment], capture_output=True)
+    ran = subprocess.run(
+        [sys.executable, "-m", "tidewater.proofs", file, deployment], capture_output=True
+    )
     assert json.loads(ran.stdout)["as_of"] == json.loads(printed)["as_of"]

@@ -648,8 +648,11 @@ class AsyncClient:
             return account
         raise ValueError("give the client a key, or name an account")
 
+    def _owner(self, account: str | None) -> str:
+        return public_key(account or self._account())
+
     def _path(self, account: str | None = None) -> str:
-        return f"/v1/accounts/{quote(public_key(account or self._account()), safe='')}"
+        return f"/v1/accounts/{quote(self._owner(account), safe='')}"
 
 
 def _release(

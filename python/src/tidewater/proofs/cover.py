@@ -1,4 +1,4 @@
-"""The venue's records against the liens: whether each claim is backed, and what winners are owed."""
+"""Whether each of the venue's claims is backed, and what winners are owed."""
 
 from collections import Counter
 
@@ -45,12 +45,16 @@ class Sums:
             self._seizable[owner] += asset.worth(held, asset.conversion_fee)
             self.backed[claim.asset] += min(held, credited)
             if held < credited:
-                self._complain(owner, claim, f"is of {decimal(credited)}, with {decimal(held)} locked")
+                self._complain(
+                    owner, claim, f"is of {decimal(credited)}, with {decimal(held)} locked"
+                )
             elif credited and until < claim.expiry:
                 self._complain(owner, claim, f"outlasts that lien, which expires at {until}")
 
     def _complain(self, owner: bytes, claim: Claim, what: str) -> None:
-        self._problems.append(f"the claim of {owner.hex()} on lien {claim.ledger}-{claim.serial} {what}")
+        self._problems.append(
+            f"the claim of {owner.hex()} on lien {claim.ledger}-{claim.serial} {what}"
+        )
 
     def cover(self, accounts: list[Record]) -> Cover:
         owed = debts = pools = seizures = 0

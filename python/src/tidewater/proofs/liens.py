@@ -135,7 +135,11 @@ class Liens:
     def take(self, owner: bytes, claim: Claim) -> tuple[int, int]:
         """Takes as much of a claim as its live lien has left, and gives that and its expiry."""
         lien = self._liens.get(claim.serial)
-        if not lien or (lien.owner, lien.asset) != (owner, claim.asset) or lien.expiry <= self.height:
+        if (
+            not lien
+            or (lien.owner, lien.asset) != (owner, claim.asset)
+            or lien.expiry <= self.height
+        ):
             return 0, 0
         taken = min(max(lien.left, 0), claim.amount)
         lien.left -= taken

@@ -110,7 +110,7 @@ class Lineage:
     def follow(self, deployment: Deployment, ledger: int) -> tuple[int, list[Keys]]:
         """The last epoch, and each set of keys up to it."""
         id, listed = bytes.fromhex(deployment.id), deployment.ledger[ledger]
-        first = deployment.links_from(ledger).get(self.peer, listed["link_keys"])
+        first = deployment.links_from(ledger).get(self.peer) or listed["link_keys"]
         epoch, keys = 0, tuple(map(bytes.fromhex, first))
         operators = tuple(map(bytes.fromhex, listed["operators"]))
         for command in self.repair:

@@ -74,10 +74,15 @@ class ProvenReads:
     async def backing(self, full: bool, account: str | None) -> Report:
         form = "full" if full else "account" if account else "short"
         query = f"form={form}" + (f"&account={account}" if account else "")
-        deployment, statement = await self._deployment(), await self._get(f"/v1/backing/statement?{query}")
+        deployment, statement = (
+            await self._deployment(),
+            await self._get(f"/v1/backing/statement?{query}"),
+        )
         report = await asyncio.to_thread(verify_statement, statement, deployment)
         owner = report.account.key if report.account else None
-        require((report.form, owner) == (form, account and account.lower()), "it is another statement")
+        require(
+            (report.form, owner) == (form, account and account.lower()), "it is another statement"
+        )
         return report
 
     async def _deployment(self) -> Deployment:
@@ -100,7 +105,9 @@ class ProvenReads:
                 since = state.block.stamp + 1
         return state, read_trees(state, trees, bytes.fromhex(owner))
 
-    async def _state(self, ledger: int, since: int = 0, query: str = "") -> tuple[State, list[bytes]]:
+    async def _state(
+        self, ledger: int, since: int = 0, query: str = ""
+    ) -> tuple[State, list[bytes]]:
         deployment, since = await self._deployment(), max(since, _now() - self._age_max)
         reader = Reader(await self._get(f"/v1/ledgers/{ledger}/state?from={since}{query}"))
         state, trees = read_proof(reader)
@@ -129,7 +136,9 @@ class ProvenReads:
         with suppress(TimeoutError):
             async with asyncio.timeout(WITNESS_SECONDS if seen else None):
                 is_confirmed = await self._ask_witnesses(state)
-        require(is_confirmed or seen, f"no linked ledger confirms the keys of ledger {state.ledger}")
+        require(
+            is_confirmed or seen, f"no linked ledger confirms the keys of ledger {state.ledger}"
+        )
         self._seen[state.ledger] = _Seen(state.lineage.peer, state.epoch, state.keys[-1], now)
 
     async def _ask_witnesses(self, state: State) -> bool:

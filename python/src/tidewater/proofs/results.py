@@ -22,7 +22,7 @@ class Proven(Model, Generic[Value]):
 
 
 class ProvenAccount(Model):
-    """One that does not exist is empty. While a collateral price is in doubt, `credit` is a limit."""
+    """A missing one is empty. While a collateral price is in doubt, `credit` is a limit."""
 
     key: str
     cash: Decimal

@@ -17,7 +17,7 @@ Frontier = tuple[int, list[bytes]]
 
 
 class RetiredKeys(FalseAnswer):
-    """The keys that signed may have been retired. That is so of any state from before a rotation."""
+    """The keys that signed have been retired, as is so of any state from before a rotation."""
 
 
 @dataclass

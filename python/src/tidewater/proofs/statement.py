@@ -127,7 +127,9 @@ class _Check:
 
     def _asset(self, id: int, asset: Asset, sums: Sums) -> AssetReport:
         listed = self.deployment.find("asset", id)
-        is_home = 0 < asset.ledger <= len(self.venue.links) and (listed or asset).ledger == asset.ledger
+        is_home = (
+            0 < asset.ledger <= len(self.venue.links) and (listed or asset).ledger == asset.ledger
+        )
         require(is_home, "the venue lists an asset on the wrong ledger")
         liens, credited, backed = self.homes.get(asset.ledger), sums.credited[id], sums.backed[id]
         if asset.credit > asset.worth(asset.credited, asset.haircut):

@@ -66,7 +66,10 @@ class Valuation:
             maintenance -= -abs(size) * market.mark // 10**6 * market.maintenance_margin // 10**6
         for claim in claims:
             units[claim.asset] += self.credited(claim)
-        credit, balance = sum(map(self._credit, units, units.values())), sum(map(self.balance, accounts))
+        credit, balance = (
+            sum(map(self._credit, units, units.values())),
+            sum(map(self.balance, accounts)),
+        )
         overdue = sum(it.value for it in seizures if it.expiry <= (self.estimate(it.ledger) or 0))
         fields = ("size", "cost", "unrealised", "funding")
         return ProvenAccount(

@@ -76,6 +76,8 @@ fn a_restored_ledger_signs_nothing_and_is_compared_again_once_repaired() {
     assert_eq!(world.homes[0].try_to_certify().err(), Some(Refusal::AwaitingRepair));
 
     world.repair(0, 5);
+    // The other link's handover to the repaired keys is signed in the next block.
+    world.pass(Span::millis(1));
     assert_eq!(doubts(&report(&mut world)), [None, Some(Doubt::UnderRepair), None]);
     world.settle();
     let report = report(&mut world);

@@ -275,6 +275,7 @@ impl<V: Rules> World<V> {
             .venue
             .run(&trader(0), Action::Release { lien, amount: Some(Amount::whole(50)) })
             .unwrap();
+        world.venue.run(&trader(0), Action::PayDebt { lien, value: None }).unwrap();
         let venue = world.venue.certify();
         world.lock(0, &trader(2), 300, LIFE);
         world.settle();

@@ -60,7 +60,7 @@ async fn a_statement_is_made_saved_and_verified_with_no_cluster() {
             .take()
     })
     .await;
-    assert_eq!(web.metric("gateway_unbacked{form=\"full\"}").await, 0.0);
+    assert_eq!(web.metric("unbacked{form=\"full\"}").await, 0.0);
     assert_eq!(web.send("GET", "/v1/backing?form=account", "").await.0, 400);
     becomes(1, async || {
         web.peek("/v1/backing/days").await["days"].as_array().unwrap().len().min(1)
