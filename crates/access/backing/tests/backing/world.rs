@@ -271,11 +271,11 @@ impl<V: Rules> World<V> {
         let before = world.certify_homes();
         let lien = world.lock(0, &trader(0), 500, LIFE);
         world.relay_from(0);
+        world.venue.run(&trader(0), Action::PayDebt { lien, value: None }).unwrap();
         world
             .venue
             .run(&trader(0), Action::Release { lien, amount: Some(Amount::whole(50)) })
             .unwrap();
-        world.venue.run(&trader(0), Action::PayDebt { lien, value: None }).unwrap();
         let venue = world.venue.certify();
         world.lock(0, &trader(2), 300, LIFE);
         world.settle();
