@@ -11,6 +11,7 @@
 mod activation;
 mod crowd;
 mod falls;
+mod recording;
 mod scenarios;
 mod timings;
 mod world;

@@ -64,6 +64,9 @@ pub struct Timings {
     /// The executing thread's two parts of a cut: cloning the shell, and copying rows.
     pub shells: Times,
     pub rows: Times,
+    /// The recording thread's two, without compression.
+    pub hashes: Times,
+    pub records: Times,
     /// In the last cut.
     pub shell_bytes: usize,
     pub helpers_seconds: f64,
@@ -96,6 +99,8 @@ impl Timings {
         println!("  with samples     {}", self.sample_blocks);
         println!("  a cut's shell    {}, {} kB", self.shells, self.shell_bytes / 1_000);
         println!("  a cut's rows     {}", self.rows);
+        println!("  their hashes     {}", self.hashes);
+        println!("  their records    {}", self.records);
     }
 }
 

@@ -275,13 +275,19 @@ impl World {
     /// Does the executing thread's part of a cut, all at once. A replica spreads the rows over many blocks.
     fn cut(&mut self) {
         let (shell, cloning) = timed(|| table::shell(&mut self.venue, Versioned::tables));
+        let mut batches = vec![];
         let ((), copying) = timed(|| {
             let part = Part { number: self.blocks / 1_000 % CUTS_KEPT, of: CUTS_KEPT };
             let (mut changes, _) = Changes::begin(self.venue.tables(), part);
             while !changes.is_finished() {
-                changes.step_on(&runner(), self.venue.tables(), 256);
+                batches.push(changes.step_on(&runner(), self.venue.tables(), 256));
             }
         });
+        if self.version >= Version::V4 {
+            let [hashes, records] = crate::recording::record(batches);
+            self.current.hashes.0.push(hashes);
+            self.current.records.0.push(records);
+        }
         self.current.shells.0.push(cloning);
         self.current.rows.0.push(copying);
         self.current.shell_bytes = encode(&shell).len();

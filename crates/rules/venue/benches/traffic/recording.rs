@@ -1,0 +1,40 @@
+//! What the thread that records a cut spends on hashes and on the certified state's records.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use certified::{Draft, Forest};
+use ledger::Rules;
+use table::{Batch, RowHashes};
+use tidewater_venue::Versioned;
+
+use crate::timings::timed;
+
+thread_local! {
+    /// It is kept apart from the world, which some scenarios clone. Only the times are of use.
+    static RECORDER: RefCell<(RowHashes, Forest)> = RefCell::default();
+}
+
+/// The time to hash a cut's rows up to their root, and the time to bring the trees of records up to date.
+pub fn record(batches: Vec<Batch>) -> [Duration; 2] {
+    RECORDER.with_borrow_mut(|(hashes, forest)| {
+        let mut drafting = Duration::ZERO;
+        let mut add = |rows: table::EncodedRows| {
+            let mut draft = Draft::default();
+            let (added, took) = timed(|| {
+                rows.iter().try_for_each(|it| draft.add(Versioned::SOURCES, it.0, it.1, it.2))
+            });
+            drafting += took;
+            forest.add(draft);
+            added
+        };
+        let (_, hashing) = timed(|| {
+            for batch in batches {
+                batch.hash(hashes, &mut add).expect("a live state's rows can be read");
+            }
+            hashes.root([0; 32])
+        });
+        let (_, updating) = timed(|| forest.update(Versioned::SOURCES.len()));
+        [hashing - drafting, drafting + updating]
+    })
+}
