@@ -18,7 +18,7 @@ A quiet ledger used to save a cut only seldom, and so had no recent state to sig
 
 ## Comparing ledgers that are never at one moment
 
-The prototype took one state of each ledger, and the messages between them. That failed in two ways here.
+The prototype took one state of each ledger, and the messages between them. That leaves two holes.
 
 - If the venue was ahead, only the venue vouched for the locks that it had applied since the home's state. So a statement has a later home state too, whose lane must lead through them.
 - If the home was ahead, it might have applied drops that the venue's state had not sent, and a false claim could be dropped later and so pass. So the home's first state must come before the venue's.
