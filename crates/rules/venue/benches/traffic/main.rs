@@ -13,6 +13,7 @@ mod activation;
 mod crowd;
 mod falls;
 mod loading;
+mod recording;
 mod scenarios;
 mod timings;
 mod world;
