@@ -175,6 +175,18 @@ pub struct Work {
     pub matching_by: Vec<(wire::Key, wire::RequestId, u32)>,
     /// What nobody sent a command for. The block's allowance limits it.
     pub background: u32,
+    pub arrears: Arrears,
+}
+
+/// Background work that a block has left undone, and that costs traders more the longer it waits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Arrears {
+    #[default]
+    None,
+    /// Many accounts are waiting to be seized or closed.
+    Liquidation,
+    /// Nothing fills until it is done.
+    Pause,
 }
 
 impl Work {

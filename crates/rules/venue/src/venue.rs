@@ -126,6 +126,7 @@ impl Rules for Venue {
         self.custody().close_empty_accounts();
         self.custody().reckon();
         self.allowance.end_block(&mut context.work);
+        context.work.arrears = self.arrears();
         context.runner.end_block();
         let events = context.events.split_off(0);
         self.events = std::mem::replace(&mut context.events, events);

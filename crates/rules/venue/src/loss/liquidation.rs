@@ -1,8 +1,8 @@
 //! Liquidation and lapses, a turn at a time. Each turn touches its account, and the review that
 //! follows decides whether another is needed, so no more is taken than cures the trouble.
 
-use ledger::Context;
-use wire::{MarketId, SeizureReason, Size, Usd};
+use ledger::{Arrears, Context};
+use wire::{MarketId, Pause, SeizureReason, Size, Usd};
 
 use super::closing::Goal;
 use super::rounds::Turn;
@@ -16,6 +16,8 @@ use crate::state::books::Books;
 
 /// With more accounts than this in breach, the book is plainly not coping, and none waits for it.
 const WAITING_MAX: u64 = 1_000;
+/// Liquidation is in arrears while more turns than this are waiting, which is more than any block has.
+const QUEUED_MAX: u64 = 4_096;
 /// The steps that a turn is expected to take, until a round of the block has shown: one close, or in
 /// a crowd several.
 const STEPS_PER_TURN: [usize; 2] = [2, 8];
@@ -93,6 +95,7 @@ struct Planned {
     id: AccountId,
     turn: Option<Turn>,
     has_orders_to_clear: bool,
+    must_pay_first: bool,
     /// Whether it needs something that cannot share a round.
     goes_alone: bool,
 }
@@ -109,7 +112,8 @@ impl AccountRef<'_> {
         let goal = need.filter(|_| !goes_alone).and_then(|need| Goal::of(need, is_crowded));
         let turn = goal.and_then(|goal| self.turn(books, standing, goal));
         let has_orders_to_clear = is_liquidated && has_orders && !goes_alone;
-        Planned { id: self.id, turn, has_orders_to_clear, goes_alone }
+        let must_pay_first = matches!(need, Some(Need::Seize));
+        Planned { id: self.id, turn, has_orders_to_clear, must_pay_first, goes_alone }
     }
 }
 
@@ -122,6 +126,22 @@ impl Venue {
         }
         self.seize_queued(context);
         self.run_task(Task::Liquidations, |it, budget| it.serve_closing(context, budget));
+    }
+
+    /// What the leader should know, if it is not to leave losses a small share of a full thread.
+    pub(crate) fn arrears(&self) -> Arrears {
+        let trouble = &self.traders.queues.trouble;
+        if self.is_sweeping() && !self.sweep_awaits_a_price()
+            || self.shared.pause == Some(Pause::WriteDown)
+        {
+            Arrears::Pause
+        } else if self.shared.pause.is_none()
+            && trouble.closing.len() + trouble.seizing.len() > QUEUED_MAX
+        {
+            Arrears::Liquidation
+        } else {
+            Arrears::None
+        }
     }
 
     pub(crate) fn seize_queued(&mut self, context: &mut Context) {
@@ -168,16 +188,21 @@ impl Venue {
         budget: &mut Budget,
     ) {
         ids.sort_unstable();
-        let plans = self.traders.in_shards(context, &self.shared, &mut ids, |shard, _, ids| {
-            let mut plans = Vec::with_capacity(ids.len());
-            shard.each_account(ids, Shard::warm, |owner, _| {
-                let standing = owner.current_standing();
-                plans.push(owner.read().plan(&self.books, &standing, is_crowded));
-            });
-            plans
-        });
-        let (mut turns, mut alone, before) = (vec![], vec![], budget.spent() as usize);
-        for Planned { id, turn, has_orders_to_clear, goes_alone } in plans.into_iter().flatten() {
+        let before = budget.spent() as usize;
+        let mut plans = self.plan_all(context, &mut ids, is_crowded);
+        // In a slide, one that has waited for its turn owes more again. If paying used the turn up, a
+        // long queue would only ever be seized.
+        let mut debtors =
+            Vec::from_iter(plans.extract_if(.., |it| it.must_pay_first).map(|it| it.id));
+        if !debtors.is_empty() {
+            let (mut seizures, _) = self.custody().plan_debtors(context, &mut debtors, budget);
+            self.custody().issue_plans(context, &mut seizures);
+            debtors.iter().for_each(|id| self.traders.queues.trouble.closing.remove(*id));
+            plans.append(&mut self.plan_all(context, &mut debtors, is_crowded));
+            plans.sort_by_key(|it| it.id);
+        }
+        let (mut turns, mut alone) = (vec![], vec![]);
+        for Planned { id, turn, has_orders_to_clear, goes_alone, .. } in plans {
             if has_orders_to_clear {
                 self.exchange().clear_orders(context, id, budget);
             }
@@ -188,6 +213,22 @@ impl Venue {
         budget.spend((before + ids.len() - alone.len()).saturating_sub(budget.spent() as usize));
         self.review_touched(context);
         alone.into_iter().for_each(|id| self.serve_alone(context, id, budget));
+    }
+
+    fn plan_all(
+        &mut self,
+        context: &mut Context,
+        ids: &mut [AccountId],
+        is_crowded: bool,
+    ) -> Vec<Planned> {
+        runner::concat(self.traders.in_shards(context, &self.shared, ids, |shard, _, ids| {
+            let mut plans = Vec::with_capacity(ids.len());
+            shard.each_account(ids, Shard::warm, |owner, _| {
+                let standing = owner.current_standing();
+                plans.push(owner.read().plan(&self.books, &standing, is_crowded));
+            });
+            plans
+        }))
     }
 
     /// Seizes what an account surely owes, if that is due. Returns whether it took anything.

@@ -9,6 +9,7 @@ use crate::budget::Budget;
 use crate::collateral::seizure::Plan;
 use crate::scopes::{AccountMut, Custody};
 use crate::shards::Shard;
+use crate::state::account::AccountId;
 
 /// What an account's turn comes to.
 enum Decision {
@@ -23,41 +24,51 @@ impl Custody<'_> {
     /// the sweep closes nor where. Whatever else an account needs is found by the recheck after the pause.
     pub(crate) fn seize_queued(&mut self, context: &mut Context, budget: &mut Budget) {
         while !budget.is_spent() && !self.traders.queues.trouble.seizing.is_empty() {
-            let (mut ids, steps) =
-                (self.traders.queues.trouble.seizing.run(budget.left()), budget.left());
-            let decided =
-                self.traders.in_shards(context, self.shared, &mut ids, |shard, _, ids| {
-                    let (mut decided, mut budget) =
-                        (Vec::with_capacity(ids.len()), Budget::new(steps as u32));
-                    shard.each_account(ids, Shard::warm_with_claims, |owner, _| {
-                        owner.stage();
-                        decided.push((!budget.is_spent()).then(|| owner.decide(&mut budget)));
-                    });
-                    decided
-                });
-
-            let mut plans = Vec::with_capacity(ids.len());
-            for (id, decided) in ids.into_iter().zip(decided.into_iter().flatten()) {
-                let decision = match decided {
-                    _ if budget.is_spent() => break,
-                    Some((decision, steps)) if steps < budget.left() => {
-                        budget.spend(steps);
-                        decision
-                    }
-                    // Its shard did not know how little would be left.
-                    _ => self.account_mut(id).decide(budget).0,
-                };
-                let trouble = &mut self.traders.queues.trouble;
-                trouble.seizing.serve(id);
-                match decision {
-                    Decision::Seize(plan) => plans.push((id, plan)),
-                    Decision::Close => trouble.closing.add(id),
-                    Decision::Nothing => {}
-                }
-            }
+            let mut ids = self.traders.queues.trouble.seizing.run(budget.left());
+            let (mut plans, served) = self.plan_debtors(context, &mut ids, budget);
+            ids[..served].iter().for_each(|id| self.traders.queues.trouble.seizing.serve(*id));
             self.issue_plans(context, &mut plans);
             self.traders.review_touched(context, self.shared);
         }
+    }
+
+    /// Plans for the first of `ids`, which are in order. Also returns for how many there was `budget`.
+    pub(super) fn plan_debtors(
+        &mut self,
+        context: &mut Context,
+        ids: &mut [AccountId],
+        budget: &mut Budget,
+    ) -> (Vec<(AccountId, Plan)>, usize) {
+        let steps = budget.left();
+        let decided = self.traders.in_shards(context, self.shared, ids, |shard, _, ids| {
+            let (mut decided, mut budget) =
+                (Vec::with_capacity(ids.len()), Budget::new(steps as u32));
+            shard.each_account(ids, Shard::warm_with_claims, |owner, _| {
+                owner.stage();
+                decided.push((!budget.is_spent()).then(|| owner.decide(&mut budget)));
+            });
+            decided
+        });
+
+        let (mut plans, mut served) = (Vec::with_capacity(ids.len()), 0);
+        for (&id, decided) in ids.iter().zip(decided.into_iter().flatten()) {
+            let decision = match decided {
+                _ if budget.is_spent() => break,
+                Some((decision, steps)) if steps < budget.left() => {
+                    budget.spend(steps);
+                    decision
+                }
+                // Its shard did not know how little would be left.
+                _ => self.account_mut(id).decide(budget).0,
+            };
+            served += 1;
+            match decision {
+                Decision::Seize(plan) => plans.push((id, plan)),
+                Decision::Close => self.traders.queues.trouble.closing.add(id),
+                Decision::Nothing => {}
+            }
+        }
+        (plans, served)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledger::Rules;
+use ledger::{Arrears, Rules};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use runner::{Runner, Threads};
@@ -134,6 +134,45 @@ fn a_turn_in_a_crowd_closes_as_many_positions_as_end_the_breach_and_no_more() {
     desk.report_marks(&["93"; 10]);
     assert_eq!(desk.account('\u{10000}').positions.len(), 7);
     assert_eq!((desk.risk().positions, desk.risk().in_breach), (10 * 1_101 - 300, 1_000));
+}
+
+#[test]
+fn a_turn_that_must_begin_with_a_seizure_still_closes() {
+    let mut desk = usual().with_crowd(5_000, "200");
+    desk.allowance = 256;
+    desk.mark("82");
+    while desk.risk().seizures < 5_000 {
+        desk.block_after(Span::millis(1), vec![]);
+    }
+    // Each price adds to every debt, and comes before the seizures have been round.
+    let before = desk.risk();
+    desk.allowance = 1;
+    for cents in 1..=20 {
+        desk.report_marks(&[&Price(82_000_000 - 10_000 * cents).to_string()]);
+    }
+    assert_eq!(before.positions - desk.risk().positions, 20);
+    assert!(desk.risk().seizures - before.seizures > 30);
+}
+
+#[test]
+fn the_leader_is_told_of_a_long_queue_and_of_a_pause() {
+    let mut desk = usual().with_crowd(30_000, "200");
+    desk.allowance = 1_024;
+    let mut seen = vec![desk.work.arrears];
+    for marks in ["84", "60"] {
+        let mut desk = desk.clone();
+        desk.report_marks(&[marks]);
+        while desk.venue.has_work() {
+            desk.block_after(Span::millis(1), vec![]);
+            seen.push(desk.work.arrears);
+        }
+    }
+    seen.dedup();
+    assert!(
+        seen.starts_with(&[Arrears::None, Arrears::Liquidation, Arrears::None, Arrears::Pause]),
+        "{seen:?}"
+    );
+    assert_eq!(seen.last(), Some(&Arrears::None));
 }
 
 #[test]

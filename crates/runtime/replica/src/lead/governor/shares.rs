@@ -1,5 +1,6 @@
 //! Whose turn it is in a block: start-time fair queueing (Goyal, Vin and Cheng, 1996).
 
+use ledger::Arrears;
 use strum::VariantArray;
 
 /// A kind of work. Each has its own share of the thread, and what one leaves goes to the others.
@@ -30,6 +31,13 @@ const GIVE_WAY: f64 = 12.0;
 const GIVEN_MAX: f64 = 3_000_000.0;
 const REFILL: f64 = 0.1;
 
+/// Background work counts this many times its weight in a pause, or while liquidation is losing ground.
+/// It then has three quarters of the thread beside traders. See journal/losses-by-market.md.
+const CATCH_UP: f64 = 9.0;
+/// How many microseconds liquidation may be in arrears first. A burst of breaches is cleared sooner, and
+/// a steep slide takes several times as long to turn a breach into a bankruptcy.
+const ARREARS_MAX: u64 = 1_000_000;
+
 impl Class {
     /// Its share while every class has work. Margin depends on prices and proofs, which come in bursts.
     /// Traders keep three quarters of the thread beside liquidation, and two thirds beside a lasting backlog.
@@ -51,6 +59,9 @@ pub struct Shares {
     has_large_backlog: bool,
     /// The backlogs' work to which orders have lately given way.
     given: f64,
+    /// Since when background work has been in arrears, and whether that is too long.
+    arrears_since: Option<u64>,
+    is_catching_up: bool,
 }
 
 impl Shares {
@@ -73,6 +84,9 @@ impl Shares {
     /// Counts work out of turn, for which the class will sit out later turns.
     pub fn borrow(&mut self, class: Class, work: f64) {
         let mut weight = class.weight();
+        if self.is_catching_up && class == Class::Background {
+            weight *= CATCH_UP;
+        }
         if self.has_large_backlog && self.given < GIVEN_MAX {
             match class {
                 Class::Backlog => self.given += work,
@@ -90,6 +104,17 @@ impl Shares {
         if steps == 0 {
             self.given = (self.given - time * REFILL).max(0.0);
         }
+    }
+
+    /// The block that has just been executed left these `arrears`.
+    pub fn note_arrears(&mut self, arrears: Arrears, now: u64) {
+        let since = *self.arrears_since.get_or_insert(now);
+        self.is_catching_up = match arrears {
+            Arrears::None => false,
+            Arrears::Liquidation => self.is_catching_up || now - since >= ARREARS_MAX,
+            Arrears::Pause => true,
+        };
+        self.arrears_since.take_if(|_| arrears == Arrears::None);
     }
 
     /// Where a class's next turn begins. One that was idle has saved nothing up.
@@ -121,4 +146,32 @@ fn orders_alone_give_way_to_a_large_backlog_and_only_for_a_while() {
     shares.note_backlog(0, 30_000_000.0);
     shares.note_backlog(LARGE_BACKLOG_STEPS, 0.0);
     assert_eq!(percentages(&mut shares), [48, 48, 4]);
+}
+
+#[test]
+fn traders_give_way_to_a_pause_at_once_and_to_liquidation_that_stays_behind() {
+    use Class::{Background, Cancels, Orders};
+    let mut shares = Shares::default();
+    let mut percentage_after = |arrears, millis: u64| {
+        shares.note_arrears(arrears, 1_000 * millis);
+        let turns = (0..2_000).filter(|_| {
+            let class = shares.next(|it| [Background, Cancels, Orders].contains(&it)).unwrap();
+            shares.take_turn(class, 1_000.0);
+            class == Background
+        });
+        (turns.count() + 10) / 20
+    };
+    let blocks = [
+        (Arrears::Liquidation, 0, 25),
+        (Arrears::None, 900, 25),
+        (Arrears::Liquidation, 1_000, 25),
+        (Arrears::Liquidation, 1_999, 25),
+        (Arrears::Liquidation, 2_000, 75),
+        (Arrears::None, 2_001, 25),
+        (Arrears::Pause, 2_002, 75),
+        (Arrears::Liquidation, 2_003, 75),
+    ];
+    for (arrears, millis, expected) in blocks {
+        assert_eq!(percentage_after(arrears, millis), expected, "at {millis} ms");
+    }
 }
