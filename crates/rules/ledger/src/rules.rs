@@ -183,7 +183,7 @@ pub struct Work {
 pub enum Arrears {
     #[default]
     None,
-    /// Many accounts are waiting to be seized or closed.
+    /// Many accounts are waiting to be judged, seized or closed.
     Liquidation,
     /// Nothing fills until it is done.
     Pause,

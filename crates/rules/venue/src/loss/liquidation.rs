@@ -16,8 +16,6 @@ use crate::state::books::Books;
 
 /// With more accounts than this in breach, the book is plainly not coping, and none waits for it.
 const WAITING_MAX: u64 = 1_000;
-/// Liquidation is in arrears while more turns than this are waiting, which is more than any block has.
-const QUEUED_MAX: u64 = 4_096;
 /// The steps that a turn is expected to take, until a round of the block has shown: one close, or in
 /// a crowd several.
 const STEPS_PER_TURN: [usize; 2] = [2, 8];
@@ -130,17 +128,13 @@ impl Venue {
 
     /// What the leader should know, if it is not to leave losses a small share of a full thread.
     pub(crate) fn arrears(&self) -> Arrears {
-        let trouble = &self.traders.queues.trouble;
-        if self.is_sweeping() && !self.sweep_awaits_a_price()
-            || self.shared.pause == Some(Pause::WriteDown)
-        {
-            Arrears::Pause
-        } else if self.shared.pause.is_none()
-            && trouble.closing.len() + trouble.seizing.len() > QUEUED_MAX
-        {
-            Arrears::Liquidation
-        } else {
-            Arrears::None
+        match self.shared.pause {
+            Some(Pause::Sweep) if self.is_sweeping() && !self.sweep_awaits_a_price() => {
+                Arrears::Pause
+            }
+            Some(Pause::WriteDown) => Arrears::Pause,
+            None if self.traders.queues.trouble.is_in_arrears() => Arrears::Liquidation,
+            _ => Arrears::None,
         }
     }
 

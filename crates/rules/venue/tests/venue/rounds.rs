@@ -146,17 +146,18 @@ fn a_turn_that_must_begin_with_a_seizure_still_closes() {
     }
     // Each price adds to every debt, and comes before the seizures have been round.
     let before = desk.risk();
-    desk.allowance = 1;
+    desk.allowance = 100;
     for cents in 1..=20 {
         desk.report_marks(&[&Price(82_000_000 - 10_000 * cents).to_string()]);
     }
-    assert_eq!(before.positions - desk.risk().positions, 20);
-    assert!(desk.risk().seizures - before.seizures > 30);
+    let closed = before.positions - desk.risk().positions;
+    assert_eq!((closed > 100, closed), (true, desk.risk().seizures - before.seizures));
 }
 
 #[test]
 fn the_leader_is_told_of_a_long_queue_and_of_a_pause() {
-    let mut desk = usual().with_crowd(30_000, "200");
+    let mut desk = usual().with_crowd(9_000, "200");
+    desk.finish_work();
     desk.allowance = 1_024;
     let mut seen = vec![desk.work.arrears];
     for marks in ["84", "60"] {
