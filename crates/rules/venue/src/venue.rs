@@ -102,6 +102,7 @@ impl Rules for Venue {
             it.judge_and_trade(context, (inbox, commands), reported, rechecked)
         });
         self.allowance.end_block(&mut context.work);
+        context.work.arrears = self.arrears();
         context.runner.end_block();
         let events = context.events.split_off(0);
         self.events = std::mem::replace(&mut context.events, events);
