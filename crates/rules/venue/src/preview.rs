@@ -69,7 +69,7 @@ impl Venue {
             // Whatever this limit cuts short has taken more steps than it, and so is refused.
             venue.allowance.limit_matching(PREVIEW_STEPS_MAX);
             let mut block = [Pending::new(key, action)];
-            venue.run_in_rounds(&mut context, &mut block, false);
+            venue.run_in_rounds(&mut context, &mut block);
             let outcome = block[0].outcome.take().expect("it has run");
             let steps = venue.allowance.matching_steps() as usize;
             Refusal::unless_within("steps in a preview", steps, PREVIEW_STEPS_MAX as usize)?;

@@ -329,14 +329,14 @@ impl Venue {
             if command.action.is_report() {
                 all[place].outcome = reported.next();
             } else if let Some(operation) = command.action.operation() {
-                self.run_in_rounds(context, &mut all[start..place], false);
+                self.run_in_rounds(context, &mut all[start..place]);
                 let is_current = self.require_current(context, command);
                 all[place].outcome =
                     Some(is_current.and_then(|()| self.operate(context, operation)));
                 start = place + 1;
             }
         }
-        self.run_in_rounds(context, &mut all[start..], true);
+        self.run_in_rounds(context, &mut all[start..]);
         let outcomes =
             all.into_iter().zip(commands).map(|(Pending { outcome, steps, .. }, command)| {
                 if steps > 1 {

@@ -5,7 +5,7 @@
 //! is taken a batch at a time, and each pointer is followed for the whole batch before the next.
 
 use smallvec::SmallVec;
-use wire::{Instruction, MarketId, NewOrder, OrderKind, OrderRef, Price, Side, Size};
+use wire::{Instruction, MarketId, NewOrder, OrderRef, Price, Side, Size};
 
 use crate::parts::{Shared, Traders};
 use crate::shards::Shard;
@@ -45,7 +45,7 @@ impl Shard<'_, '_> {
                 let rests = order.filter(|it| limit_of(it.kind).is_some()).map(|it| it.market);
                 rests
                     .and_then(|it| books.markets.get(it.index()))
-                    .inspect(|it| it.depth.warm_sides());
+                    .inspect(|it| table::prefetch(&it.depth));
                 is_judged |= !matches!(instruction, Instruction::Cancel { .. });
                 is_searched |= name.is_some() || rests.is_some();
                 all.push((account, order.map(|it| it.market), name, None));
@@ -77,7 +77,7 @@ impl Book {
     #[inline]
     pub(crate) fn warm(&self, stage: usize, side: Side, price: Price) {
         match stage {
-            0 => self.depth.warm_sides(),
+            0 => self.depth.warm_side(side),
             1 => self.depth.warm_prices(side),
             2 => self.depth.warm_level(side, price),
             3 => self.depth.warm_queue(side, price),
@@ -98,29 +98,22 @@ impl Traders {
         order: &NewOrder,
         limit: Price,
     ) {
-        if stage == 0 {
-            table::prefetch(&self.accounts[owner].key);
-        }
         let side = order.side.opposite();
-        let best = (stage > 1).then(|| book.depth.best_price(side)).flatten();
-        let Some(best) = best.filter(|best| is_within(order.side, *best, limit)) else {
-            return book.warm(stage, order.side, limit);
-        };
-        if stage == 2 {
-            self.accounts.warm_row(owner);
-            return book.depth.warm_queue(side, best);
-        }
-        let Some(Maker { order: maker, .. }) = book.depth.best(side) else { return };
+        let best = book.depth.best_price(side).filter(|best| is_within(order.side, *best, limit));
+        let Some(best) = best else { return book.warm(stage, order.side, limit) };
+        book.warm(stage, side, best);
+        let maker = || book.depth.best(side).map(|it| it.order);
         match stage {
-            3 if !matches!(order.kind, OrderKind::PostOnly { .. }) => {
-                self.warm_stake(shared, owner, order.market);
-                self.accounts.warm_row(maker.account);
-            }
-            4 => {
+            2 => self.accounts.warm_row(owner),
+            3 => self.warm_stake(shared, owner, order.market),
+            4 if let Some(maker) = maker() => self.accounts.warm_row(maker.account),
+            5 if let Some(maker) = maker() => {
                 self.warm_stake(shared, maker.account, order.market);
                 self.accounts[maker.account].orders().warm();
             }
-            5 => _ = self.accounts[maker.account].orders().warm_name(OrderRef::Id(maker.id)),
+            6 if let Some(maker) = maker() => {
+                self.accounts[maker.account].orders().warm_name(OrderRef::Id(maker.id));
+            }
             _ => {}
         }
     }

@@ -10,9 +10,14 @@ use super::ladder::Ladder;
 use super::level::{Level, Resting};
 use super::orders::Order;
 
-/// The bids and the asks. A clone shares each side until it is written.
+/// It has a line of memory to itself, which every core reads and which changes only with the best prices.
 #[derive(Clone, Default)]
-pub(crate) struct Depth([Arc<Levels>; 2]);
+#[repr(align(64))]
+pub(crate) struct Depth {
+    /// The bids and the asks. A clone shares each until it is written.
+    sides: [Arc<Levels>; 2],
+    best: [Option<Price>; 2],
+}
 
 #[derive(Clone, Default)]
 struct Levels {
@@ -57,7 +62,7 @@ impl Depth {
 
     #[inline]
     pub fn best_price(&self, side: Side) -> Option<Price> {
-        self.ladder(side).first_key().map(|key| Price(rank(side, key)))
+        self.best[side as usize]
     }
 
     /// The oldest order at the best price.
@@ -87,7 +92,7 @@ impl Depth {
     /// Whether more than `most` rests at `price`.
     #[inline]
     pub fn has_more_than(&self, side: Side, price: Price, most: Size) -> bool {
-        self.0[side as usize].total > most.wide()
+        self.sides[side as usize].total > most.wide()
             && self.level(side, price).is_some_and(|level| level.size > most)
     }
 
@@ -105,14 +110,13 @@ impl Depth {
 
     /// Warms what finding a level reads. Each of these follows the pointers that the last fetched.
     #[inline]
-    pub fn warm_sides(&self) {
-        self.0.iter().for_each(|side| table::prefetch::<Levels>(side));
+    pub fn warm_side(&self, side: Side) {
+        table::prefetch::<Levels>(&self.sides[side as usize]);
     }
 
     #[inline]
     pub fn warm_prices(&self, side: Side) {
         self.ladder(side).warm();
-        self.ladder(side.opposite()).warm_first();
     }
 
     #[inline]
@@ -127,7 +131,7 @@ impl Depth {
 
     #[inline]
     fn ladder(&self, side: Side) -> &Ladder<Level> {
-        &self.0[side as usize].by_rank
+        &self.sides[side as usize].by_rank
     }
 
     fn level(&self, side: Side, price: Price) -> Option<&Level> {
@@ -137,13 +141,17 @@ impl Depth {
 
     #[inline]
     fn change(&mut self, maker: &Maker, by: Size, change: impl FnOnce(&mut Level)) -> Size {
-        let (levels, mut size) = (Arc::make_mut(&mut self.0[maker.side as usize]), Size::ZERO);
+        let (levels, mut size) = (Arc::make_mut(&mut self.sides[maker.side as usize]), Size::ZERO);
         levels.total += by.wide();
         levels.by_rank.update(rank(maker.side, maker.price.0), |level| {
             change(level);
             size = level.size;
             size > Size::ZERO
         });
+        let best = levels.by_rank.first_key().map(|key| Price(rank(maker.side, key)));
+        if self.best[maker.side as usize] != best {
+            self.best[maker.side as usize] = best;
+        }
         size
     }
 }

@@ -54,12 +54,6 @@ impl<V: Clone + Default> Ladder<V> {
         table::prefetch(self.near.as_slice());
     }
 
-    #[inline]
-    pub fn warm_first(&self) {
-        self.near.last().inspect(|key| table::prefetch(*key));
-        self.values.last().inspect(|value| table::prefetch(*value));
-    }
-
     /// The value at `key`, if that is among the least.
     #[inline]
     pub fn get_near(&self, key: u64) -> Option<&V> {

@@ -252,7 +252,14 @@ impl OpenOrders {
     fn grow(&mut self) -> Slot {
         let room = self.room();
         if room < FIRST_MAX {
-            self.first.reserve_exact(room.next_power_of_two().max(1) - room + 1);
+            if room == self.first.capacity() {
+                // Reallocating would read the allocator's records of the old list, which are seldom in the cache.
+                let old = std::mem::replace(
+                    &mut self.first,
+                    Vec::with_capacity((4 * room).clamp(2, FIRST_MAX)),
+                );
+                self.first.extend(old);
+            }
             self.first.push(Cell::Vacant { next: None });
         } else {
             let next = |place| (place + 1 < PAGE).then(|| Slot::at(room + place + 1));

@@ -37,7 +37,6 @@ pub(super) struct Round {
     pub early_arrivals: u64,
     pub arrivals: u64,
     pub kept: u64,
-    pub may_be_last: bool,
 }
 
 /// What a shard of accounts has made of its commands.
@@ -99,8 +98,10 @@ impl From<Refusal> for NotNow {
 }
 
 impl Admitted {
-    pub fn with_room(steps: usize) -> Self {
+    pub fn with_room(accounts: usize, steps: usize) -> Self {
         let mut admitted = Self::default();
+        admitted.outcomes.reserve(2 * accounts);
+        admitted.grants.reserve(accounts);
         admitted.requests.list.reserve(steps);
         admitted.requests.routes.reserve(steps);
         admitted
@@ -355,8 +356,17 @@ impl<'a, 'b> Admission<'a, 'b> {
         self.in_flight.markets.push(ticket.order.market);
         self.in_flight.granted += grant;
         let (account, arrival, source) = (self.owner.id, self.arrival(), self.source);
-        let incoming =
-            Incoming { account, ticket, limit, arrival, amends, grant, source, progress: None };
+        let incoming = Incoming {
+            account,
+            key: self.owner.account.key,
+            ticket,
+            limit,
+            arrival,
+            amends,
+            grant,
+            source,
+            progress: None,
+        };
         self.out.requests.send(incoming, may_fill);
     }
 

@@ -2,7 +2,9 @@
 
 use std::mem::ManuallyDrop;
 
-use wire::{FillKind, InstructionResult, NewOrder, OrderChange, OrderKind, Price, Refusal, Size};
+use wire::{
+    Event, FillKind, InstructionResult, NewOrder, OrderChange, OrderKind, Price, Refusal, Size,
+};
 
 use super::form::{RESTING_MAX, can_rest, check_value};
 use super::matcher::{Contested, Matcher};
@@ -61,7 +63,8 @@ impl Matcher<'_> {
         {
             // Its account has recorded it, and given its result.
             self.list_order(account, &Order::new(ticket, arrival, None));
-            self.announce_order(account, ticket.view(), OrderChange::Opened);
+            let (order, change) = (ticket.view(), OrderChange::Opened);
+            self.sheet.events.push(Event::Order { account: incoming.key, order, change });
             return Ok(());
         }
         self.receive_slowly(incoming)

@@ -19,6 +19,8 @@ use crate::state::book::Book;
 
 /// More than this many of one market's jobs are not fetched ahead. They soon warm each other's way.
 const WARM_MAX: usize = 8 * WARM_BATCH;
+/// How many stages of fetching reach a level's queue.
+const LEVEL_STAGES: usize = 4;
 /// The runner counts in microseconds, which are about this many of a job's steps.
 const STEPS_PER_MICROSECOND: usize = 2;
 
@@ -48,15 +50,6 @@ pub(super) struct Route {
 type Routed<'a, J> = (Route, &'a mut J);
 /// A range of markets, and their jobs.
 type Shard<'a, J> = (Range<usize>, Vec<Routed<'a, J>>);
-
-/// What a pass is told of the round that it is part of.
-#[derive(Default)]
-pub(super) struct Orders<'a> {
-    /// In order of account.
-    pub grants: &'a [Grant],
-    /// Whether the block has no more commands, so that accounts may be reviewed as they settle.
-    pub are_last: bool,
-}
 
 /// What every market of a pass reads.
 struct Pass<'a> {
@@ -92,7 +85,7 @@ impl Exchange<'_> {
         let routed = jobs.iter_mut().zip(0..).map(|(job, turn)| {
             (Route { market: job.market(), steps: job.steps().max(1), turn }, job)
         });
-        self.run_pass(context, routed.collect(), Orders::default(), work);
+        self.run_pass(context, routed.collect(), None, work);
     }
 
     /// Does `work` in one market, which is alone, and settles.
@@ -122,19 +115,21 @@ impl Exchange<'_> {
         result
     }
 
+    /// Traders' orders come with their accounts' `grants`, in order of account. Those accounts are
+    /// reviewed as they settle, while their rows are at hand.
     pub(super) fn run_pass<J: Job>(
         &mut self,
         context: &mut Context,
         mut jobs: Vec<Routed<J>>,
-        orders: Orders,
+        grants: Option<&[Grant]>,
         work: impl Fn(&mut Matcher, &mut J) -> Result<(), Contested> + Sync,
     ) -> Vec<Reply> {
         let mut replies = vec![];
         if jobs.iter().any(|it| !is_same_market(it, &jobs[0])) {
             let mut sheets;
-            (sheets, jobs) = self.match_together(context, jobs, orders.grants, &work);
+            (sheets, jobs) = self.match_together(context, jobs, grants.unwrap_or_default(), &work);
             sheets.iter_mut().for_each(|sheet| replies.append(&mut sheet.replies));
-            self.settle(context, sheets, orders.are_last && jobs.is_empty());
+            self.settle(context, sheets, grants.is_some() && jobs.is_empty());
         } else {
             sort(&mut jobs);
         }
@@ -261,8 +256,14 @@ fn warm<'a, J: Job>(
     traders: &Traders,
     shared: &Shared,
 ) {
+    let jobs = &jobs[..jobs.len().min(WARM_MAX)];
+    for (route, job) in jobs {
+        table::prefetch::<J>(job);
+        table::prefetch(&book(route.market).depth);
+    }
     for stage in 0..J::WARM_STAGES {
-        for (route, job) in jobs.iter().take(WARM_MAX) {
+        // Only a job of several steps goes beyond its own level of the book.
+        for (route, job) in jobs.iter().filter(|it| it.0.steps > 1 || stage < LEVEL_STAGES) {
             job.warm(stage, book(route.market), traders, shared);
         }
     }

@@ -3,7 +3,7 @@
 use std::mem::ManuallyDrop;
 
 use ledger::Context;
-use wire::{Event, InstructionResult, MarketId, OrderChange, Price, Size, Usd};
+use wire::{Event, InstructionResult, Key, MarketId, OrderChange, Price, Size, Usd};
 
 use super::amendment::Resize;
 use super::incoming::Progress;
@@ -38,6 +38,8 @@ pub(super) enum Edit {
 /// An order that has passed its account's checks.
 pub(super) struct Incoming {
     pub account: AccountId,
+    /// So that an order can rest without its account being read.
+    pub key: Key,
     pub ticket: Ticket,
     /// A held order has none yet.
     pub limit: Price,
@@ -99,7 +101,7 @@ impl Requests {
 }
 
 impl Job for Request {
-    const WARM_STAGES: usize = 6;
+    const WARM_STAGES: usize = 7;
 
     fn market(&self) -> MarketId {
         match self {

@@ -7,7 +7,6 @@ use ledger::Context;
 use wire::{Action, Done, InstructionResult, Key, Outcome, Refusal};
 
 use super::admission::{Admission, Admitted, Round, answer_stranger};
-use super::pass::Orders;
 use super::requests::{Reply, Request, Source};
 use crate::Venue;
 use crate::scopes::Exchange;
@@ -83,13 +82,8 @@ fn instruction_count(action: &Action) -> u32 {
 }
 
 impl Venue {
-    /// Gives an outcome to each of the traders' `commands` that has none. If they `end_block`, no other follows.
-    pub(crate) fn run_in_rounds(
-        &mut self,
-        context: &mut Context,
-        commands: &mut [Pending],
-        end_block: bool,
-    ) {
+    /// Gives an outcome to each of the traders' `commands` that has none.
+    pub(crate) fn run_in_rounds(&mut self, context: &mut Context, commands: &mut [Pending]) {
         let (queued, places) = self.queue(context, commands);
         let mut has_others = queued.iter().any(|it| !matches!(it.action, Action::Trade { .. }));
         let mut backlogs =
@@ -105,8 +99,7 @@ impl Venue {
             }
             let counts = &mut self.traders.orders;
             let (early_arrivals, arrivals) = (counts.arrivals, counts.arrivals + u64::from(places));
-            let round =
-                Round { ids, early_arrivals, arrivals, kept: counts.kept, may_be_last: end_block };
+            let round = Round { ids, early_arrivals, arrivals, kept: counts.kept };
             counts.arrivals = arrivals + u64::from(places);
             backlogs = self.exchange().run_round(context, &round, commands, &mut backlogs);
             has_others &= !backlogs.is_empty();
@@ -193,7 +186,9 @@ impl Exchange<'_> {
     ) -> Vec<Backlog<'a>> {
         let (treasury, books) = (self.treasury, &*self.books);
         let admit = |shard: &mut Shard, context: &mut Context, backlogs: &mut [Backlog<'a>]| {
-            let mut admitted = Admitted::with_room(backlogs.iter().map(Backlog::steps).sum());
+            let steps = backlogs.iter().map(Backlog::steps).sum();
+            let mut admitted = Admitted::with_room(backlogs.len(), steps);
+            context.events.reserve(steps);
             for batch in backlogs.chunks_mut(WARM_BATCH) {
                 shard.warm_senders(batch.iter().map(|it| (it.account, it.instructions())), books);
                 for backlog in batch {
@@ -227,22 +222,20 @@ impl Exchange<'_> {
             }
         }
 
-        let waiting = backlogs.iter().filter(|it| !it.commands.is_empty());
-        let waiting = Vec::from_iter(waiting.map(Backlog::shortened));
-        let orders = Orders { grants: &grants, are_last: round.may_be_last && waiting.is_empty() };
-        let replies = self.run_pass(context, jobs, orders, |matcher, request| match request {
-            Request::Edit(_, edit) => {
-                matcher.edit(edit);
-                Ok(())
-            }
-            Request::Incoming(order) => matcher.receive(order),
-        });
+        let replies =
+            self.run_pass(context, jobs, Some(&grants), |matcher, request| match request {
+                Request::Edit(_, edit) => {
+                    matcher.edit(edit);
+                    Ok(())
+                }
+                Request::Incoming(order) => matcher.receive(order),
+            });
         for Reply { source: Source { command, instruction }, result, steps } in replies {
             let command = &mut commands[command as usize];
             command.results()[instruction as usize] = result;
             command.steps += steps;
         }
-        waiting
+        backlogs.iter().filter(|it| !it.commands.is_empty()).map(Backlog::shortened).collect()
     }
 }
 
