@@ -268,6 +268,7 @@ impl Governor {
         (self.committed, self.running_since) = (self.committed - 1, now);
         self.costs.learn(work, &block.commands, took);
         self.followers.leader_executed(stamp, took);
+        self.shares.note_arrears(work.arrears, now);
         (self.has_background, self.background_steps) = (has_background, work.background as usize);
     }
 
