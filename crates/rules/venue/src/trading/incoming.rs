@@ -1,6 +1,10 @@
 //! An order's turn at its market: the checks that need the book, its fills, and what is left after.
 
-use wire::{FillKind, InstructionResult, NewOrder, OrderChange, OrderKind, Price, Refusal, Size};
+use std::mem::ManuallyDrop;
+
+use wire::{
+    Event, FillKind, InstructionResult, NewOrder, OrderChange, OrderKind, Price, Refusal, Size,
+};
 
 use super::form::{RESTING_MAX, can_rest, check_value};
 use super::matcher::{Contested, Matcher};
@@ -59,7 +63,8 @@ impl Matcher<'_> {
         {
             // Its account has recorded it, and given its result.
             self.list_order(account, &Order::new(ticket, arrival, None));
-            self.announce_order(account, ticket.view(), OrderChange::Opened);
+            let (order, change) = (ticket.view(), OrderChange::Opened);
+            self.sheet.events.push(Event::Order { account: incoming.key, order, change });
             return Ok(());
         }
         self.receive_slowly(incoming)
@@ -67,8 +72,10 @@ impl Matcher<'_> {
 
     fn receive_slowly(&mut self, incoming: &mut Incoming) -> Result<(), Contested> {
         let Incoming { account, grant, source, .. } = *incoming;
-        let Progress { steps, mut running } =
-            incoming.progress.take().map_or(Progress { steps: 0, running: None }, |it| *it);
+        let Progress { steps, mut running } = incoming
+            .progress
+            .take()
+            .map_or(Progress { steps: 0, running: None }, |it| *ManuallyDrop::into_inner(it));
         let mut budget = self.budget_for(account);
         budget.spend(steps as usize);
         self.participant_mut(account).granted += grant;
@@ -76,7 +83,8 @@ impl Matcher<'_> {
             Ok(result) => result,
             Err(Halt::Refused(refusal)) => InstructionResult::Refused { refusal },
             Err(Halt::Contested) => {
-                incoming.progress = Some(Box::new(Progress { steps: budget.spent(), running }));
+                incoming.progress =
+                    Some(ManuallyDrop::new(Box::new(Progress { steps: budget.spent(), running })));
                 return Err(Contested);
             }
         };

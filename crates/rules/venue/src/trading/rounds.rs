@@ -137,16 +137,25 @@ impl Venue {
         commands: &mut [Pending],
         backlogs: &mut Vec<Backlog>,
     ) {
-        let mut ready = vec![];
+        let (mut ready, mut owners) = (vec![], vec![]);
         backlogs.retain_mut(|Backlog { commands: own, .. }| {
             while let [next, rest @ ..] = own
                 && !matches!(next.action, Action::Trade { .. })
             {
+                if let Action::Release { lien, .. } | Action::ReleaseWithLimits { lien, .. } =
+                    next.action
+                    && owners.len() < WARM_BATCH
+                {
+                    self.traders.claims.warm_lien(*lien);
+                    owners.push(next.account);
+                }
                 ready.push(next.command);
                 *own = rest;
             }
             !own.is_empty()
         });
+        self.traders.accounts.warm(&owners, &self.shared.listings);
+        self.traders.claims.warm(&owners);
         ready.sort_unstable();
         ready.into_iter().for_each(|place| self.run_alone(context, &mut commands[place as usize]));
     }
@@ -177,7 +186,9 @@ impl Exchange<'_> {
     ) -> Vec<Backlog<'a>> {
         let (treasury, books) = (self.treasury, &*self.books);
         let admit = |shard: &mut Shard, context: &mut Context, backlogs: &mut [Backlog<'a>]| {
-            let mut admitted = Admitted::with_room(backlogs.iter().map(Backlog::steps).sum());
+            let steps = backlogs.iter().map(Backlog::steps).sum();
+            let mut admitted = Admitted::with_room(backlogs.len(), steps);
+            context.events.reserve(steps);
             for batch in backlogs.chunks_mut(WARM_BATCH) {
                 shard.warm_senders(batch.iter().map(|it| (it.account, it.instructions())), books);
                 for backlog in batch {
@@ -195,7 +206,7 @@ impl Exchange<'_> {
         for shard in &mut shards {
             self.traders.orders.add(shard.added_orders);
             grants.append(&mut shard.grants);
-            jobs.extend(shard.requests.routes.iter().copied().zip(&mut shard.requests.list));
+            shard.requests.route(&mut jobs);
             for (command, outcome) in shard.outcomes.drain(..) {
                 let command = &mut commands[command as usize];
                 match outcome {
@@ -205,19 +216,20 @@ impl Exchange<'_> {
                     outcome => command.outcome = Some(outcome),
                 }
             }
-            for (command, budget) in &shard.removals {
-                self.allowance.count_matching(budget);
-                commands[*command as usize].steps += budget.spent();
+            for &(command, steps) in &shard.removals {
+                self.allowance.count_matching(steps);
+                commands[command as usize].steps += steps;
             }
         }
 
-        let replies = self.run_pass(context, jobs, &grants, |matcher, request| match request {
-            Request::Edit(_, edit) => {
-                matcher.edit(edit);
-                Ok(())
-            }
-            Request::Incoming(order) => matcher.receive(order),
-        });
+        let replies =
+            self.run_pass(context, jobs, Some(&grants), |matcher, request| match request {
+                Request::Edit(_, edit) => {
+                    matcher.edit(edit);
+                    Ok(())
+                }
+                Request::Incoming(order) => matcher.receive(order),
+            });
         for Reply { source: Source { command, instruction }, result, steps } in replies {
             let command = &mut commands[command as usize];
             command.results()[instruction as usize] = result;

@@ -149,7 +149,7 @@ fn books(old: &venue_v3::Venue) -> Books {
     Books {
         markets: old.listings.markets.iter().map(|it| book(it, &old.orders)).collect(),
         next_to_fire: old.timers.next_market,
-        payers: Sorted::default(),
+        ..Books::default()
     }
 }
 
@@ -165,6 +165,7 @@ fn treasury(old: &venue_v3::Venue) -> Treasury {
         calls: same(&old.calls),
         home_releases: same(&old.links.awaited.releases),
         repairs: repairs(&old.repairs),
+        uncounted: vec![],
         counts: same(&(
             counts.seizures,
             counts.late_seizures,
