@@ -42,3 +42,21 @@ Napping saved 5% in one run, and would add up to a millisecond to every time rep
 So each of 16 senders has room for its share of `flood`. The audit takes 3.7 µs an order, and keeps pace up to about 270,000 a second. Past that it checks the same, ends later, and holds the waiting records in memory.
 Its profile is flat, and mostly waits for memory. Two ways to split the venue's model were considered, and not built. By role, only the books' queues come apart, which are an eighth.
 By account, about half does, but the fund's value, conservation and the choice of counterparties need every account at one block.
+
+## A second look
+
+The audit replayed a record of `worst-day` at scale 0.15, cut to 24 s. Old and new ran side by side on a saturated host. The last 1.2 million orders
+took 2.5, 3.1 and 3.1 s before, and **2.1, 2.6 and 2.5 s** after, with version 4's added checks. About 0.7 s of each is the sample of signatures and the last views, which do not grow with the rate.
+So on that host it keeps pace to about 700,000 orders a second. That is by scaling, and at a seventh of the accounts. On the slower host above it would be about 330,000, so **that goal is met only on a fast one.**
+
+| Change | Share of the audit's thread, in one profile before and one after |
+| --- | --- |
+| A book's queue is a heap, and a cancelled order's entry is dropped later | Following orders: about 15% to 11% |
+| An order changes one of its account's sums, they are added up only for a check, and holdings grow by a quarter | Sums and holdings: about 24% to 16% |
+| The drill hands over the record that its reader has decoded, unless the audit is behind | The second thread was 2 to 3% of the drill. It was not timed again |
+
+**The senders' goal is still missed.** In `cascade` a fifth of their time is signing, a fifth is the kernel, and under a tenth is the drill's own code. No function of the rest takes 3%.
+
+On a slow host they are so full that they hold up the feeds by which a lock is timed. Sending at most 16 orders in a turn, so that feeds could overtake them, lost (`a7f5c2fb`).
+With one sender on a quiet machine, a lock's p99 was 9.7 ms against 11.4. On a busy one it was 135 ms against 23, and an order's 1.2 s against 26 ms, each in one run. Two pairs of runs of a debug build went the same way.
+The likely cause is that long turns are how a sender catches up.
