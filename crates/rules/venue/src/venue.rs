@@ -210,7 +210,7 @@ impl Venue {
         reported: Vec<Outcome>,
         rechecked: bool,
     ) -> Vec<Outcome> {
-        self.run_task(Task::Revisits, |it, budget| it.traders.revisit_watched(budget));
+        self.run_task(Task::Revisits, |it, budget| it.traders.revisit_watched(&it.shared, budget));
         self.review_touched(context);
         self.custody().reckon();
 
