@@ -15,7 +15,9 @@ pub const HEAD_START: VirtualTime = 256 * STEP;
 /// Weighted fair queueing (Demers, Keshav and Shenker, 1989): senders wait in the order in which
 /// their next piece of work would finish, if all were served at once by weight.
 pub struct Schedule<K> {
-    waiting: BTreeMap<Slot, K>,
+    /// It is apart from the `rest`, so a schedule of one needs no memory of its own.
+    first: Option<(Slot, K)>,
+    rest: BTreeMap<Slot, K>,
     /// Where the work of a sender that has been quiet starts.
     earliest: VirtualTime,
     inserted: u64,
@@ -31,7 +33,7 @@ pub struct Slot {
 
 impl<K> Default for Schedule<K> {
     fn default() -> Self {
-        Self { waiting: BTreeMap::new(), earliest: 0, inserted: 0 }
+        Self { first: None, rest: BTreeMap::new(), earliest: 0, inserted: 0 }
     }
 }
 
@@ -41,16 +43,35 @@ impl<K: Copy> Schedule<K> {
         self.inserted += 1;
         let start = after.max(self.earliest);
         let slot = Slot { finish: start + length, number: self.inserted, start };
-        self.waiting.insert(slot, sender);
+        let later = match self.first {
+            Some((first, _)) if first < slot => Some((slot, sender)),
+            _ => self.first.replace((slot, sender)),
+        };
+        self.rest.extend(later);
         slot
     }
 
     pub fn remove(&mut self, slot: Slot) {
-        self.waiting.remove(&slot);
+        match self.is_first(slot) {
+            true => self.first = self.rest.pop_first(),
+            false => _ = self.rest.remove(&slot),
+        }
     }
 
-    pub fn iter(&self) -> impl ExactSizeIterator<Item = (Slot, K)> {
-        self.waiting.iter().map(|(slot, sender)| (*slot, *sender))
+    pub fn first(&self) -> Option<(Slot, K)> {
+        self.first
+    }
+
+    pub fn is_first(&self, slot: Slot) -> bool {
+        self.first.is_some_and(|(first, _)| first.number == slot.number)
+    }
+
+    pub fn len(&self) -> usize {
+        self.first.iter().len() + self.rest.len()
+    }
+
+    pub fn senders(&self) -> impl Iterator<Item = K> {
+        self.first.iter().map(|(_, sender)| sender).chain(self.rest.values()).copied()
     }
 
     pub fn earliest(&self) -> VirtualTime {
@@ -162,14 +183,14 @@ mod tests {
         schedule.insert(-1, 0, 100 * STEP);
         let waited = (8..2_000).position(|sender| {
             schedule.insert(sender, 0, 2 * STEP);
-            let (slot, sender) = schedule.iter().next().unwrap();
+            let (slot, sender) = schedule.first().unwrap();
             schedule.advance(slot.start, (slot.finish - slot.start) / 10);
             schedule.remove(slot);
             sender == -1
         });
         // That is half a share among ten.
         assert!((950..=1_000).contains(&waited.unwrap()), "{waited:?}");
-        assert_eq!(schedule.iter().len(), 9);
+        assert_eq!(schedule.len(), 9);
     }
 
     #[test]

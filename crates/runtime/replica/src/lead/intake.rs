@@ -9,11 +9,11 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use host::shedding::{Shedding, WAIT_MAX};
-use wire::{Action, LedgerId, Refusal, Stamp};
+use wire::{Action, Command, LedgerId, Refusal, Stamp};
 
 use super::Submission;
 use super::governor::Class;
-use super::logged::Logged;
+use super::logged::{Logged, Names};
 pub use super::pipeline::Ready;
 use super::pipeline::{COMMAND_BYTES_PER_STEP, Pipeline, Unchecked};
 use super::senders::{Kind, Senders, Ticket};
@@ -40,6 +40,7 @@ pub struct Intake {
     node: Arc<Node>,
     privileged: Pipeline,
     traders: Pipeline,
+    pub names: Names,
     logged: Logged,
     accounts: Traders,
     shedding: Shedding,
@@ -54,7 +55,8 @@ impl Intake {
         let mut traders = Pipeline::new(WAITING_BYTES_MAX, batches);
         traders.unchecked.senders = Senders::before_check();
         Self {
-            logged: Logged::new(node.host.random.u64()),
+            names: Names::new(node.host.random.u64()),
+            logged: Logged::default(),
             accounts: Traders::new((node.config.ledger == LedgerId::VENUE).then_some(reader)),
             held_at: node.now(),
             node,
@@ -65,8 +67,37 @@ impl Intake {
         }
     }
 
-    /// Queues a command, or refuses it. It is `now` on the boot-time clock, and `stamp` on the ledger's.
-    pub fn admit(&mut self, call: Submission, head: &Head, stamp: Stamp, now: u64) {
+    /// Queues commands, or refuses them. It is `now` on the boot-time clock, and `stamp` on the ledger's.
+    pub fn admit(&mut self, calls: Vec<Submission>, head: &Head, stamp: Stamp, now: u64) {
+        // Another thread has just written the commands. In short loops, their cache misses overlap.
+        let tickets = Vec::from_iter(calls.iter().map(|call| self.ticket_for(call)));
+        let copies = Vec::from_iter(tickets.iter().map(|it| self.logged.contains(it.request)));
+        for ((call, ticket), is_copy) in calls.into_iter().zip(tickets).zip(copies) {
+            self.admit_one((call, ticket, is_copy), head, stamp, now);
+        }
+    }
+
+    fn ticket_for(&self, call: &Submission) -> Ticket {
+        let Command { signer, request, action, .. } = &call.signed.command;
+        let kind = Kind::of(action);
+        Ticket {
+            sender: (call.reply.connection.id, self.names.of_signer(signer)),
+            request: self.names.of_request(signer, request),
+            kind,
+            served_as: kind,
+            bytes: call.bytes,
+            steps: action.steps().max(call.bytes.div_ceil(COMMAND_BYTES_PER_STEP)),
+            waits_since: None,
+        }
+    }
+
+    fn admit_one(
+        &mut self,
+        (call, mut ticket, is_copy): (Submission, Ticket, bool),
+        head: &Head,
+        stamp: Stamp,
+        now: u64,
+    ) {
         let (gate, command) = (&head.gate, &call.signed.command);
         let quorum = gate.check_quorum(&call.signed).and(gate.check_new_operators(&call.signed));
         // Only the ledger's receipts can answer a resend, which waits its turn like any trader's.
@@ -74,18 +105,10 @@ impl Intake {
         if let Err(refusal) = gate.check(&call.signed, stamp).and(signers) {
             return call.reply.refuse(refusal);
         }
-        let (kind, accounts) = (Kind::of(&command.action), &mut self.accounts);
-        let mut ticket = Ticket {
-            sender: (call.reply.connection.id, command.signer),
-            kind,
-            served_as: kind,
-            bytes: call.bytes,
-            steps: command.action.steps().max(call.bytes.div_ceil(COMMAND_BYTES_PER_STEP)),
-            waits_since: None,
-        };
+        let (kind, accounts) = (ticket.kind, &mut self.accounts);
         // Anyone can replay commands from the records. They cannot run again, so they wait together,
         // and never ahead of what their signers send now.
-        if command.deadline < stamp || self.logged.contains(command) {
+        if command.deadline < stamp || is_copy {
             (ticket.sender.1, ticket.kind, ticket.served_as) = (COPIES, Kind::Order, Kind::Order);
             // Their share is small, so in overload orders that came too late would wait longest of all.
             let is_late_order = command.deadline < stamp && command.action.opens_risk();
@@ -218,15 +241,19 @@ impl Intake {
 
     /// The next command of `class`.
     pub fn take(&mut self, class: Class) -> Option<(Ticket, Ready)> {
-        let taken = match class {
+        match class {
             Class::Prices => self.privileged.take(|_| true),
             Class::Cancels => self.traders.take(|kind| kind != Kind::Order),
             Class::Orders if !self.traders.ready.senders.is_ahead(Kind::Order) => {
                 self.traders.take(|kind| kind == Kind::Order)
             }
             _ => None,
-        };
-        taken.inspect(|(_, ready)| self.logged.insert(ready.command.command()))
+        }
+    }
+
+    /// Notes the commands that have gone into a block.
+    pub fn log(&mut self, tickets: &[Ticket]) {
+        tickets.iter().for_each(|it| self.logged.insert(it.request));
     }
 
     /// Makes the sender of a command wait for the `steps` that it turned out to cause.

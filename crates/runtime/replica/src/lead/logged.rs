@@ -1,38 +1,48 @@
-//! The requests that this term has lately put in blocks, so that their copies can be told apart.
+//! Short names for signers and requests, and the requests that this term has lately put in blocks.
 //!
-//! It is a table of fixed size, in which a request may displace another. A copy of that one then waits
-//! in its signer's own queue once more. A new request is mistaken for a copy once in 2⁴⁴.
+//! A name only decides where a command waits. Two signers with one name would share a queue.
 
 use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
-use wire::Command;
+use wire::{Key, RequestId};
 
 /// At 40,000 commands a second, a request stays for 26 s on average.
 const PLACES: usize = 1 << 20;
 
-pub struct Logged {
-    hasher: FixedState,
-    hashes: Vec<u64>,
+pub struct Names(FixedState);
+
+impl Names {
+    /// Nobody else may know the `seed`, or could choose whose name to take.
+    pub fn new(seed: u64) -> Self {
+        Self(FixedState::with_seed(seed))
+    }
+
+    pub fn of_signer(&self, signer: &Key) -> u64 {
+        self.0.hash_one(signer)
+    }
+
+    pub fn of_request(&self, signer: &Key, request: &RequestId) -> u64 {
+        self.0.hash_one((signer, request))
+    }
+}
+
+/// Tells copies apart. It is a table of fixed size, in which a request may displace another. A copy of
+/// that one then waits in its signer's own queue once more. A new request is mistaken for a copy once in 2⁴⁴.
+pub struct Logged(Vec<u64>);
+
+impl Default for Logged {
+    fn default() -> Self {
+        Self(vec![0; PLACES])
+    }
 }
 
 impl Logged {
-    /// Nobody else may know the `seed`, or could choose whom to displace.
-    pub fn new(seed: u64) -> Self {
-        Self { hasher: FixedState::with_seed(seed), hashes: vec![0; PLACES] }
+    pub fn insert(&mut self, request: u64) {
+        self.0[request as usize % PLACES] = request;
     }
 
-    pub fn insert(&mut self, command: &Command) {
-        let hash = self.hash(command);
-        self.hashes[hash as usize % PLACES] = hash;
-    }
-
-    pub fn contains(&self, command: &Command) -> bool {
-        let hash = self.hash(command);
-        self.hashes[hash as usize % PLACES] == hash
-    }
-
-    fn hash(&self, command: &Command) -> u64 {
-        self.hasher.hash_one((command.signer, command.request))
+    pub fn contains(&self, request: u64) -> bool {
+        self.0[request as usize % PLACES] == request
     }
 }

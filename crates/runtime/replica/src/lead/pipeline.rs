@@ -239,7 +239,7 @@ impl Pipeline {
             || (*kind != Kind::Order && by_connection + bytes <= CANCEL_BYTES_ASSURED)
     }
 
-    pub fn start_checks(&mut self, node: &Node, step_time: f64, accounts: &mut Traders) {
+    pub fn start_checks(&mut self, node: &Arc<Node>, step_time: f64, accounts: &mut Traders) {
         let restored = self.paused.extract_if(.., |it| !it.junk.is_spent());
         self.unchecked.senders.resume(restored.map(|it| it.id));
         let now = node.now();
@@ -262,8 +262,9 @@ impl Pipeline {
             let has_orders =
                 commands.iter().any(|it| matches!(it.command.action, Action::Trade { .. }));
             let priority = if has_orders { Priority::Low } else { Priority::Normal };
-            let asked = Asked::send(node, commands.iter().map(|it| &**it));
-            self.batches.push_back(node.host.compute_at(priority, || {
+            let own = node.clone();
+            self.batches.push_back(node.host.compute_at(priority, move || {
+                let asked = Asked::send(&own, commands.iter().map(|it| &**it));
                 let verdicts = check_all(commands);
                 let half = asked.map(|it| it.sign(verdicts.iter().flatten().map(|it| &**it)));
                 (verdicts, half)

@@ -119,8 +119,6 @@ fn served_as(ticket: &Ticket) -> Kind {
 
 #[cfg(test)]
 mod tests {
-    use wire::Key;
-
     use super::*;
 
     struct Nobody;
@@ -134,10 +132,17 @@ mod tests {
     /// A name is a connection and a number.
     fn push(queue: &mut Queue<&str>, names: &[&'static str], now: u64) {
         for name in names {
-            let (sender, kind) = ((name.as_bytes()[0].into(), Key([1; 32])), Kind::Order);
+            let (sender, kind) = ((name.as_bytes()[0].into(), 1), Kind::Order);
             let waits_since = Some(now);
-            let ticket =
-                Ticket { sender, kind, served_as: kind, bytes: 10, steps: 100, waits_since };
+            let ticket = Ticket {
+                sender,
+                request: 0,
+                kind,
+                served_as: kind,
+                bytes: 10,
+                steps: 100,
+                waits_since,
+            };
             queue.push(ticket, name, now, &mut Nobody);
         }
     }

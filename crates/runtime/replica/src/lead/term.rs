@@ -13,7 +13,7 @@ use tokio::runtime::Handle;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 use wire::stream::Response;
-use wire::{Certificate, Downtime, Height, LedgerId, Operation, Refusal, RequestId, Stamp};
+use wire::{Certificate, Downtime, Height, LedgerId, Operation, Refusal, Stamp};
 
 use super::activation::Activation;
 use super::governor::{Class, Demand, Governor, Size};
@@ -69,7 +69,7 @@ pub struct Term {
 struct Flight {
     replies: Vec<Reply>,
     /// Who sent each of its commands.
-    tickets: Vec<(RequestId, Ticket)>,
+    tickets: Vec<Ticket>,
     height: Height,
     bytes: usize,
     proposed_at: u64,
@@ -172,15 +172,16 @@ impl Term {
         proposed.chain(self.intake.into_replies()).for_each(|it| it.redirect(refusal.clone()));
     }
 
+    /// Takes commands that have come on one connection.
     fn admit(&mut self, calls: Vec<Submission>) {
         let now = self.node.now();
         let stamp = self.pacing.stamp(now);
-        for call in calls {
-            // It would overtake one that was sent away. On a new connection both come again, in order.
-            match call.reply.connection.is_redirected.load(Relaxed) {
-                true => call.reply.connection.outbox.cut_off(),
-                false => self.intake.admit(call, &self.head, stamp, now),
+        // They would overtake one that was sent away. On a new connection all come again, in order.
+        match calls.first().map(|it| &it.reply.connection) {
+            Some(connection) if connection.is_redirected.load(Relaxed) => {
+                connection.outbox.cut_off()
             }
+            _ => self.intake.admit(calls, &self.head, stamp, now),
         }
     }
 
@@ -224,7 +225,7 @@ impl Term {
         let may_activate = self.last_operation + self.flights.len() as u64 <= self.blocks_cut;
         self.blocks_cut += 1;
         let (mut proofs, mut oldest) = (vec![], u64::MAX);
-        let (mut commands, mut replies, mut tickets) = (vec![], vec![], vec![]);
+        let (mut taken, mut tickets) = (vec![], vec![]);
         let allowance = self.governor.cut(demand, now, |class| match class {
             Class::Cancels | Class::Orders if is_holding => None,
             Class::Proofs | Class::Backlog => {
@@ -235,20 +236,20 @@ impl Term {
             }
             _ => {
                 let (ticket, ready) = self.intake.take(class)?;
-                let size = Size { steps: ticket.steps, bytes: ticket.bytes };
-                let Some(ready) = self.activation.admit(ready, &self.head) else {
-                    return Some(size);
-                };
-                if ready.command.command().action.operation().is_some() {
-                    self.last_operation = self.blocks_cut;
-                }
                 oldest = oldest.min(ready.checked_at);
-                tickets.push((ready.command.command().request, ticket));
-                commands.push(ready.command);
-                replies.push(ready.reply);
-                Some(size)
+                tickets.push(ticket);
+                taken.push(ready);
+                Some(Size { steps: ticket.steps, bytes: ticket.bytes })
             }
         });
+        // Only now are the commands read, in short loops, where their cache misses overlap.
+        let admit = |(ticket, ready)| Some((ticket, self.activation.admit(ready, &self.head)?));
+        let (tickets, mut taken): (Vec<_>, Vec<_>) =
+            tickets.into_iter().zip(taken).filter_map(admit).unzip();
+        if taken.iter().any(|it| it.command.command().action.operation().is_some()) {
+            self.last_operation = self.blocks_cut;
+        }
+        self.intake.log(&tickets);
         if oldest <= now {
             self.node.metrics.time(Stage::BlockWait, oldest, now);
         }
@@ -260,11 +261,9 @@ impl Term {
         let (stamp, height) = self.pacing.next(now);
         let handovers = std::mem::take(&mut self.handovers);
         if may_activate {
-            for ready in self.activation.take_due(&self.head, stamp, now) {
-                commands.insert(0, ready.command);
-                replies.insert(0, ready.reply);
-            }
+            taken.splice(..0, self.activation.take_due(&self.head, stamp, now));
         }
+        let (commands, replies) = taken.into_iter().map(|it| (Ok(*it.command), it.reply)).unzip();
         let version = self.activation.version();
         let clock_offset = self.pacing.clock.offset();
         let block = CheckedBlock {
@@ -276,7 +275,7 @@ impl Term {
             downtime,
             handovers,
             proofs,
-            commands: commands.into_iter().map(|it| Ok(*it)).collect(),
+            commands,
         };
         let bytes = self.rechecks.expect_own(block);
         let flight = Flight { replies, tickets, height, bytes: bytes.len(), proposed_at: now };
@@ -331,8 +330,8 @@ impl Term {
         // Both lists are in the block's order.
         let mut tickets = flight.tickets.iter();
         for (signer, request, steps) in &block.work.matching_by {
-            let is_cause = |(id, it): &&(_, Ticket)| id == request && it.sender.1 == *signer;
-            if let Some((_, ticket)) = tickets.find(is_cause) {
+            let name = self.intake.names.of_request(signer, request);
+            if let Some(ticket) = tickets.find(|it| it.request == name) {
                 self.intake.charge(*ticket, *steps as usize);
                 let class =
                     if ticket.served_as == Kind::Order { Class::Orders } else { Class::Cancels };

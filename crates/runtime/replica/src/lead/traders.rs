@@ -13,16 +13,15 @@ use ledger::Trader;
 use wire::{Action, Command, Key};
 
 use super::queue::Identify;
-use super::senders::Ticket;
-use super::weights::Sender;
+use super::senders::{Sender, Ticket};
 use crate::execute::{LiveState, Reader};
 
 /// A sender's account is read again after this many microseconds, or once this many others' have been.
 const KEPT: u64 = 1_000_000;
 const SENDERS_MAX: usize = 1 << 16;
 
-/// The signer under which copies wait. Nobody can sign with it.
-pub const COPIES: Key = Key([0; 32]);
+/// The signer's name under which copies wait.
+pub const COPIES: u64 = 0;
 
 type Answers = Vec<(Sender, Option<Trader>)>;
 
@@ -33,8 +32,8 @@ pub struct Traders {
     recent: HashMap<Sender, Option<Trader>>,
     earlier: HashMap<Sender, Option<Trader>>,
     began: u64,
-    /// Each with the account that it names.
-    questions: Vec<(Sender, Option<Key>)>,
+    /// Each with its signer, and the account that it names.
+    questions: Vec<(Sender, Key, Option<Key>)>,
     reads: FuturesOrdered<BoxFuture<'static, Answers>>,
 }
 
@@ -50,7 +49,9 @@ impl Traders {
 
     pub fn forget_old(&mut self, now: u64) {
         if now - self.began >= KEPT || self.recent.len() >= SENDERS_MAX {
-            (self.earlier, self.began) = (std::mem::take(&mut self.recent), now);
+            std::mem::swap(&mut self.earlier, &mut self.recent);
+            self.recent.clear();
+            self.began = now;
         }
     }
 
@@ -59,8 +60,8 @@ impl Traders {
         if let Some(reader) = self.reader.as_ref().filter(|_| !self.questions.is_empty()) {
             let (reader, questions) = (reader.clone(), std::mem::take(&mut self.questions));
             let read = move |state: Option<&mut (dyn LiveState + 'static)>| {
-                let answer = |(sender, account): (Sender, Option<Key>)| {
-                    (sender, state.as_ref().and_then(|it| it.trader(&sender.1, account.as_ref())))
+                let answer = |(sender, signer, account): (Sender, Key, Option<Key>)| {
+                    (sender, state.as_ref().and_then(|it| it.trader(&signer, account.as_ref())))
                 };
                 questions.into_iter().map(answer).collect()
             };
@@ -81,7 +82,7 @@ impl<T: AsRef<Command>> Identify<T> for Traders {
                 Action::Trade { account, .. } | Action::DeadMansSwitch { account, .. } => account,
                 _ => None,
             };
-            self.questions.push((sender, account));
+            self.questions.push((sender, command.as_ref().signer, account));
             *self.earlier.get(&sender)?
         })
     }

@@ -10,7 +10,7 @@
 
 use foldhash::HashMap;
 use ledger::Trader;
-use wire::Key;
+use slab::Slab;
 
 use crate::fair::{STEP, Schedule, Slot, VirtualTime};
 
@@ -23,9 +23,6 @@ const MATCHING_ASSUMED: VirtualTime = 16 * STEP;
 /// Payers that are idle and owe nothing are forgotten once there are this many, or twice the rest.
 const PAYERS_KEPT: usize = 1_024;
 
-/// A connection, and the signer that a command on it claims.
-pub type Sender = (u64, Key);
-
 /// Whose share a command uses.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Payer {
@@ -33,21 +30,23 @@ enum Payer {
     Connection(u64),
 }
 
-/// A connection, and one payer on it.
-type FlowId = (u64, Payer);
-
+/// A sender is known here by a number of the caller's.
 #[derive(Default)]
 pub struct Weights {
-    schedule: Schedule<FlowId>,
-    flows: HashMap<FlowId, Flow>,
+    /// It has places in `flows`.
+    schedule: Schedule<usize>,
+    flows: Slab<Flow>,
+    flow_of: HashMap<(u64, Payer), usize>,
     payers: HashMap<Payer, Usage>,
     payers_max: usize,
     waiting: Totals,
 }
 
-#[derive(Default)]
+/// One payer on one connection.
 struct Flow {
-    signers: Schedule<Key>,
+    connection: u64,
+    payer: Payer,
+    signers: Schedule<usize>,
     slot: Option<Slot>,
     /// Where its last turn ended.
     finish: VirtualTime,
@@ -58,7 +57,7 @@ struct Usage {
     /// Where its confirmed turns end, over all connections.
     finish: VirtualTime,
     flows: usize,
-    credit: u128,
+    credit: u64,
 }
 
 /// Sums over the payers that are waiting.
@@ -72,7 +71,7 @@ struct Totals {
 /// Where a sender waits.
 #[derive(Clone, Copy)]
 pub struct Place {
-    flow: FlowId,
+    flow: usize,
     slot: Slot,
 }
 
@@ -90,8 +89,8 @@ impl Payer {
     }
 }
 
-fn credit_of(trader: Option<Trader>) -> u128 {
-    trader.map_or(0, |it| it.credit.0.max(0) as u128)
+fn credit_of(trader: Option<Trader>) -> u64 {
+    trader.map_or(0, |it| it.credit.0.clamp(0, u64::MAX.into()) as u64)
 }
 
 fn divide(time: VirtualTime, weight: f64) -> VirtualTime {
@@ -103,10 +102,11 @@ impl Totals {
         (self.accounts as f64 * COMMON_WEIGHT).max(1.0)
     }
 
-    fn weight_of(&self, payer: Payer, credit: u128) -> f64 {
+    fn weight_of(&self, payer: Payer, credit: u64) -> f64 {
         match payer {
             Payer::Account(_) => {
-                1.0 + self.accounts as f64 * credit as f64 / self.credit.max(credit).max(1) as f64
+                1.0 + self.accounts as f64 * credit as f64
+                    / self.credit.max(credit.into()).max(1) as f64
             }
             Payer::Connection(_) => self.common_weight() / self.connections.max(1) as f64,
         }
@@ -131,43 +131,43 @@ impl Weights {
     }
 
     /// The sender whose turn it is, and then the first of each later flow.
-    pub fn first_senders(&self) -> impl Iterator<Item = Sender> {
-        let first = |id: FlowId| Some((id.0, self.flows[&id].signers.iter().next()?.1));
-        self.schedule.iter().filter_map(move |(_, id)| first(id))
+    pub fn first_senders(&self) -> impl Iterator<Item = usize> {
+        self.schedule.senders().filter_map(|id| Some(self.flows[id].signers.first()?.1))
     }
 
     /// Queues a sender for a command of that many `steps`. If it has just been `served`, the new turn
     /// starts where that one ended.
     pub fn join(
         &mut self,
-        (connection, signer): Sender,
+        (connection, sender): (u64, usize),
         trader: Option<Trader>,
         steps: usize,
         served: Option<Place>,
     ) -> Place {
         let payer = Payer::of(connection, trader);
-        let id = (connection, payer);
-        let flow = self.flows.entry(id).or_insert_with(|| {
+        let id = *self.flow_of.entry((connection, payer)).or_insert_with(|| {
             let usage = self.payers.entry(payer).or_default();
             usage.flows += 1;
             if usage.flows == 1 {
                 usage.credit = credit_of(trader);
-                self.waiting.credit += usage.credit;
+                self.waiting.credit += u128::from(usage.credit);
                 *self.waiting.count_of(payer) += 1;
             }
-            Flow::default()
+            let signers = Schedule::default();
+            self.flows.insert(Flow { connection, payer, signers, slot: None, finish: 0 })
         });
+        let flow = &mut self.flows[id];
         let after = served.filter(|it| it.flow == id).map_or(0, |it| it.slot.finish);
-        let slot = flow.signers.insert(signer, after, steps as VirtualTime * STEP);
-        if flow.is_next(slot) {
+        let slot = flow.signers.insert(sender, after, steps as VirtualTime * STEP);
+        if flow.signers.is_first(slot) {
             self.reschedule(id);
         }
         Place { flow: id, slot }
     }
 
     pub fn leave(&mut self, place: Place) {
-        let flow = self.flows.get_mut(&place.flow).expect("a sender waits in it");
-        let was_next = flow.is_next(place.slot);
+        let flow = &mut self.flows[place.flow];
+        let was_next = flow.signers.is_first(place.slot);
         flow.signers.remove(place.slot);
         if was_next {
             self.reschedule(place.flow);
@@ -175,11 +175,12 @@ impl Weights {
     }
 
     /// The sender whose turn it is.
-    pub fn next(&mut self) -> Option<Sender> {
+    pub fn next(&mut self) -> Option<usize> {
         loop {
-            let (slot, id) = self.schedule.iter().next()?;
-            if self.payers[&id.1].finish <= slot.start {
-                return self.first_senders().next();
+            let (slot, id) = self.schedule.first()?;
+            let flow = &self.flows[id];
+            if self.payers[&flow.payer].finish <= slot.start {
+                return flow.signers.first().map(|(_, sender)| sender);
             }
             // Its payer has since been charged for work on another connection, or for matching.
             self.reschedule(id);
@@ -188,15 +189,15 @@ impl Weights {
 
     /// Gives the [next](Self::next) sender its turn. It must then [leave](Self::leave) its `place`.
     pub fn serve(&mut self, place: Place) -> Turn {
-        let flow = self.flows.get_mut(&place.flow).expect("a sender waits in it");
+        let flow = &mut self.flows[place.flow];
         let Slot { start, finish, .. } = flow.slot.expect("every flow is scheduled");
         let work = place.slot.finish - place.slot.start;
-        let signers = flow.signers.iter().len() as VirtualTime;
+        let signers = flow.signers.len() as VirtualTime;
         flow.signers.advance(place.slot.start, work / signers);
         let length = (finish - start) * work / (work + MATCHING_ASSUMED);
         flow.finish = start + length;
         self.schedule.advance(start, divide(work, self.waiting.weight()));
-        Turn { payer: place.flow.1, start, length }
+        Turn { payer: flow.payer, start, length }
     }
 
     /// Counts a turn against its payer, on all connections.
@@ -218,12 +219,12 @@ impl Weights {
     }
 
     /// Gives a flow the slot for its next signer, or ends it if it has none.
-    fn reschedule(&mut self, id @ (_, payer): FlowId) {
-        let flow = self.flows.get_mut(&id).expect("it has yet to end");
+    fn reschedule(&mut self, id: usize) {
+        let flow = &mut self.flows[id];
+        let (connection, payer) = (flow.connection, flow.payer);
         let usage = self.payers.get_mut(&payer).expect("it has a flow");
         flow.slot.take().inspect(|slot| self.schedule.remove(*slot));
-        let next = flow.signers.iter().next();
-        if let Some((Slot { start, finish, .. }, _)) = next {
+        if let Some((Slot { start, finish, .. }, _)) = flow.signers.first() {
             let length = divide(
                 finish - start + MATCHING_ASSUMED,
                 self.waiting.weight_of(payer, usage.credit),
@@ -231,21 +232,16 @@ impl Weights {
             flow.slot = Some(self.schedule.insert(id, flow.finish.max(usage.finish), length));
             return;
         }
-        self.flows.remove(&id);
+        self.flows.remove(id);
+        self.flow_of.remove(&(connection, payer));
         usage.flows -= 1;
         if usage.flows == 0 {
-            self.waiting.credit -= usage.credit;
+            self.waiting.credit -= u128::from(usage.credit);
             *self.waiting.count_of(payer) -= 1;
         }
         if self.payers.len() > self.payers_max {
             self.payers.retain(|_, it| it.flows > 0 || it.finish > self.schedule.earliest());
             self.payers_max = PAYERS_KEPT.max(2 * self.payers.len());
         }
-    }
-}
-
-impl Flow {
-    fn is_next(&self, slot: Slot) -> bool {
-        self.signers.iter().next().is_some_and(|(first, _)| first == slot)
     }
 }

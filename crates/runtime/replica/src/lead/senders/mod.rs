@@ -8,10 +8,11 @@ use std::collections::{BTreeMap, VecDeque};
 
 use foldhash::{HashMap, HashSet};
 use ledger::Trader;
+use slab::Slab;
 use strum::VariantArray;
 use wire::{Action, Instruction};
 
-use super::weights::{Place, Sender, Turn, Weights};
+use super::weights::{Place, Turn, Weights};
 
 /// This many senders at the front of each kind are about to run, so their oldest orders are not shed early.
 const NEXT_UP: usize = 4;
@@ -47,10 +48,15 @@ impl Kind {
     }
 }
 
+/// A connection, and a [name](super::logged::Names) for the signer that a command on it claims.
+pub type Sender = (u64, u64);
+
 /// What the queues need to know of a command.
 #[derive(Clone, Copy)]
 pub struct Ticket {
     pub sender: Sender,
+    /// The name of its signer and request id.
+    pub request: u64,
     pub kind: Kind,
     /// The kind whose turn it last had. A close with no known position waits among the orders.
     pub served_as: Kind,
@@ -70,16 +76,18 @@ pub struct Held {
 
 /// Each array has an entry for each [`Kind`].
 pub struct Senders<T> {
-    queues: HashMap<Sender, Queue<T>>,
+    /// Slabs reuse what was last freed, which is still in the cache, and keep the maps small.
+    commands: Slab<Command<T>>,
+    queues: Slab<Queue>,
+    queue_of: HashMap<Sender, usize>,
     weights: [Weights; KINDS],
     /// The cost that each kind has had, and the least among those that last waited.
     served: [u64; KINDS],
     least_served: u64,
     costs: [u64; KINDS],
     /// The commands that may be shed, by their time and number.
-    orders: BTreeMap<(u64, u64), Sender>,
+    orders: BTreeMap<(u64, u64), usize>,
     pushed: u64,
-    len: usize,
     waits_from: u64,
     paused: HashSet<u64>,
     /// By connection, the senders whose turn came while it was paused.
@@ -89,28 +97,42 @@ pub struct Senders<T> {
     steps: [usize; KINDS],
 }
 
-struct Queue<T> {
-    /// Each has a number, and they rise. There is at least one.
-    commands: VecDeque<(u64, Ticket, T)>,
+struct Command<T> {
+    /// Numbers rise with each push.
+    number: u64,
+    ticket: Ticket,
+    queue: usize,
+    /// Its neighbours in that queue.
+    earlier: Option<usize>,
+    later: Option<usize>,
+    command: T,
+}
+
+/// One sender's commands, of which there is at least one.
+struct Queue {
+    first: usize,
+    last: usize,
     bytes: [usize; KINDS],
     trader: Option<Trader>,
     place: Option<(Kind, Place)>,
-    /// The number of the one close that waits however long it takes.
-    kept_close: Option<u64>,
+    /// The one close that waits however long it takes.
+    kept_close: Option<usize>,
+    /// The number of its newest cancel.
     last_cancel: u64,
 }
 
 impl<T> Default for Senders<T> {
     fn default() -> Self {
         Self {
-            queues: HashMap::default(),
+            commands: Slab::new(),
+            queues: Slab::new(),
+            queue_of: HashMap::default(),
             weights: Default::default(),
             served: [0; KINDS],
             least_served: 0,
             costs: BLOCK_COSTS,
             orders: BTreeMap::new(),
             pushed: 0,
-            len: 0,
             waits_from: 0,
             paused: HashSet::default(),
             passed_over: BTreeMap::new(),
@@ -128,7 +150,7 @@ impl<T> Senders<T> {
     }
 
     pub fn len(&self) -> usize {
-        self.len
+        self.commands.len()
     }
 
     pub fn bytes(&self) -> usize {
@@ -144,7 +166,10 @@ impl<T> Senders<T> {
         Held {
             in_all: self.bytes[kind as usize],
             by_connection: self.connection_bytes.get(&sender.0).map_or(0, |it| it[kind as usize]),
-            by_signer: self.queues.get(sender).map_or(0, |it| it.bytes[kind as usize]),
+            by_signer: self
+                .queue_of
+                .get(sender)
+                .map_or(0, |it| self.queues[*it].bytes[kind as usize]),
         }
     }
 
@@ -162,38 +187,48 @@ impl<T> Senders<T> {
         ticket.waits_since = ticket.waits_since.map(|since| since.max(self.waits_from));
         let (sender, kind) = (ticket.sender, ticket.kind as usize);
         self.pushed += 1;
-        self.len += 1;
+        let (number, id) = (self.pushed, self.commands.vacant_key());
         self.bytes[kind] += ticket.bytes;
         self.connection_bytes.entry(sender.0).or_default()[kind] += ticket.bytes;
         self.steps[ticket.served_as as usize] += ticket.steps;
-        self.orders.extend(ticket.waits_since.map(|since| ((since, self.pushed), sender)));
-        let queue = self.queues.entry(sender).or_insert_with(|| Queue {
-            commands: VecDeque::with_capacity(1),
-            bytes: [0; KINDS],
-            trader,
-            place: None,
-            kept_close: None,
-            last_cancel: 0,
+        self.orders.extend(ticket.waits_since.map(|since| ((since, number), id)));
+        let at = *self.queue_of.entry(sender).or_insert_with(|| {
+            let (bytes, place, kept_close, last_cancel) = Default::default();
+            self.queues.insert(Queue {
+                first: id,
+                last: id,
+                bytes,
+                trader,
+                place,
+                kept_close,
+                last_cancel,
+            })
         });
+        let queue = &mut self.queues[at];
         queue.bytes[kind] += ticket.bytes;
         if ticket.kind == Kind::Cancel {
-            queue.last_cancel = self.pushed;
+            queue.last_cancel = number;
+            if let Some(kept) = queue.kept_close.take() {
+                let Command { number, ticket, .. } = self.commands[kept];
+                self.orders.extend(ticket.waits_since.map(|since| ((since, number), kept)));
+            }
         }
-        if let Some(number) = queue.kept_close.take_if(|kept| *kept < queue.last_cancel) {
-            let since = queue.commands[queue.index_of(number)].1.waits_since;
-            self.orders.extend(since.map(|since| ((since, number), sender)));
-        }
-        queue.commands.push_back((self.pushed, ticket, command));
-        if queue.commands.len() == 1 {
-            queue.rejoin(&mut self.weights, false);
+        let earlier = Some(std::mem::replace(&mut queue.last, id)).filter(|it| *it != id);
+        self.commands.insert(Command { number, ticket, queue: at, earlier, later: None, command });
+        match earlier {
+            Some(earlier) => self.commands[earlier].later = Some(id),
+            None => self.rejoin(at, false),
         }
     }
 
     /// Moves a sender to the share of the account that it has turned out to act for.
     pub fn identify(&mut self, sender: &Sender, trader: Option<Trader>) {
-        if let Some(queue) = self.queues.get_mut(sender).filter(|it| it.trader != trader) {
-            queue.trader = trader;
-            queue.rejoin(&mut self.weights, false);
+        let Some(&at) = self.queue_of.get(sender) else { return };
+        let old = std::mem::replace(&mut self.queues[at].trader, trader);
+        // Credit changes with every price, and can wait for its next turn.
+        let standing = |it: Trader| (it.account, it.has_positions);
+        if old.map(standing) != trader.map(standing) {
+            self.rejoin(at, false);
         }
     }
 
@@ -213,19 +248,20 @@ impl<T> Senders<T> {
     pub fn pop(&mut self, wanted: impl Fn(Kind) -> bool) -> Option<(Ticket, Turn, T)> {
         loop {
             let kind = self.next_kind(&wanted)?;
-            let sender = self.weights[kind as usize].next().expect("the kind is waiting");
+            let at = self.weights[kind as usize].next().expect("the kind is waiting");
             let least = self.start_of(self.next_kind(|_| true).unwrap_or(kind));
             self.least_served = least.max(self.start_of(kind).saturating_sub(LEAD_MAX));
-            let queue = self.queues.get_mut(&sender).expect("it has a place");
-            let (_, place) = queue.place.expect("it was next");
+            let queue = &mut self.queues[at];
+            let ((_, place), first) = (queue.place.expect("it was next"), queue.first);
+            let sender = self.commands[first].ticket.sender;
             if self.paused.contains(&sender.0) {
                 queue.place = None;
                 self.weights[kind as usize].leave(place);
                 self.passed_over.entry(sender.0).or_default().push_back(sender);
                 continue;
             }
-            let (turn, number) = (self.weights[kind as usize].serve(place), queue.commands[0].0);
-            let (ticket, command) = self.remove(sender, number, true);
+            let turn = self.weights[kind as usize].serve(place);
+            let (ticket, command) = self.remove(first, true);
             self.count(kind, ticket.steps);
             return Some((Ticket { served_as: kind, ..ticket }, turn, command));
         }
@@ -261,15 +297,15 @@ impl<T> Senders<T> {
             return vec![];
         }
         let first = self.weights.iter().flat_map(|it| it.first_senders().take(NEXT_UP));
-        let (next_up, mut shed) =
-            (Vec::from_iter(first.map(|it| self.queues[&it].commands[0].0)), vec![]);
-        for ((since, number), sender) in old {
-            let queue = self.queues.get_mut(&sender).expect("it has that order");
-            if queue.may_keep(number) {
-                queue.kept_close = Some(number);
+        let (next_up, mut shed) = (Vec::from_iter(first.map(|it| self.queues[it].first)), vec![]);
+        for ((since, number), id) in old {
+            let command = &self.commands[id];
+            let queue = &mut self.queues[command.queue];
+            if queue.may_keep(command) {
+                queue.kept_close = Some(id);
                 self.orders.remove(&(since, number));
-            } else if since < too_late || !next_up.contains(&number) {
-                shed.push(self.remove(sender, number, false).1);
+            } else if since < too_late || !next_up.contains(&id) {
+                shed.push(self.remove(id, false).1);
             }
         }
         shed
@@ -287,22 +323,23 @@ impl<T> Senders<T> {
     /// Resumes these `connections`. Call it often, since their senders rejoin a few at a time.
     pub fn resume(&mut self, connections: impl Iterator<Item = u64>) {
         connections.for_each(|it| _ = self.paused.remove(&it));
+        let mut resumed = vec![];
         self.passed_over.retain(|connection, senders| {
             let count = if self.paused.contains(connection) { 0 } else { RESUMED_AT_ONCE };
-            for sender in senders.drain(..count.min(senders.len())) {
-                if let Some(queue) = self.queues.get_mut(&sender).filter(|it| it.place.is_none()) {
-                    queue.rejoin(&mut self.weights, false);
-                }
-            }
+            resumed.extend(senders.drain(..count.min(senders.len())));
             !senders.is_empty()
         });
+        for sender in resumed {
+            let at = self.queue_of.get(&sender).filter(|at| self.queues[**at].place.is_none());
+            at.copied().into_iter().for_each(|at| self.rejoin(at, false));
+        }
     }
 
     /// Every command, oldest first.
-    pub fn into_commands(self) -> impl Iterator<Item = T> {
-        let mut commands = Vec::from_iter(self.queues.into_values().flat_map(|it| it.commands));
-        commands.sort_unstable_by_key(|(number, ..)| *number);
-        commands.into_iter().map(|(.., command)| command)
+    pub fn into_commands(mut self) -> impl Iterator<Item = T> {
+        let mut commands = Vec::from_iter(self.commands.drain());
+        commands.sort_unstable_by_key(|it| it.number);
+        commands.into_iter().map(|it| it.command)
     }
 
     /// Where a kind's next turn begins. One that was idle has saved nothing up.
@@ -314,64 +351,66 @@ impl<T> Senders<T> {
         self.served[kind as usize] = self.start_of(kind) + steps as u64 * self.costs[kind as usize];
     }
 
-    fn remove(&mut self, sender: Sender, number: u64, is_served: bool) -> (Ticket, T) {
-        let queue = self.queues.get_mut(&sender).expect("it has that command");
-        let index = queue.index_of(number);
-        let (_, ticket, command) = queue.commands.remove(index).expect("it was just found");
-        let kind = ticket.kind as usize;
+    fn remove(&mut self, id: usize, is_served: bool) -> (Ticket, T) {
+        let Command { number, ticket, queue: at, earlier, later, command } =
+            self.commands.remove(id);
+        let (queue, kind) = (&mut self.queues[at], ticket.kind as usize);
         queue.bytes[kind] -= ticket.bytes;
-        queue.kept_close.take_if(|kept| *kept == number);
-        if index == 0 {
-            queue.rejoin(&mut self.weights, is_served);
-        }
-        if queue.commands.is_empty() {
-            self.queues.remove(&sender);
+        queue.kept_close.take_if(|kept| *kept == id);
+        earlier.inspect(|it| self.commands[*it].later = later);
+        later.inspect(|it| self.commands[*it].earlier = earlier);
+        match (earlier, later) {
+            (Some(_), Some(_)) => {}
+            (Some(earlier), None) => queue.last = earlier,
+            (None, Some(later)) => {
+                queue.first = later;
+                self.rejoin(at, is_served);
+            }
+            (None, None) => {
+                queue.place.inspect(|(kind, place)| self.weights[*kind as usize].leave(*place));
+                self.queues.remove(at);
+                self.queue_of.remove(&ticket.sender);
+            }
         }
         ticket.waits_since.inspect(|since| _ = self.orders.remove(&(*since, number)));
-        self.len -= 1;
         self.bytes[kind] -= ticket.bytes;
         self.steps[ticket.served_as as usize] -= ticket.steps;
-        let by_connection = self.connection_bytes.get_mut(&sender.0).expect("it holds bytes");
+        let connection = ticket.sender.0;
+        let by_connection = self.connection_bytes.get_mut(&connection).expect("it holds bytes");
         by_connection[kind] -= ticket.bytes;
         if *by_connection == [0; KINDS] {
-            self.connection_bytes.remove(&sender.0);
+            self.connection_bytes.remove(&connection);
         }
         (ticket, command)
     }
+
+    /// Gives up a queue's place for one that suits its oldest command.
+    fn rejoin(&mut self, at: usize, was_served: bool) {
+        let queue = &mut self.queues[at];
+        let ticket = &self.commands[queue.first].ticket;
+        let (old, kind) = (queue.place, queue.kind_of(ticket));
+        let served = old.filter(|(it, _)| was_served && *it == kind).map(|(_, place)| place);
+        // It joins before it leaves, or its flow would end, and forget the turns that it has had.
+        let (sender, weights) = ((ticket.sender.0, at), &mut self.weights[kind as usize]);
+        queue.place = Some((kind, weights.join(sender, queue.trader, ticket.steps, served)));
+        old.inspect(|(kind, place)| self.weights[*kind as usize].leave(*place));
+    }
 }
 
-impl<T> Queue<T> {
-    fn index_of(&self, number: u64) -> usize {
-        self.commands.partition_point(|(it, ..)| *it < number)
-    }
-
+impl Queue {
     /// A close that is kept would hold up any cancel behind it.
-    fn may_keep(&self, number: u64) -> bool {
+    fn may_keep<T>(&self, command: &Command<T>) -> bool {
         self.kept_close.is_none()
-            && self.last_cancel < number
-            && self.kind_at(self.index_of(number)) == Kind::Close
+            && self.last_cancel < command.number
+            && self.kind_of(&command.ticket) == Kind::Close
     }
 
     /// Anyone can mark an order as reduce-only, so it is a close only with a position.
-    fn kind_at(&self, index: usize) -> Kind {
-        match self.commands[index].1.kind {
+    fn kind_of(&self, ticket: &Ticket) -> Kind {
+        match ticket.kind {
             Kind::Close if !self.trader.is_some_and(|it| it.has_positions) => Kind::Order,
             kind => kind,
         }
-    }
-
-    /// Gives up its place for one that suits its oldest command, if it has any.
-    fn rejoin(&mut self, weights: &mut [Weights; KINDS], was_served: bool) {
-        let old = self.place.take();
-        // It joins before it leaves, or its flow would end, and forget the turns that it has had.
-        if let Some((_, ticket, _)) = self.commands.front() {
-            let kind = self.kind_at(0);
-            let served = old.filter(|(it, _)| was_served && *it == kind).map(|(_, place)| place);
-            let place =
-                weights[kind as usize].join(ticket.sender, self.trader, ticket.steps, served);
-            self.place = Some((kind, place));
-        }
-        old.inspect(|(kind, place)| weights[*kind as usize].leave(*place));
     }
 }
 

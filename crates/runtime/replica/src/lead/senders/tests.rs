@@ -1,12 +1,18 @@
-use wire::{Key, Usd};
+use wire::Usd;
 
 use super::*;
 
 fn ticket(connection: u64, signer: u64, kind: Kind, steps: usize, since: u64) -> Ticket {
-    let mut key = Key([1; 32]);
-    key.0[..8].copy_from_slice(&signer.to_le_bytes());
     let waits_since = (kind != Kind::Cancel).then_some(since);
-    Ticket { sender: (connection, key), kind, served_as: kind, bytes: 10, steps, waits_since }
+    Ticket {
+        sender: (connection, signer),
+        request: 0,
+        kind,
+        served_as: kind,
+        bytes: 10,
+        steps,
+        waits_since,
+    }
 }
 
 fn trader(account: u64, dollars: i128) -> Option<Trader> {
