@@ -8,7 +8,7 @@
 use std::sync::Arc;
 use std::task::Poll;
 
-use host::shedding::{Shedding, WAIT_MAX};
+use host::shedding::{OVERLOAD_WAIT_MAX, Shedding, WAIT_MAX};
 use wire::{Action, Command, LedgerId, Refusal, Stamp};
 
 use super::Submission;
@@ -31,6 +31,8 @@ const BATCHES_PER_THREAD: usize = 3;
 const PRESSURE_BYTES: f64 = (WAITING_BYTES_MAX / 2) as f64;
 /// Of each kind, as much may be checked ahead as would execute in this part of an order's wait.
 const CHECKED_AHEAD: f64 = 0.25;
+/// An order that has waited this many microseconds is late: half of the wait in lasting overload.
+const LATE_WAIT: u64 = OVERLOAD_WAIT_MAX / 2;
 /// A checked order may wait this many more microseconds, so that its check is seldom wasted.
 const CHECKED_GRACE: u64 = 20_000;
 /// Microseconds between two looks for orders that have waited too long.
@@ -226,9 +228,9 @@ impl Intake {
         (self.traders.bytes_awaiting_blocks() as f64 / PRESSURE_BYTES).min(1.0)
     }
 
-    /// How near orders are to being refused for their wait, from 0 to 1 at half of it.
+    /// How long orders are waiting, from 0 to 1.
     pub fn lateness(&self, now: u64) -> f64 {
-        (2.0 * self.longest_wait(now) as f64 / self.shedding.wait_max() as f64).min(1.0)
+        (self.longest_wait(now) as f64 / LATE_WAIT as f64).min(1.0)
     }
 
     pub fn has_privileged(&self) -> bool {

@@ -55,7 +55,7 @@ const ROOM_MIN: f64 = 1_000.0;
 /// may be too high.
 const PACE: f64 = 1.5;
 /// The same while a follower outside the quorum lags, so that its feeds catch up. It rises to
-/// `PACE` as the leader's queue fills, so no order is refused for such a follower's sake.
+/// `PACE` as orders wait, so that none waits long for such a follower's sake.
 const LAGGING_PACE: f64 = 0.5;
 /// A smaller lag is ordinary. A follower with a larger one is not waited for, and its feeds move.
 const LAG_MIN: f64 = 10_000.0;
@@ -82,8 +82,8 @@ pub struct Demand {
     /// How near traders' commands are to being refused, from 0 to 1. A link's backlog counts as 1,
     /// since its proofs are late already.
     pub pressure: f64,
-    /// How near orders are to being refused for their wait, from 0 to 1. It ends the wait for a
-    /// follower that lags. It does not deepen the queue, which every lock would then wait for.
+    /// How long orders are waiting, from 0 to 1. It ends the wait for a follower that lags. It does
+    /// not deepen the queue, which every lock would then wait for.
     pub lateness: f64,
 }
 
