@@ -115,10 +115,15 @@ impl Intake {
             // Their share is small, so in overload orders that came too late would wait longest of all.
             let is_late_order = command.deadline < stamp && command.action.opens_risk();
             ticket.waits_since = is_late_order.then_some(call.arrived_at);
-            self.traders.admit(ticket, Unchecked { call, expires_at: u64::MAX }, now, accounts);
+            self.traders.admit(
+                ticket,
+                Unchecked { call, expires_at: Stamp(u64::MAX) },
+                now,
+                accounts,
+            );
             return;
         }
-        let expires_at = now.saturating_add(command.deadline.since(stamp).0);
+        let expires_at = command.deadline;
         let is_privileged = match command.action {
             _ if command.action.is_report() => head.reporters.contains(&command.signer),
             Action::Operate { .. } | Action::Propose { .. } => quorum.is_ok(),
@@ -181,10 +186,10 @@ impl Intake {
     }
 
     /// Starts checking what blocks will soon take, if a step takes `step_time` microseconds.
-    pub fn start_checks(&mut self, step_time: f64) {
+    pub fn start_checks(&mut self, stamp: Stamp, step_time: f64) {
         self.traders.check_ahead(self.shedding.wait_max() as f64 * CHECKED_AHEAD, step_time);
         for pipeline in [&mut self.privileged, &mut self.traders] {
-            pipeline.start_checks(&self.node, step_time, &mut self.accounts);
+            pipeline.start_checks(&self.node, stamp, step_time, &mut self.accounts);
         }
         let waiting = self.traders.unchecked.bytes() + self.traders.ready.bytes();
         self.node.metrics.waiting_bytes.set(waiting as i64);

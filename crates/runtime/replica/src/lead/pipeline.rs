@@ -13,7 +13,7 @@ use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use host::{Pending, Priority, share};
 use strum::VariantArray;
-use wire::{Action, Command, Refusal, Signed, Verified};
+use wire::{Action, Command, Refusal, Signed, Stamp, Verified};
 
 use super::Submission;
 use super::queue::Queue;
@@ -84,6 +84,8 @@ pub struct Pipeline {
     /// But one more is after a block has taken some, lest a quiet sender wait for a slow queue to shrink.
     was_taken: [bool; KINDS],
     pub ready: Queue<Ready>,
+    /// The ledger's clock at the last look.
+    stamp: Stamp,
     /// Until then, nothing is checked in place.
     pool_until: u64,
     /// Whether `unchecked` has commands that wait to be checked in place.
@@ -95,7 +97,7 @@ pub struct Pipeline {
 pub struct Unchecked {
     pub call: Submission,
     /// When its deadline passes, so that it is no longer worth its check.
-    pub expires_at: u64,
+    pub expires_at: Stamp,
 }
 
 struct Checking {
@@ -154,6 +156,7 @@ impl Pipeline {
             steps_ahead: usize::MAX,
             was_taken: [false; KINDS],
             ready: Queue::new(Senders::default()),
+            stamp: Stamp(0),
             pool_until: 0,
             has_deferred: false,
             gathers_until: None,
@@ -239,7 +242,14 @@ impl Pipeline {
             || (*kind != Kind::Order && by_connection + bytes <= CANCEL_BYTES_ASSURED)
     }
 
-    pub fn start_checks(&mut self, node: &Arc<Node>, step_time: f64, accounts: &mut Traders) {
+    pub fn start_checks(
+        &mut self,
+        node: &Arc<Node>,
+        stamp: Stamp,
+        step_time: f64,
+        accounts: &mut Traders,
+    ) {
+        self.stamp = stamp;
         let restored = self.paused.extract_if(.., |it| !it.junk.is_spent());
         self.unchecked.senders.resume(restored.map(|it| it.id));
         let now = node.now();
@@ -295,7 +305,7 @@ impl Pipeline {
             && let Some((ticket, turn, Unchecked { call, expires_at })) =
                 self.unchecked.pop(self.wanted())
         {
-            if began > expires_at {
+            if self.stamp > expires_at {
                 // Only the log could say that it never ran, since it may be a resend.
                 call.reply.refuse(Refusal::Overloaded);
                 continue;

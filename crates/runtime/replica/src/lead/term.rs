@@ -129,7 +129,10 @@ impl Term {
                 self.admit(calls);
             }
             self.intake.shed(self.is_holding(self.node.now()));
-            self.intake.start_checks(self.governor.step_time(Class::Orders));
+            self.intake.start_checks(
+                self.pacing.stamp(self.node.now()),
+                self.governor.step_time(Class::Orders),
+            );
             let now = self.node.now();
             let is_due = self.next_cut(now).is_some_and(|due| due <= now);
             if is_due && self.intake.check_deferred() {
