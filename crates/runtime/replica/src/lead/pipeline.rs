@@ -44,6 +44,9 @@ const POOL_TIME: u64 = 100_000;
 /// A larger batch is hardly cheaper for each signature, and this one takes two milliseconds.
 const BATCH_COMMANDS_MAX: usize = 256;
 const BATCH_BYTES_MAX: usize = BATCH_COMMANDS_MAX * COMMAND_BYTES_PER_STEP;
+/// A command counts once more for each step beyond these. So the batches that are running hold little
+/// work, even while its cost is misjudged.
+const SHORT_COMMAND_STEPS: usize = 12;
 /// A long command counts a step for each this many bytes, which bounds a block's size. A single
 /// order is just under it.
 pub const COMMAND_BYTES_PER_STEP: usize = 256;
@@ -299,8 +302,8 @@ impl Pipeline {
     /// Moves commands from `unchecked` to `checking`.
     fn next_batch(&mut self, node: &Node) -> Option<Batch> {
         let began = node.now();
-        let (mut commands, mut oldest, mut bytes) = (vec![], began, 0);
-        while commands.len() < BATCH_COMMANDS_MAX
+        let (mut commands, mut oldest, mut count, mut bytes) = (vec![], began, 0, 0);
+        while count < BATCH_COMMANDS_MAX
             && bytes < BATCH_BYTES_MAX
             && let Some((ticket, turn, Unchecked { call, expires_at })) =
                 self.unchecked.pop(self.wanted())
@@ -312,6 +315,7 @@ impl Pipeline {
             }
             oldest = oldest.min(call.arrived_at);
             bytes += ticket.bytes;
+            count += 1 + ticket.steps.saturating_sub(SHORT_COMMAND_STEPS);
             self.checking_steps[ticket.served_as as usize] += ticket.steps;
             self.was_taken[ticket.served_as as usize] = false;
             self.checking.push_back(Checking { ticket, turn, reply: call.reply, began });
