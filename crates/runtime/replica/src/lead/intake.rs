@@ -16,7 +16,7 @@ use super::governor::Class;
 use super::logged::{Logged, Names};
 pub use super::pipeline::Ready;
 use super::pipeline::{COMMAND_BYTES_PER_STEP, Pipeline, Unchecked};
-use super::senders::{Kind, Senders, Ticket};
+use super::senders::{Kind, Ticket};
 use super::traders::{COPIES, Traders};
 use crate::connection::Reply;
 use crate::execute::{Head, Reader};
@@ -29,8 +29,8 @@ const BATCHES_MAX: usize = 12;
 const BATCHES_PER_THREAD: usize = 3;
 /// With half of the room taken, the busiest signers are about to be refused.
 const PRESSURE_BYTES: f64 = (WAITING_BYTES_MAX / 2) as f64;
-/// Of each kind, as much may be checked ahead as would execute in this part of an order's wait.
-const CHECKED_AHEAD: f64 = 0.25;
+/// Of each kind, as much may be checked ahead as would execute in this many microseconds.
+const CHECKED_AHEAD: f64 = 10_000.0;
 /// An order that has waited this many microseconds is late: half of the wait in lasting overload.
 const LATE_WAIT: u64 = OVERLOAD_WAIT_MAX / 2;
 /// A checked order may wait this many more microseconds, so that its check is seldom wasted.
@@ -54,8 +54,6 @@ pub struct Intake {
 impl Intake {
     pub fn new(node: Arc<Node>, reader: Reader) -> Self {
         let batches = BATCHES_MAX.min(BATCHES_PER_THREAD * node.host.threads.parallelism());
-        let mut traders = Pipeline::new(WAITING_BYTES_MAX, batches);
-        traders.unchecked.senders = Senders::before_check();
         Self {
             names: Names::new(node.host.random.u64()),
             logged: Logged::default(),
@@ -63,7 +61,7 @@ impl Intake {
             held_at: node.now(),
             node,
             privileged: Pipeline::new(PRIVILEGED_WAITING_BYTES_MAX, 1),
-            traders,
+            traders: Pipeline::new(WAITING_BYTES_MAX, batches),
             shedding: Shedding::default(),
             shed_at: 0,
         }
@@ -187,7 +185,7 @@ impl Intake {
 
     /// Starts checking what blocks will soon take, if a step takes `step_time` microseconds.
     pub fn start_checks(&mut self, stamp: Stamp, step_time: f64) {
-        self.traders.check_ahead(self.shedding.wait_max() as f64 * CHECKED_AHEAD, step_time);
+        self.traders.check_ahead(CHECKED_AHEAD, step_time);
         for pipeline in [&mut self.privileged, &mut self.traders] {
             pipeline.start_checks(&self.node, stamp, step_time, &mut self.accounts);
         }
