@@ -29,8 +29,8 @@ const BATCHES_MAX: usize = 12;
 const BATCHES_PER_THREAD: usize = 3;
 /// With half of the room taken, the busiest signers are about to be refused.
 const PRESSURE_BYTES: f64 = (WAITING_BYTES_MAX / 2) as f64;
-/// Of each kind, as much may be checked ahead as would execute in this many microseconds.
-const CHECKED_AHEAD: f64 = 10_000.0;
+/// Of each kind, as much may be checked ahead as would execute in this part of an order's wait.
+const CHECKED_AHEAD: f64 = 0.25;
 /// An order that has waited this many microseconds is late: half of the wait in lasting overload.
 const LATE_WAIT: u64 = OVERLOAD_WAIT_MAX / 2;
 /// A checked order may wait this many more microseconds, so that its check is seldom wasted.
@@ -185,7 +185,7 @@ impl Intake {
 
     /// Starts checking what blocks will soon take, if a step takes `step_time` microseconds.
     pub fn start_checks(&mut self, stamp: Stamp, step_time: f64) {
-        self.traders.check_ahead(CHECKED_AHEAD, step_time);
+        self.traders.check_ahead(self.shedding.wait_max() as f64 * CHECKED_AHEAD, step_time);
         for pipeline in [&mut self.privileged, &mut self.traders] {
             pipeline.start_checks(&self.node, stamp, step_time, &mut self.accounts);
         }
@@ -237,17 +237,20 @@ impl Intake {
     }
 
     pub fn has_privileged(&self) -> bool {
-        self.privileged.has_commands()
+        self.privileged.has_commands(|_| true)
     }
 
-    pub fn has_traders(&self) -> bool {
-        self.traders.has_commands()
+    /// Whether a trader's command may go in a block. Cancels need no link, so they are never held.
+    pub fn has_traders(&self, is_holding: bool) -> bool {
+        self.traders.has_commands(|kind| !is_holding || kind == Kind::Cancel)
     }
 
     /// The next command of `class`.
-    pub fn take(&mut self, class: Class) -> Option<(Ticket, Ready)> {
+    pub fn take(&mut self, class: Class, is_holding: bool) -> Option<(Ticket, Ready)> {
         match class {
             Class::Prices => self.privileged.take(|_| true),
+            Class::Cancels if is_holding => self.traders.take(|kind| kind == Kind::Cancel),
+            _ if is_holding => None,
             Class::Cancels => self.traders.take(|kind| kind != Kind::Order),
             Class::Orders if !self.traders.ready.senders.is_ahead(Kind::Order) => {
                 self.traders.take(|kind| kind == Kind::Order)

@@ -28,10 +28,6 @@ use crate::node::Node;
 
 /// A signer may hold one part in this many of the room that its connection has left.
 const SIGNER_SHARE: usize = 4;
-/// The microseconds of waiting, or of work, at which each queue is crowded. Turns after the check would
-/// deal a batch out over many blocks, and spoil its attestation, so they are only for misjudged work.
-const UNCHECKED_CROWDED: u64 = 10_000;
-const READY_CROWDED: u64 = 30_000;
 /// One part in this many of the room may be taken before senders are told apart.
 const UNSORTED_ONE_IN: usize = 16;
 /// Another batch starts only if this much waits for each that is running: 32 single orders. So the
@@ -153,7 +149,7 @@ impl Pipeline {
         Self {
             capacity,
             batches_max,
-            unchecked: Queue::new(Senders::before_check(), UNCHECKED_CROWDED),
+            unchecked: Queue::new(Senders::before_check()),
             paused: vec![],
             batches: FuturesOrdered::new(),
             attesting: FuturesOrdered::new(),
@@ -162,7 +158,7 @@ impl Pipeline {
             check_time: 0.0,
             steps_ahead: usize::MAX,
             was_taken: [false; KINDS],
-            ready: Queue::new(Senders::default(), READY_CROWDED),
+            ready: Queue::new(Senders::default()),
             stamp: Stamp(0),
             pool_until: 0,
             has_deferred: false,
@@ -170,8 +166,8 @@ impl Pipeline {
         }
     }
 
-    pub fn has_commands(&self) -> bool {
-        self.has_deferred || self.ready.bytes() > 0
+    pub fn has_commands(&self, wanted: impl Fn(Kind) -> bool) -> bool {
+        self.has_deferred || self.ready.has_next(wanted)
     }
 
     /// What waits for room in blocks, as against for a processor to check it.

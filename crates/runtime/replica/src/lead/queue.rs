@@ -11,6 +11,9 @@ use ledger::Trader;
 use super::senders::{KINDS, Kind, Senders, Ticket};
 use super::weights::Turn;
 
+/// It is crowded once a command has waited this many microseconds, or that much work waits.
+const CROWDED: u64 = 10_000;
+
 /// Says which account a command acts for, as far as is known.
 pub trait Identify<T> {
     fn identify(&mut self, ticket: &Ticket, command: &T) -> Option<Trader>;
@@ -19,16 +22,14 @@ pub trait Identify<T> {
 pub struct Queue<T> {
     /// Each with the time at which it came. There are none while `senders` has any.
     arrivals: VecDeque<(u64, Ticket, T)>,
-    /// It is crowded once a command has waited this many microseconds, or that much work waits.
-    crowded: u64,
     bytes: usize,
     steps: [usize; KINDS],
     pub senders: Senders<T>,
 }
 
 impl<T> Queue<T> {
-    pub fn new(senders: Senders<T>, crowded: u64) -> Self {
-        Self { arrivals: VecDeque::new(), crowded, bytes: 0, steps: [0; KINDS], senders }
+    pub fn new(senders: Senders<T>) -> Self {
+        Self { arrivals: VecDeque::new(), bytes: 0, steps: [0; KINDS], senders }
     }
 
     pub fn len(&self) -> usize {
@@ -66,8 +67,7 @@ impl<T> Queue<T> {
     /// Begins to take turns if it is crowded. A step takes `step_time` microseconds.
     pub fn look(&mut self, now: u64, step_time: f64, accounts: &mut impl Identify<T>) {
         let work = self.steps.iter().sum::<usize>() as f64 * step_time;
-        if self.arrivals.front().is_some_and(|(at, ..)| self.crowded < (now - at).max(work as u64))
-        {
+        if self.arrivals.front().is_some_and(|(at, ..)| CROWDED < (now - at).max(work as u64)) {
             self.take_turns(accounts);
         }
     }
@@ -121,8 +121,6 @@ fn served_as(ticket: &Ticket) -> Kind {
 mod tests {
     use super::*;
 
-    const CROWDED: u64 = 10_000;
-
     struct Nobody;
 
     impl Identify<&str> for Nobody {
@@ -159,7 +157,7 @@ mod tests {
         for (now, step_time, order) in
             [(CROWDED, 25.0, names), (CROWDED + 1, 1.0, by_turns), (0, 51.0, by_turns)]
         {
-            let mut queue = Queue::new(Senders::default(), CROWDED);
+            let mut queue = Queue::new(Senders::default());
             push(&mut queue, &names[..2], 0);
             queue.look(now, step_time, &mut Nobody);
             push(&mut queue, &names[2..], now);

@@ -188,7 +188,7 @@ impl Term {
         }
     }
 
-    /// Whether traders' commands must wait for the links that a new leader has yet to hear from.
+    /// Whether orders must wait for the links that a new leader has yet to hear from.
     fn is_holding(&self, now: u64) -> bool {
         !self.awaited.is_empty() && now < self.hold_until
     }
@@ -196,7 +196,7 @@ impl Term {
     fn demand(&self, now: u64) -> Demand {
         let (has_proofs, backlog) = (self.inboxes.has_pressing(), self.inboxes.backlog_steps());
         let has_commands =
-            self.intake.has_privileged() || (self.intake.has_traders() && !self.is_holding(now));
+            self.intake.has_privileged() || self.intake.has_traders(self.is_holding(now));
         Demand {
             any: has_proofs || has_commands || self.blocks_cut == 0 || !self.handovers.is_empty(),
             urgent: self.intake.has_privileged() || self.inboxes.has_hurried(),
@@ -230,7 +230,6 @@ impl Term {
         let (mut proofs, mut oldest) = (vec![], u64::MAX);
         let (mut taken, mut tickets) = (vec![], vec![]);
         let allowance = self.governor.cut(demand, now, |class| match class {
-            Class::Cancels | Class::Orders if is_holding => None,
             Class::Proofs | Class::Backlog => {
                 let waiting = self.inboxes.take(class, self.blocks_cut)?;
                 oldest = oldest.min(waiting.checked_at);
@@ -238,7 +237,7 @@ impl Term {
                 Some(Size { steps: waiting.steps, bytes: waiting.bytes })
             }
             _ => {
-                let (ticket, ready) = self.intake.take(class)?;
+                let (ticket, ready) = self.intake.take(class, is_holding)?;
                 oldest = oldest.min(ready.checked_at);
                 tickets.push(ticket);
                 taken.push(ready);

@@ -9,7 +9,7 @@ use super::{CLASSES, Class};
 const COST_MIN: f64 = 0.1;
 const COST_MAX: f64 = 25.0;
 /// Commands that are refused take almost no time, but the next ones may each meet ten makers.
-const COMMAND_COST_MIN: f64 = 1.0;
+const COMMAND_COST_MIN: f64 = 0.4;
 /// A block's own cost is learned as that of this many steps.
 const STEPS_OF_BLOCK: u32 = 16;
 /// What a new leader assumes, in microseconds. It suits a slow machine.

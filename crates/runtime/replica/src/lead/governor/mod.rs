@@ -36,12 +36,10 @@ const GAP: f64 = 2_000.0;
 /// The gap while a trader's margin is waiting.
 const HURRIED_GAP: f64 = 1_000.0;
 /// Slow commits mean that disks or processors are short, or that replicas are far apart. Fewer blocks
-/// then cost less and add little to the wait, so gaps grow with commits, until those take this long.
-const SLOW_COMMIT: f64 = 4_000.0;
-/// How many commits a gap lasts at the venue, and elsewhere. A collateral ledger's block costs more,
-/// since each makes a proof to carry and check.
-const VENUE_GAP_COMMITS: f64 = 0.75;
-const OTHER_GAP_COMMITS: f64 = 1.5;
+/// then cost less and add little to the wait, so gaps grow with commits.
+const VENUE_GAPS: Gaps = Gaps { commits: 0.75, longest: 3_000.0 };
+/// A collateral ledger's block costs more, since each makes a proof to carry and check.
+const OTHER_GAPS: Gaps = Gaps { commits: 2.5, longest: 6_000.0 };
 /// A commit's time of work may wait for execution, within these bounds, so that one that takes twice
 /// as long does not leave the thread idle. Under pressure no stall may, so the queue grows.
 const QUEUE_MIN: f64 = 3_000.0;
@@ -94,8 +92,14 @@ pub struct Size {
     pub bytes: usize,
 }
 
+/// How many commits a gap lasts, and the longest that makes it.
+struct Gaps {
+    commits: f64,
+    longest: f64,
+}
+
 pub struct Governor {
-    gap_commits: f64,
+    gaps: Gaps,
     costs: Costs,
     shares: Shares,
     congestion: Congestion,
@@ -133,7 +137,7 @@ struct Window {
 impl Governor {
     pub fn new(leader: Seat, is_venue: bool) -> Self {
         Self {
-            gap_commits: if is_venue { VENUE_GAP_COMMITS } else { OTHER_GAP_COMMITS },
+            gaps: if is_venue { VENUE_GAPS } else { OTHER_GAPS },
             costs: Costs::default(),
             shares: Shares::default(),
             congestion: Congestion::default(),
@@ -277,7 +281,7 @@ impl Governor {
     }
 
     fn gap(&self, least: f64) -> f64 {
-        least.max(self.round_trip.min(SLOW_COMMIT) * self.gap_commits)
+        least.max(self.gaps.longest.min(self.round_trip * self.gaps.commits))
     }
 
     /// The work that may wait for execution.
