@@ -10,11 +10,11 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, IntoResponseParts, Response, ResponseParts};
 use gateway::limits::PATIENCE;
 use gateway::{Gateway, HistoryState, HistoryStatus};
-use history::History;
+use history::{History, Period};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 use wire::stream::Consistency::Linearizable;
-use wire::{BlockInfo, Key, LedgerId, Query, Refusal};
+use wire::{BlockInfo, Key, LedgerId, Query, Refusal, Span};
 
 use crate::problem::{Fault, Problem};
 use crate::statement::HISTORY_ONLY_HEADER;
@@ -97,10 +97,26 @@ impl Archive {
         let turn = turn.map_err(|_| Refusal::Overloaded)?;
         let done = tokio::task::spawn_blocking(move || (work(&history), turn).0).await;
         let done = done.map_err(Refusal::unavailable)?;
-        if let Err(history::Error::Damaged(_) | history::Error::Unbalanced { .. }) = done {
+        if done.as_ref().is_err_and(history::Error::is_damage) {
             self.gateway.metrics().history_damaged.inc();
         }
-        Ok(done?)
+        done.map_err(|error| match error {
+            history::Error::NotRecorded { start, end } => {
+                self.lacking(error, Period { from: Some(start), to: Some(end.after(Span(1))) })
+            }
+            _ => error.into(),
+        })
+    }
+
+    /// The problem that something of `period` was not found, with the segments that may have it.
+    pub fn lacking(&self, problem: impl Into<Problem>, period: Period) -> Problem {
+        let absent = self.history.as_ref().map(|it| it.absent_within(period));
+        problem.into().given_absent(&absent.unwrap_or_default())
+    }
+
+    /// The same way in, for reads that must agree on which segments are absent.
+    pub fn pinned(self) -> Self {
+        Self { history: self.history.as_ref().map(History::pinned), ..self }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::State;
-use history::{Explanation, Incident};
+use history::{Explanation, Incident, Period};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
@@ -46,5 +46,5 @@ async fn explanation(
     if found.is_none() || seizure.or(breach).is_none() {
         archive.require_current(reach)?;
     }
-    Ok(Json(found.ok_or(Fault::NothingToExplain)?))
+    Ok(Json(found.ok_or_else(|| archive.lacking(Fault::NothingToExplain, Period::default()))?))
 }

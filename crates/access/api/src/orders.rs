@@ -111,7 +111,7 @@ async fn order(
             None => archive.read(move |it| it.order(account, name)).await?.map(OrderReport::ended),
         };
     }
-    Ok(Json(report.ok_or(Fault::NoSuchOrder)?))
+    Ok(Json(report.ok_or_else(|| archive.lacking(Fault::NoSuchOrder, Period::default()))?))
 }
 
 /// An account's open orders with what each has filled, newest first

@@ -3,6 +3,7 @@
 use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
+use history::AbsentSegments;
 use serde::Serialize;
 use utoipa::ToSchema;
 use wire::{Refusal, Stamp};
@@ -45,6 +46,7 @@ pub enum Fault {
     RiskOff,
     NoSuchOrder,
     NotRecorded,
+    SegmentAbsent,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, ToSchema)]
@@ -73,6 +75,14 @@ impl Problem {
             block: Some(block),
             stamp: Some(stamp),
         }
+    }
+
+    /// Says that what the history did not find may be in these segments.
+    pub fn given_absent(mut self, absent: &[AbsentSegments]) -> Self {
+        if let (Cause::Fault { message, .. }, [_, ..]) = (&mut *self.error, absent) {
+            *message += &format!(". This history no longer has {}", AbsentSegments::list(absent));
+        }
+        self
     }
 
     pub fn malformed(cause: impl ToString) -> Self {
@@ -151,6 +161,9 @@ impl Fault {
             Fault::NotRecorded => {
                 (StatusCode::UNPROCESSABLE_ENTITY, "give another range, or ask another gateway")
             }
+            Fault::SegmentAbsent => {
+                (StatusCode::UNPROCESSABLE_ENTITY, "ask its operators to restore that, or ask another gateway")
+            }
             Fault::RiskOff => (
                 StatusCode::NOT_FOUND,
                 "this gateway loads no copy of the venue; ask one that runs with --risk",
@@ -189,12 +202,15 @@ impl From<history::Error> for Problem {
         match error {
             history::Error::UnknownPage => Refusal::invalid(error),
             history::Error::Behind { .. } => Refusal::unavailable(error),
-            history::Error::Damaged(_) | history::Error::Unbalanced { .. } => {
+            _ if error.is_damage() => {
                 tracing::error!(%error, "the history is wrong");
                 return Fault::HistoryDamaged.because(format_args!("{error}. Meanwhile,"));
             }
             history::Error::NotRecorded { .. } => {
                 return Fault::NotRecorded.because(format_args!("{error};"));
+            }
+            history::Error::Absent(_) => {
+                return Fault::SegmentAbsent.because(format_args!("{error};"));
             }
             _ => {
                 tracing::error!(%error, "the history could not be read");

@@ -17,7 +17,7 @@ use ureq::{Agent, Body};
 use wire::Stamp;
 
 use crate::statement::{
-    COMPLETE_UNTIL_HEADER, END_MARK, END_MARK_HEADER, GAPS_HEADER, HISTORY_ONLY_HEADER,
+    ABSENT_HEADER, COMPLETE_UNTIL_HEADER, END_MARK, END_MARK_HEADER, GAPS_HEADER, HISTORY_ONLY_HEADER,
     RETIRED_HEADER,
 };
 
@@ -48,6 +48,8 @@ pub struct RemoteStatement {
     pub csv: Box<dyn Read>,
     /// How many runs of blocks the history lacks.
     pub gaps: usize,
+    /// The segments among those that it no longer has.
+    pub absent: Option<String>,
     /// Whether a ledger was silent, so that it ends at the last block stored.
     pub history_only: bool,
     /// The names of the silent ledgers, if all are retired and it lacks no other.
@@ -145,7 +147,7 @@ impl Remote {
         let header = |name| response.headers().get(name).and_then(|value| value.to_str().ok());
         let gaps = header(GAPS_HEADER).and_then(|gaps| gaps.parse().ok());
         let gaps = gaps.ok_or_else(|| self.unreachable("its answer is not a statement"))?;
-        let retired = header(RETIRED_HEADER).map(str::to_owned);
+        let [retired, absent] = [RETIRED_HEADER, ABSENT_HEADER].map(|it| header(it).map(str::to_owned));
         let complete_until = header(COMPLETE_UNTIL_HEADER).and_then(|time| time.parse().ok());
         let (is_marked, body) =
             (header(END_MARK_HEADER).is_some(), response.into_body().into_reader());
@@ -156,6 +158,7 @@ impl Remote {
         Ok(RemoteStatement {
             csv,
             gaps,
+            absent,
             history_only: self.was_stored_only(),
             retired,
             complete_until,

@@ -12,12 +12,12 @@ use axum::extract::{FromRequestParts, State};
 use axum::http::Version;
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::request::Parts;
-use axum::response::{AppendHeaders, IntoResponse, Response};
+use axum::response::{AppendHeaders, IntoResponse, IntoResponseParts, Response};
 use client::At;
 use futures::future::{join_all, try_join};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use gateway::limits::UNSENT_BYTES_PAUSE;
-use history::{Closing, Period, Statement};
+use history::{AbsentSegments, Closing, Period, Statement};
 use tokio::time::timeout;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -30,6 +30,8 @@ use crate::problem::{Problem, unexpected_view};
 
 /// How many runs of blocks the history lacks, on the ledgers and in the range that the statement covers.
 pub const GAPS_HEADER: &str = "tidewater-history-gaps";
+/// The segments of that range that the history no longer has. They count among the gaps.
+pub const ABSENT_HEADER: &str = "tidewater-history-absent";
 /// Whether one of them was silent, so that the statement ends at the last block stored.
 pub const HISTORY_ONLY_HEADER: &str = "tidewater-history-only";
 /// The names of the silent ledgers, if all are retired and the statement lacks no other.
@@ -75,6 +77,7 @@ pub fn routes() -> OpenApiRouter<Archive> {
         ("tidewater-end-mark" = Option<bool>, Header, description = "End a whole statement with the line `#end`")),
     responses((status = OK, body = str, content_type = "text/csv", headers(
         ("tidewater-history-gaps" = u32, description = "Runs of blocks not stored"),
+        ("tidewater-history-absent" = String, description = "The segments of the range that the history no longer has, if any"),
         ("tidewater-history-only" = bool, description = "The venue was silent, so it ends with the cash"),
     )), (status = UNPROCESSABLE_ENTITY, body = Problem, description = "It would end within a gap")))]
 async fn statement(
@@ -83,7 +86,7 @@ async fn statement(
     Params(period): Params<Period>,
     ending: Ending,
 ) -> Result<impl IntoResponse, Problem> {
-    let period = period.check()?;
+    let (archive, period) = (archive.pinned(), period.check()?);
     let closing = timeout(VENUE_WAIT, closing(&archive, account)).await.ok().transpose()?;
     let headers =
         headers(&archive, period, &[(LedgerId::VENUE, closing.as_ref().map(|it| it.at))], false)
@@ -100,6 +103,7 @@ async fn statement(
         ("tidewater-end-mark" = Option<bool>, Header, description = "End a whole statement with the line `#end`")),
     responses((status = OK, body = str, content_type = "text/csv", headers(
         ("tidewater-history-gaps" = u32, description = "Runs of blocks not stored"),
+        ("tidewater-history-absent" = String, description = "The segments of the range that the history no longer has, if any"),
         ("tidewater-history-only" = bool, description = "A ledger was silent, so its part ends at the last block stored, or is not in the gateway's deployment file"),
         ("tidewater-history-retired" = String, description = "The silent ledgers, if all are retired and every other ledger's part is current"),
         ("tidewater-history-complete-until" = String, description = "The time up to which those ledgers' lines are complete, if the statement goes past it"),
@@ -110,7 +114,7 @@ async fn collateral_statement(
     Params(period): Params<Period>,
     ending: Ending,
 ) -> Result<impl IntoResponse, Problem> {
-    let period = period.check()?;
+    let (archive, period) = (archive.pinned(), period.check()?);
     let homes = Vec::from_iter(archive.gateway.deployment().ledger_ids().skip(1));
     let closings = join_all(homes.iter().map(|home| holdings(&archive, *home, owner)));
     let (closings, may_lack_a_ledger) = tokio::join!(closings, archive.gateway.may_lack_a_ledger());
@@ -154,7 +158,7 @@ async fn headers(
     period: Period,
     ends: &[(LedgerId, Option<BlockInfo>)],
     may_lack_a_ledger: bool,
-) -> Result<[(&'static str, String); 3], Problem> {
+) -> Result<impl IntoResponseParts + use<>, Problem> {
     for &(ledger, end) in ends {
         if let Some(at) = end {
             archive.reach_on(ledger, at).await?;
@@ -163,11 +167,13 @@ async fn headers(
     let history = archive.history()?;
     let gaps: usize = ends.iter().map(|(id, _)| history.gaps_within(*id, period)).sum();
     let is_partial = may_lack_a_ledger || ends.iter().any(|(_, end)| end.is_none());
-    Ok([
+    let absent = Some(history.absent_within(period)).filter(|it| !it.is_empty());
+    let always = [
         (CONTENT_TYPE.as_str(), "text/csv".to_owned()),
         (GAPS_HEADER, gaps.to_string()),
         (HISTORY_ONLY_HEADER, is_partial.to_string()),
-    ])
+    ];
+    Ok((always, absent.map(|it| [(ABSENT_HEADER, AbsentSegments::list(&it))])))
 }
 
 async fn body(archive: Archive, statement: Statement, ending: Ending) -> Result<Response, Problem> {

@@ -7,6 +7,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 
 type ByLedger = Family<[(&'static str, String); 1], Gauge>;
+type ByWord<M> = Family<[(&'static str, &'static str); 1], M>;
 
 pub struct Metrics {
     pub(crate) connections: Gauge,
@@ -23,6 +24,11 @@ pub struct Metrics {
     pub(crate) history_behind: ByLedger,
     pub(crate) history_stuck: ByLedger,
     pub(crate) history_failures: Counter,
+    pub(crate) history_segments: ByWord<Gauge>,
+    pub(crate) history_bytes: ByWord<Gauge>,
+    pub(crate) history_unsealed: Gauge,
+    pub(crate) history_backed_up: Gauge,
+    pub(crate) history_upkeep_failures: ByWord<Counter>,
     /// Reads of the history that met damage, or a statement that does not add up.
     pub history_damaged: Counter,
     /// Commands, proofs and messages that were refused without reaching a ledger's log.
@@ -70,6 +76,11 @@ impl Default for Metrics {
                 Counter::default(),
             ),
             history_failures: add(to, "history_failures", "Failed writes", Counter::default()),
+            history_segments: add(to, "history_segments", "Sealed segments", Family::default()),
+            history_bytes: add(to, "history_bytes", "What it takes on disk", Family::default()),
+            history_unsealed: add(to, "history_unsealed_entries", "Entries in no segment yet", Gauge::default()),
+            history_backed_up: add(to, "history_backup_seconds", "The Unix time of this process's last whole backup", Gauge::default()),
+            history_upkeep_failures: add(to, "history_upkeep_failures", "Failures to seal, scan, back up or drop", Family::default()),
             junk: add(to, "junk", "Bad signatures, proofs and messages", Counter::default()),
             registry,
         }

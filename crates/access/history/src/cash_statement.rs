@@ -10,7 +10,6 @@
 use std::collections::BTreeSet;
 use std::io;
 
-use rusqlite::Connection;
 use wire::*;
 
 use crate::entry::cash_after;
@@ -19,6 +18,7 @@ use crate::line::{Describer, Line, Movement};
 use crate::progress::{At, Gap, Progress};
 use crate::row::{Label, Row};
 use crate::statement::{Book, Sheet, time};
+use crate::store::Store;
 use crate::valuation::{Valuation, ValuedPosition};
 use crate::{Error, Filter, History, Kind, Names, Period, Statement, marks};
 
@@ -66,18 +66,19 @@ impl History {
         period: Period,
         closing: Option<Closing>,
     ) -> Result<Statement, Error> {
-        let venue = self.progress(LedgerId::VENUE);
+        let history = &self.pinned();
+        let venue = history.readable(LedgerId::VENUE);
         let end = venue.end(LedgerId::VENUE, closing.as_ref().map(|it| it.at))?;
         let (names, closing) = match closing {
             Some(it) => (it.names, Some((it.margin, it.positions))),
             None => (self.names()?, None),
         };
         let positions = closing.as_ref().map(|(_, positions)| positions.as_slice());
-        let value_at = |time| Valuation::begin(self, account, &venue, time, (end, positions));
+        let value_at = |time| Valuation::begin(history, account, &venue, time, (end, positions));
         let at_from = period.from.map_or(Ok(None), value_at)?;
         let at_to = period.to.filter(|to| *to <= end.1).map_or(Ok(None), value_at)?;
         let mut book = Cash {
-            history: self.clone(),
+            history: history.clone(),
             account,
             venue,
             period,
@@ -93,8 +94,8 @@ impl History {
             checked: At::default(),
             fees: Usd::ZERO,
         };
-        let after = book.skip_to_period(self)?;
-        Statement::new(self, account, after, book)
+        let after = book.skip_to_period(history)?;
+        Statement::new(history, account, after, book)
     }
 }
 
@@ -313,7 +314,7 @@ impl Cash {
     }
 
     /// The part of the fees since the fund's last event that `total` lacks. Others receive none.
-    fn new_fees(&self, read: impl FnOnce(&Connection) -> Result<Usd, Error>) -> Result<Usd, Error> {
+    fn new_fees(&self, read: impl FnOnce(&Store) -> Result<Usd, Error>) -> Result<Usd, Error> {
         match self.account {
             Key::FUND => Ok(self.history.read(read)? - self.fees),
             _ => Ok(Usd::ZERO),

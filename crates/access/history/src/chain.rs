@@ -6,7 +6,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Connection, params};
-use wire::{decode, encode};
+use wire::{Stamp, decode, encode};
 
 use crate::Error;
 use crate::progress::At;
@@ -18,6 +18,12 @@ pub(crate) const AFTER_ALL_BLOCKS: [u8; 17] = [u8::MAX; 17];
 /// The key of a block's row, in a table that is searched by time.
 pub(crate) fn block_key((block, stamp): At) -> Vec<u8> {
     [stamp.0.to_be_bytes(), block.to_be_bytes()].concat()
+}
+
+/// The inverse of [`block_key`].
+pub(crate) fn block_of(key: &[u8]) -> Result<At, Error> {
+    let (stamp, block) = decode(key)?;
+    Ok((u64::from_be_bytes(block), Stamp(u64::from_be_bytes(stamp))))
 }
 
 /// A table of two columns, a key and a sealed value.
@@ -32,13 +38,13 @@ pub(crate) struct Chain {
 pub(crate) struct Link {
     pub key: Vec<u8>,
     pub next: Option<Vec<u8>>,
-    value: Vec<u8>,
+    pub bytes: Vec<u8>,
 }
 
 impl Link {
     /// `None` for the first row.
     pub fn value<T: BorshDeserialize>(&self) -> Result<Option<T>, Error> {
-        Ok((!self.key.is_empty()).then(|| decode(&self.value)).transpose()?)
+        Ok((!self.key.is_empty()).then(|| decode(&self.bytes)).transpose()?)
     }
 }
 
@@ -55,12 +61,12 @@ impl Chain {
             format!("SELECT * FROM {table} WHERE {column} < ? ORDER BY {column} DESC LIMIT 1");
         let (found, sealed): (Vec<u8>, Vec<u8>) =
             database.prepare_cached(&select)?.query_row([key], |row| row.try_into())?;
-        let (next, value): (Option<Vec<u8>>, _) =
+        let (next, bytes): (Option<Vec<u8>>, _) =
             unseal(format_args!("a row of {table}"), &found, &sealed)?;
         if *found >= *key || next.as_deref().is_some_and(|next| next < key) {
             return Err(Error::Damaged(format!("a row of {table} is missing")));
         }
-        Ok(Link { key: found, next, value })
+        Ok(Link { key: found, next, bytes })
     }
 
     /// The row of `key`, or else the last before it.
@@ -87,7 +93,7 @@ impl Chain {
         Ok(std::iter::from_fn(move || {
             Some(self.up_to(database, &next.take()?).and_then(|link| {
                 next = link.next;
-                Ok((link.key, decode(&link.value)?))
+                Ok((link.key, decode(&link.bytes)?))
             }))
         }))
     }
@@ -98,12 +104,16 @@ impl Chain {
         key: &[u8],
         value: &impl BorshSerialize,
     ) -> Result<(), Error> {
+        self.put_bytes(batch, key, encode(value))
+    }
+
+    pub fn put_bytes(self, batch: &Connection, key: &[u8], bytes: Vec<u8>) -> Result<(), Error> {
         let mut before = self.up_to(batch, key)?;
         let next = before.next.replace(key.to_vec());
         if before.key != key {
             self.write(batch, &before)?;
         }
-        self.write(batch, &Link { key: key.to_vec(), next, value: encode(value) })
+        self.write(batch, &Link { key: key.to_vec(), next, bytes })
     }
 
     /// Deletes the rows from `start` up to, and not including, `end`.
@@ -127,10 +137,10 @@ impl Chain {
         }
     }
 
-    fn write(self, batch: &Connection, Link { key, next, value }: &Link) -> Result<(), Error> {
+    fn write(self, batch: &Connection, Link { key, next, bytes }: &Link) -> Result<(), Error> {
         let mut replace =
             batch.prepare_cached(&format!("REPLACE INTO {} VALUES (?, ?)", self.table))?;
-        replace.execute(params![key, seal(key, &(next, value))])?;
+        replace.execute(params![key, seal(key, &(next, bytes))])?;
         Ok(())
     }
 }

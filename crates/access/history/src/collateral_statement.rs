@@ -99,17 +99,18 @@ impl History {
         period: Period,
         closings: Vec<Option<(BlockInfo, Holdings)>>,
     ) -> Result<Statement, Error> {
+        let history = &self.pinned();
         let home = |(ledger, closing): (LedgerId, Option<(BlockInfo, Holdings)>)| {
-            let (progress, (at, holdings)) = (self.progress(ledger), closing.unzip());
+            let (progress, (at, holdings)) = (history.readable(ledger), closing.unzip());
             Ok((ledger, Home { end: progress.end(ledger, at)?, progress, holdings }))
         };
         let homes = (1..).map(LedgerId).zip(closings).map(home).collect::<Result<_, Error>>()?;
         let (names, (totals, sheet)) = (self.names()?, Default::default());
         let mut book = Collateral { is_first_pass: false, homes, period, names, totals, sheet };
         if book.homes.values().any(|home| !home.progress.gaps.is_empty()) {
-            book.totals = book.first_pass(self, owner)?;
+            book.totals = book.first_pass(history, owner)?;
         }
-        Statement::new(self, owner, 0, book)
+        Statement::new(history, owner, 0, book)
     }
 }
 
@@ -211,7 +212,7 @@ impl Collateral {
         owner: Key,
     ) -> Result<BTreeMap<AssetId, Totals>, Error> {
         let mut book = Self { is_first_pass: true, period: Period::default(), ..self.clone() };
-        let mut replay = history.replay(Subject::Account(owner))?;
+        let mut replay = history.replay(Subject::Account(owner), 0)?;
         while let Some(rows) = history.next_run(&mut replay, |run| book.wants(run))? {
             rows.iter().try_for_each(|row| book.add(row))?;
         }

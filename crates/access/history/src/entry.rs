@@ -1,5 +1,7 @@
 //! What the history keeps, and under which subject and kind it files each event.
 
+use std::mem::discriminant;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -99,6 +101,15 @@ pub(crate) enum Subject {
 }
 
 impl Subject {
+    /// One of each kind of list that stays in the live file when it is sealed. These are short, and
+    /// newer entries cannot be read without them.
+    pub const STAYING_LIVE: [Self; 4] =
+        [Self::Listings, Self::Keys(LedgerId::VENUE), Self::RatesMissed, Self::Ends(LedgerId::VENUE)];
+
+    pub fn stays_live(self) -> bool {
+        Self::STAYING_LIVE.iter().any(|it| discriminant(it) == discriminant(&self))
+    }
+
     pub fn is_lien(self) -> bool {
         matches!(self, Self::Lien(_))
     }

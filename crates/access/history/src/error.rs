@@ -5,6 +5,8 @@ use std::path::PathBuf;
 use rusqlite::ErrorCode;
 use wire::{DeploymentId, LedgerId, Refusal, Stamp, Usd};
 
+use crate::AbsentSegments;
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("the history database failed: {0}")]
@@ -25,6 +27,15 @@ pub enum Error {
     #[error("the history is damaged: {0}; replace its folder with a backup, or with an empty one")]
     Damaged(String),
     #[error(
+        "segment {name} of the history is damaged: {why}; \
+         put it back with `tidewater history restore`"
+    )]
+    SegmentDamaged { name: String, why: String },
+    #[error("this history no longer has {0}")]
+    Absent(AbsentSegments),
+    #[error("{0}")]
+    Refused(String),
+    #[error(
         "the statement does not add up: at block {block} its lines come to {lines}, \
          and the venue had {venue}"
     )]
@@ -38,6 +49,13 @@ pub enum Error {
     UnknownPage,
     #[error("the history has reached block {through} and this needs block {needed}")]
     Behind { through: u64, needed: u64 },
+}
+
+impl Error {
+    /// Whether something that is stored is wrong.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Damaged(_) | Self::SegmentDamaged { .. } | Self::Unbalanced { .. })
+    }
 }
 
 impl From<Refusal> for Error {

@@ -41,14 +41,21 @@ impl Extent {
         }
     }
 
-    /// The entries with ids above `after`, oldest first.
+    pub fn ids_after(&self, after: u64) -> impl DoubleEndedIterator<Item = u64> {
+        self.entries.iter().flat_map(move |&(first, last)| first.max(after + 1)..=last)
+    }
+
+    pub fn count_after(&self, after: u64) -> u64 {
+        self.entries.iter().map(|&(first, last)| last.saturating_sub(after.max(first - 1))).sum()
+    }
+
+    /// The entries with ids above `after`, oldest first. None of them may be sealed.
     pub fn rows_after<'a>(
         &'a self,
         database: &'a Connection,
         after: u64,
     ) -> impl DoubleEndedIterator<Item = Result<Row, Error>> {
-        let ids = self.entries.iter().flat_map(move |&(first, last)| first.max(after + 1)..=last);
-        ids.map(|id| Row::get(database, id))
+        self.ids_after(after).map(|id| Row::get(database, id))
     }
 
     pub fn has(&self, id: u64) -> bool {

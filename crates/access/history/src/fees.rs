@@ -8,8 +8,10 @@ use rusqlite::Connection;
 use wire::{Event, Key, Stamp, Usd};
 
 use crate::Error;
-use crate::chain::{AFTER_ALL_BLOCKS, Chain, Link, block_key};
+use crate::chain::{AFTER_ALL_BLOCKS, Chain, block_key};
 use crate::progress::At;
+use crate::segments::series::Series;
+use crate::store::Store;
 
 /// A row for each of the venue's blocks that has a fee or moves the fund's cash.
 pub(crate) const FEES: Chain = Chain { table: "fees", key_column: "block" };
@@ -29,17 +31,13 @@ pub(crate) struct Fees(Option<Accrued>);
 
 impl Accrued {
     /// As of the last block that is stamped before `time`.
-    pub fn before(database: &Connection, time: Stamp) -> Result<Self, Error> {
-        Self::of(&FEES.before(database, &block_key((0, time)))?)
+    pub fn before(store: &Store, time: Stamp) -> Result<Self, Error> {
+        Ok(Series::Fees.before(store, (0, time))?.unwrap_or_default())
     }
 
     /// As of a block.
-    pub fn in_block(database: &Connection, at: At) -> Result<Self, Error> {
-        Self::of(&FEES.up_to(database, &block_key(at))?)
-    }
-
-    fn of(link: &Link) -> Result<Self, Error> {
-        Ok(link.value()?.unwrap_or_default())
+    pub fn in_block(store: &Store, (block, stamp): At) -> Result<Self, Error> {
+        Ok(Series::Fees.before(store, (block + 1, stamp))?.unwrap_or_default())
     }
 }
 
@@ -58,7 +56,7 @@ impl Fees {
             Some(accrued) if accrued.at == at => accrued,
             _ => {
                 self.store(batch)?;
-                let Accrued { at_end, .. } = Accrued::of(&FEES.before(batch, &AFTER_ALL_BLOCKS)?)?;
+                let Accrued { at_end, .. } = FEES.before(batch, &AFTER_ALL_BLOCKS)?.value()?.unwrap_or_default();
                 self.0.insert(Accrued { at, at_first_event: None, at_end })
             }
         };
@@ -75,7 +73,7 @@ impl Fees {
     }
 
     /// Forgets the blocks after `kept`.
-    pub fn cut_back(batch: &Connection, kept: u64) -> Result<(), Error> {
-        FEES.remove_blocks_after(batch, kept)
+    pub fn cut_back(batch: &Store, kept: u64) -> Result<(), Error> {
+        Series::Fees.cut_back(batch, kept, &Accrued::default())
     }
 }

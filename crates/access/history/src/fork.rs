@@ -8,12 +8,12 @@
 
 use std::collections::BTreeMap;
 
-use rusqlite::Connection;
 use wire::{LedgerId, Record, Restore, Span, Stamp};
 
 use crate::entry::{Subject, filing};
 use crate::progress::At;
 use crate::reader::Index;
+use crate::store::Store;
 use crate::{Blocks, Error, History};
 
 /// How many blocks are compared. A leader leaves at most 256 uncommitted, and several in a row may.
@@ -75,7 +75,7 @@ pub(crate) struct Fork {
 }
 
 pub(crate) fn find(
-    database: &Connection,
+    store: &Store,
     index: &Index,
     ledger: LedgerId,
     restores: &[Restore],
@@ -83,7 +83,7 @@ pub(crate) fn find(
 ) -> Result<Fork, Error> {
     let own = &index.ledgers[ledger.index()];
     let (numbered, mut has_match) = (own.kept_by(restores), false);
-    let kept = last_shared(database, index, ledger, numbered, outlines, &mut has_match)?;
+    let kept = last_shared(store, index, ledger, numbered, outlines, &mut has_match)?;
     // Whole records with no summaries before them start at a snapshot, whose blocks had committed.
     let starts_at_snapshot = outlines.first().is_some_and(|it| it.term.is_some());
     let compared_after = outlines.first().map_or(kept, |it| it.previous.min(kept));
@@ -92,20 +92,21 @@ pub(crate) fn find(
         return Ok(Fork { kept, sure: None });
     }
     let blocks = Blocks { after: committed, through: kept };
-    let stamp = stamps_of_entries(database, index, ledger, blocks)?.1;
+    let stamp = stamps_of_entries(store, index, ledger, blocks)?.1;
     Ok(Fork { kept, sure: Some((committed, stamp)) })
 }
 
 /// The last block, up to `kept`, before the first that differs from the ledger's.
 fn last_shared(
-    database: &Connection,
+    store: &Store,
     index: &Index,
     ledger: LedgerId,
     kept: u64,
     outlines: &[Outline],
     has_match: &mut bool,
 ) -> Result<u64, Error> {
-    let (own, mut stamps) = (&index.ledgers[ledger.index()], None);
+    let own = store.absent.applied_to(ledger, index.ledgers[ledger.index()].clone());
+    let mut stamps = None;
     for block in outlines.iter().take_while(|block| block.previous < kept) {
         if let Some((term, own_term)) = block.term.zip(own.term_of(block.number.min(kept))) {
             if term != own_term || block.number > kept {
@@ -116,7 +117,7 @@ fn last_shared(
         }
         let stamps = match &stamps {
             Some(stamps) => stamps,
-            None => stamps.insert(stamps_of_entries(database, index, ledger, in_doubt(kept))?.0),
+            None => stamps.insert(stamps_of_entries(store, index, ledger, in_doubt(kept))?.0),
         };
         if let Some((skipped, _)) = stamps.range(block.previous + 1..block.number).next() {
             return Ok(skipped - 1);
@@ -134,13 +135,13 @@ fn last_shared(
 /// The stamp of each of `blocks` in which an account has an entry, and that of the last entry
 /// before them. It reads all later entries.
 fn stamps_of_entries(
-    database: &Connection,
+    store: &Store,
     index: &Index,
     ledger: LedgerId,
     blocks: Blocks,
 ) -> Result<(BTreeMap<u64, Stamp>, Stamp), Error> {
     let mut stamps = BTreeMap::new();
-    for row in index.extent.rows_after(database, 0).rev() {
+    for row in store.entries_after(&index.extent, 0).rev() {
         let row = row?;
         let stands = row.label.ledger == ledger && !index.ledgers[ledger.index()].is_undone(&row);
         if stands && matches!(row.label.subject, Subject::Account(_)) {

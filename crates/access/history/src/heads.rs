@@ -11,12 +11,13 @@ use std::ops::RangeInclusive;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use rusqlite::Connection;
-use wire::{LienId, decode, encode};
+use wire::{decode, encode};
 
 use crate::chain::Chain;
 use crate::entry::Subject;
 use crate::extent::Extent;
 use crate::filter::Run;
+use crate::lien_heads::LienHead;
 use crate::row::{Label, Links, Row};
 use crate::seal::{seal, unseal};
 use crate::{Error, Kind};
@@ -56,7 +57,7 @@ pub(crate) struct Saving {
 pub(crate) struct Heads {
     known: HashMap<Subject, Head>,
     /// The table takes in every entry up to this one. Some of its heads are newer.
-    saved: u64,
+    pub saved: u64,
     /// How many entries there have been since.
     unsaved: u64,
     /// The id of the last entry.
@@ -64,6 +65,28 @@ pub(crate) struct Heads {
 }
 
 impl Head {
+    fn read(database: &Connection, subject: Subject) -> Result<Self, Error> {
+        let Subject::Lien(lien) = subject else {
+            return Ok(HEADS.get(database, &encode(&subject))?.unwrap_or_default());
+        };
+        let (stored, mut head) = (LienHead::read(database, lien)?, Self::default());
+        head.newest[Kind::Lien as usize] = stored.newest;
+        (head.run.previous, head.run.length) = (stored.milestone.unwrap_or(0), stored.length.into());
+        Ok(head)
+    }
+
+    pub fn store(&self, batch: &Connection, subject: Subject) -> Result<(), Error> {
+        let Subject::Lien(lien) = subject else { return HEADS.put(batch, &encode(&subject), self) };
+        let (newest, milestone) = (self.newest(None), Some(self.milestone()).filter(|it| *it != 0));
+        let length = self.run.length.try_into().expect("a run ends before it has 256 entries");
+        LienHead { newest, milestone, length }.store(batch, lien)
+    }
+
+    /// The newest milestone, or 0.
+    pub fn milestone(&self) -> u64 {
+        self.run.previous
+    }
+
     pub fn newest(&self, kind: Option<Kind>) -> u64 {
         let of_any_kind = || self.newest.into_iter().fold(0, u64::max);
         kind.map_or_else(of_any_kind, |kind| self.newest[kind as usize])
@@ -107,15 +130,12 @@ impl Heads {
         Ok(heads)
     }
 
-    /// Reads the saved heads but those of liens, which are too many. Their keys start with 1.
+    /// Reads the saved heads but those of liens, which are too many and have their own table.
     fn load(&mut self, database: &Connection) -> Result<(), Error> {
-        let is_before_liens =
-            |row: &Result<(Vec<u8>, _), _>| !matches!(row, Ok((key, _)) if key[0] > 0);
-        let before_liens = HEADS.from(database, &[0])?.take_while(is_before_liens);
-        for row in before_liens.chain(HEADS.from(database, &[2])?) {
+        for row in HEADS.from(database, &[0])? {
             let (key, head) = row?;
             if self.known.len() < CACHED_MAX {
-                self.known.insert(subject_of(&key)?, head);
+                self.known.insert(decode(&key)?, head);
             }
         }
         Ok(())
@@ -124,7 +144,7 @@ impl Heads {
     pub fn get(&self, database: &Connection, subject: Subject) -> Result<Head, Error> {
         match self.known.get(&subject) {
             Some(head) => Ok(*head),
-            None => Ok(HEADS.get(database, &key(subject))?.unwrap_or_default()),
+            None => Head::read(database, subject),
         }
     }
 
@@ -155,7 +175,7 @@ impl Heads {
     pub fn save(&self, batch: &Connection, saving: &mut Saving, filed: usize) -> Result<(), Error> {
         let count = (saving.total * filed).div_ceil(SAVING_ENTRIES);
         for subject in saving.left.drain(saving.left.len().saturating_sub(count)..).rev() {
-            HEADS.put(batch, &key(subject), &self.known[&subject])?;
+            self.known[&subject].store(batch, subject)?;
         }
         if saving.is_done() {
             batch.execute("UPDATE about SET sealed_saved = ?", [seal(&(), &saving.through)])?;
@@ -178,26 +198,9 @@ impl Saving {
     }
 }
 
-/// A head's key in the table. Liens sort by serial, so that new ones dirty only the last pages.
-fn key(subject: Subject) -> Vec<u8> {
-    encode(&with_serial_swapped(subject))
-}
-
-/// The inverse of [`key`].
-pub(crate) fn subject_of(key: &[u8]) -> Result<Subject, Error> {
-    Ok(with_serial_swapped(decode(key)?))
-}
-
-fn with_serial_swapped(subject: Subject) -> Subject {
-    match subject {
-        Subject::Lien(id) => Subject::Lien(LienId { serial: id.serial.swap_bytes(), ..id }),
-        other => other,
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    use wire::{Key, LedgerId, Stamp};
+    use wire::{Key, LedgerId, LienId, Stamp};
 
     use super::*;
     use crate::filer::Filer;

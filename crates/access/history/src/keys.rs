@@ -71,7 +71,7 @@ impl History {
 
     /// Oldest first, each with whether a restore undid it.
     fn key_changes(&self, ledger: LedgerId) -> Result<Vec<(KeyChange, bool)>, Error> {
-        let (mut changes, mut replay) = (vec![], self.replay(Subject::Keys(ledger))?);
+        let (mut changes, mut replay) = (vec![], self.replay(Subject::Keys(ledger), 0)?);
         let progress = self.progress(ledger);
         while let Some(rows) = self.next_run(&mut replay, |_| true)? {
             for row in rows {

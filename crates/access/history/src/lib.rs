@@ -5,6 +5,8 @@
 //! entries and the place to resume commit together, so a restart neither skips nor repeats one.
 //! Every answer names the blocks that could not be had, and those that a restore undid. Everything
 //! stored has a checksum, so damage is an error and never a wrong figure.
+//!
+//! New entries go into one SQLite file, the live file. Older ones are sealed into `segments`.
 
 mod candles;
 mod cash_statement;
@@ -23,6 +25,7 @@ mod fork;
 mod funding;
 mod heads;
 mod keys;
+mod lien_heads;
 mod line;
 mod liquidations;
 mod list;
@@ -35,7 +38,9 @@ mod reader;
 mod receipts;
 mod row;
 mod seal;
+mod segments;
 mod statement;
+mod store;
 mod undo;
 mod upgrade;
 mod valuation;
@@ -54,8 +59,11 @@ pub use names::Names;
 pub use orders::{Finished, OrderReport, OrderStatus};
 pub use progress::{Blocks, Coverage};
 pub use proof_file::ProofFile;
-pub use reader::History;
+pub use reader::{History, Usage};
 pub use receipts::LIENS_MAX;
+pub use segments::absent::AbsentSegments;
+pub use segments::build::Sealing;
+pub use segments::folder::{Folder, Outcome, SegmentReport, SegmentState};
 pub use statement::Statement;
 pub use working::Calculation;
 pub use writer::Writer;

@@ -14,6 +14,7 @@ use crate::entry::{Subject, is_liquidation};
 use crate::list::{List, Scanned};
 use crate::reader::entry;
 use crate::row::Row;
+use crate::store::Gathered;
 use crate::{Entry, Error, History, Page, Paging, Period};
 
 /// A row for each entry that the list lacks, newest first. It holds the list's entry before that one.
@@ -56,16 +57,20 @@ impl History {
         if self.progress(LedgerId::VENUE).converted.is_none() {
             return self.page(list, paging, entry);
         }
-        self.read(|database| {
-            let (ledgers, size) = (self.ledgers(), paging.size() as usize);
+        self.read(|store| {
+            let (ledgers, size) = (self.ledgers(store), paging.size() as usize);
             let before = paging.before.unwrap_or(u64::MAX);
-            let start = match OMITTED.get(database, &key(before))? {
+            let start = match OMITTED.get(store, &key(before))? {
                 Some(listed) => listed,
-                None => self.page_start(database, list, paging)?,
+                None => self.page_start(store, list, paging)?,
             };
-            let Scanned { mut rows, stopped_at } = list.scan(database, start, 0, paging.size())?;
-            for omitted in OMITTED.from::<u64>(database, &key(before - 1))?.take(size + 1) {
-                rows.push(Row::get(database, !u64::from_be_bytes(decode(&omitted?.0)?))?);
+            let Scanned { mut rows, stopped_at } = list.scan(store, start, 0, paging.size())?;
+            let ids = OMITTED.from::<u64>(store, &key(before - 1))?;
+            let ids = ids.map(|row| Ok::<_, Error>(!u64::from_be_bytes(decode(&row?.0)?)));
+            let is_absent = |id: &u64| store.absent.around(*id).is_some();
+            let mut gathered = Gathered::default();
+            for id in ids.filter(|id| !id.as_ref().is_ok_and(is_absent)).take(size + 1) {
+                rows.push(store.any_entry(id?, &mut gathered)?);
             }
             rows.sort_unstable_by_key(|row| Reverse(row.id));
             let has_more = stopped_at.is_some() || rows.len() > size;

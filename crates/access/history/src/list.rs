@@ -1,12 +1,12 @@
 //! Walks one subject's entries, newest first.
 
-use rusqlite::Connection;
 use wire::LedgerId;
 
 use crate::entry::Subject;
 use crate::filter::Run;
 use crate::progress::Progress;
 use crate::row::Row;
+use crate::store::Store;
 use crate::{Error, Filter, Page, Period};
 
 /// A page ends early once this many entries have been looked at, which takes about 0.1 s.
@@ -53,16 +53,15 @@ impl List {
     /// Up to `count` entries from `id` back, all above `floor`.
     pub fn scan(
         &self,
-        database: &Connection,
+        store: &Store,
         mut id: u64,
         floor: u64,
         count: u32,
     ) -> Result<Scanned, Error> {
-        let snapshot = database.unchecked_transaction()?;
+        let _snapshot = store.unchecked_transaction()?;
         let (mut scanned, mut looked_at) = (Scanned::default(), 0);
-        while id > floor {
-            let row = self.row(&snapshot, id)?;
-            (id, looked_at) = (self.after(&snapshot, &row)?, looked_at + 1);
+        while let Some(row) = self.row(store, id, floor)? {
+            (id, looked_at) = (self.after(store, &row)?, looked_at + 1);
             let is_admitted = self.filter.admits(&row.label);
             let is_full = scanned.rows.len() + usize::from(is_admitted) >= count as usize;
             if id > floor && (is_full || looked_at == SCANNED_MAX) {
@@ -73,21 +72,22 @@ impl List {
         Ok(scanned)
     }
 
-    /// Entry `id`, which this list points at.
-    pub fn row(&self, database: &Connection, id: u64) -> Result<Row, Error> {
-        Some(Row::get(database, id)?).filter(|row| self.holds(row)).ok_or_else(|| Row::missing(id))
+    /// Entry `id`, which this list points at, or else the first past absent segments. `None` if
+    /// that is not above `floor`.
+    pub fn row(&self, store: &Store, id: u64, floor: u64) -> Result<Option<Row>, Error> {
+        if id > floor { store.entry_or_earlier(self.subject, id, floor) } else { Ok(None) }
     }
 
-    /// Whether a scan may come to `row`. One that skips runs may land on an entry of any kind.
-    pub fn holds(&self, row: &Row) -> bool {
-        row.label.subject == self.subject
-            && (self.filter.skips_runs() || self.filter.admits(&row.label))
+    /// Whether a scan may come to `row`. One that skips runs or segments may land on any kind.
+    pub fn holds(&self, store: &Store, row: &Row) -> bool {
+        let may_skip = self.filter.skips_runs() || store.absent.named().next().is_some();
+        row.label.subject == self.subject && (may_skip || self.filter.admits(&row.label))
     }
 
     /// The next entry to look at after `row`, or 0.
     pub fn after(
         &self,
-        database: &Connection,
+        store: &Store,
         Row { label, links, .. }: &Row,
     ) -> Result<u64, Error> {
         let is_of_kind = self.filter.kind.is_some_and(|kind| label.kind == kind as u8);
@@ -97,7 +97,7 @@ impl List {
         }
         let mut milestone = links.milestone;
         while milestone != 0 {
-            let run = Run::ending_at(database, milestone)?;
+            let run = Run::ending_at(store, milestone)?;
             if self.filter.starts_after(&run) {
                 return Ok(0);
             }

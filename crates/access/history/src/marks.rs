@@ -5,7 +5,7 @@
 //!
 //! The table notes the last block that it took in. If the next does not follow on, every mark is
 //! unknown until it moves. That covers gaps, the files of earlier releases, and blocks that 0.2.0
-//! has stored in this file since, which it can because the table is no part of the format.
+//! stored in a file of format 3 that had the table already.
 
 use std::collections::BTreeMap;
 
@@ -17,8 +17,12 @@ use crate::Error;
 use crate::candles::{Candles, MARK_CANDLES, minute_of};
 use crate::chain::{AFTER_ALL_BLOCKS, Chain, block_key};
 use crate::progress::{At, Progress};
+use crate::segments::series::Series;
+use crate::store::Store;
 
-const MARKS: Chain = Chain { table: "marks", key_column: "block" };
+pub(crate) const MARKS: Chain = Chain { table: "marks", key_column: "block" };
+
+const END_OF_TIME: At = (u64::MAX, Stamp(u64::MAX));
 
 pub(crate) type Marks = BTreeMap<MarketId, Price>;
 
@@ -39,14 +43,14 @@ struct Cursor {
 }
 
 impl MarksRow {
-    /// The last row before `key`. Before the first, no mark is known.
-    fn before(database: &Connection, key: &[u8]) -> Result<Self, Error> {
-        let row = MARKS.before(database, key)?.value()?;
+    /// The last row before block `at`. Before the first, no mark is known.
+    fn before(store: &Store, at: At) -> Result<Self, Error> {
+        let row = Series::Marks.before(store, at)?;
         Ok(row.unwrap_or_else(|| Self::unknown_from(At::default())))
     }
 
-    fn newest(database: &Connection) -> Result<Self, Error> {
-        Self::before(database, &AFTER_ALL_BLOCKS)
+    fn newest(store: &Store) -> Result<Self, Error> {
+        Self::before(store, END_OF_TIME)
     }
 
     fn unknown_from(at: At) -> Self {
@@ -73,7 +77,7 @@ impl Cursor {
     }
 
     /// Makes every mark unknown from the next block on.
-    fn forget_marks(&self, batch: &Connection) -> Result<(), Error> {
+    fn forget_marks(&self, batch: &Store) -> Result<(), Error> {
         let (block, stamp) = self.through;
         match MarksRow::newest(batch)?.marks.is_empty() {
             true => Ok(()),
@@ -95,7 +99,7 @@ pub(crate) fn create(batch: &Connection) -> Result<(), Error> {
 }
 
 /// Takes in the venue's next records.
-pub(crate) fn store(batch: &Connection, records: &[&Record]) -> Result<(), Error> {
+pub(crate) fn store(batch: &Store, records: &[&Record]) -> Result<(), Error> {
     if records.is_empty() {
         return Ok(());
     }
@@ -112,7 +116,7 @@ pub(crate) fn store(batch: &Connection, records: &[&Record]) -> Result<(), Error
         let moved = moved_in(record);
         if !moved.is_empty() && !may_lack_marks {
             let is_full = minute_of(MarksRow::newest(batch)?.at.1) != minute_of(at.1);
-            let mut marks = if is_full { gather(batch, &AFTER_ALL_BLOCKS)? } else { Marks::new() };
+            let mut marks = if is_full { gather(batch, END_OF_TIME)? } else { Marks::new() };
             marks.extend(moved);
             let row = MarksRow { at, is_full, marks };
             row.add_to(&mut candles);
@@ -133,13 +137,13 @@ fn moved_in(record: &Record) -> Marks {
 }
 
 /// Removes the blocks that restores of the `venue` have undone since the last call.
-pub(crate) fn cut_back(batch: &Connection, venue: &Progress) -> Result<(), Error> {
+pub(crate) fn cut_back(batch: &Store, venue: &Progress) -> Result<(), Error> {
     let mut cursor = Cursor::read(batch)?;
     let new = venue.undone.iter().skip(cursor.undone as usize);
     let Some(kept) = new.map(|it| it.blocks.after).min() else { return Ok(()) };
     cursor.undone = venue.undone.len() as u64;
     if kept < cursor.through.0 {
-        MARKS.remove_blocks_after(batch, kept)?;
+        Series::Marks.cut_back(batch, kept, &MarksRow::unknown_from(At::default()))?;
         cursor.through = (kept, MarksRow::newest(batch)?.at.1);
         remake_candles(batch, minute_of(cursor.through.1))?;
     }
@@ -163,17 +167,17 @@ fn remake_candles(batch: &Connection, minute: Stamp) -> Result<(), Error> {
 }
 
 /// The marks that are known to have been in force just before block `at`.
-pub(crate) fn before(database: &Connection, at: At) -> Result<Marks, Error> {
-    let snapshot = database.unchecked_transaction()?;
+pub(crate) fn before(store: &Store, at: At) -> Result<Marks, Error> {
+    let snapshot = store.unchecked_transaction()?;
     let (block, stamp) = Cursor::read(&snapshot)?.through;
     match block_key(at) <= block_key((block + 1, stamp)) {
-        true => gather(&snapshot, &block_key(at)),
+        true => gather(store, at),
         false => Ok(Marks::new()),
     }
 }
 
-fn gather(database: &Connection, before: &[u8]) -> Result<Marks, Error> {
-    let (mut marks, mut row) = (Marks::new(), MarksRow::before(database, before)?);
+fn gather(store: &Store, before: At) -> Result<Marks, Error> {
+    let (mut marks, mut row) = (Marks::new(), MarksRow::before(store, before)?);
     loop {
         for (market, mark) in row.marks {
             marks.entry(market).or_insert(mark);
@@ -181,6 +185,6 @@ fn gather(database: &Connection, before: &[u8]) -> Result<Marks, Error> {
         if row.is_full {
             return Ok(marks);
         }
-        row = MarksRow::before(database, &block_key(row.at))?;
+        row = MarksRow::before(store, row.at)?;
     }
 }

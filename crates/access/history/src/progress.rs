@@ -10,7 +10,7 @@ use wire::{BlockInfo, Height, LedgerId, Record, Restore, Stamp};
 
 use crate::row::Row;
 use crate::seal::{seal, unseal};
-use crate::{Error, Period};
+use crate::{AbsentSegments, Error, Period};
 
 /// Blocks of older terms are told apart by their entries.
 const TERMS_KEPT: usize = 256;
@@ -39,6 +39,9 @@ pub struct Coverage {
     /// ended in them has only its fills, and no report if it did not trade.
     #[serde(default)]
     pub summarised: Vec<Blocks>,
+    /// The segments that this history no longer has. Their blocks are among the `gaps`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub absent: Vec<AbsentSegments>,
 }
 
 /// A run of blocks.
@@ -75,6 +78,9 @@ pub(crate) struct Progress {
     /// If the ledger is gone and had blocks after the last one stored: the time by which they ended.
     #[borsh(skip)]
     pub missed_until: Option<Stamp>,
+    /// In a reader's copy: the segments whose blocks it has among its gaps.
+    #[borsh(skip)]
+    pub absent: Vec<AbsentSegments>,
 }
 
 fn unless_at_end(reader: &mut impl io::Read) -> io::Result<Option<Height>> {
@@ -219,7 +225,13 @@ impl Progress {
 
     /// Whether a restore undid `row`, which must be of this ledger.
     pub fn is_undone(&self, row: &Row) -> bool {
-        self.undone.iter().any(|it| row.id <= it.last_entry && row.label.block > it.blocks.after)
+        row.label.block > self.kept_of(row.id)
+    }
+
+    /// Restores have undone the entries up to `last_entry` whose blocks come after this one.
+    pub fn kept_of(&self, last_entry: u64) -> u64 {
+        let later = self.undone.iter().filter(|it| last_entry <= it.last_entry);
+        later.map(|it| it.blocks.after).fold(u64::MAX, u64::min)
     }
 
     /// The block that ends a statement, and its stamp: `at`, or else the last one stored.
@@ -269,6 +281,7 @@ impl Progress {
             gaps: gaps.map(|gap| gap.blocks).chain(end).collect(),
             undone: self.undone.iter().map(|undone| undone.blocks).collect(),
             summarised: summarised.map(|(run, _)| *run).collect(),
+            absent: self.absent.iter().filter(|it| it.overlaps(period)).cloned().collect(),
         }
     }
 

@@ -16,18 +16,39 @@ use crate::orders::index::OrderNames;
 use crate::orders::recent::Recent;
 use crate::progress::Progress;
 use crate::row::{Label, Row};
-use crate::{Coverage, Entry, Error, Filter, Names, Page, Paging, Period};
+use crate::segments::Segments;
+use crate::segments::absent::Absences;
+use crate::segments::item::Place;
+use crate::store::Store;
+use crate::{AbsentSegments, Coverage, Entry, Error, Filter, Names, Page, Paging, Period};
 
 /// Reads one history. Cheap to clone. Each call that runs at once has a connection, and those that
 /// can fail block.
 #[derive(Clone)]
-pub struct History(Arc<Shared>);
+pub struct History {
+    shared: Arc<Shared>,
+    /// If it is [pinned](Self::pinned), the segments that it takes to be absent.
+    absent: Option<Arc<Absences>>,
+}
+
+/// What a history holds on disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    pub present_segments: u64,
+    pub dropped_segments: u64,
+    /// Segments that are absent, and were not dropped.
+    pub missing_segments: u64,
+    pub segment_bytes: u64,
+    pub live_bytes: u64,
+    pub unsealed_entries: u64,
+}
 
 struct Shared {
     path: PathBuf,
     founding_names: Names,
     idle: Mutex<Vec<Connection>>,
     index: RwLock<Index>,
+    segments: Segments,
     /// Shared by the reads that are running.
     reading: RwLock<()>,
 }
@@ -54,7 +75,7 @@ impl Replay {
     /// Leaves out the entries up to and including `id`.
     pub fn after(mut self, id: u64) -> Self {
         self.ends.retain(|end| *end > id);
-        Self { read_through: id, ..self }
+        Self { read_through: self.read_through.max(id), ..self }
     }
 
     /// Leaves out the entries after `id`, which is one of the list's or 0.
@@ -73,20 +94,53 @@ impl Replay {
 }
 
 impl History {
-    pub(crate) fn new(path: PathBuf, deployment: &Deployment, index: Index) -> Self {
+    pub(crate) fn new(path: PathBuf, deployment: &Deployment, index: Index, segments: Segments) -> Self {
         let founding_names = Names::at_founding(deployment);
         let (idle, reading) = Default::default();
-        Self(Arc::new(Shared { path, founding_names, idle, index: index.into(), reading }))
+        let shared = Shared { path, founding_names, idle, index: index.into(), segments, reading };
+        Self { shared: Arc::new(shared), absent: None }
     }
 
-    /// Which of a ledger's blocks are stored.
+    /// A handle for which the segments that are absent now stay so. One that goes later is an
+    /// error to read. So all that it says of a segment agrees.
+    pub fn pinned(&self) -> Self {
+        Self { shared: self.shared.clone(), absent: Some(self.absences()) }
+    }
+
+    /// Notices the segments that have left the folder, or come back.
+    pub fn rescan(&self) -> Result<(), Error> {
+        let ledgers = self.shared.index.read().ledgers.clone();
+        Ok(self.segments().rescan(&ledgers)?)
+    }
+
+    pub fn usage(&self) -> Usage {
+        let (absent, sealed) = (self.absences(), self.segments().last_entry());
+        let unsealed_entries = self.shared.index.read().extent.count_after(sealed);
+        let files = [self.shared.path.clone(), self.shared.path.with_extension("sqlite-wal")];
+        let live_bytes = files.iter().flat_map(|it| it.metadata()).map(|it| it.len()).sum();
+        let catalog = self.segments().catalog.read();
+        Usage {
+            present_segments: catalog.len() as u64 - absent.dropped - absent.missing,
+            dropped_segments: absent.dropped,
+            missing_segments: absent.missing,
+            segment_bytes: catalog.iter().map(|it| it.bytes).sum::<u64>() - absent.bytes,
+            live_bytes,
+            unsealed_entries,
+        }
+    }
+
+    /// Which of a ledger's blocks have been stored, whether or not their segments are present.
     pub fn coverage(&self, ledger: LedgerId) -> Coverage {
         self.progress(ledger).coverage(ledger)
     }
 
-    /// How many of a ledger's gaps may lie within `period`.
+    /// How many of a ledger's gaps may lie within `period`, absent segments included.
     pub fn gaps_within(&self, ledger: LedgerId, period: Period) -> usize {
-        self.progress(ledger).coverage_of(ledger, period).gaps.len()
+        self.readable(ledger).coverage_of(ledger, period).gaps.len()
+    }
+
+    pub fn absent_within(&self, period: Period) -> Vec<AbsentSegments> {
+        self.absences().named().filter(|it| it.overlaps(period)).cloned().collect()
     }
 
     /// The last of a ledger's restores that this history has taken in.
@@ -126,7 +180,7 @@ impl History {
     pub fn names(&self) -> Result<Names, Error> {
         let venue = self.progress(LedgerId::VENUE);
         let (mut names, mut replay) =
-            (self.0.founding_names.clone(), self.replay(Subject::Listings)?);
+            (self.shared.founding_names.clone(), self.replay(Subject::Listings, 0)?);
         while let Some(rows) = self.next_run(&mut replay, |_| true)? {
             for row in rows.iter().filter(|row| !venue.is_undone(row)) {
                 names.learn(&decode(&row.body)?);
@@ -135,16 +189,19 @@ impl History {
         Ok(names)
     }
 
-    /// Starts at the oldest of the entries that `subject` has now.
-    pub(crate) fn replay(&self, subject: Subject) -> Result<Replay, Error> {
-        let list = List::whole(subject);
-        self.read(|database| {
-            let (mut ends, mut id) = (vec![], self.head(database, list)?);
-            while id != 0 {
-                ends.push(id);
-                id = list.row(database, id)?.links.milestone;
+    /// Starts at the oldest of the entries above the id `after` that `subject` has now.
+    pub(crate) fn replay(&self, subject: Subject, after: u64) -> Result<Replay, Error> {
+        self.read(|store| {
+            let after = if subject.stays_live() { after } else { after.max(store.absent.floor()) };
+            let head = self.shared.index.read().heads.get(store, subject)?;
+            let mut ends = Vec::from_iter(Some(head.newest(None)).filter(|id| *id > after));
+            let (snapshot, mut milestone) = (store.unchecked_transaction()?, head.milestone());
+            while milestone > after {
+                ends.push(milestone);
+                milestone = Run::ending_at(&snapshot, milestone)?.previous;
             }
-            Ok(Replay { list, ends, read_through: 0 })
+            ends.dedup();
+            Ok(Replay { list: List::whole(subject), ends, read_through: after })
         })
     }
 
@@ -166,19 +223,34 @@ impl History {
     }
 
     pub(crate) fn index(&self) -> &RwLock<Index> {
-        &self.0.index
+        &self.shared.index
     }
 
     pub(crate) fn reading(&self) -> &RwLock<()> {
-        &self.0.reading
+        &self.shared.reading
     }
 
     pub(crate) fn progress(&self, ledger: LedgerId) -> Progress {
-        self.0.index.read().ledgers[ledger.index()].clone()
+        self.shared.index.read().ledgers[ledger.index()].clone()
     }
 
-    pub(crate) fn ledgers(&self) -> Vec<Progress> {
-        self.0.index.read().ledgers.clone()
+    /// The same, with the blocks of absent segments among its gaps.
+    pub(crate) fn readable(&self, ledger: LedgerId) -> Progress {
+        self.absences().applied_to(ledger, self.progress(ledger))
+    }
+
+    /// What is [readable](Self::readable) of each ledger.
+    pub(crate) fn ledgers(&self, store: &Store) -> Vec<Progress> {
+        let ledgers = (0..).map(LedgerId).zip(self.shared.index.read().ledgers.clone());
+        ledgers.map(|(id, progress)| store.absent.applied_to(id, progress)).collect()
+    }
+
+    pub(crate) fn segments(&self) -> &Segments {
+        &self.shared.segments
+    }
+
+    fn absences(&self) -> Arc<Absences> {
+        self.absent.clone().unwrap_or_else(|| self.segments().absent())
     }
 
     pub(crate) fn page<T>(
@@ -187,56 +259,47 @@ impl History {
         paging: Paging,
         item: fn(Row, bool) -> Result<T, Error>,
     ) -> Result<Page<T>, Error> {
-        self.read(|database| {
-            let ledgers = self.ledgers();
-            let start = self.page_start(database, list, paging)?;
-            let scanned = list.scan(database, start, 0, paging.size())?;
+        self.read(|store| {
+            let ledgers = self.ledgers(store);
+            let start = self.page_start(store, list, paging)?;
+            let scanned = list.scan(store, start, 0, paging.size())?;
             scanned.into_page(&ledgers, list.filter.period, item)
         })
     }
 
     /// The first entry to look at for a page, or 0.
-    pub(crate) fn page_start(
-        &self,
-        database: &Connection,
-        list: List,
-        paging: Paging,
-    ) -> Result<u64, Error> {
-        let Some(id) = paging.before else { return self.head(database, list) };
-        let row = self.find(database, id)?.filter(|row| list.holds(row));
-        list.after(database, &row.ok_or(Error::UnknownPage)?)
+    pub(crate) fn page_start(&self, store: &Store, list: List, paging: Paging) -> Result<u64, Error> {
+        let Some(id) = paging.before else { return self.head(store, list) };
+        let row = self.find(store, Place::entry(list.subject, id))?;
+        list.after(store, &row.filter(|row| list.holds(store, row)).ok_or(Error::UnknownPage)?)
     }
 
-    /// The entry with an id that a caller gave, if there has ever been one.
-    pub(crate) fn find(&self, database: &Connection, id: u64) -> Result<Option<Row>, Error> {
-        let exists = self.0.index.read().extent.has(id);
-        exists.then(|| Row::get(database, id)).transpose()
+    /// The entry with an id that a caller gave, if there has ever been one. It may be of another list.
+    pub(crate) fn find(&self, store: &Store, place: Place) -> Result<Option<Row>, Error> {
+        let exists = self.shared.index.read().extent.has(place.id);
+        if exists { store.entry(place) } else { Ok(None) }
     }
 
     pub(crate) fn head(&self, database: &Connection, list: List) -> Result<u64, Error> {
-        Ok(self.0.index.read().heads.get(database, list.subject)?.newest(list.filter.kind))
+        Ok(self.shared.index.read().heads.get(database, list.subject)?.newest(list.filter.kind))
     }
 
-    pub(crate) fn newest_row(
-        &self,
-        database: &Connection,
-        list: List,
-    ) -> Result<Option<Row>, Error> {
-        let newest = Some(self.head(database, list)?).filter(|id| *id != 0);
-        newest.map(|id| list.row(database, id)).transpose()
+    pub(crate) fn newest_row(&self, store: &Store, list: List) -> Result<Option<Row>, Error> {
+        list.row(store, self.head(store, list)?, 0)
+    }
+
+    pub(crate) fn store<'a>(&'a self, database: &'a Connection) -> Store<'a> {
+        Store { database, segments: self.segments(), absent: self.absences() }
     }
 
     /// `work` must be short and must not call this again, since a checkpoint may wait for it.
-    pub(crate) fn read<T>(
-        &self,
-        work: impl FnOnce(&Connection) -> Result<T, Error>,
-    ) -> Result<T, Error> {
+    pub(crate) fn read<T>(&self, work: impl FnOnce(&Store) -> Result<T, Error>) -> Result<T, Error> {
         let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-        let _running = self.0.reading.read();
-        let idle = self.0.idle.lock().pop();
-        let database = idle.map_or_else(|| Connection::open_with_flags(&self.0.path, flags), Ok)?;
-        let result = work(&database);
-        self.0.idle.lock().push(database);
+        let _running = self.shared.reading.read();
+        let idle = self.shared.idle.lock().pop();
+        let database = idle.map_or_else(|| Connection::open_with_flags(&self.shared.path, flags), Ok)?;
+        let result = work(&self.store(&database));
+        self.shared.idle.lock().push(database);
         result
     }
 }

@@ -3,12 +3,15 @@
 use std::collections::{BTreeSet, BinaryHeap};
 
 use link::Excerpt;
+use rusqlite::{Connection, OptionalExtension};
 use wire::*;
 
 use crate::entry::Subject;
 use crate::list::{List, Scanned};
 use crate::row::{Label, Links, Row};
-use crate::seal::unseal;
+use crate::seal::checked;
+use crate::segments::item::{Item, Place};
+use crate::store::Store;
 use crate::{Error, History, Page, Paging, Period, Proven};
 
 /// The most liens in one list of receipts. Their ids must fit in a URL.
@@ -21,28 +24,33 @@ impl History {
         liens: &BTreeSet<LienId>,
         paging: Paging,
     ) -> Result<Page<Proven>, Error> {
-        let (list, ledgers) = (|lien| List::whole(Subject::Lien(lien)), self.ledgers());
+        let list = |lien| List::whole(Subject::Lien(lien));
         let before = paging.before.unwrap_or(u64::MAX);
-        self.read(|database| {
+        self.read(|store| {
             if paging.before.is_some() {
-                let last = self.find(database, before)?;
+                let last = self.find(store, Place::shared(before))?;
                 last.filter(|row| row.label.subject.is_lien()).ok_or(Error::UnknownPage)?;
             }
-            let heads = liens.iter().map(|lien| Ok((self.head(database, list(*lien))?, *lien)));
+            let heads = liens.iter().map(|lien| Ok((self.head(store, list(*lien))?, *lien)));
             // The next entry of each list. The heads come first, so that the snapshot has them all.
             let mut newest: BinaryHeap<_> = heads.collect::<Result<_, Error>>()?;
-            let (snapshot, mut scanned) = (database.unchecked_transaction()?, Scanned::default());
+            let (_snapshot, mut scanned) = (store.unchecked_transaction()?, Scanned::default());
             while let Some((id @ 1.., lien)) = newest.pop() {
                 if scanned.rows.len() == paging.size() as usize {
                     scanned.stopped_at = scanned.rows.last().cloned();
                     break;
                 }
-                let row = list(lien).row(&snapshot, id)?;
+                let Some(row) = list(lien).row(store, id, 0)? else { continue };
+                // Past absent segments, another lien's entry may come first.
+                if row.id < id {
+                    newest.push((row.id, lien));
+                    continue;
+                }
                 let Links { previous, milestone, .. } = row.links;
                 newest.push((if milestone >= before { milestone } else { previous }, lien));
                 scanned.rows.extend((id < before).then_some(row));
             }
-            scanned.into_page(&ledgers, Period::default(), proven)
+            scanned.into_page(&self.ledgers(store), Period::default(), proven)
         })
     }
 
@@ -53,19 +61,36 @@ impl History {
 
     /// Cuts one receipt's message out of the proof that carried it.
     pub fn excerpt(&self, receipt: u64) -> Result<Option<Excerpt>, Error> {
-        self.read(|database| {
-            let Some(row) = self.find(database, receipt)?.filter(|row| row.label.subject.is_lien())
+        self.read(|store| {
+            let Some(row) = self.find(store, Place::shared(receipt))?.filter(|row| row.label.subject.is_lien())
             else {
                 return Ok(None);
             };
             let (id, position, message): (u64, _, Message) = decode(&row.body)?;
-            let select = "SELECT sealed_proof FROM proofs WHERE id = ?";
-            let sealed: Vec<u8> = database.query_row(select, [id], |row| row.get(0))?;
-            let (proof, Delivery { before, .. }) = unseal("a proof", &id, &sealed)?;
+            let (proof, Delivery { before, .. }) = decode(&proof_of(store, receipt, id)?)?;
             let excerpt = Excerpt::cut(&proof, &before, position);
             let excerpt = excerpt.filter(|it| it.message == Payload::of(&message));
             Ok(Some(excerpt.ok_or_else(|| Refusal::invalid("a proof lacks its message"))?))
         })
+    }
+}
+
+/// The encoding of proof `id` and its delivery, if the live file has it.
+pub(crate) fn stored_proof(database: &Connection, id: u64) -> Result<Option<Vec<u8>>, Error> {
+    let mut select = database.prepare_cached("SELECT sealed_proof FROM proofs WHERE id = ?")?;
+    let sealed: Option<Vec<u8>> = select.query_row([id], |row| row.get(0)).optional()?;
+    sealed.map(|it| checked("a proof", &id, &it).map(<[u8]>::to_vec)).transpose()
+}
+
+/// The same, from the live file or from the segment of a `receipt` that it proves.
+fn proof_of(store: &Store, receipt: u64, id: u64) -> Result<Vec<u8>, Error> {
+    if let Some(body) = stored_proof(store, id)? {
+        return Ok(body);
+    }
+    let sealed = store.segments.holding(receipt).map(|it| store.segments.get(&it, Place::proof(id)));
+    match sealed.transpose()?.flatten() {
+        Some(Item::Proof { body, .. }) => Ok(body),
+        _ => Err(Error::Damaged(format!("proof {id} is missing"))),
     }
 }
 

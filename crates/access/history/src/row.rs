@@ -1,5 +1,6 @@
-//! An entry as it is stored. Every row is checked against its checksum as it is read.
+//! An entry as the live file has it. Every row is checked against its checksum as it is read.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Connection, params};
 use wire::{LedgerId, MarketId, Stamp, decode, encode};
 
@@ -8,7 +9,7 @@ use crate::entry::Subject;
 use crate::seal::checksum;
 
 /// Where an entry is filed, and when it happened.
-#[derive(Clone, Copy, borsh::BorshSerialize)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Label {
     pub subject: Subject,
     pub kind: u8,
@@ -19,7 +20,7 @@ pub(crate) struct Label {
 }
 
 /// The ids of earlier entries of the same subject. Ids start at 1, so 0 stands for none.
-#[derive(Clone, Copy, borsh::BorshSerialize)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Links {
     pub previous: u64,
     pub previous_of_kind: u64,
@@ -27,7 +28,7 @@ pub(crate) struct Links {
     pub milestone: u64,
 }
 
-#[derive(Clone)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Row {
     pub id: u64,
     pub label: Label,
@@ -57,11 +58,15 @@ impl Row {
         Ok(())
     }
 
-    /// An entry that must exist.
+    /// An entry that must be in the live file.
     pub fn get(database: &Connection, id: u64) -> Result<Self, Error> {
+        Self::find(database, id)?.ok_or_else(|| Self::missing(id))
+    }
+
+    pub fn find(database: &Connection, id: u64) -> Result<Option<Self>, Error> {
         let mut select = database.prepare_cached("SELECT * FROM entries WHERE id = ?")?;
         let row = select.query([id])?.next()?.map(Self::read).transpose()?;
-        row.filter(|row| row.id == id).ok_or_else(|| Self::missing(id))
+        Ok(row.filter(|row| row.id == id))
     }
 
     pub fn missing(id: u64) -> Error {

@@ -1,6 +1,6 @@
--- Format 3. Subjects and bodies are in the canonical binary encoding. A sealed value is followed by
--- a CRC-32 of its row's key and itself. Where the key is a blob, it also names the next key.
--- An upgrade runs this too, and keeps the tables that exist. marks.rs adds one more.
+-- Format 3, to which schema_4.sql adds. Subjects and bodies are in the canonical binary encoding.
+-- A sealed value is followed by a CRC-32 of its row's key and itself. Where the key is a blob, it also
+-- names the next key. An upgrade runs this too, and keeps the tables that exist. marks.rs adds one more.
 CREATE TABLE about (
     deployment BLOB NOT NULL,
     sealed_saved BLOB NOT NULL,
@@ -50,5 +50,3 @@ CREATE TABLE fees (block BLOB PRIMARY KEY, sealed_fees BLOB NOT NULL) WITHOUT RO
 
 -- The accounts' entries that an earlier format left out of the list of liquidations.
 CREATE TABLE omitted_liquidations (entry BLOB PRIMARY KEY, sealed_listed BLOB NOT NULL) WITHOUT ROWID;
-
-PRAGMA user_version = 3;

@@ -28,10 +28,17 @@ pub(crate) fn unseal<T: BorshDeserialize>(
     key: &impl BorshSerialize,
     sealed: &[u8],
 ) -> Result<T, Error> {
+    Ok(decode(checked(what, key, sealed)?)?)
+}
+
+/// The encoding of a sealed value.
+pub(crate) fn checked<'a>(
+    what: impl Display,
+    key: &impl BorshSerialize,
+    sealed: &'a [u8],
+) -> Result<&'a [u8], Error> {
     match sealed.split_last_chunk() {
-        Some((bytes, sum)) if checksum(key, bytes) == u32::from_le_bytes(*sum) => {
-            Ok(decode(bytes)?)
-        }
+        Some((bytes, sum)) if checksum(key, bytes) == u32::from_le_bytes(*sum) => Ok(bytes),
         _ => Err(Error::Damaged(format!("{what} fails its checksum"))),
     }
 }

@@ -58,7 +58,7 @@ impl Statement {
         after: u64,
         book: impl Book + 'static,
     ) -> Result<Self, Error> {
-        let replay = Some(history.replay(Subject::Account(account))?.after(after));
+        let replay = Some(history.replay(Subject::Account(account), after)?);
         Ok(Self { history: history.clone(), replay, book: Box::new(book) })
     }
 

@@ -4,7 +4,6 @@
 
 use std::collections::BTreeMap;
 
-use rusqlite::Connection;
 use wire::*;
 
 use crate::candles::{CANDLES, Candles, minute_of};
@@ -15,11 +14,12 @@ use crate::orders::recent::Kept;
 use crate::progress::Progress;
 use crate::reader::Index;
 use crate::row::Row;
+use crate::store::Store;
 use crate::{Error, OrderReport, marks};
 
 /// Mends the candles, marks and fees, and returns the orders to keep in memory. `after` is the venue's
 /// position after the restore. It reads every entry since the minute of the backup.
-pub(crate) fn undo(batch: &Connection, index: &Index, after: &Progress) -> Result<Changes, Error> {
+pub(crate) fn undo(batch: &Store, index: &Index, after: &Progress) -> Result<Changes, Error> {
     let (recent, before) = (&index.orders, &index.ledgers[LedgerId::VENUE.index()]);
     Fees::cut_back(batch, after.through)?;
     marks::cut_back(batch, after)?;
@@ -32,7 +32,7 @@ pub(crate) fn undo(batch: &Connection, index: &Index, after: &Progress) -> Resul
     }
     // The id and the minute of the oldest lost fill so far, and the entry before that minute.
     let (mut first_lost, mut before_minute) = (None, 0);
-    for row in index.extent.rows_after(batch, 0).rev() {
+    for row in batch.entries_after(&index.extent, 0).rev() {
         let row = row?;
         if !stood(&row, before) {
             continue;
@@ -58,7 +58,7 @@ pub(crate) fn undo(batch: &Connection, index: &Index, after: &Progress) -> Resul
     }
     if let Some((id, minute)) = first_lost {
         let mut candles = Candles::cut_back(CANDLES, batch, minute)?;
-        for row in index.extent.rows_after(batch, before_minute) {
+        for row in batch.entries_after(&index.extent, before_minute) {
             let row = row?;
             if row.id >= id {
                 break;

@@ -64,7 +64,7 @@ impl Valuation {
         (end, at_end): (At, Option<&[Position]>),
     ) -> Result<Option<Self>, Error> {
         let last = history.last_movement(account, None, time, end.0)?.map_or(0, |it| it.id);
-        let all = history.replay(Subject::Account(account))?;
+        let all = history.replay(Subject::Account(account), 0)?;
         let from_start = venue.is_whole_until(0, time);
         let from_end = at_end.is_some() && venue.is_whole_since(time);
         let ways = [

@@ -16,6 +16,7 @@ use crate::filer::Filer;
 use crate::fork::{self, Fork, Outline};
 use crate::heads::{HEADS, Heads, SAVING_ENTRIES, Saving};
 use crate::keys::KeyChange;
+use crate::lien_heads::LIEN_HEADS;
 use crate::liquidations::OMITTED;
 use crate::orders::filing::{TradedIds, file_orders};
 use crate::orders::index::{ORDER_NAMES, OrderNames, names_in};
@@ -25,10 +26,13 @@ use crate::progress::Progress;
 use crate::reader::Index;
 use crate::row::Label;
 use crate::seal::seal;
+use crate::segments::sealing::{Left, Sealer};
+use crate::segments::{CATALOG, FOLDER, Segments};
 use crate::undo::undo;
-use crate::{Error, History, Kind, marks, upgrade};
+use crate::{Error, History, Kind, Sealing, marks, upgrade};
 
-const FORMAT: u32 = 3;
+pub(crate) const FORMAT: u32 = 4;
+pub(crate) const LIVE_FILE: &str = "history.sqlite";
 
 /// A new file gets pages of 16 KiB, since each page costs several system calls. Each batch is synced
 /// before readers see it: after a power cut its blocks would be read again, but in another order.
@@ -38,9 +42,12 @@ const SETTINGS: &str =
     PRAGMA journal_size_limit = 536870912;";
 /// More than the writer has.
 const STATEMENTS_CACHED: usize = 64;
+/// While a segment waits for the heads to be saved, each step saves the share of this many entries.
+const SAVED_PER_STEP: usize = SAVING_ENTRIES / 128;
 
 /// The only writer of one history. Its calls block.
 pub struct Writer {
+    sealer: Sealer,
     checkpointer: Checkpointer,
     database: Connection,
     history: History,
@@ -52,7 +59,18 @@ pub struct Writer {
 }
 
 /// Closing the file would not be enough to unlock it, since a child that is just starting shares it.
-struct Lock(File);
+pub(crate) struct Lock(File);
+
+impl Lock {
+    pub fn take(folder: &Path) -> Result<Self, Error> {
+        let lock = Self(File::create(folder.join("history.lock"))?);
+        lock.0.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => Error::InUse(folder.to_owned()),
+            TryLockError::Error(error) => Error::Io(error),
+        })?;
+        Ok(lock)
+    }
+}
 
 impl Drop for Lock {
     fn drop(&mut self) {
@@ -64,12 +82,14 @@ impl Writer {
     /// Opens the history in `folder`. It makes one if there is none, and upgrades an old one.
     pub fn open(folder: &Path, deployment: &Deployment) -> Result<Self, Error> {
         std::fs::create_dir_all(folder)?;
-        let lock = Lock(File::create(folder.join("history.lock"))?);
-        lock.0.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => Error::InUse(folder.to_owned()),
-            TryLockError::Error(error) => Error::Io(error),
-        })?;
-        let path = folder.join("history.sqlite");
+        let (lock, path) = (Lock::take(folder)?, folder.join(LIVE_FILE));
+        if !path.exists() && folder.join(FOLDER).read_dir().is_ok_and(|mut it| it.next().is_some()) {
+            return Err(Error::Refused(format!(
+                "{} has segments and no {LIVE_FILE}; put that back with `tidewater history restore`, \
+                 or move them away to start a new history",
+                folder.display()
+            )));
+        }
         let mut database = connect(&path)?;
         match database.pragma_query_value(None, "user_version", |row| row.get(0))? {
             0 => create(&mut database, deployment)?,
@@ -82,16 +102,24 @@ impl Writer {
                 require_deployment(&database, deployment)?;
                 upgrade::from_format_2(&mut database, deployment)?;
             }
+            3 => {
+                require_deployment(&database, deployment)?;
+                upgrade::from_format_3(&mut database)?;
+            }
             FORMAT => require_deployment(&database, deployment)?,
             other => return Err(Error::OtherFormat(other)),
         }
         add_ledgers(&mut database, deployment)?;
-        add_marks(&mut database)?;
+        let segments = Segments::open(folder, &database)?;
+        let sealer = Sealer::recover(&segments)?;
         let (index, log) = recover(&*database.unchecked_transaction()?)?;
-        let traded_ids = TradedIds::recover(&database, &index)?;
         let checkpointer = Checkpointer::new(path.clone(), WAITING_PAGES);
-        let (history, saving) = (History::new(path, deployment, index), None);
+        let (history, saving) = (History::new(path, deployment, index, segments), None);
+        history.rescan()?;
+        add_marks(&mut database, &history)?;
+        let traded_ids = TradedIds::recover(&history.store(&database), &history.index().read())?;
         Ok(Self {
+            sealer,
             checkpointer,
             database,
             history,
@@ -172,7 +200,7 @@ impl Writer {
                 of_venue.push(record);
             }
         }
-        marks::store(&batch, &of_venue)?;
+        marks::store(&self.history.store(&batch), &of_venue)?;
         let (changes, strays) = tracker.finish();
         let (names, retired) = file_orders(&mut filer, &mut self.traded_ids, &changes, &strays)?;
         let (mut extent, mut appended) = (index.extent.clone(), None);
@@ -217,9 +245,13 @@ impl Writer {
         restores: &[Restore],
         outlines: &[Outline],
     ) -> Result<(), Error> {
+        self.sealer.cancel();
         let (batch, index) = (self.database.transaction()?, self.history.index().read());
-        let before = &index.ledgers[ledger.index()];
-        let Fork { kept, sure } = fork::find(&batch, &index, ledger, restores, outlines)?;
+        let (before, store) = (&index.ledgers[ledger.index()], self.history.store(&batch));
+        let Fork { kept, sure } = fork::find(&store, &index, ledger, restores, outlines)?;
+        if let Some(lost) = store.absent.after_block(ledger, kept) {
+            return Err(Error::Absent(lost.clone()));
+        }
         let mut after = Progress { restores: restores.to_vec(), ..before.clone() };
         after.rewind(kept, index.heads.last);
         match sure {
@@ -230,11 +262,11 @@ impl Writer {
         after.save(&batch, ledger)?;
         let (mut extent, mut replaced) = (index.extent.clone(), None);
         if ledger == LedgerId::VENUE && after.through < before.through {
-            let (log, orders) = Log::replace(&batch, undo(&batch, &index, &after)?)?;
+            let (log, orders) = Log::replace(&batch, undo(&store, &index, &after)?)?;
             extent.order_log_end = log.next();
             extent.save(&batch)?;
             replaced = Some((log, orders));
-            self.traded_ids = TradedIds::recover(&batch, &index)?;
+            self.traded_ids = TradedIds::recover(&store, &index)?;
         }
         drop(index);
         batch.commit()?;
@@ -244,6 +276,25 @@ impl Writer {
             (self.log, index.orders) = replaced;
         }
         Ok(())
+    }
+
+    /// Does a little of the sealing that is due under `rule`. Call it between batches.
+    pub fn seal_some(&mut self, rule: Sealing) -> Result<(), Error> {
+        self.step_sealing(rule, false).map(drop)
+    }
+
+    /// Does all the sealing that is due under `rule`.
+    pub fn seal(&mut self, rule: Sealing) -> Result<(), Error> {
+        while self.step_sealing(rule, true)? != Left::Nothing {}
+        Ok(())
+    }
+
+    fn step_sealing(&mut self, rule: Sealing, wait: bool) -> Result<Left, Error> {
+        let left = self.sealer.step(&mut self.database, &self.history, rule, wait)?;
+        if left == Left::Heads {
+            self.save_heads(if wait { SAVING_ENTRIES } else { SAVED_PER_STEP })?;
+        }
+        self.checkpointer.advance(&self.database, self.history.reading()).map(|()| left)
     }
 
     /// Writes out what is otherwise found again at the next start, which makes that start quicker.
@@ -290,10 +341,10 @@ fn add_ledgers(database: &mut Connection, deployment: &Deployment) -> Result<(),
 }
 
 /// Brings the marks into step with whatever an earlier release did to the file.
-fn add_marks(database: &mut Connection) -> Result<(), Error> {
+fn add_marks(database: &mut Connection, history: &History) -> Result<(), Error> {
     let batch = database.transaction()?;
     marks::create(&batch)?;
-    marks::cut_back(&batch, &Progress::read(&batch, LedgerId::VENUE)?)?;
+    marks::cut_back(&history.store(&batch), &Progress::read(&batch, LedgerId::VENUE)?)?;
     Ok(batch.commit()?)
 }
 
@@ -333,7 +384,13 @@ pub(crate) fn create_tables(batch: &Connection, deployment: &Deployment) -> Resu
     batch.execute_batch(include_str!("schema.sql"))?;
     let about = params![deployment.id.0, seal(&(), &0u64), seal(&(), &Extent::default())];
     batch.execute("INSERT INTO about VALUES (?, ?, ?)", about)?;
-    [HEADS, ORDER_NAMES, CANDLES, FEES, OMITTED].iter().try_for_each(|table| table.begin(batch))
+    [HEADS, ORDER_NAMES, CANDLES, FEES, OMITTED].iter().try_for_each(|table| table.begin(batch))?;
+    create_tables_of_format_4(batch)
+}
+
+pub(crate) fn create_tables_of_format_4(batch: &Connection) -> Result<(), Error> {
+    batch.execute_batch(include_str!("schema_4.sql"))?;
+    [CATALOG, LIEN_HEADS].iter().try_for_each(|table| table.begin(batch))
 }
 
 fn require_deployment(database: &Connection, deployment: &Deployment) -> Result<(), Error> {

@@ -4,8 +4,11 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use cluster::keys;
+use gateway::archive::Upkeep;
+use history::Sealing;
 use host::Host;
 use host::tls::Identity;
+use wire::Span;
 use wire::stream::is_loopback;
 
 use crate::failure::{Failure, Outcome};
@@ -42,6 +45,18 @@ pub struct Gateway {
     /// Keep traders' history, for statements and receipts
     #[arg(long, requires_all = ["data", "http"])]
     history: bool,
+    /// Seal a segment of the history this often, or sooner if it is large
+    #[arg(long, value_name = "DURATION", requires = "history", default_value = "1h", value_parser = a_second_or_more)]
+    history_seal_every: Span,
+    /// Keep a backup of the history in this folder, which should be on another machine's disk
+    #[arg(long, value_name = "DIR", requires = "history")]
+    history_backup: Option<PathBuf>,
+    /// Drop segments that are older than this, once any backup has them [default: keep them all]
+    #[arg(long, value_name = "DURATION", requires = "history", value_parser = a_second_or_more)]
+    history_keep: Option<Span>,
+    /// Back up and drop segments this often
+    #[arg(long, value_name = "DURATION", requires = "history", default_value = "10min", value_parser = a_second_or_more)]
+    history_upkeep_every: Span,
     /// Answer what-ifs, and list the accounts nearest a breach. It then holds up to two copies of
     /// the venue's state
     // It is off because any caller can make it take that memory and a core. Turn it on for the risk
@@ -78,8 +93,17 @@ impl Gateway {
             let router = api::router(gateway.clone(), history, risk, sites);
             tokio::spawn(api::serve(gateway.clone(), router, listener, tls));
         }
-        match writer {
-            Some(writer) => gateway::archive::keep(gateway, writer, stop).await?,
+        match writer.zip(self.data) {
+            Some((writer, folder)) => {
+                let upkeep = Upkeep {
+                    folder,
+                    sealing: Sealing { every: self.history_seal_every, ..Sealing::default() },
+                    backup: self.history_backup,
+                    keep: self.history_keep,
+                    pause: self.history_upkeep_every,
+                };
+                gateway::archive::keep(gateway, writer, upkeep, stop).await?;
+            }
             None => stop.await,
         }
         Ok(())
@@ -112,6 +136,11 @@ impl Gateway {
         let key = if path.exists() { keys::read(&path) } else { keys::create(&path) }?;
         Ok(Some(Identity::from_seed(&key.seed())))
     }
+}
+
+fn a_second_or_more(text: &str) -> Result<Span, String> {
+    let span = text.parse::<Span>().map_err(|error| error.to_string())?;
+    Some(span).filter(|it| *it >= Span::seconds(1)).ok_or_else(|| "it must be at least 1s".into())
 }
 
 fn needs_tls(address: &str, options: &str) -> Failure {

@@ -6,6 +6,7 @@ mod demo;
 mod doctor;
 mod drill;
 mod gateway;
+mod history;
 mod init;
 mod load;
 mod maker;
@@ -87,6 +88,7 @@ commands! {
     Status(status::Status),
     Doctor(doctor::Doctor),
     Operator(operator::Operator),
+    History(history::History),
     Mint(trader::funds::Mint),
     FundPool(trader::funds::FundPool),
 

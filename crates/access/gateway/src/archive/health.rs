@@ -207,6 +207,7 @@ mod tests {
                 gaps,
                 undone,
                 summarised: vec![],
+                absent: vec![],
             };
             let newest = BlockInfo { number, stamp: stamp(number), ..BlockInfo::default() };
             assert_eq!(

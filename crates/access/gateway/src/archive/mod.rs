@@ -4,6 +4,7 @@
 //! history falls behind and says so; it never holds up a ledger.
 
 mod health;
+mod upkeep;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use wire::stream::Consistency::Committed;
 use wire::{LedgerId, Query, Record, Refusal, Restore, Stamp, View};
 
 pub use health::{HistoryState, HistoryStatus};
+pub use upkeep::Upkeep;
 
 use crate::Gateway;
 
@@ -49,6 +51,7 @@ struct Keeper {
 pub async fn keep(
     gateway: Gateway,
     mut writer: Writer,
+    upkeep: Upkeep,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), history::Error> {
     writer.number_from(Stamp(gateway.0.host.clock.wall_micros()));
@@ -67,6 +70,7 @@ pub async fn keep(
         tasks.spawn(keeper.clone().fetch_handovers(ledger.clone()));
     }
     tasks.spawn(health::report(keeper.clone()));
+    tasks.spawn(upkeep::run(keeper.clone(), upkeep));
     let mut shutdown = std::pin::pin!(shutdown);
     let mut batch: Vec<Queued> = vec![];
     loop {

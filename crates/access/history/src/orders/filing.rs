@@ -5,7 +5,6 @@
 //! without that note its client id would name the older one again.
 
 use foldhash::HashSet;
-use rusqlite::Connection;
 use wire::*;
 
 use super::index::{Name, digest, digests_of};
@@ -16,6 +15,9 @@ use crate::entry::Subject;
 use crate::filer::Filer;
 use crate::reader::Index;
 use crate::row::Label;
+use crate::segments::file::scan;
+use crate::segments::item::{Item, Section};
+use crate::store::Store;
 use crate::{Error, Kind};
 
 /// This many take about 75 MB.
@@ -33,17 +35,36 @@ impl TradedIds {
         Self(None)
     }
 
-    pub fn recover(database: &Connection, index: &Index) -> Result<Self, Error> {
+    pub fn recover(store: &Store, index: &Index) -> Result<Self, Error> {
+        let catalog = store.segments.catalog.read().clone();
+        if catalog.iter().map(|it| it.names).sum::<u64>() >= TRADED_IDS_MAX as u64 {
+            return Ok(Self::any());
+        }
         let mut ids = Self(Some(HashSet::default()));
         let traded = index.orders.slots().iter().flatten().filter(|kept| kept.order.has_traded());
         traded
             .filter_map(|kept| client_digest(kept.account, &kept.order))
             .for_each(|it| ids.insert(it));
-        let mut buckets = index.order_names.buckets(database)?;
+        let mut buckets = index.order_names.buckets(store)?;
         while ids.0.is_some()
             && let Some(names) = buckets.next()
         {
             names?.into_iter().for_each(|(digest, _)| ids.insert(digest));
+        }
+        for segment in catalog.iter().filter(|it| it.names > 0) {
+            let path = segment.path(&store.segments.folder);
+            let read = scan(segment, &path, |it| it == Section::Names, |group| {
+                for row in 0..group.places.len() {
+                    if let Item::Name { digest, .. } = group.item(row) {
+                        ids.insert(digest);
+                    }
+                }
+                Ok(())
+            });
+            // A segment that is absent or damaged may be put back, with any names.
+            if read.is_err() {
+                return Ok(Self::any());
+            }
         }
         Ok(ids)
     }

@@ -2,7 +2,8 @@
 //!
 //! Client ids are random, so one index of them would dirty a page for each order. Instead the names
 //! of recent entries wait in memory, and are appended as a generation of buckets when the heads are
-//! saved. A search asks each generation, newest first.
+//! saved. A segment has the names of its own entries, which then leave the live file. A search asks
+//! each generation and then each segment, newest first.
 
 use rusqlite::Connection;
 use wire::{Fill, Hash, Key, OrderRef, decode, encode};
@@ -12,6 +13,8 @@ use crate::Error;
 use crate::chain::Chain;
 use crate::entry::Subject;
 use crate::row::Row;
+use crate::segments::item::Place;
+use crate::store::Store;
 
 /// A row for each bucket that has names, the newest generation first.
 pub(crate) const ORDER_NAMES: Chain = Chain { table: "order_names", key_column: "bucket" };
@@ -78,6 +81,11 @@ impl OrderNames {
         Ok(generation_before(database, u64::MAX)?.unwrap_or(0))
     }
 
+    /// Deletes the generations that have no entry after `sealed`.
+    pub fn forget_through(batch: &Connection, sealed: u64) -> Result<(), Error> {
+        ORDER_NAMES.remove(batch, &bucket_key(sealed, 0), &[u8::MAX; 17])
+    }
+
     pub fn are_due(&self) -> bool {
         self.0.iter().map(Vec::len).sum::<usize>() >= UNSAVED_MAX
     }
@@ -112,27 +120,70 @@ impl OrderNames {
 
 /// The entries that may have this name, newest first. `unsaved` is what [`OrderNames::get`] gave.
 pub(super) fn rows_named(
-    database: &Connection,
+    store: &Store,
     account: Key,
     name: OrderRef,
     unsaved: Vec<u64>,
 ) -> impl Iterator<Item = Result<Row, Error>> {
-    let (digest, mut generation, mut entries) = (digest(account, name), u64::MAX, unsaved);
-    // A generation that has been saved since then repeats the unsaved entries.
-    let mut below = u64::MAX;
-    let mut next = move || loop {
-        match entries.pop() {
-            Some(id) if id >= below => continue,
-            Some(id) => {
-                below = id;
-                return Row::get(database, id).map(Some);
+    let mut search = Search {
+        store,
+        digest: digest(account, name),
+        generation: Some(u64::MAX),
+        entries: unsaved,
+        below: u64::MAX,
+    };
+    let lists = [Subject::Orders(account), Subject::StrayFills(account), Subject::ReusedIds];
+    let mut next = move || {
+        while let Some(id) = search.next()? {
+            for list in lists {
+                if let Some(row) = store.entry(Place::entry(list, id))? {
+                    return Ok(Some(row));
+                }
             }
-            None => {}
         }
-        let Some(older) = generation_before(database, generation)? else { return Ok(None) };
-        let bucket: Option<Vec<Name>> =
-            ORDER_NAMES.get(database, &bucket_key(older, digest % BUCKETS))?;
-        (generation, entries) = (older, entries_named(digest, &bucket.unwrap_or_default()));
+        Ok(None)
     };
     std::iter::from_fn(move || next().transpose())
+}
+
+struct Search<'a> {
+    store: &'a Store<'a>,
+    digest: u64,
+    /// The last one that was asked, and its entries that are left. `None` once all have been asked.
+    generation: Option<u64>,
+    entries: Vec<u64>,
+    /// Generations and segments may repeat each other, so only ids below this are new.
+    below: u64,
+}
+
+impl Search<'_> {
+    fn next(&mut self) -> Result<Option<u64>, Error> {
+        let (store, digest) = (self.store, self.digest);
+        while let Some(generation) = self.generation {
+            match self.entries.pop() {
+                Some(id) if id >= self.below || store.absent.around(id).is_some() => {}
+                Some(id) => return Ok(Some(self.found(id))),
+                None => {
+                    self.generation = generation_before(store, generation)?;
+                    if let Some(older) = self.generation {
+                        let bucket: Option<Vec<Name>> =
+                            ORDER_NAMES.get(store, &bucket_key(older, digest % BUCKETS))?;
+                        self.entries = entries_named(digest, &bucket.unwrap_or_default());
+                    }
+                }
+            }
+        }
+        while let Some(segment) = store.segment_up_to(self.below - 1) {
+            match store.named(&segment, digest, self.below)? {
+                Some(id) => return Ok(Some(self.found(id))),
+                None => self.below = segment.after + 1,
+            }
+        }
+        Ok(None)
+    }
+
+    fn found(&mut self, id: u64) -> u64 {
+        self.below = id;
+        id
+    }
 }

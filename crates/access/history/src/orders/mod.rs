@@ -152,6 +152,11 @@ impl OrderReport {
         self.fee += Usd(fill.fee.0 * i128::from(sign));
     }
 
+    /// The block in which it was first seen.
+    pub(crate) fn first_block_mut(&mut self) -> &mut u64 {
+        &mut self.origin.block
+    }
+
     pub(crate) fn has_traded(&self) -> bool {
         self.filled > Size::ZERO
     }

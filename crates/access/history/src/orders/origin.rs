@@ -11,7 +11,7 @@ const AMENDED_MARKER: u64 = u64::MAX;
 /// The block in which an order was first seen, and how its size has been amended.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Origin {
-    block: u64,
+    pub block: u64,
     resizes: Option<Resizes>,
 }
 

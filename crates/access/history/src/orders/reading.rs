@@ -3,7 +3,6 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use rusqlite::Connection;
 use wire::*;
 
 use super::index::rows_named;
@@ -12,6 +11,7 @@ use crate::entry::Subject;
 use crate::list::{List, SCANNED_MAX, Scanned};
 use crate::progress::Progress;
 use crate::row::Row;
+use crate::store::Store;
 use crate::{Error, Filter, History, Page, Paging, Period};
 
 /// Which of an account's finished orders to list.
@@ -38,18 +38,19 @@ impl History {
         // An order that is still open, or that has this id, is the only one that can be meant.
         let is_sure =
             found.is_some_and(|it| it.status == OrderStatus::Open || name == OrderRef::Id(it.id));
-        self.read(|database| {
+        self.read(|store| {
             if !is_sure {
-                found = self.newest_order(database, &venue, account, name, found)?;
+                found = self.newest_order(store, &venue, account, name, found)?;
             }
-            // A newer order may have taken its client id in blocks that were missed, or have been
-            // forgotten by an earlier format.
+            // A newer order may have taken its client id in blocks that were missed or whose segment
+            // is absent, or have been forgotten by an earlier format.
             let may_be_older = |order: &OrderReport| {
                 let forgotten = venue.converted.filter(|_| recent.is_none());
+                let absent = store.absent.named().map(|it| it.end).max().filter(|_| recent.is_none());
                 name != OrderRef::Id(order.id)
-                    && Some(order.updated) <= venue.orders_missed.max(forgotten)
+                    && Some(order.updated) <= venue.orders_missed.max(forgotten).max(absent)
             };
-            let found = found.map(|it| self.with_strays(database, &venue, account, it));
+            let found = found.map(|it| self.with_strays(store, &venue, account, it));
             Ok(found
                 .transpose()?
                 .map(|it| OrderReport { partial: it.partial || may_be_older(&it), ..it }))
@@ -67,7 +68,7 @@ impl History {
     /// Whether the account has had a fill of an order whose placing was missed.
     pub fn has_stray_fills(&self, account: Key) -> Result<bool, Error> {
         let list = List::whole(Subject::StrayFills(account));
-        self.read(|database| Ok(self.head(database, list)? != 0))
+        self.read(|store| Ok(self.head(store, list)? != 0))
     }
 
     /// The orders that ended within a period, last first. `before` and `next` are stamps.
@@ -88,22 +89,23 @@ impl History {
                 && period.contains(it.updated)
                 && market.is_none_or(|market| market == it.order.market)
         };
-        self.read(|database| {
+        self.read(|store| {
             let index = self.index().read();
             let venue = index.ledgers[LedgerId::VENUE.index()].clone();
-            let head = index.heads.get(database, list.subject)?.newest(None);
+            let venue = store.absent.applied_to(LedgerId::VENUE, venue);
+            let head = index.heads.get(store, list.subject)?.newest(None);
             let unfiled = index.orders.unfilled(account).chain(ended_unseen);
             let mut items: Vec<_> = unfiled.filter(is_wanted).collect();
             drop(index);
 
-            let Scanned { rows, stopped_at } = list.scan(database, head, 0, size)?;
+            let Scanned { rows, stopped_at } = list.scan(store, head, 0, size)?;
             let mut next = stopped_at.map(|row| row.label.stamp);
             for row in rows.iter().filter(|row| !venue.is_undone(row)) {
                 items.push(decode(&row.body)?);
             }
             if let Some(open) = still_open {
                 let (strays, since) =
-                    self.stray_orders(database, &venue, account, list.filter, open, size)?;
+                    self.stray_orders(store, &venue, account, list.filter, open, size)?;
                 items.extend(strays);
                 next = next.max(since);
             }
@@ -116,7 +118,7 @@ impl History {
                 items.retain(|order| order.updated >= last);
                 next = Some(last);
             }
-            let items = items.into_iter().map(|it| self.with_strays(database, &venue, account, it));
+            let items = items.into_iter().map(|it| self.with_strays(store, &venue, account, it));
             let mut items: Vec<_> = items.collect::<Result<_, _>>()?;
             items.retain(|order| !only_traded || order.has_traded());
             let coverage = vec![venue.coverage_of(LedgerId::VENUE, period)];
@@ -128,7 +130,7 @@ impl History {
     /// by its last fill. If there may be more, it also gives the stamp that these go back to.
     fn stray_orders(
         &self,
-        database: &Connection,
+        store: &Store,
         venue: &Progress,
         account: Key,
         filter: Filter,
@@ -136,11 +138,10 @@ impl History {
         count: u32,
     ) -> Result<(Vec<OrderReport>, Option<Stamp>), Error> {
         let list = List { subject: Subject::StrayFills(account), filter };
-        let (mut id, mut orders) = (self.head(database, list)?, vec![]);
+        let (mut id, mut orders) = (self.head(store, list)?, vec![]);
         let (mut reached, mut looked_at) = (None, 0);
-        while id != 0 {
-            let row = list.row(database, id)?;
-            id = list.after(database, &row)?;
+        while let Some(row) = list.row(store, id, 0)? {
+            id = list.after(store, &row)?;
             if !filter.admits(&row.label) || venue.is_undone(&row) {
                 continue;
             }
@@ -159,7 +160,7 @@ impl History {
             let recent = self.index().read().orders.find(account, name);
             let is_listed =
                 recent.is_some_and(|it| it.has_traded() || it.status != OrderStatus::Open);
-            if !is_listed && self.newest_order(database, venue, account, name, None)? == Some(order)
+            if !is_listed && self.newest_order(store, venue, account, name, None)? == Some(order)
             {
                 orders.push(order);
             }
@@ -170,14 +171,14 @@ impl History {
     /// The newer of `recent` and the last order that was filed under `name`.
     fn newest_order(
         &self,
-        database: &Connection,
+        store: &Store,
         venue: &Progress,
         account: Key,
         name: OrderRef,
         recent: Option<OrderReport>,
     ) -> Result<Option<OrderReport>, Error> {
         let mut newest = recent;
-        for row in self.filed_under(database, venue, account, name) {
+        for row in self.filed_under(store, venue, account, name) {
             let Row { label, body, .. } = row?;
             let filed: OrderReport = match label.subject {
                 Subject::ReusedIds => {
@@ -213,7 +214,7 @@ impl History {
     /// Counts the fills that an order had before the history saw its terms.
     fn with_strays(
         &self,
-        database: &Connection,
+        store: &Store,
         venue: &Progress,
         account: Key,
         mut order: OrderReport,
@@ -221,7 +222,7 @@ impl History {
         if !order.partial {
             return Ok(order);
         }
-        for row in self.filed_under(database, venue, account, OrderRef::Id(order.id)) {
+        for row in self.filed_under(store, venue, account, OrderRef::Id(order.id)) {
             let Row { label, body, .. } = row?;
             if label.subject == Subject::StrayFills(account)
                 && let Some(fill) =
@@ -238,13 +239,13 @@ impl History {
     /// The entries that may have this name and that no restore undid, newest first.
     fn filed_under(
         &self,
-        database: &Connection,
+        store: &Store,
         venue: &Progress,
         account: Key,
         name: OrderRef,
     ) -> impl Iterator<Item = Result<Row, Error>> {
         let unsaved = self.index().read().order_names.get(account, name);
-        let rows = rows_named(database, account, name, unsaved);
+        let rows = rows_named(store, account, name, unsaved);
         rows.filter(|row| !row.as_ref().is_ok_and(|row| venue.is_undone(row)))
     }
 }

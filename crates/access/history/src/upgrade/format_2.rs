@@ -5,10 +5,10 @@
 use rusqlite::{Connection, params};
 use wire::*;
 
-use super::{complete, undated};
+use super::{complete, subject_of, undated};
 use crate::candles::{CANDLES, Place};
 use crate::extent::Extent;
-use crate::heads::{HEADS, Head, subject_of};
+use crate::heads::Head;
 use crate::orders::index::{Name, ORDER_NAMES, bucket_key};
 use crate::progress::{Progress, Undone};
 use crate::seal::{seal, unseal};
@@ -64,7 +64,7 @@ fn copy_heads(batch: &Connection) -> Result<u64, Error> {
     for row in batch.prepare("SELECT * FROM old_heads")?.query_map([], |row| row.try_into())? {
         let (key, sealed): (Vec<u8>, Vec<u8>) = row?;
         let subject = subject_of(&key)?;
-        HEADS.put(batch, &key, &unseal::<Head>("a list's head", &subject, &sealed)?)?;
+        unseal::<Head>("a list's head", &subject, &sealed)?.store(batch, subject)?;
         count += u64::from(!subject.is_lien());
     }
     match count == counted {

@@ -2,13 +2,15 @@
 
 mod format_1;
 mod format_2;
+mod format_3;
 mod orders;
 
 use rusqlite::Connection;
-use wire::{LedgerId, Stamp, decode};
+use wire::{LedgerId, LienId, Stamp, decode};
 
 pub(crate) use format_1::from_format_1;
 pub(crate) use format_2::from_format_2;
+pub(crate) use format_3::from_format_3;
 
 use self::orders::Survey;
 use crate::entry::Subject;
@@ -17,6 +19,14 @@ use crate::fees::Fees;
 use crate::liquidations::Omissions;
 use crate::progress::{At, Gap, Progress};
 use crate::{Blocks, Error};
+
+/// Whose head has this key in format 2 or 3, where a lien's serial came high byte first.
+fn subject_of(key: &[u8]) -> Result<Subject, Error> {
+    Ok(match decode(key)? {
+        Subject::Lien(id) => Subject::Lien(LienId { serial: id.serial.swap_bytes(), ..id }),
+        other => other,
+    })
+}
 
 /// A gap whose times are known only to lie before `end`.
 fn undated(blocks: Blocks, end: At) -> Gap {

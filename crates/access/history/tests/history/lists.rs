@@ -76,6 +76,7 @@ fn missing_blocks_are_named_on_every_page() {
             gaps,
             undone: vec![],
             summarised: vec![],
+            absent: vec![],
         },
         Coverage {
             ledger: FERROW,
@@ -84,6 +85,7 @@ fn missing_blocks_are_named_on_every_page() {
             gaps: vec![],
             undone: vec![],
             summarised: vec![],
+            absent: vec![],
         },
     ];
     assert_eq!(writer.history().liquidations(Paging::default()).unwrap().coverage, expected);

@@ -6,7 +6,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use api::{Remote, RemoteError, RemoteStatement};
-use history::{Coverage, Entry, LIENS_MAX, PAGE_MAX, Page, Period, ProofFile, Proven};
+use history::{AbsentSegments, Coverage, Entry, LIENS_MAX, PAGE_MAX, Page, Period, ProofFile, Proven};
 use serde::de::DeserializeOwned;
 use serde_json::json;
 use wire::{Amount, AssetName, Event, KEYS, Key, KeySet, LienId, Message, Stamp};
@@ -130,7 +130,7 @@ impl Statement {
         };
         let (route, period) =
             (format!("/v1/accounts/{account}/{name}"), Period { from: self.from, to: self.to });
-        let RemoteStatement { mut csv, gaps, history_only, retired, complete_until } =
+        let RemoteStatement { mut csv, gaps, absent, history_only, retired, complete_until } =
             self.api.connect()?.statement(&route, period)?;
         if let Some(names) = retired {
             eprintln!(
@@ -146,6 +146,7 @@ impl Statement {
             );
         }
         warn_of(gaps, "what they changed is on the not_recorded lines");
+        absent.into_iter().for_each(warn_of_absent);
         if output.json {
             let mut lines = csv::Reader::from_reader(csv);
             return lines.deserialize().try_for_each(|line| {
@@ -229,8 +230,10 @@ impl Verify {
 /// Every lien that the account's history mentions.
 fn liens_of(remote: &Remote, account: Key) -> Outcome<Vec<LienId>> {
     let route = format!("/v1/accounts/{account}/history");
-    let (entries, _) =
+    let (entries, coverage) =
         read_pages::<Entry>(remote, &route, &["kind=lien".to_owned()], usize::MAX, |_| true)?;
+    // With no lien left to ask about, no list of receipts would say it.
+    absent_in(&coverage).filter(|_| entries.is_empty()).into_iter().for_each(warn_of_absent);
     let liens = entries.iter().filter_map(|entry| match entry.event {
         Event::Lien { lien, .. } => Some(lien.id),
         Event::Claim { claim, .. } => Some(claim.lien),
@@ -256,6 +259,7 @@ fn receipts_of(remote: &Remote, liens: &[LienId]) -> Outcome<Vec<Proven>> {
     let (mut receipts, gaps) =
         (lists.concat(), coverages.iter().map(|it| gaps_in(it)).max().unwrap_or(0));
     warn_of(gaps, "receipts may be missing");
+    coverages.first().and_then(|it| absent_in(it)).into_iter().for_each(warn_of_absent);
     warn_of_silence(remote);
     receipts.sort_by_key(|it| Reverse(it.id));
     Ok(receipts)
@@ -272,6 +276,7 @@ pub(super) fn read_list<T: DeserializeOwned>(
 ) -> Outcome<(Vec<T>, Vec<Coverage>)> {
     let (items, coverage) = read_pages(remote, route, query, most, wanted)?;
     warn_of(gaps_in(&coverage), "some may be missing");
+    absent_in(&coverage).into_iter().for_each(warn_of_absent);
     warn_of_silence(remote);
     Ok((items, coverage))
 }
@@ -303,6 +308,15 @@ fn read_pages<T: DeserializeOwned>(
 
 fn gaps_in(coverage: &[Coverage]) -> usize {
     coverage.iter().map(|it| it.gaps.len()).sum()
+}
+
+/// Each ledger's coverage names the same segments.
+fn absent_in(coverage: &[Coverage]) -> Option<String> {
+    coverage.first().filter(|it| !it.absent.is_empty()).map(|it| AbsentSegments::list(&it.absent))
+}
+
+fn warn_of_absent(segments: String) {
+    eprintln!("warning: this gateway's history no longer has {segments}");
 }
 
 fn broke_off(cause: impl std::fmt::Display) -> Failure {

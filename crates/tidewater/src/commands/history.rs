@@ -1,0 +1,143 @@
+//! `tidewater history`.
+
+use std::path::PathBuf;
+
+use history::{Folder, Period, SegmentReport, SegmentState};
+use wire::Stamp;
+
+use crate::failure::{Failure, Outcome};
+use crate::output::{Output, table, word};
+
+/// List, verify, back up, restore and drop the segments of a gateway's history, even while it runs
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  tidewater history list --data data
+  tidewater history backup --data data --backup /mnt/archive")]
+pub struct History {
+    #[command(subcommand)]
+    step: Step,
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    /// List the segments of a history or of a backup, and whether each is there
+    #[command(after_help = "Example:\n  tidewater history list --data data --from 2027-01-01")]
+    List(Segments),
+    /// Read each segment, and compare it with its checksum
+    #[command(after_help = "Example:\n  tidewater history verify --data /mnt/archive")]
+    Verify(Segments),
+    /// Copy the segments that a backup lacks, and a snapshot of the live file
+    #[command(after_help = "Example:\n  tidewater history backup --data data --backup /mnt/archive")]
+    Backup {
+        /// The gateway's folder
+        #[arg(long, value_name = "DIR")]
+        data: PathBuf,
+        /// The backup's folder, which is made if need be
+        #[arg(long, value_name = "DIR")]
+        backup: PathBuf,
+    },
+    /// Put back a whole history, its missing and damaged segments, or the dropped ones of a range
+    #[command(after_help = "\
+Example:
+  tidewater history restore --data data --backup /mnt/archive
+  tidewater history restore --data data --backup /mnt/archive --from 2027-01-01 --to 2027-02-01")]
+    Restore {
+        #[command(flatten)]
+        segments: Segments,
+        /// The folder to copy from: a backup, or a copy of the same gateway's folder
+        #[arg(long, value_name = "DIR")]
+        backup: PathBuf,
+    },
+    /// Delete the segments that lie wholly within a range
+    #[command(
+        after_help = "Example:\n  tidewater history drop --data data --to 2027-01-01 --backup /mnt/archive",
+        mut_arg("to", |it| it.required(true))
+    )]
+    Drop {
+        #[command(flatten)]
+        segments: Segments,
+        /// Delete only those of which this backup has a sound copy
+        #[arg(long, value_name = "DIR", required_unless_present = "no_backup")]
+        backup: Option<PathBuf>,
+        /// Delete them even if there is no other copy
+        #[arg(long, conflicts_with = "backup")]
+        no_backup: bool,
+    },
+}
+
+#[derive(clap::Args)]
+struct Segments {
+    /// The history's folder
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// Start at this UTC date or time
+    #[arg(long, value_name = "TIME")]
+    from: Option<Stamp>,
+    /// End just before this UTC date or time
+    #[arg(long, value_name = "TIME")]
+    to: Option<Stamp>,
+}
+
+impl Segments {
+    fn period(&self) -> Outcome<Period> {
+        Ok(Period { from: self.from, to: self.to }.check()?)
+    }
+}
+
+impl History {
+    pub async fn run(self, output: Output) -> Outcome {
+        let (verb, place, outcome) = match self.step {
+            Step::List(it) => return show(output, &Folder::open(&it.data)?.list(it.period()?)),
+            Step::Verify(it) => {
+                let all = Folder::open(&it.data)?.verify(it.period()?)?;
+                show(output, &all)?;
+                return require_sound(&all, &it.data);
+            }
+            Step::Backup { data, backup } => {
+                let outcome = Folder::open(&data)?.back_up(&backup)?;
+                ("Copied the live file and", data, outcome)
+            }
+            Step::Restore { segments: it, backup } => {
+                let range = it.from.or(it.to).map(|_| it.period()).transpose()?;
+                let source = Folder::open(&backup)?;
+                cluster::files::create_folder(&it.data)?;
+                ("Restored", backup, source.restore(&it.data, range)?)
+            }
+            Step::Drop { segments: it, backup, .. } => {
+                let copies = backup.as_deref().map(Folder::open).transpose()?;
+                let outcome =
+                    Folder::open(&it.data)?.drop_segments(it.period()?, copies.as_ref(), |_| true)?;
+                ("Dropped", backup.unwrap_or_default(), outcome)
+            }
+        };
+        let (count, bytes) = (outcome.done.len(), megabytes(outcome.done.iter().map(|it| it.bytes).sum()));
+        output.show(&outcome, format_args!("{verb} {count} segment(s), of {bytes} MB."))?;
+        require_sound(&outcome.failed, &place)
+    }
+}
+
+fn show(output: Output, segments: &[SegmentReport]) -> Outcome {
+    let row = |it: &SegmentReport| {
+        let [start, end] = [it.start, it.end].map(|it| it.to_string());
+        [it.name.clone(), word(&it.state), start, end, it.entries.to_string(), megabytes(it.bytes)]
+    };
+    let headings = ["SEGMENT", "STATE", "FROM", "TO", "ENTRIES", "MB"];
+    output.show(&segments, table(headings, segments.iter().map(row)))
+}
+
+fn megabytes(bytes: u64) -> String {
+    format!("{:.1}", bytes as f64 / 1e6)
+}
+
+/// Fails if any of `segments`, which are those of `folder`, is missing or damaged.
+fn require_sound(segments: &[SegmentReport], folder: &std::path::Path) -> Outcome {
+    let is_bad = |it: &&SegmentReport| matches!(it.state, SegmentState::Missing | SegmentState::Damaged);
+    let bad = Vec::from_iter(segments.iter().filter(is_bad));
+    let Some(first) = bad.first() else { return Ok(()) };
+    let (folder, count, state) = (folder.display(), bad.len(), word(&first.state));
+    Err(Failure::new(
+        "bad_segment",
+        format!("{folder} has no sound copy of {count} segment(s); the first, {}, is {state}", first.name),
+    ))
+}
