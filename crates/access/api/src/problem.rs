@@ -161,9 +161,10 @@ impl Fault {
             Fault::NotRecorded => {
                 (StatusCode::UNPROCESSABLE_ENTITY, "give another range, or ask another gateway")
             }
-            Fault::SegmentAbsent => {
-                (StatusCode::UNPROCESSABLE_ENTITY, "ask its operators to restore that, or ask another gateway")
-            }
+            Fault::SegmentAbsent => (
+                StatusCode::UNPROCESSABLE_ENTITY,
+                "ask its operators to restore that, or ask another gateway",
+            ),
             Fault::RiskOff => (
                 StatusCode::NOT_FOUND,
                 "this gateway loads no copy of the venue; ask one that runs with --risk",

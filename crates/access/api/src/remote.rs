@@ -17,8 +17,8 @@ use ureq::{Agent, Body};
 use wire::Stamp;
 
 use crate::statement::{
-    ABSENT_HEADER, COMPLETE_UNTIL_HEADER, END_MARK, END_MARK_HEADER, GAPS_HEADER, HISTORY_ONLY_HEADER,
-    RETIRED_HEADER,
+    ABSENT_HEADER, COMPLETE_UNTIL_HEADER, END_MARK, END_MARK_HEADER, GAPS_HEADER,
+    HISTORY_ONLY_HEADER, RETIRED_HEADER,
 };
 
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(5);
@@ -147,7 +147,8 @@ impl Remote {
         let header = |name| response.headers().get(name).and_then(|value| value.to_str().ok());
         let gaps = header(GAPS_HEADER).and_then(|gaps| gaps.parse().ok());
         let gaps = gaps.ok_or_else(|| self.unreachable("its answer is not a statement"))?;
-        let [retired, absent] = [RETIRED_HEADER, ABSENT_HEADER].map(|it| header(it).map(str::to_owned));
+        let [retired, absent] =
+            [RETIRED_HEADER, ABSENT_HEADER].map(|it| header(it).map(str::to_owned));
         let complete_until = header(COMPLETE_UNTIL_HEADER).and_then(|time| time.parse().ok());
         let (is_marked, body) =
             (header(END_MARK_HEADER).is_some(), response.into_body().into_reader());

@@ -78,9 +78,24 @@ impl Default for Metrics {
             history_failures: add(to, "history_failures", "Failed writes", Counter::default()),
             history_segments: add(to, "history_segments", "Sealed segments", Family::default()),
             history_bytes: add(to, "history_bytes", "What it takes on disk", Family::default()),
-            history_unsealed: add(to, "history_unsealed_entries", "Entries in no segment yet", Gauge::default()),
-            history_backed_up: add(to, "history_backup_seconds", "The Unix time of this process's last whole backup", Gauge::default()),
-            history_upkeep_failures: add(to, "history_upkeep_failures", "Failures to seal, scan, back up or drop", Family::default()),
+            history_unsealed: add(
+                to,
+                "history_unsealed_entries",
+                "Entries in no segment yet",
+                Gauge::default(),
+            ),
+            history_backed_up: add(
+                to,
+                "history_backup_seconds",
+                "The Unix time of this process's last whole backup",
+                Gauge::default(),
+            ),
+            history_upkeep_failures: add(
+                to,
+                "history_upkeep_failures",
+                "Failures to seal, scan, back up or drop",
+                Family::default(),
+            ),
             junk: add(to, "junk", "Bad signatures, proofs and messages", Counter::default()),
             registry,
         }

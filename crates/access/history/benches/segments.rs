@@ -58,7 +58,8 @@ fn sample(folder: &Path, history: &History) -> Sample {
         AND id % 8 = 0 GROUP BY subject ORDER BY count(*) DESC, subject";
     let mut ranked = database.prepare(ranked).unwrap();
     let ranked = Vec::from_iter(ranked.query_map([], |row| row.get(0).map(Key)).unwrap().flatten());
-    let traders = Vec::from_iter(ranked.iter().step_by(ranked.len().div_ceil(SAMPLES)).skip(1).copied());
+    let traders =
+        Vec::from_iter(ranked.iter().step_by(ranked.len().div_ceil(SAMPLES)).skip(1).copied());
     let (mut orders, mut liens) = (vec![], vec![]);
     for &trader in &traders {
         let entries = history.account(trader, Filter::default(), Paging::default()).unwrap().items;

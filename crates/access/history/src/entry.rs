@@ -103,8 +103,12 @@ pub(crate) enum Subject {
 impl Subject {
     /// One of each kind of list that stays in the live file when it is sealed. These are short, and
     /// newer entries cannot be read without them.
-    pub const STAYING_LIVE: [Self; 4] =
-        [Self::Listings, Self::Keys(LedgerId::VENUE), Self::RatesMissed, Self::Ends(LedgerId::VENUE)];
+    pub const STAYING_LIVE: [Self; 4] = [
+        Self::Listings,
+        Self::Keys(LedgerId::VENUE),
+        Self::RatesMissed,
+        Self::Ends(LedgerId::VENUE),
+    ];
 
     pub fn stays_live(self) -> bool {
         Self::STAYING_LIVE.iter().any(|it| discriminant(it) == discriminant(&self))

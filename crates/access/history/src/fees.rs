@@ -56,7 +56,8 @@ impl Fees {
             Some(accrued) if accrued.at == at => accrued,
             _ => {
                 self.store(batch)?;
-                let Accrued { at_end, .. } = FEES.before(batch, &AFTER_ALL_BLOCKS)?.value()?.unwrap_or_default();
+                let Accrued { at_end, .. } =
+                    FEES.before(batch, &AFTER_ALL_BLOCKS)?.value()?.unwrap_or_default();
                 self.0.insert(Accrued { at, at_first_event: None, at_end })
             }
         };

@@ -71,7 +71,8 @@ impl Head {
         };
         let (stored, mut head) = (LienHead::read(database, lien)?, Self::default());
         head.newest[Kind::Lien as usize] = stored.newest;
-        (head.run.previous, head.run.length) = (stored.milestone.unwrap_or(0), stored.length.into());
+        (head.run.previous, head.run.length) =
+            (stored.milestone.unwrap_or(0), stored.length.into());
         Ok(head)
     }
 

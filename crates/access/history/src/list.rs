@@ -85,11 +85,7 @@ impl List {
     }
 
     /// The next entry to look at after `row`, or 0.
-    pub fn after(
-        &self,
-        store: &Store,
-        Row { label, links, .. }: &Row,
-    ) -> Result<u64, Error> {
+    pub fn after(&self, store: &Store, Row { label, links, .. }: &Row) -> Result<u64, Error> {
         let is_of_kind = self.filter.kind.is_some_and(|kind| label.kind == kind as u8);
         let next = if is_of_kind { links.previous_of_kind } else { links.previous };
         if next == 0 || next > links.milestone || !self.filter.skips_runs() {

@@ -94,7 +94,12 @@ impl Replay {
 }
 
 impl History {
-    pub(crate) fn new(path: PathBuf, deployment: &Deployment, index: Index, segments: Segments) -> Self {
+    pub(crate) fn new(
+        path: PathBuf,
+        deployment: &Deployment,
+        index: Index,
+        segments: Segments,
+    ) -> Self {
         let founding_names = Names::at_founding(deployment);
         let (idle, reading) = Default::default();
         let shared = Shared { path, founding_names, idle, index: index.into(), segments, reading };
@@ -268,7 +273,12 @@ impl History {
     }
 
     /// The first entry to look at for a page, or 0.
-    pub(crate) fn page_start(&self, store: &Store, list: List, paging: Paging) -> Result<u64, Error> {
+    pub(crate) fn page_start(
+        &self,
+        store: &Store,
+        list: List,
+        paging: Paging,
+    ) -> Result<u64, Error> {
         let Some(id) = paging.before else { return self.head(store, list) };
         let row = self.find(store, Place::entry(list.subject, id))?;
         list.after(store, &row.filter(|row| list.holds(store, row)).ok_or(Error::UnknownPage)?)
@@ -293,11 +303,15 @@ impl History {
     }
 
     /// `work` must be short and must not call this again, since a checkpoint may wait for it.
-    pub(crate) fn read<T>(&self, work: impl FnOnce(&Store) -> Result<T, Error>) -> Result<T, Error> {
+    pub(crate) fn read<T>(
+        &self,
+        work: impl FnOnce(&Store) -> Result<T, Error>,
+    ) -> Result<T, Error> {
         let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
         let _running = self.shared.reading.read();
         let idle = self.shared.idle.lock().pop();
-        let database = idle.map_or_else(|| Connection::open_with_flags(&self.shared.path, flags), Ok)?;
+        let database =
+            idle.map_or_else(|| Connection::open_with_flags(&self.shared.path, flags), Ok)?;
         let result = work(&self.store(&database));
         self.shared.idle.lock().push(database);
         result

@@ -62,7 +62,8 @@ impl History {
     /// Cuts one receipt's message out of the proof that carried it.
     pub fn excerpt(&self, receipt: u64) -> Result<Option<Excerpt>, Error> {
         self.read(|store| {
-            let Some(row) = self.find(store, Place::shared(receipt))?.filter(|row| row.label.subject.is_lien())
+            let Some(row) =
+                self.find(store, Place::shared(receipt))?.filter(|row| row.label.subject.is_lien())
             else {
                 return Ok(None);
             };
@@ -87,7 +88,8 @@ fn proof_of(store: &Store, receipt: u64, id: u64) -> Result<Vec<u8>, Error> {
     if let Some(body) = stored_proof(store, id)? {
         return Ok(body);
     }
-    let sealed = store.segments.holding(receipt).map(|it| store.segments.get(&it, Place::proof(id)));
+    let sealed =
+        store.segments.holding(receipt).map(|it| store.segments.get(&it, Place::proof(id)));
     match sealed.transpose()?.flatten() {
         Some(Item::Proof { body, .. }) => Ok(body),
         _ => Err(Error::Damaged(format!("proof {id} is missing"))),

@@ -50,9 +50,15 @@ impl Store<'_> {
     }
 
     /// Entry `id` of a list. If its segment is absent, the newest before it that is not, down to `floor`.
-    pub fn entry_or_earlier(&self, subject: Subject, id: u64, floor: u64) -> Result<Option<Row>, Error> {
+    pub fn entry_or_earlier(
+        &self,
+        subject: Subject,
+        id: u64,
+        floor: u64,
+    ) -> Result<Option<Row>, Error> {
         let Some((mut last, _)) = self.absent.around(id).filter(|_| !subject.stays_live()) else {
-            let row = self.entry(Place::entry(subject, id))?.filter(|it| it.label.subject == subject);
+            let row =
+                self.entry(Place::entry(subject, id))?.filter(|it| it.label.subject == subject);
             return row.map(Some).ok_or_else(|| Row::missing(id));
         };
         while let Some(segment) = self.segment_up_to(last).filter(|it| it.last > floor) {
@@ -72,7 +78,9 @@ impl Store<'_> {
 
     /// Entry `id`, of whatever list. That is slow for a sealed one, unless it has been `gathered`.
     pub fn any_entry(&self, id: u64, gathered: &mut Gathered) -> Result<Row, Error> {
-        if let Some(row) = gathered.0.remove(&id).map_or_else(|| self.live(id), |it| Ok(Some(it)))? {
+        if let Some(row) =
+            gathered.0.remove(&id).map_or_else(|| self.live(id), |it| Ok(Some(it)))?
+        {
             return Ok(row);
         }
         let segment = self.segment_with(id)?;
@@ -81,7 +89,9 @@ impl Store<'_> {
         scan(&segment, &segment.path(&self.segments.folder), has_entries, |group| {
             let is_near = |row: &usize| group.places[*row].id / GATHERED_IDS == id / GATHERED_IDS;
             let rows = (0..group.places.len()).filter(is_near);
-            gathered.0.extend(rows.filter_map(|it| group.item(it).into_row()).map(|it| (it.id, it)));
+            gathered
+                .0
+                .extend(rows.filter_map(|it| group.item(it).into_row()).map(|it| (it.id, it)));
             Ok(())
         })?;
         gathered.0.remove(&id).ok_or_else(|| Row::missing(id))
@@ -93,8 +103,10 @@ impl Store<'_> {
         extent: &'a Extent,
         after: u64,
     ) -> impl DoubleEndedIterator<Item = Result<Row, Error>> {
-        let (ids, mut gathered) = (extent.ids_after(after.max(self.absent.floor())), Gathered::default());
-        ids.filter(|id| self.absent.around(*id).is_none()).map(move |id| self.any_entry(id, &mut gathered))
+        let (ids, mut gathered) =
+            (extent.ids_after(after.max(self.absent.floor())), Gathered::default());
+        ids.filter(|id| self.absent.around(*id).is_none())
+            .map(move |id| self.any_entry(id, &mut gathered))
     }
 
     /// The newest segment that is present and has an entry up to `id`.

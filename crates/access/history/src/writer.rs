@@ -83,7 +83,8 @@ impl Writer {
     pub fn open(folder: &Path, deployment: &Deployment) -> Result<Self, Error> {
         std::fs::create_dir_all(folder)?;
         let (lock, path) = (Lock::take(folder)?, folder.join(LIVE_FILE));
-        if !path.exists() && folder.join(FOLDER).read_dir().is_ok_and(|mut it| it.next().is_some()) {
+        if !path.exists() && folder.join(FOLDER).read_dir().is_ok_and(|mut it| it.next().is_some())
+        {
             return Err(Error::Refused(format!(
                 "{} has segments and no {LIVE_FILE}; put that back with `tidewater history restore`, \
                  or move them away to start a new history",

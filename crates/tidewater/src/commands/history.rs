@@ -28,7 +28,9 @@ enum Step {
     #[command(after_help = "Example:\n  tidewater history verify --data /mnt/archive")]
     Verify(Segments),
     /// Copy the segments that a backup lacks, and a snapshot of the live file
-    #[command(after_help = "Example:\n  tidewater history backup --data data --backup /mnt/archive")]
+    #[command(
+        after_help = "Example:\n  tidewater history backup --data data --backup /mnt/archive"
+    )]
     Backup {
         /// The gateway's folder
         #[arg(long, value_name = "DIR")]
@@ -107,11 +109,13 @@ impl History {
             Step::Drop { segments: it, backup, .. } => {
                 let copies = backup.as_deref().map(Folder::open).transpose()?;
                 let outcome =
-                    Folder::open(&it.data)?.drop_segments(it.period()?, copies.as_ref(), |_| true)?;
+                    Folder::open(&it.data)?
+                        .drop_segments(it.period()?, copies.as_ref(), |_| true)?;
                 ("Dropped", backup.unwrap_or_default(), outcome)
             }
         };
-        let (count, bytes) = (outcome.done.len(), megabytes(outcome.done.iter().map(|it| it.bytes).sum()));
+        let (count, bytes) =
+            (outcome.done.len(), megabytes(outcome.done.iter().map(|it| it.bytes).sum()));
         output.show(&outcome, format_args!("{verb} {count} segment(s), of {bytes} MB."))?;
         require_sound(&outcome.failed, &place)
     }
@@ -132,12 +136,16 @@ fn megabytes(bytes: u64) -> String {
 
 /// Fails if any of `segments`, which are those of `folder`, is missing or damaged.
 fn require_sound(segments: &[SegmentReport], folder: &std::path::Path) -> Outcome {
-    let is_bad = |it: &&SegmentReport| matches!(it.state, SegmentState::Missing | SegmentState::Damaged);
+    let is_bad =
+        |it: &&SegmentReport| matches!(it.state, SegmentState::Missing | SegmentState::Damaged);
     let bad = Vec::from_iter(segments.iter().filter(is_bad));
     let Some(first) = bad.first() else { return Ok(()) };
     let (folder, count, state) = (folder.display(), bad.len(), word(&first.state));
     Err(Failure::new(
         "bad_segment",
-        format!("{folder} has no sound copy of {count} segment(s); the first, {}, is {state}", first.name),
+        format!(
+            "{folder} has no sound copy of {count} segment(s); the first, {}, is {state}",
+            first.name
+        ),
     ))
 }

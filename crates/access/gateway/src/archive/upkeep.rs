@@ -47,7 +47,8 @@ impl Keeper {
 
     async fn watch_folder(&self) {
         let (inner, mut missing) = (&self.gateway.0, 0);
-        let (scanner, metrics) = (inner.host.worker("segments", self.history.clone()), &inner.metrics);
+        let (scanner, metrics) =
+            (inner.host.worker("segments", self.history.clone()), &inner.metrics);
         loop {
             match scanner.run(|it: &mut History| it.rescan().map(|()| it.usage())).await {
                 Ok(usage) => {
@@ -56,9 +57,14 @@ impl Keeper {
                         ("dropped", usage.dropped_segments),
                         ("missing", usage.missing_segments),
                     ] {
-                        metrics.history_segments.get_or_create(&[("state", state)]).set(count as i64);
+                        metrics
+                            .history_segments
+                            .get_or_create(&[("state", state)])
+                            .set(count as i64);
                     }
-                    for (part, bytes) in [("live", usage.live_bytes), ("segments", usage.segment_bytes)] {
+                    for (part, bytes) in
+                        [("live", usage.live_bytes), ("segments", usage.segment_bytes)]
+                    {
                         metrics.history_bytes.get_or_create(&[("part", part)]).set(bytes as i64);
                     }
                     metrics.history_unsealed.set(usage.unsealed_entries as i64);
@@ -100,7 +106,10 @@ impl Keeper {
         done.iter().for_each(|it| tracing::info!(task, segment = it.name, "a segment is done"));
         if let Some(first) = failed.first() {
             let (count, name) = (failed.len(), &first.name);
-            self.note_failure(task, format_args!("{count} segment(s) have no sound copy, from {name}"));
+            self.note_failure(
+                task,
+                format_args!("{count} segment(s) have no sound copy, from {name}"),
+            );
         } else if task == "backup" {
             let now = self.gateway.0.host.clock.wall_micros() / Span::seconds(1).0;
             self.gateway.0.metrics.history_backed_up.set(now as i64);

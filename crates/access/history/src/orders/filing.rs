@@ -53,14 +53,19 @@ impl TradedIds {
         }
         for segment in catalog.iter().filter(|it| it.names > 0) {
             let path = segment.path(&store.segments.folder);
-            let read = scan(segment, &path, |it| it == Section::Names, |group| {
-                for row in 0..group.places.len() {
-                    if let Item::Name { digest, .. } = group.item(row) {
-                        ids.insert(digest);
+            let read = scan(
+                segment,
+                &path,
+                |it| it == Section::Names,
+                |group| {
+                    for row in 0..group.places.len() {
+                        if let Item::Name { digest, .. } = group.item(row) {
+                            ids.insert(digest);
+                        }
                     }
-                }
-                Ok(())
-            });
+                    Ok(())
+                },
+            );
             // A segment that is absent or damaged may be put back, with any names.
             if read.is_err() {
                 return Ok(Self::any());

@@ -82,7 +82,7 @@ impl OrderReport {
     }
 
     /// What a fill shows of an order that the history never saw, before the fill is counted.
-    fn of_stray(fill: &Fill, block: u64, stamp: Stamp) -> Self {
+    pub(crate) fn of_stray(fill: &Fill, block: u64, stamp: Stamp) -> Self {
         let side = if fill.size > Size::ZERO { Side::Buy } else { Side::Sell };
         let terms =
             NewOrder::new(fill.market, side, Size::ZERO, OrderKind::Limit { price: fill.price });

@@ -46,7 +46,8 @@ impl History {
             // is absent, or have been forgotten by an earlier format.
             let may_be_older = |order: &OrderReport| {
                 let forgotten = venue.converted.filter(|_| recent.is_none());
-                let absent = store.absent.named().map(|it| it.end).max().filter(|_| recent.is_none());
+                let absent =
+                    store.absent.named().map(|it| it.end).max().filter(|_| recent.is_none());
                 name != OrderRef::Id(order.id)
                     && Some(order.updated) <= venue.orders_missed.max(forgotten).max(absent)
             };
@@ -160,8 +161,7 @@ impl History {
             let recent = self.index().read().orders.find(account, name);
             let is_listed =
                 recent.is_some_and(|it| it.has_traded() || it.status != OrderStatus::Open);
-            if !is_listed && self.newest_order(store, venue, account, name, None)? == Some(order)
-            {
+            if !is_listed && self.newest_order(store, venue, account, name, None)? == Some(order) {
                 orders.push(order);
             }
         }

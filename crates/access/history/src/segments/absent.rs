@@ -93,7 +93,8 @@ impl Absences {
 
     /// Those with entries of the blocks of `ledger` that follow `block`.
     pub fn after_block(&self, ledger: LedgerId, block: u64) -> Option<&AbsentSegments> {
-        let is_later = |run: &&Run| run.gaps.get(&ledger).is_some_and(|it| it.blocks.through > block);
+        let is_later =
+            |run: &&Run| run.gaps.get(&ledger).is_some_and(|it| it.blocks.through > block);
         self.runs.iter().find(is_later).map(|run| &run.named)
     }
 

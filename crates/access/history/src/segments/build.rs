@@ -66,7 +66,11 @@ struct Builder<'a> {
     sum: u64,
 }
 
-pub(super) fn build(history: &History, plan: &Plan, cancelled: &AtomicBool) -> Result<Built, Error> {
+pub(super) fn build(
+    history: &History,
+    plan: &Plan,
+    cancelled: &AtomicBool,
+) -> Result<Built, Error> {
     let (folder, previous) = (&history.segments().folder, &plan.previous);
     let segment = Segment {
         number: previous.number + 1,
@@ -88,14 +92,21 @@ pub(super) fn build(history: &History, plan: &Plan, cancelled: &AtomicBool) -> R
     let mut file = FileWriter::create(&draft)?;
     sorter.drain(|item, bytes| Ok(go_on(cancelled).and_then(|()| file.add(item, bytes))?))?;
     file.finish(&mut segment)?;
-    scan(&segment, &draft, |_| true, |group| {
-        for row in 0..group.places.len() {
-            sum = sum.wrapping_sub(crc32fast::hash(&encode(&group.item(row))).into());
-        }
-        Ok(go_on(cancelled)?)
-    })?;
+    scan(
+        &segment,
+        &draft,
+        |_| true,
+        |group| {
+            for row in 0..group.places.len() {
+                sum = sum.wrapping_sub(crc32fast::hash(&encode(&group.item(row))).into());
+            }
+            Ok(go_on(cancelled)?)
+        },
+    )?;
     if sum != 0 {
-        return Err(std::io::Error::other("a new segment did not read back as it was written").into());
+        return Err(
+            std::io::Error::other("a new segment did not read back as it was written").into()
+        );
     }
     fs::rename(draft, segment.pending(folder))?;
     sync_folder(folder)?;
@@ -137,13 +148,17 @@ impl Builder<'_> {
             }
             for row in rows {
                 let (label, count) = (row.label, self.segment.entries);
-                if is_in_turn(&row) && block.replace((label.ledger, label.block)) != Some((label.ledger, label.block)) {
+                if is_in_turn(&row)
+                    && block.replace((label.ledger, label.block))
+                        != Some((label.ledger, label.block))
+                {
                     if count >= plan.entries_max {
                         let venue = self.segment.blocks.get(&LedgerId::VENUE);
                         until = until.min(venue.map_or(Stamp(0), |(_, last)| last.1));
                         break 'rows;
                     }
-                    if count > 0 && label.ledger == LedgerId::VENUE && label.stamp >= plan.deadline {
+                    if count > 0 && label.ledger == LedgerId::VENUE && label.stamp >= plan.deadline
+                    {
                         break 'rows;
                     }
                 }
@@ -155,7 +170,9 @@ impl Builder<'_> {
         }
         self.segment.until = self.segment.until.max(until);
         self.segment.start = self.segment.start.min(self.segment.end);
-        newest.into_iter().try_for_each(|(list, id)| self.add(&Item::Name { digest: digest_of(list), id }))
+        newest
+            .into_iter()
+            .try_for_each(|(list, id)| self.add(&Item::Name { digest: digest_of(list), id }))
     }
 
     fn add_entry(&mut self, row: Row) -> Result<(), Error> {
@@ -163,7 +180,8 @@ impl Builder<'_> {
         (segment.last, segment.entries) = (row.id, segment.entries + 1);
         // A handover that was fetched by itself has no time.
         if label.stamp != Stamp(0) {
-            (segment.start, segment.end) = (segment.start.min(label.stamp), segment.end.max(label.stamp));
+            (segment.start, segment.end) =
+                (segment.start.min(label.stamp), segment.end.max(label.stamp));
         }
         if is_in_turn(&row) && !self.plan.ledgers[label.ledger.index()].is_undone(&row) {
             let at = (label.block, label.stamp);

@@ -20,7 +20,7 @@ const TIME: &str = "(TIMESTAMP(MICROS, true))";
 const DECIMAL: &str = "(DECIMAL(18, 6))";
 const TEXT: &str = "(STRING)";
 
-/// For numbers that grow with time.
+// Each column has the encoding that came out smallest on a drill's data.
 const DELTA: Option<Encoding> = Some(Encoding::DELTA_BINARY_PACKED);
 const PLAIN: Option<Encoding> = Some(Encoding::PLAIN);
 const DICTIONARY: Option<Encoding> = None;
@@ -54,24 +54,24 @@ const BLOBS_READ: usize = Blob::Side as usize;
 
 columns! { Int, INTS, 26:
     Id ("id", "", DELTA),
-    Time ("time", TIME, DELTA),
+    Time ("time", TIME, PLAIN),
     Ledger ("ledger", "", DICTIONARY),
-    Block ("block", "", DELTA),
+    Block ("block", "", PLAIN),
     Market ("market", "", DICTIONARY),
     Trade ("trade", "", DELTA),
-    Order ("order_id", "", DELTA),
-    Size ("size", DECIMAL, PLAIN),
+    Order ("order_id", "", PLAIN),
+    Size ("size", DECIMAL, DELTA),
     Price ("price", DECIMAL, PLAIN),
     Filled ("filled", DECIMAL, PLAIN),
-    Notional ("notional", DECIMAL, PLAIN),
-    Fee ("fee", DECIMAL, PLAIN),
+    Notional ("notional", DECIMAL, DELTA),
+    Fee ("fee", DECIMAL, DELTA),
     Realised ("realised", DECIMAL, PLAIN),
-    Position ("position", DECIMAL, PLAIN),
-    Cash ("cash", DECIMAL, PLAIN),
+    Position ("position", DECIMAL, DELTA),
+    Cash ("cash", DECIMAL, DELTA),
     Amount ("amount", DECIMAL, PLAIN),
-    Lien ("lien", "", DELTA),
+    Lien ("lien", "", PLAIN),
     Held ("held", DECIMAL, PLAIN),
-    Expiry ("expiry", "", DELTA),
+    Expiry ("expiry", "", PLAIN),
     Age ("age_micros", "", PLAIN),
     AgeBlocks ("age_blocks", "", PLAIN),
     Proof ("proof", "", DELTA),
@@ -84,7 +84,8 @@ columns! { Int, INTS, 26:
 static SCHEMA: LazyLock<SchemaDescriptor> = LazyLock::new(|| {
     let blobs = BLOBS.iter().map(|(name, as_, _)| format!("optional binary {name} {as_};"));
     let ints = INTS.iter().map(|(name, as_, _)| format!("optional int64 {name} {as_};"));
-    let schema = parse_message_type(&format!("message rows {{ {} }}", String::from_iter(blobs.chain(ints))));
+    let schema =
+        parse_message_type(&format!("message rows {{ {} }}", String::from_iter(blobs.chain(ints))));
     SchemaDescriptor::new(Arc::new(schema.expect("the schema is fixed")))
 });
 

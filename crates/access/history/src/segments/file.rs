@@ -107,7 +107,8 @@ impl FileWriter {
     /// `bytes` is about how long the item is.
     pub fn add(&mut self, item: Item, bytes: usize) -> io::Result<()> {
         let is_full = self.group.len() == GROUP_ROWS || self.group_bytes >= GROUP_BYTES;
-        if is_full || self.group.last().is_some_and(|it| it.place().section != item.place().section) {
+        if is_full || self.group.last().is_some_and(|it| it.place().section != item.place().section)
+        {
             self.end_group()?;
         }
         self.group.push(item);
@@ -149,7 +150,9 @@ fn read_part(segment: &Segment, path: &Path, extent: Extent) -> Result<Vec<u8>, 
     let mut bytes = vec![0; extent.length as usize];
     match File::open(path).and_then(|file| file.read_exact_at(&mut bytes, extent.offset)) {
         Ok(()) if crc32fast::hash(&bytes) == extent.checksum => Ok(bytes),
-        Ok(()) => Err(segment.damaged(format_args!("it fails a checksum at byte {}", extent.offset))),
+        Ok(()) => {
+            Err(segment.damaged(format_args!("it fails a checksum at byte {}", extent.offset)))
+        }
         Err(error) => Err(match error.kind() {
             io::ErrorKind::NotFound => Error::Absent(segment.into()),
             io::ErrorKind::UnexpectedEof => segment.damaged("it is cut short"),
@@ -162,14 +165,20 @@ fn read_index(segment: &Segment, path: &Path) -> Result<Index, Error> {
     decode(&read_part(segment, path, segment.index)?).map_err(|why| segment.damaged(why))
 }
 
-fn read_group(segment: &Segment, path: &Path, (first, extent): (Place, Extent)) -> Result<Group, Error> {
+fn read_group(
+    segment: &Segment,
+    path: &Path,
+    (first, extent): (Place, Extent),
+) -> Result<Group, Error> {
     let bytes = Bytes::from(read_part(segment, path, extent)?);
     let trailer = bytes.split_last_chunk().and_then(|(rest, length)| {
         decode(&rest[rest.len().checked_sub(u16::from_le_bytes(*length).into())?..]).ok()
     });
-    let Trailer { rows, chunks } = trailer.ok_or_else(|| segment.damaged("a row group has no end"))?;
+    let Trailer { rows, chunks } =
+        trailer.ok_or_else(|| segment.damaged("a row group has no end"))?;
     let columns = Columns::read(bytes, &chunks, rows.into()).map_err(|why| segment.damaged(why))?;
-    Group::new(first.section, columns, rows.into()).ok_or_else(|| segment.damaged("a row lacks a cell"))
+    Group::new(first.section, columns, rows.into())
+        .ok_or_else(|| segment.damaged("a row lacks a cell"))
 }
 
 /// Shows `visit` the row groups of the sections that are `wanted`, in order, and caches none.

@@ -79,7 +79,8 @@ impl Folder {
             }
             other => return Err(Error::OtherFormat(other)),
         }
-        let deployment = snapshot.query_row("SELECT deployment FROM about", [], |row| row.get(0))?;
+        let deployment =
+            snapshot.query_row("SELECT deployment FROM about", [], |row| row.get(0))?;
         let (extent, catalog) = (Extent::load(&snapshot)?, read_catalog(&snapshot)?);
         Ok(Self { path: path.to_owned(), deployment, extent, catalog })
     }
@@ -169,7 +170,9 @@ impl Folder {
         {
             return Err(Error::Refused("a history is not its own backup".into()));
         }
-        for segment in self.catalog.iter().filter(|it| period.contains(it.start) && period.contains(it.end)) {
+        for segment in
+            self.catalog.iter().filter(|it| period.contains(it.start) && period.contains(it.end))
+        {
             let (state, tombstone) = (self.state(segment), segment.tombstone(&folder));
             if state != SegmentState::Dropped && wanted(state) {
                 let copy = match backup {
@@ -267,8 +270,10 @@ impl Folder {
         _ = fs::remove_file(target.join(".history.copying-journal"));
         let file = File::create(&draft)?;
         let flags = OpenFlags::SQLITE_OPEN_READ_ONLY;
-        let name = draft.to_str().ok_or_else(|| io::Error::other("the folder's name is not UTF-8"))?;
-        Connection::open_with_flags(self.path.join(LIVE_FILE), flags)?.execute("VACUUM INTO ?", [name])?;
+        let name =
+            draft.to_str().ok_or_else(|| io::Error::other("the folder's name is not UTF-8"))?;
+        Connection::open_with_flags(self.path.join(LIVE_FILE), flags)?
+            .execute("VACUUM INTO ?", [name])?;
         file.sync_all()?;
         Self::read(&self.path, &draft).map(|snapshot| (draft, snapshot))
     }
@@ -295,7 +300,8 @@ impl Folder {
 
 impl Outcome {
     fn add(&mut self, segment: &Segment, original: SegmentState) {
-        let list = if original == SegmentState::Present { &mut self.done } else { &mut self.failed };
+        let list =
+            if original == SegmentState::Present { &mut self.done } else { &mut self.failed };
         list.push(report(segment, original));
     }
 }

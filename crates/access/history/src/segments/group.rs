@@ -10,7 +10,8 @@ use crate::entry::Subject;
 use crate::row::{Label, Links, Row};
 
 /// In the order of [`Kind`](crate::Kind).
-const KINDS: [&str; 7] = ["fill", "funding", "seizure", "payout", "lien", "breach", "cash"];
+pub(super) const KINDS: [&str; 7] =
+    ["fill", "funding", "seizure", "payout", "lien", "breach", "cash"];
 const LINKS: [Int; 3] = [Int::Previous, Int::PreviousOfKind, Int::Milestone];
 
 /// A row group that has been read. An item's body is put together only when it is asked for.
@@ -32,7 +33,12 @@ struct Guess {
 
 impl Guess {
     /// `settle` is given each link's number and its guess, and returns the true link.
-    fn links(&mut self, id: u64, label: &Label, mut settle: impl FnMut(usize, u64) -> u64) -> Links {
+    fn links(
+        &mut self,
+        id: u64,
+        label: &Label,
+        mut settle: impl FnMut(usize, u64) -> u64,
+    ) -> Links {
         if self.subject != Some(label.subject) {
             *self = Self { subject: Some(label.subject), ..Self::default() };
         }
@@ -50,7 +56,9 @@ pub(super) fn cells_of(items: &[Item]) -> Vec<Cells> {
         let mut cells = Cells::default();
         let mut set = |column: Int, value: u64| cells[column] = Some(value as i64);
         let (list, body) = match item {
-            Item::Entry(row) => (list_name(row.label.subject), Some(entry(row, &mut guess, &mut cells))),
+            Item::Entry(row) => {
+                (list_name(row.label.subject), Some(entry(row, &mut guess, &mut cells)))
+            }
             Item::Proof { id, body } => {
                 set(Int::Proof, *id);
                 ("proofs", Some(body.clone()))
@@ -117,11 +125,12 @@ impl Group {
             Some(match section {
                 Section::Accounts | Section::Shared => {
                     let (id, label) = (number(Int::Id)?, label_of(&columns, row, at()?)?);
-                    let links = guess.links(id, &label, |link, guessed| match number(LINKS[link]) {
-                        None => guessed,
-                        Some(0) => 0,
-                        Some(distance) => id.wrapping_sub(distance),
-                    });
+                    let links =
+                        guess.links(id, &label, |link, guessed| match number(LINKS[link]) {
+                            None => guessed,
+                            Some(0) => 0,
+                            Some(distance) => id.wrapping_sub(distance),
+                        });
                     entries.push((label, links));
                     Place::entry(label.subject, id)
                 }
@@ -139,8 +148,11 @@ impl Group {
         let Place { section, id, .. } = self.places[row];
         let number = |column| self.columns.int(column, row).unwrap_or_default() as u64;
         let body = self.columns.blob(Blob::Body, row).unwrap_or_default();
-        let point =
-            |series| Item::Point { series, at: (id, Stamp(number(Int::Time))), body: body.to_vec() };
+        let point = |series| Item::Point {
+            series,
+            at: (id, Stamp(number(Int::Time))),
+            body: body.to_vec(),
+        };
         match section {
             Section::Accounts | Section::Shared => {
                 let (label, links) = self.entries[row];

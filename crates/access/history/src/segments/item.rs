@@ -13,11 +13,21 @@ use crate::row::Row;
 pub(crate) enum Item {
     Entry(Row),
     /// The encoding of a proof and its delivery.
-    Proof { id: u64, body: Vec<u8> },
+    Proof {
+        id: u64,
+        body: Vec<u8>,
+    },
     /// A row of a series.
-    Point { series: Series, at: At, body: Vec<u8> },
+    Point {
+        series: Series,
+        at: At,
+        body: Vec<u8>,
+    },
     /// Finds entry `id`: by an id of its order, or as the newest of a shared list.
-    Name { digest: u64, id: u64 },
+    Name {
+        digest: u64,
+        id: u64,
+    },
 }
 
 /// The parts of a file. No row group spans two.

@@ -28,7 +28,12 @@ struct Mover<'a> {
 }
 
 /// Returns the body as it is after the move.
-pub(super) fn shift(label: &Label, body: &[u8], cells: &mut Cells, direction: Direction) -> Vec<u8> {
+pub(super) fn shift(
+    label: &Label,
+    body: &[u8],
+    cells: &mut Cells,
+    direction: Direction,
+) -> Vec<u8> {
     let mut mover = Mover { cells, label, direction };
     match label.subject {
         Subject::Account(_) | Subject::Liquidations => edit(body, |it| mover.event(it)),
@@ -135,7 +140,11 @@ impl Mover<'_> {
         }
     }
 
-    fn number<T: Copy + Default + TryFrom<i64> + TryInto<i64>>(&mut self, column: Int, field: &mut T) {
+    fn number<T: Copy + Default + TryFrom<i64> + TryInto<i64>>(
+        &mut self,
+        column: Int,
+        field: &mut T,
+    ) {
         let cell = &mut self.cells[column];
         if self.direction == Direction::ToColumns {
             *cell = (*field).try_into().ok().filter(|it: &i64| it.unsigned_abs() <= COLUMN_MAX);
@@ -148,7 +157,8 @@ impl Mover<'_> {
 
     /// The column has how long before `now` the field is.
     fn age(&mut self, column: Int, now: u64, field: &mut u64) {
-        let mut age = if self.direction == Direction::ToBody { *field } else { now.wrapping_sub(*field) };
+        let mut age =
+            if self.direction == Direction::ToBody { *field } else { now.wrapping_sub(*field) };
         self.number(column, &mut age);
         *field = if self.direction == Direction::ToBody { now.wrapping_sub(age) } else { age };
     }
@@ -159,7 +169,9 @@ impl Mover<'_> {
         };
         match self.direction {
             Direction::ToColumns => *cell = Some(std::mem::take(id).to_vec().into()),
-            Direction::ToBody => *id = cell.as_ref().and_then(|it| it.data().try_into().ok()).unwrap_or(*id),
+            Direction::ToBody => {
+                *id = cell.as_ref().and_then(|it| it.data().try_into().ok()).unwrap_or(*id)
+            }
         }
     }
 

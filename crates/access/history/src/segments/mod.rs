@@ -10,6 +10,8 @@ pub(crate) mod build;
 mod columns;
 pub(crate) mod file;
 pub(crate) mod folder;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod group;
 pub(crate) mod item;
 mod lift;

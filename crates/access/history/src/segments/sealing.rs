@@ -76,7 +76,8 @@ impl Sealer {
                     let thread = std::thread::Builder::new().name("sealing".into());
                     self.stage = Stage::Building(thread.spawn(move || {
                         let draft = history.segments().folder.join(DRAFT);
-                        build(&history, &plan, &cancelled).inspect_err(|_| _ = fs::remove_file(draft))
+                        build(&history, &plan, &cancelled)
+                            .inspect_err(|_| _ = fs::remove_file(draft))
                     })?);
                 }
                 None if has_deleted => {}
@@ -108,7 +109,11 @@ impl Sealer {
     }
 
     /// Deletes some sealed entries, and says whether any were left.
-    fn delete_some(&mut self, database: &mut Connection, segments: &Segments) -> Result<bool, Error> {
+    fn delete_some(
+        &mut self,
+        database: &mut Connection,
+        segments: &Segments,
+    ) -> Result<bool, Error> {
         let (after, sealed) = (self.deleted_through, segments.last_entry());
         if after == sealed {
             return Ok(false);
@@ -117,7 +122,8 @@ impl Sealer {
         let step = "SELECT coalesce((SELECT id FROM entries WHERE id > ?1 AND id <= ?2
             ORDER BY id LIMIT 1 OFFSET ?3), ?2)";
         let through = batch.query_row(step, [after, sealed, DELETED_PER_STEP], |row| row.get(0))?;
-        let staying = Subject::STAYING_LIVE.map(|it| format!("x'{:02x}'", encode(&it)[0])).join(", ");
+        let staying =
+            Subject::STAYING_LIVE.map(|it| format!("x'{:02x}'", encode(&it)[0])).join(", ");
         let delete = format!(
             "DELETE FROM entries WHERE id > ? AND id <= ? AND substr(subject, 1, 1) NOT IN ({staying})"
         );
@@ -145,7 +151,9 @@ fn tidy(segments: &Segments) -> Result<(), Error> {
     for file in fs::read_dir(folder)? {
         let path = file?.path();
         match &newest {
-            Some(newest) if path == newest.pending(folder) => fs::rename(path, newest.path(folder))?,
+            Some(newest) if path == newest.pending(folder) => {
+                fs::rename(path, newest.path(folder))?
+            }
             _ if path.ends_with(DRAFT) || path.extension().is_some_and(|it| it == "pending") => {
                 fs::remove_file(path)?;
             }
@@ -157,7 +165,8 @@ fn tidy(segments: &Segments) -> Result<(), Error> {
 
 /// The next segment, if one is due.
 fn plan(database: &Connection, history: &History, rule: Sealing) -> Result<Option<Plan>, Error> {
-    let (index, previous) = (history.index().read(), history.segments().newest().unwrap_or_default());
+    let (index, previous) =
+        (history.index().read(), history.segments().newest().unwrap_or_default());
     let Some(first) = index.extent.ids_after(previous.last).next() else { return Ok(None) };
     let opened = Row::get(database, first)?.label.stamp.max(previous.until);
     let deadline = Stamp(opened.0 - opened.0 % rule.every.0).after(rule.every);
@@ -193,7 +202,8 @@ fn commit(database: &mut Connection, segments: &Segments, built: Built) -> Resul
 /// as it is once an earlier release's file has been sealed. Otherwise new rows soon fill it.
 fn shrink(database: &Connection, segments: &Segments) -> Result<(), Error> {
     let number = |name| database.pragma_query_value(None, name, |row| row.get::<_, u64>(0));
-    let (page, pages, free) = (number("page_size")?, number("page_count")?, number("freelist_count")?);
+    let (page, pages, free) =
+        (number("page_size")?, number("page_count")?, number("freelist_count")?);
     let reused = segments.newest().map_or(0, |it| it.entries * LIVE_BYTES_PER_ENTRY);
     if free > pages / 4 * 3 && free * page > 2 * reused + FREE_BYTES_MIN {
         database.execute_batch("VACUUM; PRAGMA wal_checkpoint(PASSIVE)")?;

@@ -46,7 +46,8 @@ impl Series {
         }
         let segment = {
             let catalog = store.segments.catalog.read();
-            let starts_before = |it: &Segment| self.first_in(it).is_some_and(|it| block_key(it) < key);
+            let starts_before =
+                |it: &Segment| self.first_in(it).is_some_and(|it| block_key(it) < key);
             // The segment before has the answer too, unless a restore has undone its last rows.
             let repeats = |number: usize| {
                 let older = number.checked_sub(1).map(|it| &catalog[it]);
@@ -54,7 +55,8 @@ impl Series {
                     key <= block_key((0, it.until)) && it.undone == catalog[number].undone
                 })
             };
-            let found = (0..catalog.len()).rfind(|it| starts_before(&catalog[*it]) && !repeats(*it));
+            let found =
+                (0..catalog.len()).rfind(|it| starts_before(&catalog[*it]) && !repeats(*it));
             found.map(|number| catalog[number].clone())
         };
         let Some(segment) = segment else { return Ok(None) };
@@ -71,21 +73,36 @@ impl Series {
 
     /// Forgets the blocks after `kept`. If some are sealed, the rows before them come back to the
     /// live file, where they hide the lost ones. `nothing` is a row that stands for no row.
-    pub fn cut_back(self, batch: &Store, kept: u64, nothing: &impl BorshSerialize) -> Result<(), Error> {
+    pub fn cut_back(
+        self,
+        batch: &Store,
+        kept: u64,
+        nothing: &impl BorshSerialize,
+    ) -> Result<(), Error> {
         let (table, catalog) = (self.table(), batch.segments.catalog.read().clone());
         table.remove_blocks_after(batch, kept)?;
         if catalog.is_empty() || !table.before(batch, &AFTER_ALL_BLOCKS)?.key.is_empty() {
             return Ok(());
         }
         let source = catalog.iter().rfind(|it| self.first_in(it).is_some_and(|at| at.0 <= kept));
-        let Some(source) = source else { return table.put(batch, &block_key(At::default()), nothing) };
-        let (path, section) = (source.path(&batch.segments.folder), Place::point(self, At::default()).section);
-        scan(source, &path, |it| it == section, |group| {
-            (0..group.places.len()).try_for_each(|row| match group.item(row) {
-                Item::Point { at, body, .. } if at.0 <= kept => table.put_bytes(batch, &block_key(at), body),
-                _ => Ok(()),
-            })
-        })
+        let Some(source) = source else {
+            return table.put(batch, &block_key(At::default()), nothing);
+        };
+        let (path, section) =
+            (source.path(&batch.segments.folder), Place::point(self, At::default()).section);
+        scan(
+            source,
+            &path,
+            |it| it == section,
+            |group| {
+                (0..group.places.len()).try_for_each(|row| match group.item(row) {
+                    Item::Point { at, body, .. } if at.0 <= kept => {
+                        table.put_bytes(batch, &block_key(at), body)
+                    }
+                    _ => Ok(()),
+                })
+            },
+        )
     }
 
     fn first_in(self, segment: &Segment) -> Option<At> {

@@ -39,7 +39,8 @@ struct Run {
 impl Sorter {
     /// The scratch file loses its name at once, so that a crash leaves nothing behind.
     pub fn new(path: &Path) -> io::Result<Self> {
-        let scratch = File::options().read(true).write(true).create(true).truncate(true).open(path)?;
+        let scratch =
+            File::options().read(true).write(true).create(true).truncate(true).open(path)?;
         fs::remove_file(path)?;
         Ok(Self { scratch, written: 0, runs: vec![], bytes: vec![], items: vec![] })
     }
@@ -56,7 +57,10 @@ impl Sorter {
     }
 
     /// Gives `take` each item in order, with the length of its encoding.
-    pub fn drain(mut self, mut take: impl FnMut(Item, usize) -> Result<(), Error>) -> Result<(), Error> {
+    pub fn drain(
+        mut self,
+        mut take: impl FnMut(Item, usize) -> Result<(), Error>,
+    ) -> Result<(), Error> {
         self.end_run()?;
         let start = |blocks: Vec<_>| Run { blocks: blocks.into_iter(), block: vec![], read: 0 };
         let mut runs = Vec::from_iter(self.runs.into_iter().map(start).map(|run| (run, None)));
@@ -108,5 +112,29 @@ impl Run {
         let length = self.block.len() - rest.len() - self.read;
         self.read += length;
         Ok(Some((item, length)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn items_come_out_in_order_from_many_runs() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut sorter = Sorter::new(&folder.path().join("scratch")).unwrap();
+        for id in (0..1_000).map(|it| it * 617 % 1_000) {
+            sorter.add(&Item::Proof { id, body: vec![id as u8; id as usize % 50] }).unwrap();
+        }
+        assert!(sorter.runs.len() > 10);
+        let mut next = 0;
+        let check = |item, _| {
+            let Item::Proof { id, body } = item else { panic!("it was a proof") };
+            assert_eq!((id, body), (next, vec![id as u8; id as usize % 50]));
+            next += 1;
+            Ok(())
+        };
+        sorter.drain(check).unwrap();
+        assert_eq!((next, folder.path().read_dir().unwrap().count()), (1_000, 0));
     }
 }

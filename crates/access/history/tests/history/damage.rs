@@ -109,6 +109,7 @@ fn no_flipped_bit_and_no_lost_row_hides_a_receipt_an_order_a_candle_a_mark_or_a_
     };
     let keyed = [
         ("heads", "subject"),
+        ("lien_heads", "liens"),
         ("order_names", "bucket"),
         ("candles", "place"),
         ("fees", "block"),

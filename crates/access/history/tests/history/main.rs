@@ -3,13 +3,16 @@
 mod collateral;
 mod damage;
 mod fixture;
+mod folders;
 mod lists;
 mod markets;
 mod orders;
 mod receipts;
 mod restores;
+mod segments;
 mod statements;
 mod traced;
+mod traffic;
 mod upgrade;
 mod valuations;
 

@@ -30,3 +30,21 @@ fn every_batch_is_on_the_disk_before_it_is_served() {
     let syncs = calls.iter().filter(|call| call.contains("sync(") && call.contains("-wal>"));
     assert!(syncs.count() >= 6, "that test stores six batches");
 }
+
+#[test]
+#[ignore = "needs strace"]
+fn a_segment_and_its_name_are_on_the_disk_before_the_live_file_hears_of_it() {
+    let calls =
+        disk_calls_of("segments::a_segment_has_one_period_and_its_rows_leave_the_live_file");
+    let step = |call: &String| match call {
+        _ if call.contains("sync(") && call.contains("/.draft>") => Some("file "),
+        _ if call.contains("sync(") && call.contains("/segments>") => Some("folder "),
+        _ if call.contains("sync(") && call.contains("-wal>") => Some("commit "),
+        _ if call.contains("rename") && call.contains(".parquet") => Some("named "),
+        _ if call.contains("rename") => Some("pending "),
+        _ => None,
+    };
+    let mut steps = Vec::from_iter(calls.iter().filter_map(step));
+    steps.dedup();
+    assert_eq!(steps.concat().matches("file pending folder commit named folder").count(), 4);
+}

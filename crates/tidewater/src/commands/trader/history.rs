@@ -6,7 +6,9 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use api::{Remote, RemoteError, RemoteStatement};
-use history::{AbsentSegments, Coverage, Entry, LIENS_MAX, PAGE_MAX, Page, Period, ProofFile, Proven};
+use history::{
+    AbsentSegments, Coverage, Entry, LIENS_MAX, PAGE_MAX, Page, Period, ProofFile, Proven,
+};
 use serde::de::DeserializeOwned;
 use serde_json::json;
 use wire::{Amount, AssetName, Event, KEYS, Key, KeySet, LienId, Message, Stamp};

@@ -7,7 +7,7 @@ use tokio::net::{TcpListener, TcpStream};
 use super::*;
 
 /// Alice buys 10 at 100 and sells them at 96, which with fees leaves her owing 40.882.
-async fn lose(rig: &Rig) -> (client::Trader, LienId) {
+pub async fn lose(rig: &Rig) -> (client::Trader, LienId) {
     let (maker, (alice, lien)) =
         (rig.margined("maker", 100_000).await.0, rig.margined("alice", 1_000).await);
     trade(&alice, &maker, limit(Side::Buy, 10, 100)).await;

@@ -9,6 +9,7 @@ mod orders;
 mod outcome_cases;
 mod relaying;
 mod released;
+mod segments;
 pub mod silence;
 mod socket_commands;
 mod stream;
