@@ -243,6 +243,34 @@ tests:
           - { labels: '{alertname="TidewaterHistoryNearLoss"}', value: 1 }
           - { labels: '{alertname="TidewaterHistoryGap"}', value: 1 }
 
+  - name: a missing segment and a backup that keeps failing are alerts, and a dropped segment or one failure is not
+    interval: 1m
+    input_series:
+      - series: tidewater_gateway_history_segments{state="dropped", instance="g"}
+        values: 5x60
+      - series: tidewater_gateway_history_segments{state="missing", instance="g"}
+        values: 0x40 1x20
+      - series: tidewater_gateway_history_upkeep_failures_total{task="seal", instance="g"}
+        values: 0 1x60
+      - series: tidewater_gateway_history_upkeep_failures_total{task="backup", instance="g"}
+        values: 0x9 1x9 2x9 3x9 4x9 5x9
+      - series: tidewater_gateway_history_backup_seconds{instance="g"}
+        values: 1x60
+      - series: tidewater_gateway_history_backup_seconds{instance="none"}
+        values: 0x60
+      - series: tidewater_history_kept_seconds{ledger="tidewater", instance="a"}
+        values: 3600x60
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 50m
+        exp_samples:
+          - { labels: '{alertname="TidewaterHistorySegmentMissing"}', value: 1 }
+          - { labels: '{alertname="TidewaterHistoryUpkeepFailing"}', value: 1 }
+          - { labels: '{alertname="TidewaterHistoryBackupOld"}', value: 1 }
+
   - name: replicas that are cut off do not count toward a majority
     interval: 5s
     input_series:

@@ -249,7 +249,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} is storing no blocks of {{ $labels.ledger }}"
-          action: "`tidewater doctor --api URL` gives the cause. Check its disk first."
+          action: "`tidewater doctor --api URL` gives the cause. Check its disk first. If a ledger has just activated a version, upgrade the gateway."
       - alert: TidewaterHistoryNearLoss
         expr: tidewater_gateway_history_behind_seconds > 60 and tidewater_gateway_history_behind_seconds > on (ledger) group_left max by (ledger) (tidewater_history_kept_seconds) / 4
         for: 1m
@@ -275,4 +275,26 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The history at {{ $labels.instance }} is damaged"
-          action: "Check its disk, and replace its history with a copy of another gateway's."
+          action: "Check its disk, and see the runbook's 'Restore a history'."
+      - alert: TidewaterHistorySegmentMissing
+        expr: tidewater_gateway_history_segments{state="missing"} > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The history at {{ $labels.instance }} lacks {{ $value }} segments that nobody dropped"
+          action: "`tidewater history list` names them. See the runbook's 'Restore a history'."
+      # A backup is tried every ten minutes, and sealing more often, so one failure does not fire this.
+      - alert: TidewaterHistoryUpkeepFailing
+        expr: increase(tidewater_gateway_history_upkeep_failures_total[15m]) > 0
+        for: 16m
+        labels: { severity: critical }
+        annotations:
+          summary: "The history at {{ $labels.instance }} keeps failing to {{ $labels.task }}"
+          action: "The gateway's log gives the cause. Check its disk and that of its backup."
+      - alert: TidewaterHistoryBackupOld
+        expr: time() - (tidewater_gateway_history_backup_seconds > 0) > on () group_left min(max by (ledger) (tidewater_history_kept_seconds)) / 2
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The backup of the history at {{ $labels.instance }} is {{ $value | humanizeDuration }} old, over half of what the replicas keep"
+          action: "A restore from it may soon leave a gap. Check the backup's disk, or lower --history-upkeep-every."

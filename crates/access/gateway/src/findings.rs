@@ -29,6 +29,9 @@ impl Gateway {
     }
 }
 
+/// What 0.2.0 says of a record of a newer version of the rules.
+const OTHER_VERSION: &str = "check that it runs the same version";
+
 impl HistoryStatus {
     /// A ledger that commits nothing has its own finding, and its history is not blamed for waiting.
     pub fn findings(&self, is_stopped: impl Fn(LedgerId) -> bool) -> Vec<Finding> {
@@ -42,7 +45,14 @@ impl HistoryStatus {
                     "the history of {name} is stuck at block {through}, {behind} behind ({})",
                     error.as_deref().unwrap_or("no block arrives")
                 ),
-                "check the gateway's disk, network and log, before the replicas discard what it lacks",
+                match error.as_ref().is_some_and(|it| it.contains(OTHER_VERSION)) {
+                    true => {
+                        "upgrade that gateway: see the runbook's \"Upgrade a reader that has stopped\""
+                    }
+                    false => {
+                        "check the gateway's disk, network and log, before the replicas discard what it lacks"
+                    }
+                },
             )),
             HistoryState::Behind if behind > BEHIND_MAX => Some(Finding::warning(
                 "history_behind",

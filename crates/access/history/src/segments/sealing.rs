@@ -80,6 +80,9 @@ impl Sealer {
                             .inspect_err(|_| _ = fs::remove_file(draft))
                     })?);
                 }
+                None if has_deleted && self.deleted_through == segments.last_entry() => {
+                    shrink(database, segments)?;
+                }
                 None if has_deleted => {}
                 None => return Ok(Left::Nothing),
             },
@@ -91,9 +94,6 @@ impl Sealer {
                 commit(database, segments, *built)?;
             }
             stage => self.stage = stage,
-        }
-        if has_deleted && self.deleted_through == segments.last_entry() {
-            shrink(database, segments)?;
         }
         let saved = history.index().read().heads.saved;
         let awaits_heads = matches!(&self.stage, Stage::Built(it) if saved < it.segment.last);

@@ -58,15 +58,16 @@ fn remove(folder: &TempDir, writer: &Writer, numbers: &[usize]) -> Vec<String> {
 #[test]
 fn every_answer_is_the_same_however_a_history_is_sealed_restarted_and_restored() {
     for seed in 0..6 {
-        let ((_plain, mut plain), (folder, mut sealing)) = (open(), open());
+        let ((unsealed, mut plain), (folder, mut sealing)) = (open(), open());
         let (mut traffic, mut random) = (Traffic::new(seed), ChaCha8Rng::seed_from_u64(seed));
         for round in 1..=24 {
             let entries = random.random_range(60..400);
             let rule = Sealing { entries, ..every(random.random_range(2..12)) };
             match random.random_range(0..8) {
                 0 => {
-                    drop(sealing);
-                    sealing = Writer::open(folder.path(), &deployment(1)).unwrap();
+                    drop((plain, sealing));
+                    [plain, sealing] = [&unsealed, &folder]
+                        .map(|it| Writer::open(it.path(), &deployment(1)).unwrap());
                 }
                 1 => {
                     let kept = traffic.venue_block().saturating_sub(random.random_range(1..20));

@@ -2,14 +2,13 @@
 
 mod feeds;
 mod guards;
-mod history;
+pub mod history;
 mod http;
 mod lies;
 mod orders;
 mod outcome_cases;
 mod relaying;
 mod released;
-mod segments;
 pub mod silence;
 mod socket_commands;
 mod stream;
@@ -24,7 +23,7 @@ use crate::harness::*;
 use web::{GATEWAY, Web, start_gateway, through_gateway};
 
 /// A cluster, and a connection to its gateway.
-async fn open() -> (Rig, Web) {
+pub async fn open() -> (Rig, Web) {
     let rig = Rig::start().await;
     let web = start_gateway(&rig).await;
     (rig, web)

@@ -7,6 +7,7 @@ mod maintenance;
 mod membership;
 mod restored;
 mod rolling;
+mod segments;
 
 use std::collections::VecDeque;
 use std::fs;
