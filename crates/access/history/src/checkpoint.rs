@@ -35,18 +35,14 @@ impl Checkpointer {
         let waiting = pages - folded;
         let [is_long, is_full] =
             [LONG_TIMES, FULL_TIMES].map(|it| pages >= it * self.waiting_pages);
-        if let Some(ended) = self.running.take_if(|it| it.is_finished() || is_full) {
-            ended.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+        if is_full {
+            return self.fold_all(database, reading);
         }
+        self.running.take_if(|it| it.is_finished()).map_or(Ok(()), join)?;
         if self.running.is_some() {
             return Ok(());
         }
-        if is_full {
-            checkpoint(database)?;
-            // A read keeps its part of the log from being folded in, and reads may always overlap.
-            let _alone = reading.write();
-            checkpoint(database)?;
-        } else if is_long && waiting <= self.waiting_pages / FEW_ONE_IN {
+        if is_long && waiting <= self.waiting_pages / FEW_ONE_IN {
             checkpoint(database)?;
         } else if is_long || waiting >= self.waiting_pages {
             let database = Connection::open(&self.path)?;
@@ -54,6 +50,19 @@ impl Checkpointer {
         }
         Ok(())
     }
+
+    /// Folds in the whole log, and waits for that.
+    pub fn fold_all(&mut self, database: &Connection, reading: &RwLock<()>) -> Result<(), Error> {
+        self.running.take().map_or(Ok(()), join)?;
+        checkpoint(database)?;
+        // A read keeps its part of the log from being folded in, and reads may always overlap.
+        let _alone = reading.write();
+        checkpoint(database)
+    }
+}
+
+fn join(thread: JoinHandle<Result<(), Error>>) -> Result<(), Error> {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 impl Drop for Checkpointer {

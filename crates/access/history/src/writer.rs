@@ -292,8 +292,12 @@ impl Writer {
 
     fn step_sealing(&mut self, rule: Sealing, wait: bool) -> Result<Left, Error> {
         let left = self.sealer.step(&mut self.database, &self.history, rule, wait)?;
-        if left == Left::Heads {
-            self.save_heads(if wait { SAVING_ENTRIES } else { SAVED_PER_STEP })?;
+        match left {
+            Left::Heads => self.save_heads(if wait { SAVING_ENTRIES } else { SAVED_PER_STEP })?,
+            Left::Checkpoint => {
+                self.checkpointer.fold_all(&self.database, self.history.reading())?
+            }
+            Left::More | Left::Nothing => {}
         }
         self.checkpointer.advance(&self.database, self.history.reading()).map(|()| left)
     }

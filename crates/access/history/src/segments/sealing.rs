@@ -46,6 +46,8 @@ pub(crate) enum Left {
     Nothing,
     /// The heads must be saved before a segment can be committed, or a restart would need its rows.
     Heads,
+    /// The live file has been rewritten, and gets shorter once its log is folded in.
+    Checkpoint,
     More,
 }
 
@@ -81,7 +83,9 @@ impl Sealer {
                     })?);
                 }
                 None if has_deleted && self.deleted_through == segments.last_entry() => {
-                    shrink(database, segments)?;
+                    if shrink(database, segments)? {
+                        return Ok(Left::Checkpoint);
+                    }
                 }
                 None if has_deleted => {}
                 None => return Ok(Left::Nothing),
@@ -199,14 +203,16 @@ fn commit(database: &mut Connection, segments: &Segments, built: Built) -> Resul
 }
 
 /// Gives back the live file's free space, if that is most of it and far more than a segment's worth,
-/// as it is once an earlier release's file has been sealed. Otherwise new rows soon fill it.
-fn shrink(database: &Connection, segments: &Segments) -> Result<(), Error> {
+/// as it is once an earlier release's file has been sealed. Otherwise new rows soon fill it. Says
+/// whether it did.
+fn shrink(database: &Connection, segments: &Segments) -> Result<bool, Error> {
     let number = |name| database.pragma_query_value(None, name, |row| row.get::<_, u64>(0));
     let (page, pages, free) =
         (number("page_size")?, number("page_count")?, number("freelist_count")?);
     let reused = segments.newest().map_or(0, |it| it.entries * LIVE_BYTES_PER_ENTRY);
-    if free > pages / 4 * 3 && free * page > 2 * reused + FREE_BYTES_MIN {
-        database.execute_batch("VACUUM; PRAGMA wal_checkpoint(PASSIVE)")?;
+    let is_worth_it = free > pages / 4 * 3 && free * page > 2 * reused + FREE_BYTES_MIN;
+    if is_worth_it {
+        database.execute_batch("VACUUM")?;
     }
-    Ok(())
+    Ok(is_worth_it)
 }
