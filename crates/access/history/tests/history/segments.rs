@@ -210,8 +210,8 @@ fn the_history_of_each_release_is_sealed_with_nothing_lost() {
 #[test]
 fn a_large_file_shrinks_once_it_has_been_sealed() {
     let (folder, mut writer) = open();
-    let fills = |number| block(number, vec![fill(ADA, "0", "0", "0"); 5_000]);
-    writer.store(&Vec::from_iter((1..=30).map(fills))).unwrap();
+    let entries = |number| block(number, vec![cash(ADA, CashReason::WriteDown, "0", "0"); 5_000]);
+    writer.store(&Vec::from_iter((1..=50).map(entries))).unwrap();
     writer.seal(Sealing { entries: 5_000, ..ALL }).unwrap();
     drop(writer);
     assert!(folder.path().join("history.sqlite").metadata().unwrap().len() < 1 << 20);
