@@ -57,8 +57,12 @@ async fn a_history_is_backed_up_dropped_and_restored_while_it_serves_and_outlive
     assert!(shell.fails(&export, 1, "segment_absent").await.contains("segment 0000"));
 
     let (what_is_missing, a_range) = (restoring.next(), restoring.next());
-    run(shell, a_range, &variables).await;
-    becomes(Some(0.0), || segments("dropped")).await;
+    // A late entry may bring another segment meanwhile.
+    let still_dropped = async || {
+        run(shell, a_range, &variables).await;
+        segments("dropped").await
+    };
+    becomes(Some(0.0), still_dropped).await;
     assert_eq!(answers().await, before);
 
     // The machine is lost.
@@ -76,6 +80,6 @@ async fn a_history_is_backed_up_dropped_and_restored_while_it_serves_and_outlive
     assert!(attempt(shell, dropping, &variables).await.unwrap_err().contains(first));
     run(shell, by_hand, &variables).await;
     run(shell, dropping, &variables).await;
-    becomes(Some(0.0), || segments("present")).await;
+    becomes(true, async || shell.text(&statement).await.contains(",not_recorded,")).await;
     rig.finish().await;
 }
