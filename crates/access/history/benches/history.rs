@@ -1,4 +1,4 @@
-//! Times the history as it grows: storing orders and fills, reading lists, and starting again.
+//! Times the history as it grows: storing and sealing orders and fills, reading lists, and starting again.
 //!
 //! `cargo bench -p tidewater-history -- [MILLIONS OF ORDERS]`. There are 180,000 traders in 64
 //! markets, and one of them sends a third of the orders. One order in five takes the oldest of the
@@ -11,7 +11,9 @@ use std::time::{Duration, Instant};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_history::{Filter, Finished, History, Interval, Kind, Paging, Period, Writer};
+use tidewater_history::{
+    Filter, Finished, History, Interval, Kind, Paging, Period, Sealing, Writer,
+};
 use wire::*;
 
 #[path = "../tests/history/fixture.rs"]
@@ -50,6 +52,8 @@ fn main() {
     let (random, resting) = (ChaCha8Rng::seed_from_u64(1), VecDeque::new());
     let mut traffic = Traffic { random, resting, oldest: None, proof: fixture::any_proof() };
     let mut writer = open();
+    // The stamps run fast, so only its size ends a segment.
+    let sealing = Sealing { every: Span::hours(1_000), ..Sealing::default() };
     for million in 0..millions {
         let (written, mut times, mut ticks) = (bytes_written(), vec![], 0);
         let blocks =
@@ -57,17 +61,18 @@ fn main() {
         for blocks in blocks.chunks(50) {
             let batches = Vec::from_iter(blocks.iter().map(|it| traffic.batch(*it)));
             let before = processor_ticks();
-            times.extend(batches.iter().map(|batch| timed(|| writer.store(batch).unwrap())));
+            let mut store = |batch| writer.store(batch).and_then(|()| writer.seal_some(sealing));
+            times.extend(batches.iter().map(|batch| timed(|| store(&batch[..]).unwrap())));
             ticks += processor_ticks() - before;
         }
         println!(
-            "million {}: {:.0} orders/s, {:.1} µs of processor time an order, the slowest batch {:.0?}, {} bytes written an order, {} MB on disk",
+            "million {}: {:.0} orders/s, {:.1} µs of processor time an order, the slowest batch {:.0?}, {} bytes written an order, {:?}",
             million + 1,
             1e6 / times.iter().sum::<Duration>().as_secs_f64(),
             ticks as f64 / 100.0,
             times.iter().max().unwrap(),
             (bytes_written() - written) / 1_000_000,
-            folder.path().join("history.sqlite").metadata().unwrap().len() / 1_000_000
+            writer.history().usage()
         );
     }
     time_reads(&writer.history(), traffic.oldest.unwrap());
