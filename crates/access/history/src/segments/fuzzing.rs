@@ -15,8 +15,9 @@ use crate::{OrderReport, OrderStatus};
 /// Any items, of one section, come back from a row group as they went in.
 pub fn round_trip(mut bytes: &[u8]) {
     let mut items = Vec::from_iter(std::iter::from_fn(|| Item::deserialize(&mut bytes).ok()));
+    items.retain(can_be_filed);
     let Some(section) = items.first().map(|it| it.place().section) else { return };
-    items.retain(|item| item.place().section == section && can_be_filed(item));
+    items.retain(|item| item.place().section == section);
     let mut file = file_writer(vec![]).expect("memory can be written");
     let start = file.bytes_written();
     let chunks = write(&mut file, &cells_of(&items)).expect("memory can be written");

@@ -20,7 +20,7 @@ use crate::orders::index::OrderNames;
 use crate::row::Row;
 use crate::{Error, History};
 
-/// Deleting this many takes a few milliseconds, and is ten times what a batch adds at full load.
+/// Deleting this many takes about 40 ms, and outpaces the entries of a crash at full load.
 const DELETED_PER_STEP: u64 = 16_384;
 /// What an entry takes of the live file, with some to spare.
 const LIVE_BYTES_PER_ENTRY: u64 = 512;
