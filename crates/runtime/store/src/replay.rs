@@ -76,7 +76,8 @@ impl Replay {
     fn read(&mut self, Scan { segment, writes, stray_write }: Scan) -> Result<()> {
         let mut unused = Some(segment);
         for Write { header, range, records } in writes {
-            let Some(records) = records.filter(|_| self.mark.is_none_or(|it| it == header.previous))
+            let Some(records) =
+                records.filter(|_| self.mark.is_none_or(|it| it == header.previous))
             else {
                 if unused.is_some() {
                     return Err(Error::Damaged(self.describe_break()));
@@ -87,7 +88,8 @@ impl Replay {
                 return Ok(());
             };
             self.ends_at_start = unused.is_some() && matches!(records[..], [(Record::State(_), _)]);
-            self.segments.extend(unused.take().map(|segment| Used { segment, highest_index: None }));
+            self.segments
+                .extend(unused.take().map(|segment| Used { segment, highest_index: None }));
             self.apply(records);
             self.last_write = range;
             self.mark = Some(header.mark());

@@ -6,7 +6,7 @@
 //! each generation and then each segment, newest first.
 
 use rusqlite::Connection;
-use wire::{Fill, Hash, Key, OrderRef, decode, encode};
+use wire::{Fill, Hash, Key, OrderRef, Stamp, decode, encode};
 
 use super::OrderReport;
 use crate::Error;
@@ -119,11 +119,13 @@ impl OrderNames {
 }
 
 /// The entries that may have this name, newest first. `unsaved` is what [`OrderNames::get`] gave.
+/// Segments that ended before `since` are not searched.
 pub(super) fn rows_named(
     store: &Store,
     account: Key,
     name: OrderRef,
     unsaved: Vec<u64>,
+    since: Stamp,
 ) -> impl Iterator<Item = Result<Row, Error>> {
     let mut search = Search {
         store,
@@ -131,6 +133,7 @@ pub(super) fn rows_named(
         generation: Some(u64::MAX),
         entries: unsaved,
         below: u64::MAX,
+        since,
     };
     let lists = [Subject::Orders(account), Subject::StrayFills(account), Subject::ReusedIds];
     let mut next = move || {
@@ -154,6 +157,7 @@ struct Search<'a> {
     entries: Vec<u64>,
     /// Generations and segments may repeat each other, so only ids below this are new.
     below: u64,
+    since: Stamp,
 }
 
 impl Search<'_> {
@@ -174,7 +178,9 @@ impl Search<'_> {
             }
         }
         while let Some(segment) = store.segment_up_to(self.below - 1) {
-            match store.named(&segment, digest, self.below)? {
+            let found =
+                (segment.end >= self.since).then(|| store.named(&segment, digest, self.below));
+            match found.transpose()?.flatten() {
                 Some(id) => return Ok(Some(self.found(id))),
                 None => self.below = segment.after + 1,
             }

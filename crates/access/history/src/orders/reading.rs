@@ -178,7 +178,9 @@ impl History {
         recent: Option<OrderReport>,
     ) -> Result<Option<OrderReport>, Error> {
         let mut newest = recent;
-        for row in self.filed_under(store, venue, account, name) {
+        // A newer order was filed after this one was placed.
+        let since = recent.filter(|it| !it.partial).map_or(Stamp(0), |it| it.placed);
+        for row in self.filed_under(store, venue, account, name, since) {
             let Row { label, body, .. } = row?;
             let filed: OrderReport = match label.subject {
                 Subject::ReusedIds => {
@@ -222,7 +224,7 @@ impl History {
         if !order.partial {
             return Ok(order);
         }
-        for row in self.filed_under(store, venue, account, OrderRef::Id(order.id)) {
+        for row in self.filed_under(store, venue, account, OrderRef::Id(order.id), Stamp(0)) {
             let Row { label, body, .. } = row?;
             if label.subject == Subject::StrayFills(account)
                 && let Some(fill) =
@@ -243,9 +245,10 @@ impl History {
         venue: &Progress,
         account: Key,
         name: OrderRef,
+        since: Stamp,
     ) -> impl Iterator<Item = Result<Row, Error>> {
         let unsaved = self.index().read().order_names.get(account, name);
-        let rows = rows_named(store, account, name, unsaved);
+        let rows = rows_named(store, account, name, unsaved, since);
         rows.filter(|row| !row.as_ref().is_ok_and(|row| venue.is_undone(row)))
     }
 }
