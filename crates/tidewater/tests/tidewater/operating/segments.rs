@@ -20,6 +20,8 @@ async fn a_history_is_backed_up_dropped_and_restored_while_it_serves_and_outlive
     let (mut backing_up, mut restoring) =
         (runbook("Back up a history"), runbook("Restore a history"));
     let (statement, list) = (format!("statement {}", alice.key()), format!("proof list {lien}"));
+    // A list of receipts does not wait for the history to catch up.
+    becomes(true, async || shell.json(&list).await[0].is_object()).await;
     let export = format!("proof export {}", shell.json(&list).await[0]["id"]);
     // A statement's other lines are of the newest block.
     let answers = async || {
