@@ -72,7 +72,7 @@ summaries, which lose the reports of unfilled orders and no fill. Before the cra
 
 A file is synced and read back before one transaction lists it, and its rows leave the live file only after that. A test opens the folder as each step leaves it, and another checks the order
 of the syncs with `strace`. No real power was cut. By hand, a gateway was killed 11 times under a drill, and another 25 times on a file of format 3, nine of them before it was all sealed.
-Both then gave the 190 statements that 0.2.0 gave from an unsealed copy.
+The second then gave 190 statements exactly as 0.2.0 gave them from the unsealed file. The first gave the same lines, in a comparison that left out their order and the closing ones.
 
 ## Not built
 
