@@ -64,8 +64,6 @@ pub use receipts::LIENS_MAX;
 pub use segments::absent::AbsentSegments;
 pub use segments::build::Sealing;
 pub use segments::folder::{Folder, Outcome, SegmentReport, SegmentState};
-#[cfg(feature = "fuzzing")]
-pub use segments::fuzzing;
 pub use statement::Statement;
 pub use working::Calculation;
 pub use writer::Writer;

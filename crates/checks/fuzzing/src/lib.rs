@@ -18,7 +18,7 @@ pub struct Target {
     pub examples: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 14] = [
+pub const TARGETS: [Target; 13] = [
     Target { name: "frames", run: encodings::frames, examples: encodings::frame_examples },
     Target { name: "stream", run: encodings::stream, examples: encodings::stream_examples },
     Target { name: "json", run: encodings::json, examples: encodings::json_examples },
@@ -37,11 +37,6 @@ pub const TARGETS: [Target; 14] = [
         name: "records",
         run: replica::fuzzing::read_all,
         examples: replica::fuzzing::examples,
-    },
-    Target {
-        name: "segments",
-        run: history::fuzzing::round_trip,
-        examples: history::fuzzing::examples,
     },
     Target { name: "scenario", run: files::scenario, examples: files::scenario_examples },
     Target { name: "audit", run: audits::audit, examples: audits::examples },

@@ -1,76 +1,63 @@
-//! Writes a segment's file, and finds items in one.
-//!
-//! Row groups are small, so that one trader's rows are quick to decode. That makes Parquet's footer
-//! too long to parse for each read, and it has no checksums. So between the row groups, where other
-//! readers do not look, the file has an index of its own. The catalog has the checksum of that index,
-//! and the index has that of each row group, so the decoder is given only bytes that are sound.
+//! Segments as SQLite files, sorted as the Parquet ones are. `SEGMENT_BLOCK_ROWS` says how many items
+//! share a row. With 1 they are stored plainly, and otherwise each row is compressed with zstd.
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
-use parquet::file::writer::SerializedFileWriter;
+use parking_lot::Mutex;
+use rusqlite::{Connection, OpenFlags, OptionalExtension, params};
 use sha2::{Digest, Sha256};
 use wire::{decode, encode};
 
-use super::columns::{self, Chunks, Columns};
-use super::group::{Group, cells_of};
 use super::item::{Item, Place, Section};
 use super::{Segment, Segments};
 use crate::Error;
+use crate::seal::{seal, unseal};
 
-/// A larger row group compresses a little better, and takes longer to read. See the journal.
-const GROUP_ROWS: usize = 2_048;
-/// Proofs are long, so their row groups end sooner.
-const GROUP_BYTES: usize = 512 << 10;
-/// A row group that has been read takes about 1 MB, and an index up to 0.2 MB.
-const GROUPS_CACHED: usize = 64;
-const INDEXES_CACHED: usize = 256;
+static BLOCK_ROWS: LazyLock<usize> =
+    LazyLock::new(|| std::env::var("SEGMENT_BLOCK_ROWS").map_or(256, |it| it.parse().unwrap()));
 
-/// Some bytes of a file.
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Extent {
-    offset: u64,
-    length: u32,
-    checksum: u32,
+pub(crate) struct Extent;
+
+pub(crate) struct Group {
+    pub places: Vec<Place>,
+    items: Vec<Item>,
 }
 
-/// Each row group's first item and its bytes. Those end with a [`Trailer`], and the length of that.
-type Index = Vec<(Place, Extent)>;
+impl Group {
+    pub fn item(&self, row: usize) -> Item {
+        self.items[row].clone()
+    }
 
-#[derive(BorshSerialize, BorshDeserialize)]
-struct Trailer {
-    rows: u16,
-    chunks: Chunks,
-}
-
-/// What has been read lately, by the number of its segment.
-pub(crate) struct Cache {
-    indexes: quick_cache::sync::Cache<u64, Arc<Index>>,
-    groups: quick_cache::sync::Cache<(u64, usize), Arc<Group>>,
-}
-
-impl Default for Cache {
-    fn default() -> Self {
-        use quick_cache::sync::Cache;
-        Self { indexes: Cache::new(INDEXES_CACHED), groups: Cache::new(GROUPS_CACHED) }
+    fn read(key: &Vec<u8>, sealed: &[u8]) -> Result<Self, Error> {
+        let bytes: Vec<u8> = unseal("a block", key, sealed)?;
+        let bytes = if *BLOCK_ROWS == 1 { bytes } else { zstd::decode_all(&bytes[..])? };
+        let items: Vec<Item> = decode(&bytes)?;
+        Ok(Self { places: items.iter().map(Item::place).collect(), items })
     }
 }
 
-/// Sums what passes through it.
+/// The files that are open, each with the block that it read last.
+pub(crate) struct Cache(quick_cache::sync::Cache<u64, Arc<Mutex<(Connection, Option<Group>)>>>);
+
+impl Default for Cache {
+    fn default() -> Self {
+        Self(quick_cache::sync::Cache::new(256))
+    }
+}
+
 pub(super) struct Summing<W> {
     pub out: W,
     pub whole: Sha256,
-    part: crc32fast::Hasher,
 }
 
 impl<W> Summing<W> {
     pub fn new(out: W) -> Self {
-        Self { out, whole: Sha256::new(), part: crc32fast::Hasher::new() }
+        Self { out, whole: Sha256::new() }
     }
 }
 
@@ -78,7 +65,6 @@ impl<W: Write> Write for Summing<W> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let count = self.out.write(bytes)?;
         self.whole.update(&bytes[..count]);
-        self.part.update(&bytes[..count]);
         Ok(count)
     }
 
@@ -87,126 +73,107 @@ impl<W: Write> Write for Summing<W> {
     }
 }
 
-/// Is given a segment's items, in order.
+fn key_of(place: Place) -> Vec<u8> {
+    let mut key = encode(&place);
+    key.last_chunk_mut::<8>().unwrap().reverse();
+    // Only an account fills the 32 bytes.
+    if place.section != Section::Accounts {
+        key.drain(9..34);
+    }
+    key
+}
+
 pub(super) struct FileWriter {
-    parquet: SerializedFileWriter<Summing<File>>,
-    /// Where the part that is being written starts.
-    offset: u64,
-    index: Index,
+    path: PathBuf,
+    database: Connection,
+    packer: zstd::bulk::Compressor<'static>,
     group: Vec<Item>,
-    group_bytes: usize,
 }
 
 impl FileWriter {
     pub fn create(path: &Path) -> io::Result<Self> {
-        let parquet = columns::file_writer(Summing::new(File::create(path)?))?;
-        let mut writer = Self { parquet, offset: 0, index: vec![], group: vec![], group_bytes: 0 };
-        writer.end_part(&[]).map(|_| writer)
+        File::create(path)?;
+        let database = Connection::open(path).map_err(io::Error::other)?;
+        let columns = match *BLOCK_ROWS {
+            1 => "(first BLOB PRIMARY KEY, items BLOB) WITHOUT ROWID",
+            _ => "(first BLOB PRIMARY KEY, items BLOB)",
+        };
+        let start = format!(
+            "PRAGMA page_size = 4096; PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF;
+            CREATE TABLE blocks {columns}; BEGIN"
+        );
+        database.execute_batch(&start).map_err(io::Error::other)?;
+        let packer = zstd::bulk::Compressor::new(1)?;
+        Ok(Self { path: path.to_owned(), database, packer, group: vec![] })
     }
 
-    /// `bytes` is about how long the item is.
-    pub fn add(&mut self, item: Item, bytes: usize) -> io::Result<()> {
-        let is_full = self.group.len() == GROUP_ROWS || self.group_bytes >= GROUP_BYTES;
-        if is_full || self.group.last().is_some_and(|it| it.place().section != item.place().section)
+    pub fn add(&mut self, item: Item, _: usize) -> io::Result<()> {
+        if self.group.len() == *BLOCK_ROWS
+            || self.group.last().is_some_and(|it| it.place().section != item.place().section)
         {
             self.end_group()?;
         }
         self.group.push(item);
-        self.group_bytes += bytes;
         Ok(())
     }
 
-    /// Syncs the file, and notes its length and checksums in `segment`.
     pub fn finish(mut self, segment: &mut Segment) -> io::Result<()> {
         self.end_group()?;
-        segment.index = self.end_part(&encode(&self.index))?;
-        let Summing { out, whole, .. } = self.parquet.into_inner()?;
-        (segment.bytes, segment.sha256) = (out.metadata()?.len(), whole.finalize().into());
-        out.sync_all()
+        self.database.execute_batch("COMMIT").map_err(io::Error::other)?;
+        let (mut file, mut sum) = (File::open(&self.path)?, Summing::new(io::sink()));
+        segment.bytes = io::copy(&mut file, &mut sum)?;
+        segment.sha256 = sum.whole.finalize().into();
+        file.sync_all()
     }
 
     fn end_group(&mut self) -> io::Result<()> {
-        let Some(first) = self.group.first().map(Item::place) else { return Ok(()) };
-        let chunks = columns::write(&mut self.parquet, &cells_of(&self.group))?;
-        let mut trailer = encode(&Trailer { rows: self.group.len() as u16, chunks });
-        trailer.extend((trailer.len() as u16).to_le_bytes());
-        let extent = self.end_part(&trailer)?;
-        self.index.push((first, extent));
-        self.group.clear();
-        self.group_bytes = 0;
-        Ok(())
-    }
-
-    fn end_part(&mut self, last_bytes: &[u8]) -> io::Result<Extent> {
-        self.parquet.write_all(last_bytes)?;
-        self.parquet.flush()?;
-        let offset = std::mem::replace(&mut self.offset, self.parquet.bytes_written() as u64);
-        let checksum = std::mem::take(&mut self.parquet.inner_mut().part).finalize();
-        Ok(Extent { offset, length: (self.offset - offset) as u32, checksum })
+        let Some(key) = self.group.first().map(|it| key_of(it.place())) else { return Ok(()) };
+        let bytes = encode(&std::mem::take(&mut self.group));
+        let bytes = if *BLOCK_ROWS == 1 { bytes } else { self.packer.compress(&bytes)? };
+        let insert = self.database.prepare_cached("INSERT INTO blocks VALUES (?, ?)");
+        let inserted = insert.and_then(|mut it| it.execute(params![key, seal(&key, &bytes)]));
+        inserted.map(drop).map_err(io::Error::other)
     }
 }
 
-fn read_part(segment: &Segment, path: &Path, extent: Extent) -> Result<Vec<u8>, Error> {
-    let mut bytes = vec![0; extent.length as usize];
-    match File::open(path).and_then(|file| file.read_exact_at(&mut bytes, extent.offset)) {
-        Ok(()) if crc32fast::hash(&bytes) == extent.checksum => Ok(bytes),
-        Ok(()) => {
-            Err(segment.damaged(format_args!("it fails a checksum at byte {}", extent.offset)))
-        }
-        Err(error) => Err(match error.kind() {
-            io::ErrorKind::NotFound => Error::Absent(segment.into()),
-            io::ErrorKind::UnexpectedEof => segment.damaged("it is cut short"),
-            _ => segment.damaged(error),
-        }),
-    }
+fn open(path: &Path) -> Result<Connection, Error> {
+    let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
+    Ok(Connection::open_with_flags(format!("file:{}?immutable=1", path.display()), flags)?)
 }
 
-fn read_index(segment: &Segment, path: &Path) -> Result<Index, Error> {
-    decode(&read_part(segment, path, segment.index)?).map_err(|why| segment.damaged(why))
-}
-
-fn read_group(
-    segment: &Segment,
-    path: &Path,
-    (first, extent): (Place, Extent),
-) -> Result<Group, Error> {
-    let bytes = Bytes::from(read_part(segment, path, extent)?);
-    let trailer = bytes.split_last_chunk().and_then(|(rest, length)| {
-        decode(&rest[rest.len().checked_sub(u16::from_le_bytes(*length).into())?..]).ok()
-    });
-    let Trailer { rows, chunks } =
-        trailer.ok_or_else(|| segment.damaged("a row group has no end"))?;
-    let columns = Columns::read(bytes, &chunks, rows.into()).map_err(|why| segment.damaged(why))?;
-    Group::new(first.section, columns, rows.into())
-        .ok_or_else(|| segment.damaged("a row lacks a cell"))
-}
-
-/// Shows `visit` the row groups of the sections that are `wanted`, in order, and caches none.
 pub(crate) fn scan(
-    segment: &Segment,
+    _: &Segment,
     path: &Path,
     wanted: impl Fn(Section) -> bool,
     mut visit: impl FnMut(&Group) -> Result<(), Error>,
 ) -> Result<(), Error> {
-    let mut groups = read_index(segment, path)?.into_iter().filter(|it| wanted(it.0.section));
-    groups.try_for_each(|group| visit(&read_group(segment, path, group)?))
+    let database = open(path)?;
+    for row in database.prepare("SELECT * FROM blocks")?.query_map([], |row| row.try_into())? {
+        let (key, sealed): (Vec<u8>, Vec<u8>) = row?;
+        if wanted(decode(&key[..1])?) {
+            visit(&Group::read(&key, &sealed)?)?;
+        }
+    }
+    Ok(())
 }
 
 impl Segments {
-    /// The last item of `place`'s section that is not after it.
     pub fn up_to(&self, segment: &Segment, place: Place) -> Result<Option<Item>, Error> {
-        let (Cache { indexes, groups }, path) = (&self.cache, || segment.path(&self.folder));
-        let index = indexes
-            .get_or_insert_with(&segment.number, || read_index(segment, &path()).map(Arc::new))?;
-        let number = index.partition_point(|(first, _)| *first <= place).checked_sub(1);
-        let Some(number) = number.filter(|it| index[*it].0.section == place.section) else {
+        let opened = || open(&segment.path(&self.folder)).map(|it| Arc::new(Mutex::new((it, None))));
+        let file = self.cache.0.get_or_insert_with(&segment.number, opened)?;
+        let (database, last) = &mut *file.lock();
+        let has = |it: &Group| it.places[0] <= place && Some(&place) <= it.places.last();
+        if !last.as_ref().is_some_and(has) {
+            let select = "SELECT * FROM blocks WHERE first <= ? ORDER BY first DESC LIMIT 1";
+            let mut select = database.prepare_cached(select)?;
+            let row: Option<(Vec<u8>, Vec<u8>)> =
+                select.query_row([key_of(place)], |row| row.try_into()).optional()?;
+            *last = row.map(|(key, sealed)| Group::read(&key, &sealed)).transpose()?;
+        }
+        let Some(group) = last.as_ref().filter(|it| it.places[0].section == place.section) else {
             return Ok(None);
         };
-        let group = groups.get_or_insert_with(&(segment.number, number), || {
-            read_group(segment, &path(), index[number]).map(Arc::new)
-        })?;
-        let row = group.places.partition_point(|it| *it <= place).checked_sub(1);
-        Ok(row.map(|row| group.item(row)))
+        Ok(Some(group.item(group.places.partition_point(|it| *it <= place) - 1)))
     }
 
     pub fn get(&self, segment: &Segment, place: Place) -> Result<Option<Item>, Error> {

@@ -7,14 +7,9 @@
 
 pub(crate) mod absent;
 pub(crate) mod build;
-mod columns;
 pub(crate) mod file;
 pub(crate) mod folder;
-#[cfg(feature = "fuzzing")]
-pub mod fuzzing;
-mod group;
 pub(crate) mod item;
-mod lift;
 pub(crate) mod sealing;
 pub(crate) mod series;
 mod sort;
