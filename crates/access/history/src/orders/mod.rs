@@ -82,7 +82,7 @@ impl OrderReport {
     }
 
     /// What a fill shows of an order that the history never saw, before the fill is counted.
-    fn of_stray(fill: &Fill, block: u64, stamp: Stamp) -> Self {
+    pub(crate) fn of_stray(fill: &Fill, block: u64, stamp: Stamp) -> Self {
         let side = if fill.size > Size::ZERO { Side::Buy } else { Side::Sell };
         let terms =
             NewOrder::new(fill.market, side, Size::ZERO, OrderKind::Limit { price: fill.price });
@@ -150,6 +150,11 @@ impl OrderReport {
         self.filled += Size(fill.size.0.abs() * i64::from(sign));
         self.notional += Usd(fill.notional.0.abs() * i128::from(sign));
         self.fee += Usd(fill.fee.0 * i128::from(sign));
+    }
+
+    /// The block in which it was first seen.
+    pub(crate) fn first_block_mut(&mut self) -> &mut u64 {
+        &mut self.origin.block
     }
 
     pub(crate) fn has_traded(&self) -> bool {

@@ -2,7 +2,7 @@
 
 mod feeds;
 mod guards;
-mod history;
+pub mod history;
 mod http;
 mod lies;
 mod orders;
@@ -24,7 +24,7 @@ use crate::harness::*;
 use web::{GATEWAY, Web, start_gateway, through_gateway};
 
 /// A cluster, and a connection to its gateway.
-async fn open() -> (Rig, Web) {
+pub async fn open() -> (Rig, Web) {
     let rig = Rig::start().await;
     let web = start_gateway(&rig).await;
     (rig, web)
