@@ -83,7 +83,7 @@ impl Gateway {
             Form::Full => "full",
             Form::Account => return,
         };
-        let (metrics, labels) = (&self.0.metrics, [("form", form.to_owned())]);
+        let (metrics, labels) = (&self.0.metrics, [("form", form)]);
         if let Some(problem) = report.problems.first() {
             tracing::error!(count = report.problem_count, problem, "credit is not backed");
         }
@@ -98,7 +98,7 @@ impl Gateway {
     pub async fn watch_backing(self, reads_all: bool) {
         let started = (self.0.host.clock.wall_micros() / 1_000_000) as i64;
         let proven =
-            || self.0.metrics.backing_proven.get_or_create(&[("form", "short".to_owned())]).clone();
+            || self.0.metrics.backing_proven.get_or_create(&[("form", "short")]).clone();
         proven().set(started);
         let short = async {
             loop {
