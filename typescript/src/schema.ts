@@ -305,6 +305,77 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/backing": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * Whether the venue's credit is backed, by a statement that this gateway has verified
+         * @description This is the gateway's word. To need nobody's, verify `/v1/backing/statement`.
+         */
+        get: operations["backing_report"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/backing/days": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The days for which this gateway's history has a full statement */
+        get: operations["backing_days"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/backing/days/{day}": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The first full statement after a day's end, in UTC */
+        get: operations["backing_of_day"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/backing/statement": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** A statement of backing, which `tidewater backing verify` checks offline */
+        get: operations["backing_statement"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/commands": {
         parameters: {
             query?: never;
@@ -591,6 +662,26 @@ export interface paths {
         };
         /** What the last repair of the venue's link with a collateral ledger found */
         get: operations["last_repair"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/ledgers/{ledger}/state": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * A ledger's certified state, with a proof of one owner's records or of their absence
+         * @description `docs/state-format.md` says how to read and check it.
+         */
+        get: operations["state_proof"];
         put?: never;
         post?: never;
         delete?: never;
@@ -928,17 +1019,6 @@ export interface paths {
 export type webhooks = Record<string, never>;
 export interface components {
     schemas: {
-        /** @description Segments of a history, one after another, that have been archived, dropped or lost. */
-        AbsentSegments: {
-            /** @description The stamp of their latest entry. */
-            end: components["schemas"]["Stamp"];
-            /** @description The name of the oldest. */
-            first: string;
-            /** @description The name of the newest. */
-            last: string;
-            /** @description The stamp of their earliest entry. */
-            start: components["schemas"]["Stamp"];
-        };
         /** @description A command that ran, and the committed block that it ran in. */
         Accepted: {
             /** Format: u-int64 */
@@ -1160,6 +1240,87 @@ export interface components {
             replica: components["schemas"]["ReplicaId"];
             signature: components["schemas"]["Signature"];
         };
+        BackingAccount: {
+            balance: components["schemas"]["Usd"];
+            cash: components["schemas"]["Usd"];
+            claims: components["schemas"]["Claim"][];
+            credit: components["schemas"]["Usd"];
+            key: components["schemas"]["Key"];
+            positions: components["schemas"]["Position"][];
+        };
+        BackingAsset: {
+            asset: components["schemas"]["AssetId"];
+            /** @description How many of those units are proven to be locked. */
+            backed: components["schemas"]["Amount"];
+            credit: components["schemas"]["Usd"];
+            /** @description The units that give credit, and that credit. In an account's form, they are that account's. */
+            credited: components["schemas"]["Amount"];
+            ledger: components["schemas"]["LedgerId"];
+            name: string;
+            /** @description The venue's count of its pool. */
+            pool: components["schemas"]["Amount"];
+        };
+        /** @description At the venue's prices. */
+        BackingCover: {
+            /** @description Each debt, as far as its owner's liens can pay it. */
+            debts: components["schemas"]["Usd"];
+            /** @description The traders' positive balances. */
+            owed: components["schemas"]["Usd"];
+            pools: components["schemas"]["Usd"];
+            /** @description Seizures in flight that have run, or still can. */
+            seizures: components["schemas"]["Usd"];
+            /** @description What those three leave after `owed`. */
+            surplus: components["schemas"]["Usd"];
+        };
+        BackingDays: {
+            /** @description Such as `2027-01-31`, oldest first. */
+            days: string[];
+        };
+        /** @enum {string} */
+        BackingDoubt: "missing" | "not_in_file" | "frozen" | "under_repair" | "out_of_order" | "far_apart" | "ageing" | "keys_unconfirmed";
+        /** @enum {string} */
+        BackingForm: "short" | "account" | "full";
+        BackingLedger: {
+            /**
+             * Format: u-int64
+             * @description Of its latest state in the statement.
+             */
+            block?: number | null;
+            doubt?: components["schemas"]["BackingDoubt"] | null;
+            ledger: components["schemas"]["LedgerId"];
+            name: string;
+            restored?: components["schemas"]["Stamp"] | null;
+            /** @description Whether the venue has retired it. Its claims then give no credit. */
+            retired: boolean;
+            time?: components["schemas"]["Stamp"] | null;
+        };
+        BackingReport: {
+            account?: components["schemas"]["BackingAccount"] | null;
+            /** @description The time of the venue's state, or of a collateral ledger's latest if that is earlier. */
+            as_of: components["schemas"]["Stamp"];
+            assets: components["schemas"]["BackingAsset"][];
+            /**
+             * Format: u-int64
+             * @description How many claims were compared with their liens.
+             */
+            claims: number;
+            cover?: components["schemas"]["BackingCover"] | null;
+            does_not_prove: string[];
+            form: components["schemas"]["BackingForm"];
+            /** @description The venue's own figure for the full form's `surplus`. */
+            fund_value: components["schemas"]["Usd"];
+            ledgers: components["schemas"]["BackingLedger"][];
+            /** Format: u-int64 */
+            problem_count: number;
+            /** @description The first 20 things that are not backed, and how many there are. */
+            problems: string[];
+            verdict: components["schemas"]["BackingVerdict"];
+        };
+        /**
+         * @description Best first.
+         * @enum {string}
+         */
+        BackingVerdict: "backed" | "deficit" | "unproven" | "unbacked";
         Balance: {
             asset: components["schemas"]["AssetId"];
             free: components["schemas"]["Amount"];
@@ -1362,8 +1523,6 @@ export interface components {
         };
         /** @description Which of a ledger's blocks the history holds. */
         Coverage: {
-            /** @description The segments that this history no longer has. Their blocks are among the `gaps`. */
-            absent?: components["schemas"]["AbsentSegments"][];
             /**
              * @description Blocks that the replicas had discarded before this history could read them, or compare
              *     them with its own after a restore. One that starts at `through` stands for the last blocks of
@@ -1738,7 +1897,7 @@ export interface components {
          * @description What is wrong with a request that no ledger was asked about.
          * @enum {string}
          */
-        Fault: "no_such_route" | "wrong_method" | "body_too_large" | "too_slow" | "unknown_receipt" | "unknown_ledger" | "unknown_market" | "nothing_to_explain" | "history_off" | "history_damaged" | "other_site" | "risk_off" | "no_such_order" | "not_recorded" | "segment_absent";
+        Fault: "no_such_route" | "wrong_method" | "body_too_large" | "too_slow" | "unknown_receipt" | "unknown_ledger" | "unknown_market" | "nothing_to_explain" | "history_off" | "history_damaged" | "other_site" | "risk_off" | "no_such_order" | "not_recorded" | "no_statement";
         /** @description Lower fees for accounts that have traded `volume`. A market's own fee applies if it is lower. */
         FeeTier: {
             /** @description Negative for a rebate, which is never more than the fee that the fill's taker pays. */
@@ -4050,7 +4209,6 @@ export interface components {
     headers: never;
     pathItems: never;
 }
-export type AbsentSegments = components['schemas']['AbsentSegments'];
 export type Accepted = components['schemas']['Accepted'];
 export type Account = components['schemas']['Account'];
 export type Action = components['schemas']['Action'];
@@ -4067,6 +4225,15 @@ export type AssetPrice = components['schemas']['AssetPrice'];
 export type AssetRisk = components['schemas']['AssetRisk'];
 export type AssetTotals = components['schemas']['AssetTotals'];
 export type Attestation = components['schemas']['Attestation'];
+export type BackingAccount = components['schemas']['BackingAccount'];
+export type BackingAsset = components['schemas']['BackingAsset'];
+export type BackingCover = components['schemas']['BackingCover'];
+export type BackingDays = components['schemas']['BackingDays'];
+export type BackingDoubt = components['schemas']['BackingDoubt'];
+export type BackingForm = components['schemas']['BackingForm'];
+export type BackingLedger = components['schemas']['BackingLedger'];
+export type BackingReport = components['schemas']['BackingReport'];
+export type BackingVerdict = components['schemas']['BackingVerdict'];
 export type Balance = components['schemas']['Balance'];
 export type BlockInfo = components['schemas']['BlockInfo'];
 export type Blocks = components['schemas']['Blocks'];
@@ -4762,8 +4929,6 @@ export interface operations {
             /** @description An owner's statement of the collateral ledgers, which adds up to what is free and locked */
             200: {
                 headers: {
-                    /** @description The segments of the range that the history no longer has, if any */
-                    "tidewater-history-absent"?: string;
                     /** @description The time up to which those ledgers' lines are complete, if the statement goes past it */
                     "tidewater-history-complete-until"?: string;
                     /** @description Runs of blocks not stored */
@@ -5635,8 +5800,6 @@ export interface operations {
             /** @description A trader's statement, whose `change` column adds up to the balance */
             200: {
                 headers: {
-                    /** @description The segments of the range that the history no longer has, if any */
-                    "tidewater-history-absent"?: string;
                     /** @description Runs of blocks not stored */
                     "tidewater-history-gaps"?: number;
                     /** @description The venue was silent, so it ends with the cash */
@@ -5676,6 +5839,313 @@ export interface operations {
             };
             /** @description It would end within a gap */
             422: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Overloaded: wait, and resend */
+            429: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The history is damaged */
+            500: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description No answer in time: wait, and resend */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    backing_report: {
+        parameters: {
+            query?: {
+                /** @description `short` unless given, or `account` if there is an account. */
+                form?: "short" | "account" | "full";
+                account?: components["schemas"]["Key"];
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description Whether the venue's credit is backed, by a statement that this gateway has verified */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["BackingReport"];
+                };
+            };
+            /** @description The request is wrong */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The Host or Origin is not this gateway's */
+            403: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description There is no such thing */
+            404: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Overloaded: wait, and resend */
+            429: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The history is damaged */
+            500: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description No answer in time: wait, and resend */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    backing_days: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description The days for which this gateway's history has a full statement */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["BackingDays"];
+                };
+            };
+            /** @description The request is wrong */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The Host or Origin is not this gateway's */
+            403: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description There is no such thing */
+            404: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Overloaded: wait, and resend */
+            429: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The history is damaged */
+            500: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description No answer in time: wait, and resend */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    backing_of_day: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                /** @description Such as `2027-01-31` */
+                day: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description The first full statement after a day's end, in UTC */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/octet-stream": string;
+                };
+            };
+            /** @description The request is wrong */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The Host or Origin is not this gateway's */
+            403: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description There is no such thing */
+            404: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Overloaded: wait, and resend */
+            429: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The history is damaged */
+            500: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description No answer in time: wait, and resend */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    backing_statement: {
+        parameters: {
+            query?: {
+                /** @description `short` unless given, or `account` if there is an account. */
+                form?: "short" | "account" | "full";
+                account?: components["schemas"]["Key"];
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description A statement of backing, which `tidewater backing verify` checks offline */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/octet-stream": string;
+                };
+            };
+            /** @description The request is wrong */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The Host or Origin is not this gateway's */
+            403: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description There is no such thing */
+            404: {
                 headers: {
                     [name: string]: unknown;
                 };
@@ -6993,6 +7463,88 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Read_StatementPage"];
+                };
+            };
+            /** @description The request is wrong */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The Host or Origin is not this gateway's */
+            403: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description There is no such thing */
+            404: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Overloaded: wait, and resend */
+            429: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The history is damaged */
+            500: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description No answer in time: wait, and resend */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    state_proof: {
+        parameters: {
+            query?: {
+                /** @description Whose records to prove. Without it, there is only the certified state. */
+                owner?: components["schemas"]["Key"];
+                /** @description Wait for a state with this stamp or a later one. */
+                from?: components["schemas"]["Stamp"];
+            };
+            header?: never;
+            path: {
+                /** @description Its id or its name */
+                ledger: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description A ledger's certified state, with a proof of one owner's records or of their absence */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/octet-stream": string;
                 };
             };
             /** @description The request is wrong */

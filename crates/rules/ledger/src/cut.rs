@@ -139,8 +139,9 @@ impl Recorder {
             self.running = Some(self.start(start, out)?);
         }
         let &Running { number, sources, .. } = self.running.as_ref().expect("it has started");
-        piece.rows.hash(&mut self.rows, |rows| {
-            self.forest.add(draft(rows, sources)?);
+        piece.rows.hash(&mut self.rows, |rows, differs| {
+            let is_news = |place: usize| differs[place] || !self.chain.has_records;
+            self.forest.add(draft(rows, sources, is_news)?);
             if number.is_some() {
                 return out.write_all(rows.bytes());
             }
@@ -186,9 +187,13 @@ impl Recorder {
     }
 }
 
-fn draft(rows: EncodedRows, sources: &[Source]) -> io::Result<Draft> {
+fn draft(
+    rows: EncodedRows,
+    sources: &[Source],
+    is_news: impl Fn(usize) -> bool,
+) -> io::Result<Draft> {
     let mut draft = Draft::default();
-    for (table, row, encoded) in rows.iter() {
+    for (_, (table, row, encoded)) in rows.iter().enumerate().filter(|it| is_news(it.0)) {
         let Some(table) = table.checked_sub(FRAME_TABLES) else { continue };
         draft.add(sources, table, row, encoded)?;
     }
@@ -284,7 +289,7 @@ impl<R: Rules> Ledger<R> {
         let saved = headers.iter().map(|it| &it.contents).zip(&mut cuts);
         let (sources, forest) = (ledger.sources(), Mutex::new(Forest::default()));
         let mut rows = table::load(ledger.tables(), saved.collect(), |rows| {
-            draft(rows, sources).map(|draft| forest.lock().add(draft))
+            draft(rows, sources, |_| true).map(|draft| forest.lock().add(draft))
         })?;
         let (newest, shell_hash) = (cuts.last_mut().expect("there is a newest"), hash_of(&shell));
         // The records follow from the rows, so their trees can wait for the next cut.

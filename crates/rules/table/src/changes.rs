@@ -68,22 +68,23 @@ impl Changes {
 impl Batch {
     /// Writes the rows, and hashes them in place of their older copies.
     pub fn store(self, hashes: &mut RowHashes, out: &mut impl io::Write) -> io::Result<()> {
-        self.hash(hashes, |rows| out.write_all(rows.bytes()))
+        self.hash(hashes, |rows, _| out.write_all(rows.bytes()))
     }
 
-    /// Hashes the rows in place of their older copies, and hands them on while they are in the cache.
+    /// Hashes the rows in place of their older copies, and hands them on while they are in the cache,
+    /// with whether each differs from that copy.
     pub fn hash(
         self,
         hashes: &mut RowHashes,
-        mut hand_on: impl FnMut(EncodedRows) -> io::Result<()>,
+        mut hand_on: impl FnMut(EncodedRows, &[bool]) -> io::Result<()>,
     ) -> io::Result<()> {
         if let Some(shapes) = self.shapes {
             hashes.reshape(shapes);
         }
         self.buffers.into_iter().try_for_each(|buffer| {
             let bytes = buffer();
-            rows_in(&bytes).for_each(|(header, encoded)| hashes.set(&header, encoded));
-            hand_on(EncodedRows(&bytes))
+            let differs = rows_in(&bytes).map(|(header, encoded)| hashes.set(&header, encoded));
+            hand_on(EncodedRows(&bytes), &Vec::from_iter(differs))
         })
     }
 }

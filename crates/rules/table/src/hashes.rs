@@ -82,11 +82,13 @@ impl RowHashes {
         self.shapes = shapes;
     }
 
-    pub(crate) fn set(&mut self, header: &Header, encoded: &[u8]) {
+    /// Returns whether the row differs from its last copy.
+    pub(crate) fn set(&mut self, header: &Header, encoded: &[u8]) -> bool {
         let (table, new) = (usize::from(header.table), hash_of(encoded));
         let old = std::mem::replace(&mut self.rows[table][header.row as usize], new);
         if let Some(root) = self.roots.get_mut(table).filter(|_| old != new) {
             root.replace(&self.shapes[table], header.row, old, new);
         }
+        old != new
     }
 }

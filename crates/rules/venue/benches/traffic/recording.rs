@@ -19,10 +19,11 @@ thread_local! {
 pub fn record(batches: Vec<Batch>) -> [Duration; 2] {
     RECORDER.with_borrow_mut(|(hashes, forest)| {
         let mut drafting = Duration::ZERO;
-        let mut add = |rows: table::EncodedRows| {
+        let mut add = |rows: table::EncodedRows, differs: &[bool]| {
             let mut draft = Draft::default();
             let (added, took) = timed(|| {
-                rows.iter().try_for_each(|it| draft.add(Versioned::SOURCES, it.0, it.1, it.2))
+                let mut news = rows.iter().zip(differs).filter(|it| *it.1);
+                news.try_for_each(|(it, _)| draft.add(Versioned::SOURCES, it.0, it.1, it.2))
             });
             drafting += took;
             forest.add(draft);
