@@ -8,15 +8,15 @@
 use std::sync::Arc;
 use std::task::Poll;
 
-use host::shedding::{Shedding, WAIT_MAX};
-use wire::{Action, LedgerId, Refusal, Stamp};
+use host::shedding::{OVERLOAD_WAIT_MAX, Shedding, WAIT_MAX};
+use wire::{Action, Command, LedgerId, Refusal, Stamp};
 
 use super::Submission;
 use super::governor::Class;
-use super::logged::Logged;
+use super::logged::{Logged, Names};
 pub use super::pipeline::Ready;
 use super::pipeline::{COMMAND_BYTES_PER_STEP, Pipeline, Unchecked};
-use super::senders::{Kind, Senders, Ticket};
+use super::senders::{Kind, Ticket};
 use super::traders::{COPIES, Traders};
 use crate::connection::Reply;
 use crate::execute::{Head, Reader};
@@ -31,6 +31,8 @@ const BATCHES_PER_THREAD: usize = 3;
 const PRESSURE_BYTES: f64 = (WAITING_BYTES_MAX / 2) as f64;
 /// Of each kind, as much may be checked ahead as would execute in this part of an order's wait.
 const CHECKED_AHEAD: f64 = 0.25;
+/// An order that has waited this many microseconds is late: half of the wait in lasting overload.
+const LATE_WAIT: u64 = OVERLOAD_WAIT_MAX / 2;
 /// A checked order may wait this many more microseconds, so that its check is seldom wasted.
 const CHECKED_GRACE: u64 = 20_000;
 /// Microseconds between two looks for orders that have waited too long.
@@ -40,6 +42,7 @@ pub struct Intake {
     node: Arc<Node>,
     privileged: Pipeline,
     traders: Pipeline,
+    pub names: Names,
     logged: Logged,
     accounts: Traders,
     shedding: Shedding,
@@ -51,22 +54,50 @@ pub struct Intake {
 impl Intake {
     pub fn new(node: Arc<Node>, reader: Reader) -> Self {
         let batches = BATCHES_MAX.min(BATCHES_PER_THREAD * node.host.threads.parallelism());
-        let mut traders = Pipeline::new(WAITING_BYTES_MAX, batches);
-        traders.unchecked.senders = Senders::before_check();
         Self {
-            logged: Logged::new(node.host.random.u64()),
+            names: Names::new(node.host.random.u64()),
+            logged: Logged::default(),
             accounts: Traders::new((node.config.ledger == LedgerId::VENUE).then_some(reader)),
             held_at: node.now(),
             node,
             privileged: Pipeline::new(PRIVILEGED_WAITING_BYTES_MAX, 1),
-            traders,
+            traders: Pipeline::new(WAITING_BYTES_MAX, batches),
             shedding: Shedding::default(),
             shed_at: 0,
         }
     }
 
-    /// Queues a command, or refuses it. It is `now` on the boot-time clock, and `stamp` on the ledger's.
-    pub fn admit(&mut self, call: Submission, head: &Head, stamp: Stamp, now: u64) {
+    /// Queues commands, or refuses them. It is `now` on the boot-time clock, and `stamp` on the ledger's.
+    pub fn admit(&mut self, calls: Vec<Submission>, head: &Head, stamp: Stamp, now: u64) {
+        // Another thread has just written the commands. In short loops, their cache misses overlap.
+        let tickets = Vec::from_iter(calls.iter().map(|call| self.ticket_for(call)));
+        let copies = Vec::from_iter(tickets.iter().map(|it| self.logged.contains(it.request)));
+        for ((call, ticket), is_copy) in calls.into_iter().zip(tickets).zip(copies) {
+            self.admit_one((call, ticket, is_copy), head, stamp, now);
+        }
+    }
+
+    fn ticket_for(&self, call: &Submission) -> Ticket {
+        let Command { signer, request, action, .. } = &call.signed.command;
+        let kind = Kind::of(action);
+        Ticket {
+            sender: (call.reply.connection.id, self.names.of_signer(signer)),
+            request: self.names.of_request(signer, request),
+            kind,
+            served_as: kind,
+            bytes: call.bytes,
+            steps: action.steps().max(call.bytes.div_ceil(COMMAND_BYTES_PER_STEP)),
+            waits_since: None,
+        }
+    }
+
+    fn admit_one(
+        &mut self,
+        (call, mut ticket, is_copy): (Submission, Ticket, bool),
+        head: &Head,
+        stamp: Stamp,
+        now: u64,
+    ) {
         let (gate, command) = (&head.gate, &call.signed.command);
         let quorum = gate.check_quorum(&call.signed).and(gate.check_new_operators(&call.signed));
         // Only the ledger's receipts can answer a resend, which waits its turn like any trader's.
@@ -74,26 +105,23 @@ impl Intake {
         if let Err(refusal) = gate.check(&call.signed, stamp).and(signers) {
             return call.reply.refuse(refusal);
         }
-        let (kind, accounts) = (Kind::of(&command.action), &mut self.accounts);
-        let mut ticket = Ticket {
-            sender: (call.reply.connection.id, command.signer),
-            kind,
-            served_as: kind,
-            bytes: call.bytes,
-            steps: command.action.steps().max(call.bytes.div_ceil(COMMAND_BYTES_PER_STEP)),
-            waits_since: None,
-        };
+        let (kind, accounts) = (ticket.kind, &mut self.accounts);
         // Anyone can replay commands from the records. They cannot run again, so they wait together,
         // and never ahead of what their signers send now.
-        if command.deadline < stamp || self.logged.contains(command) {
+        if command.deadline < stamp || is_copy {
             (ticket.sender.1, ticket.kind, ticket.served_as) = (COPIES, Kind::Order, Kind::Order);
             // Their share is small, so in overload orders that came too late would wait longest of all.
             let is_late_order = command.deadline < stamp && command.action.opens_risk();
             ticket.waits_since = is_late_order.then_some(call.arrived_at);
-            self.traders.admit(ticket, Unchecked { call, expires_at: u64::MAX }, now, accounts);
+            self.traders.admit(
+                ticket,
+                Unchecked { call, expires_at: Stamp(u64::MAX) },
+                now,
+                accounts,
+            );
             return;
         }
-        let expires_at = now.saturating_add(command.deadline.since(stamp).0);
+        let expires_at = command.deadline;
         let is_privileged = match command.action {
             _ if command.action.is_report() => head.reporters.contains(&command.signer),
             Action::Operate { .. } | Action::Propose { .. } => quorum.is_ok(),
@@ -156,10 +184,10 @@ impl Intake {
     }
 
     /// Starts checking what blocks will soon take, if a step takes `step_time` microseconds.
-    pub fn start_checks(&mut self, step_time: f64) {
+    pub fn start_checks(&mut self, stamp: Stamp, step_time: f64) {
         self.traders.check_ahead(self.shedding.wait_max() as f64 * CHECKED_AHEAD, step_time);
         for pipeline in [&mut self.privileged, &mut self.traders] {
-            pipeline.start_checks(&self.node, step_time, &mut self.accounts);
+            pipeline.start_checks(&self.node, stamp, step_time, &mut self.accounts);
         }
         let waiting = self.traders.unchecked.bytes() + self.traders.ready.bytes();
         self.node.metrics.waiting_bytes.set(waiting as i64);
@@ -203,30 +231,37 @@ impl Intake {
         (self.traders.bytes_awaiting_blocks() as f64 / PRESSURE_BYTES).min(1.0)
     }
 
-    /// How near orders are to being refused for their wait, from 0 to 1 at half of it.
+    /// How long orders are waiting, from 0 to 1.
     pub fn lateness(&self, now: u64) -> f64 {
-        (2.0 * self.longest_wait(now) as f64 / self.shedding.wait_max() as f64).min(1.0)
+        (self.longest_wait(now) as f64 / LATE_WAIT as f64).min(1.0)
     }
 
     pub fn has_privileged(&self) -> bool {
-        self.privileged.has_commands()
+        self.privileged.has_commands(|_| true)
     }
 
-    pub fn has_traders(&self) -> bool {
-        self.traders.has_commands()
+    /// Whether a trader's command may go in a block. Cancels need no link, so they are never held.
+    pub fn has_traders(&self, is_holding: bool) -> bool {
+        self.traders.has_commands(|kind| !is_holding || kind == Kind::Cancel)
     }
 
     /// The next command of `class`.
-    pub fn take(&mut self, class: Class) -> Option<(Ticket, Ready)> {
-        let taken = match class {
+    pub fn take(&mut self, class: Class, is_holding: bool) -> Option<(Ticket, Ready)> {
+        match class {
             Class::Prices => self.privileged.take(|_| true),
+            Class::Cancels if is_holding => self.traders.take(|kind| kind == Kind::Cancel),
+            _ if is_holding => None,
             Class::Cancels => self.traders.take(|kind| kind != Kind::Order),
             Class::Orders if !self.traders.ready.senders.is_ahead(Kind::Order) => {
                 self.traders.take(|kind| kind == Kind::Order)
             }
             _ => None,
-        };
-        taken.inspect(|(_, ready)| self.logged.insert(ready.command.command()))
+        }
+    }
+
+    /// Notes the commands that have gone into a block.
+    pub fn log(&mut self, tickets: &[Ticket]) {
+        tickets.iter().for_each(|it| self.logged.insert(it.request));
     }
 
     /// Makes the sender of a command wait for the `steps` that it turned out to cause.
