@@ -34,3 +34,22 @@ A gateway could claim that version 4 is not active in order to have its word tak
 
 - A crate of 256-bit integers broke type inference across the workspace by its `impl`s for primitive types. Numbers are bounded before any arithmetic instead.
 - Proving inside the client's ordinary query made that future recursive, and too deep for the compiler in its callers. It is boxed.
+
+## What it costs
+
+`cargo bench --bench traffic -- cascade` times the recording thread on the traffic of `cascade` at full size, with 2.4 million positions. These are milliseconds of processor time
+for each second's cut, at the median, on a shared AMD EPYC with SHA instructions. So 50 is 0.05 cores. The rows' own hashes, most of which version 3 also paid for, took 25, 34 and 54 more.
+
+| Records | Calm | Rush | Crash | The crash's worst second |
+| --- | --- | --- | --- | --- |
+| Drafted from every row that a cut holds | 30 | 44 | 59 | 71 |
+| Only from rows whose hash changed, as now | 21 | 35 | 53 | 66 |
+| The same, in a second run, with leaves of 1 KiB as now | 21 | 34 | 58 | 69 |
+| Leaves of 512 bytes | 21 | 38 | 59 | 77 |
+| Leaves of 2 KiB | 23 | 39 | 61 | 73 |
+
+The first design cost 67, 109 and 150 in a build without link-time optimisation, while the machine was far busier.
+
+During a full-size `cascade`, all 42 short statements and 7 full ones verified. That machine was overloaded, and served 14% of the orders. A short one took 0.1 to 0.8 s to make, and a full one 4 to 6 s.
+A full one had 97 MB and 397,000 claims, and verified in 0.9 s on one thread. Its surplus was within $1.21 of the venue's own figure, since each position is rounded by itself.
+The effect on a lock's latency was not measured, for want of a quiet machine.
