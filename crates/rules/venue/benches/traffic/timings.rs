@@ -1,13 +1,38 @@
 //! Measuring, and printing what was measured.
 
-use std::fmt;
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+use std::{fmt, io};
 
-use cpu_time::ThreadTime;
+use cpu_time::{ProcessTime, ThreadTime};
+use runner::{Runner, Threads};
+
+static RUNNER: OnceLock<Runner> = OnceLock::new();
+
+pub fn use_threads(count: usize) -> io::Result<()> {
+    let runner =
+        if count > 1 { Runner::on(Arc::new(Threads::start(count)?)) } else { Runner::default() };
+    RUNNER.set(runner).map_err(|_| io::Error::other("the threads were given twice"))
+}
+
+pub fn runner() -> Runner {
+    RUNNER.get().cloned().unwrap_or_default()
+}
 
 pub fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
-    let start = ThreadTime::now();
-    (work(), start.elapsed())
+    if RUNNER.get().is_some() {
+        let start = Instant::now();
+        (work(), start.elapsed())
+    } else {
+        let start = ThreadTime::now();
+        (work(), start.elapsed())
+    }
+}
+
+/// The processor time that all other threads have taken so far, spinning included.
+pub fn helpers_seconds() -> f64 {
+    let own = ThreadTime::now().as_duration();
+    ProcessTime::now().as_duration().saturating_sub(own).as_secs_f64()
 }
 
 /// How long something took each time.
@@ -39,8 +64,12 @@ pub struct Timings {
     /// The executing thread's two parts of a cut: cloning the shell, and copying rows.
     pub shells: Times,
     pub rows: Times,
+    /// The recording thread's two, without compression.
+    pub hashes: Times,
+    pub records: Times,
     /// In the last cut.
     pub shell_bytes: usize,
+    pub helpers_seconds: f64,
     pub orders: usize,
     pub refused: usize,
     pub trades: usize,
@@ -70,6 +99,8 @@ impl Timings {
         println!("  with samples     {}", self.sample_blocks);
         println!("  a cut's shell    {}, {} kB", self.shells, self.shell_bytes / 1_000);
         println!("  a cut's rows     {}", self.rows);
+        println!("  their hashes     {}", self.hashes);
+        println!("  their records    {}", self.records);
     }
 }
 

@@ -1,14 +1,24 @@
-//! Liquidation and lapses, a step at a time. Each step touches its account, and the review that
+//! Liquidation and lapses, a turn at a time. Each turn touches its account, and the review that
 //! follows decides whether another is needed, so no more is taken than cures the trouble.
 
-use ledger::Context;
-use wire::{MarketId, SeizureReason, Size, Usd};
+use ledger::{Arrears, Context};
+use wire::{MarketId, Pause, SeizureReason, Size, Usd};
 
+use super::closing::Goal;
+use super::rounds::Turn;
 use crate::Venue;
 use crate::budget::{Budget, Task};
 use crate::scopes::AccountRef;
+use crate::shards::Shard;
 use crate::standing::Standing;
 use crate::state::account::AccountId;
+use crate::state::books::Books;
+
+/// With more accounts than this in breach, the book is plainly not coping, and none waits for it.
+const WAITING_MAX: u64 = 1_000;
+/// The steps that a turn is expected to take, until a round of the block has shown: one close, or in
+/// a crowd several.
+const STEPS_PER_TURN: [usize; 2] = [2, 8];
 
 /// What the venue must do next about an account.
 #[derive(Clone, Copy)]
@@ -31,7 +41,7 @@ impl AccountRef<'_> {
         seizure.or_else(last).or_else(|| self.need_after_seizing(standing))
     }
 
-    fn reason_to_seize(&self, standing: &Standing) -> Option<SeizureReason> {
+    pub(super) fn reason_to_seize(&self, standing: &Standing) -> Option<SeizureReason> {
         let equity =
             if standing.has_lapsed { standing.lenient_equity() } else { standing.equity() };
         if standing.sure_debt() == Usd::ZERO {
@@ -44,7 +54,7 @@ impl AccountRef<'_> {
         }
     }
 
-    fn need_after_seizing(&self, standing: &Standing) -> Option<Need> {
+    pub(super) fn need_after_seizing(&self, standing: &Standing) -> Option<Need> {
         let can_go_on = |need: &Need| {
             matches!(need, Need::CancelOrders) || self.shared.permits().close_by_force
         };
@@ -78,6 +88,33 @@ impl AccountRef<'_> {
     }
 }
 
+/// What an account of the closing queue has planned.
+struct Planned {
+    id: AccountId,
+    turn: Option<Turn>,
+    has_orders_to_clear: bool,
+    must_pay_first: bool,
+    /// Whether it needs something that cannot share a round.
+    goes_alone: bool,
+}
+
+impl AccountRef<'_> {
+    fn plan(&self, books: &Books, standing: &Standing, is_crowded: bool) -> Planned {
+        let (need, has_orders) = (self.need(standing), self.account.open_orders > 0);
+        let is_liquidated = matches!(need, Some(Need::Liquidate { .. }));
+        let can_share = match need {
+            Some(Need::Close(..)) => !has_orders,
+            _ => is_liquidated || need.is_none(),
+        };
+        let goes_alone = !can_share || self.delisted_position().is_some();
+        let goal = need.filter(|_| !goes_alone).and_then(|need| Goal::of(need, is_crowded));
+        let turn = goal.and_then(|goal| self.turn(books, standing, goal));
+        let has_orders_to_clear = is_liquidated && has_orders && !goes_alone;
+        let must_pay_first = matches!(need, Some(Need::Seize));
+        Planned { id: self.id, turn, has_orders_to_clear, must_pay_first, goes_alone }
+    }
+}
+
 impl Venue {
     pub(crate) fn work_off_trouble(&mut self, context: &mut Context) {
         if self.treasury.has_held_units_to_settle(&self.shared) {
@@ -85,56 +122,107 @@ impl Venue {
                 it.custody().settle_held_units(context, budget)
             });
         }
-        for task in [Task::Seizures, Task::Liquidations] {
-            self.run_task(task, |venue, budget| venue.serve(context, task, budget, Self::attend));
+        self.seize_queued(context);
+        self.run_task(Task::Liquidations, |it, budget| it.serve_closing(context, budget));
+    }
+
+    /// What the leader should know, if it is not to leave losses a small share of a full thread.
+    pub(crate) fn arrears(&self) -> Arrears {
+        match self.shared.pause {
+            Some(Pause::Sweep) if self.is_sweeping() && !self.sweep_awaits_a_price() => {
+                Arrears::Pause
+            }
+            Some(Pause::WriteDown) => Arrears::Pause,
+            None if self.traders.queues.trouble.is_in_arrears() => Arrears::Liquidation,
+            _ => Arrears::None,
         }
     }
 
-    /// A seizure leaves solvency as it was, so it changes neither whom a sweep closes nor where.
-    /// Whatever else an account needs is found again by the recheck that follows the pause.
-    pub(crate) fn seize_during_sweep(&mut self, context: &mut Context) {
-        let attend = |venue: &mut Self, context: &mut Context, id, budget: &mut Budget| {
-            let standing = venue.account_mut(id).current_standing();
-            if venue.account_mut(id).can_pay_during_sweep(&standing) {
-                venue.seize_debt(context, id, &standing, budget);
-            }
-        };
-        self.run_task(Task::Seizures, |it, budget| {
-            it.serve(context, Task::Seizures, budget, attend)
-        });
+    pub(crate) fn seize_queued(&mut self, context: &mut Context) {
+        self.run_task(Task::Seizures, |it, budget| it.custody().seize_queued(context, budget));
     }
 
-    fn serve(
+    /// Attends to one account, on at least one step.
+    fn serve_alone(&mut self, context: &mut Context, id: AccountId, budget: &mut Budget) {
+        let mut own = Budget::new(budget.left().max(1) as u32);
+        self.attend(context, id, &mut own);
+        budget.spend(own.spent().max(1) as usize);
+        if own.is_spent() {
+            // The step may have been cut short before it changed anything.
+            self.account_mut(id).touch();
+        }
+        self.review_touched(context);
+    }
+
+    /// Runs rounds of the closing queue, each with about as many accounts as `budget` has room for.
+    fn serve_closing(&mut self, context: &mut Context, budget: &mut Budget) {
+        let mut steps_each = None;
+        while !budget.is_spent() && !self.traders.queues.trouble.closing.is_empty() {
+            let trouble = &mut self.traders.queues.trouble;
+            let excess = trouble.in_breach.saturating_sub(WAITING_MAX) as usize;
+            let is_crowded = excess > 0;
+            let count = budget
+                .left()
+                .div_ceil(steps_each.unwrap_or(STEPS_PER_TURN[usize::from(is_crowded)]));
+            // Only as many as make it a crowd lose their wait for the book.
+            let count = if is_crowded { count.min(excess) } else { count };
+            let ids = Vec::from_iter(std::iter::from_fn(|| trouble.closing.pop()).take(count));
+            let (count, before) = (ids.len(), budget.spent());
+            self.run_round(context, ids, is_crowded, budget);
+            steps_each =
+                Some(((budget.spent() - before) as usize).div_ceil(count).max(STEPS_PER_TURN[0]));
+        }
+    }
+
+    fn run_round(
         &mut self,
         context: &mut Context,
-        task: Task,
+        mut ids: Vec<AccountId>,
+        is_crowded: bool,
         budget: &mut Budget,
-        attend: impl Fn(&mut Self, &mut Context, AccountId, &mut Budget),
     ) {
-        let (seizing, mut warm) = (task == Task::Seizures, 0);
-        while !budget.is_spent() {
-            let trouble = &mut self.traders.queues.trouble;
-            let queue = if seizing { &mut trouble.seizing } else { &mut trouble.closing };
-            let ahead = (warm == 0).then(|| queue.ahead(budget.left()));
-            let Some(id) = queue.pop() else { return };
-            if let Some(ahead) = ahead {
-                self.traders.accounts.warm(&ahead, &self.shared.listings);
-                if seizing {
-                    self.traders.claims.warm(&ahead);
-                }
-                warm = ahead.len();
-            }
-            warm -= 1;
-            let before = budget.left();
-            attend(self, context, id, budget);
-            let was_free = budget.left() == before;
-            budget.spend(usize::from(was_free));
-            if budget.is_spent() && !was_free {
-                // The step may have been cut short before it changed anything.
-                self.account_mut(id).touch();
-            }
-            self.review_touched(context);
+        ids.sort_unstable();
+        let before = budget.spent() as usize;
+        let mut plans = self.plan_all(context, &mut ids, is_crowded);
+        // In a slide, one that has waited for its turn owes more again. If paying used the turn up, a
+        // long queue would only ever be seized.
+        let mut debtors =
+            Vec::from_iter(plans.extract_if(.., |it| it.must_pay_first).map(|it| it.id));
+        if !debtors.is_empty() {
+            let (mut seizures, _) = self.custody().plan_debtors(context, &mut debtors, budget);
+            self.custody().issue_plans(context, &mut seizures);
+            debtors.iter().for_each(|id| self.traders.queues.trouble.closing.remove(*id));
+            plans.append(&mut self.plan_all(context, &mut debtors, is_crowded));
+            plans.sort_by_key(|it| it.id);
         }
+        let (mut turns, mut alone) = (vec![], vec![]);
+        for Planned { id, turn, has_orders_to_clear, goes_alone, .. } in plans {
+            if has_orders_to_clear {
+                self.exchange().clear_orders(context, id, budget);
+            }
+            turns.extend(turn);
+            alone.extend(goes_alone.then_some(id));
+        }
+        self.exchange().take_turns(context, turns, budget);
+        budget.spend((before + ids.len() - alone.len()).saturating_sub(budget.spent() as usize));
+        self.review_touched(context);
+        alone.into_iter().for_each(|id| self.serve_alone(context, id, budget));
+    }
+
+    fn plan_all(
+        &mut self,
+        context: &mut Context,
+        ids: &mut [AccountId],
+        is_crowded: bool,
+    ) -> Vec<Planned> {
+        runner::concat(self.traders.in_shards(context, &self.shared, ids, |shard, _, ids| {
+            let mut plans = Vec::with_capacity(ids.len());
+            shard.each_account(ids, Shard::warm, |owner, _| {
+                let standing = owner.current_standing();
+                plans.push(owner.read().plan(&self.books, &standing, is_crowded));
+            });
+            plans
+        }))
     }
 
     /// Seizes what an account surely owes, if that is due. Returns whether it took anything.
@@ -147,15 +235,13 @@ impl Venue {
     ) -> bool {
         let Some(reason) = self.account(id).reason_to_seize(standing) else { return false };
         let plan = self.custody().seize(context, id, standing.sure_debt(), reason, budget);
-        if reason == SeizureReason::Breach && plan.is_complete() {
-            self.traders.accounts[id].breaches.note_payment(self.shared.now);
-        }
         !plan.seizures.is_empty()
     }
 
+    /// Does the next thing that one account needs, whatever it is.
     fn attend(&mut self, context: &mut Context, id: AccountId, budget: &mut Budget) {
-        if self.exchange().close_delisted_first(context, id) {
-            return;
+        if let Some(closing) = self.account(id).delisted_position() {
+            return self.exchange().close_off_book(context, &mut vec![closing], budget);
         }
         let standing = self.account_mut(id).current_standing();
         if self.seize_debt(context, id, &standing, budget) {
@@ -165,18 +251,19 @@ impl Venue {
             budget.spend(1);
             return self.custody().issue_seizures(context, id, &mut plan);
         }
-        match self.account(id).need_after_seizing(&standing) {
-            Some(Need::CancelOrders) => self.exchange().clear_orders(context, id, budget),
-            Some(Need::Liquidate { lapsed }) => {
-                self.exchange()
-                    .count_freed(id, |it| it.liquidate(context, id, &standing, lapsed, budget));
+        let Some(need) = self.account(id).need_after_seizing(&standing) else { return };
+        match need {
+            Need::CancelOrders | Need::Liquidate { .. } => {
+                self.exchange().clear_orders(context, id, budget)
             }
-            Some(Need::Close(market, size)) => {
-                self.exchange()
-                    .count_freed(id, |it| it.close_for_lapse(context, id, market, size, budget));
-            }
-            Some(Need::DropLapsed) => self.custody().drop_lapsed(context, id, budget),
-            Some(Need::Seize) | None => {}
+            Need::DropLapsed => self.custody().drop_lapsed(context, id, budget),
+            Need::Seize | Need::Close(..) => {}
+        }
+        let goal = Goal::of(need, self.traders.queues.trouble.in_breach > WAITING_MAX);
+        if let Some(turn) =
+            goal.and_then(|goal| self.account(id).turn(&self.books, &standing, goal))
+        {
+            self.exchange().take_turns(context, vec![turn], budget);
         }
     }
 }

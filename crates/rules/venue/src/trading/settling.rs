@@ -1,0 +1,222 @@
+//! Accounts take over what the markets have done, in the order of the markets' events.
+
+use ledger::Context;
+use wire::{Event, OrderChange, Side, Size, Stamp, Trade, TradeId, Usd};
+
+use super::matcher::Sheet;
+use super::participant::Participant;
+use crate::change::Changing;
+use crate::scopes::{AccountMut, Exchange};
+use crate::shards::{ForAccount, Shard};
+use crate::state::WARM_BATCH;
+use crate::state::account::{AccountId, FUND};
+use crate::state::book::Book;
+use crate::state::orders::Purpose;
+
+struct Settlement<'a> {
+    account: AccountId,
+    sheet: u32,
+    participant: &'a Participant,
+}
+
+/// The cash from earlier markets that one of a sheet's events leaves out.
+struct Correction {
+    sheet: u32,
+    event: u32,
+    cash: Usd,
+}
+
+/// What settling has found.
+#[derive(Default)]
+struct Settled {
+    corrections: Vec<Correction>,
+    added_orders: i64,
+}
+
+impl ForAccount for Settlement<'_> {
+    fn account(&self) -> AccountId {
+        self.account
+    }
+}
+
+impl Exchange<'_> {
+    /// Ends a pass. The first of its `sheets` has the block's earlier events. An account that has changed
+    /// is left touched, unless `reviews` are due.
+    pub(super) fn settle(&mut self, context: &mut Context, sheets: Vec<Sheet>, reviews: bool) {
+        let corrections = self.settle_accounts(context, &sheets, reviews);
+        let mut books = &mut self.books.markets[sheets[0].markets.start..];
+        let (trades, now) = (&mut self.traders.orders.trades, self.shared.now);
+        let shards = Vec::from_iter(sheets.into_iter().zip(0..).map(|(sheet, place)| {
+            let books = books.split_off_mut(..sheet.markets.len()).expect("each market has a book");
+            let last_trade = std::mem::replace(trades, *trades + sheet.trades.len() as u64);
+            (sheet, place, books, last_trade)
+        }));
+        // Each sheet's events and books are still in the cache of the thread that wrote them.
+        let done = context.runner.run(shards, |(mut sheet, place, books, last_trade)| {
+            corrections.iter().filter(|it| it.sheet == place).for_each(|it| sheet.correct(it));
+            sheet.number_trades(books, last_trade, now);
+            sheet.events
+        });
+        let of_reviews = std::mem::take(&mut context.events);
+        let mut lists = done.into_iter().chain([of_reviews]);
+        context.events = lists.next().expect("a pass has a sheet");
+        lists.for_each(|mut events| context.events.append(&mut events));
+    }
+
+    fn settle_accounts(
+        &mut self,
+        context: &mut Context,
+        sheets: &[Sheet],
+        reviews: bool,
+    ) -> Vec<Correction> {
+        let (mut all, mut whole) = (vec![], Settled::default());
+        all.reserve(sheets.iter().map(|it| it.changed.len()).sum());
+        for (sheet, number) in sheets.iter().zip(0..) {
+            for &(account, place) in &sheet.changed {
+                let participant = &sheet.participants[place as usize];
+                let settlement = Settlement { account, sheet: number, participant };
+                match account {
+                    FUND => _ = self.account_mut(FUND).settle(&[settlement], &mut whole),
+                    _ => all.push(settlement),
+                }
+            }
+            self.add_up(sheet);
+        }
+        all.sort_by_key(|it| it.account);
+        let settle = |shard: &mut Shard, context: &mut Context, all: &mut [Settlement]| {
+            let (mut settled, mut warmed, mut place) = (Settled::default(), 0, 0);
+            for own in all.chunk_by(|a, b| a.account == b.account) {
+                if place >= warmed {
+                    warmed = all.len().min(place + WARM_BATCH);
+                    shard.warm_participants(all[place..warmed].iter().map(|it| it.participant));
+                }
+                place += own.len();
+                let mut owner = shard.account_mut(own[0].account);
+                match owner.settle(own, &mut settled) {
+                    true if reviews => owner.review_now(context),
+                    true => owner.touch(),
+                    false => {}
+                }
+            }
+            settled
+        };
+        for mut settled in self.traders.in_shards(context, self.shared, &mut all, settle) {
+            whole.added_orders += settled.added_orders;
+            whole.corrections.append(&mut settled.corrections);
+        }
+        self.traders.orders.add(whole.added_orders);
+        whole.corrections
+    }
+
+    /// Takes over what is no one trader's.
+    fn add_up(&mut self, sheet: &Sheet) {
+        if sheet.fees != Usd::ZERO {
+            self.traders.accounts[FUND].cash += sheet.fees;
+        }
+        for (market, dust) in &sheet.funding_dust {
+            self.traders.totals.funding_dust[market.index()] += dust;
+        }
+        sheet.holding.iter().for_each(|market| self.books.note_stops(*market));
+        self.allowance.count_matching(sheet.single_steps);
+        sheet.charges.iter().for_each(|(id, budget)| self.allowance.charge_account(*id, budget));
+    }
+}
+
+impl Sheet {
+    fn correct(&mut self, correction: &Correction) {
+        match &mut self.events[correction.event as usize] {
+            Event::Fill { fill, .. } => fill.cash += correction.cash,
+            Event::Cash { cash, .. } => *cash += correction.cash,
+            _ => unreachable!("no other event names cash"),
+        }
+    }
+
+    /// Gives the ids after `last` to its trades and their fills. `books` are its markets'.
+    fn number_trades(&mut self, books: &mut [Book], last: u64, stamp: Stamp) {
+        for (place, number) in self.trades.iter().zip(last + 1..) {
+            let [
+                Event::Trade { id, market, side, price, size, kind },
+                Event::Fill { fill: taker, .. },
+                Event::Fill { fill: maker, .. },
+                ..,
+            ] = &mut self.events[*place as usize..]
+            else {
+                unreachable!("a trade is followed by its fills")
+            };
+            [*id, taker.trade, maker.trade] = [Some(TradeId(number)); 3];
+            let trade =
+                Trade { id: *id, stamp, side: *side, price: *price, size: *size, kind: *kind };
+            books[market.index() - self.markets.start].trades.push(trade);
+        }
+    }
+}
+
+impl Shard<'_, '_> {
+    fn warm_participants<'a>(&self, all: impl Iterator<Item = &'a Participant> + Clone) {
+        all.clone().for_each(table::prefetch);
+        all.clone().for_each(|it| self.warm_row(it.id));
+        for Participant { id, stake, .. } in all {
+            let account = self.account(*id).account;
+            account.warm_standing(&self.shared.listings);
+            account.warm_position(stake.position.market);
+        }
+    }
+}
+
+impl AccountMut<'_> {
+    /// Returns whether it must be touched.
+    #[must_use]
+    fn settle(&mut self, own: &[Settlement], settled: &mut Settled) -> bool {
+        settled.added_orders -= i64::from(self.account.orders().len());
+        for &Settlement { sheet, participant, .. } in own {
+            let cash = self.account.cash - participant.cash_before;
+            let stale = participant.cash_events.iter().filter(|_| cash != Usd::ZERO);
+            settled.corrections.extend(stale.map(|&event| Correction { sheet, event, cash }));
+            self.neutral().take_over(participant);
+        }
+        settled.added_orders += i64::from(self.account.orders().len());
+        self.account.claims == 0 || own.iter().any(|it| it.participant.has_filled())
+    }
+
+    /// In place of a touch, while its row is at hand.
+    fn review_now(&mut self, context: &mut Context) {
+        self.queues.touched().push(self.id);
+        self.review_if_touched(context);
+    }
+}
+
+impl Changing<'_> {
+    fn take_over(&mut self, participant: &Participant) {
+        let AccountMut { shared, account, totals, .. } = self.reborrow();
+        let position = participant.stake.position;
+        if participant.has_filled() {
+            totals.positions += u64::from(position.size != Size::ZERO);
+            totals.positions -= u64::from(account.net(position.market).size != Size::ZERO);
+            account.set_position(position, &shared.listings);
+            account.cash += participant.cash - participant.cash_before;
+        }
+        if participant.traded > Usd::ZERO {
+            account.volume.add(participant.traded, shared.now);
+        }
+        participant.orders.iter().for_each(|order| account.put_order(*order, &shared.listings));
+
+        // The exits that have ended are removed later, as any void order is.
+        let mut voided = 0;
+        for (side, before) in
+            [Side::Buy, Side::Sell].map(|it| (it, participant.exits_ended[it as usize]))
+        {
+            for is_protective in [false, true].into_iter().filter(|_| before > 0) {
+                let quote =
+                    account.quote_for(position.market, Purpose::Exit { side, is_protective });
+                let change = OrderChange::NothingToReduce;
+                voided += account.void_quote(quote, before, change, &shared.listings);
+            }
+        }
+        if voided > 0 {
+            self.note(|queues, id| queues.voiding.add(id));
+        }
+        if participant.has_added_risk {
+            self.use_credit();
+        }
+    }
+}
