@@ -71,4 +71,4 @@ In these drills 100,000 traders hold 15 positions each, and all markets fall 32%
 
 **What binds.** About 40,000 accounts go bankrupt, which takes 800,000 trades on one thread. The prices held during one sweep still land as one jump and begin a second,
 so a breach that they cause is found only when the first ends. The drill times it from the last report, and leaves that wait out.
-Letting marks move during a sweep was not built: each move would repeat the search and every seizure, and lengthen the pause.
+Letting marks move during a sweep was not built: each move would repeat the search and every seizure, and lengthen the pause. [Forced closes by account and by market](losses-by-market.md) has the later work.
