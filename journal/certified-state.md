@@ -51,5 +51,5 @@ for each second's cut, at the median, on a shared AMD EPYC with SHA instructions
 The first design cost 67, 109 and 150 in a build without link-time optimisation, while the machine was far busier.
 
 During a full-size `cascade`, all 42 short statements and 7 full ones verified. That machine was overloaded, and served 14% of the orders. A short one took 0.1 to 0.8 s to make, and a full one 4 to 6 s.
-A full one had 97 MB and 397,000 claims, and verified in 0.9 s on one thread. Its surplus was within $1.21 of the venue's own figure, since each position is rounded by itself.
+A full one had 97 MB and 397,000 claims, and verified in 0.9 s on one thread. Its surplus was within $1.21 of the venue's own figure, which is about half a millionth for each position.
 The effect on a lock's latency was not measured, for want of a quiet machine.

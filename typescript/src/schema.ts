@@ -1019,6 +1019,17 @@ export interface paths {
 export type webhooks = Record<string, never>;
 export interface components {
     schemas: {
+        /** @description Segments of a history, one after another, that have been archived, dropped or lost. */
+        AbsentSegments: {
+            /** @description The stamp of their latest entry. */
+            end: components["schemas"]["Stamp"];
+            /** @description The name of the oldest. */
+            first: string;
+            /** @description The name of the newest. */
+            last: string;
+            /** @description The stamp of their earliest entry. */
+            start: components["schemas"]["Stamp"];
+        };
         /** @description A command that ran, and the committed block that it ran in. */
         Accepted: {
             /** Format: u-int64 */
@@ -1523,6 +1534,8 @@ export interface components {
         };
         /** @description Which of a ledger's blocks the history holds. */
         Coverage: {
+            /** @description The segments that this history no longer has. Their blocks are among the `gaps`. */
+            absent?: components["schemas"]["AbsentSegments"][];
             /**
              * @description Blocks that the replicas had discarded before this history could read them, or compare
              *     them with its own after a restore. One that starts at `through` stands for the last blocks of
@@ -1897,7 +1910,7 @@ export interface components {
          * @description What is wrong with a request that no ledger was asked about.
          * @enum {string}
          */
-        Fault: "no_such_route" | "wrong_method" | "body_too_large" | "too_slow" | "unknown_receipt" | "unknown_ledger" | "unknown_market" | "nothing_to_explain" | "history_off" | "history_damaged" | "other_site" | "risk_off" | "no_such_order" | "not_recorded" | "no_statement";
+        Fault: "no_such_route" | "wrong_method" | "body_too_large" | "too_slow" | "unknown_receipt" | "unknown_ledger" | "unknown_market" | "nothing_to_explain" | "history_off" | "history_damaged" | "other_site" | "risk_off" | "no_such_order" | "not_recorded" | "segment_absent" | "no_statement";
         /** @description Lower fees for accounts that have traded `volume`. A market's own fee applies if it is lower. */
         FeeTier: {
             /** @description Negative for a rebate, which is never more than the fee that the fill's taker pays. */
@@ -4209,6 +4222,7 @@ export interface components {
     headers: never;
     pathItems: never;
 }
+export type AbsentSegments = components['schemas']['AbsentSegments'];
 export type Accepted = components['schemas']['Accepted'];
 export type Account = components['schemas']['Account'];
 export type Action = components['schemas']['Action'];
@@ -4929,6 +4943,8 @@ export interface operations {
             /** @description An owner's statement of the collateral ledgers, which adds up to what is free and locked */
             200: {
                 headers: {
+                    /** @description The segments of the range that the history no longer has, if any */
+                    "tidewater-history-absent"?: string;
                     /** @description The time up to which those ledgers' lines are complete, if the statement goes past it */
                     "tidewater-history-complete-until"?: string;
                     /** @description Runs of blocks not stored */
@@ -5800,6 +5816,8 @@ export interface operations {
             /** @description A trader's statement, whose `change` column adds up to the balance */
             200: {
                 headers: {
+                    /** @description The segments of the range that the history no longer has, if any */
+                    "tidewater-history-absent"?: string;
                     /** @description Runs of blocks not stored */
                     "tidewater-history-gaps"?: number;
                     /** @description The venue was silent, so it ends with the cash */
