@@ -82,9 +82,9 @@ pub fn ample_margin_is_never_short(
         && old.seizures.is_empty()
         && after.risk.deficit == before.risk.deficit
         && before.links.iter().zip(&after.links).all(|(old, new)| old.bound == new.bound);
-    // Once a loss is realised, no other position's gain offsets it.
+    // Once a loss is realised, no other position's gain offsets it. Each open order needs a few cents too.
     let losses: f64 = old.positions.iter().map(|it| real(it.unrealised.0).min(0.0)).sum();
-    let spare = real(old.margin.free.0) + losses;
+    let spare = real(old.margin.free.0) + losses - orders.len() as f64;
     match is_short && is_undisturbed && spare > orders.iter().map(cost).sum() {
         true => Err(format!("ample: {key} lacked margin, with {} free", old.margin.free)),
         false => Ok(()),
