@@ -17,8 +17,8 @@ use crate::state::depth::Maker;
 use crate::state::listings::is_within;
 use crate::state::orders::limit_of;
 
-/// No more of one account's instructions are fetched ahead. They may wait for another round.
-const INSTRUCTIONS_MAX: usize = 128;
+/// No more of one account's instructions are fetched ahead, as they would push each other out of the cache.
+const INSTRUCTIONS_MAX: usize = 512;
 
 /// What is found for one batch. It seldom needs the heap.
 type Batch<T> = SmallVec<[T; 2 * WARM_BATCH]>;

@@ -267,13 +267,13 @@ impl Account {
         self.set_quote(quote, listings);
     }
 
-    /// Puts `new`, which has the same arrival, in place of an order. It is gone if nothing is left of it.
+    /// Puts `new`, which has its purpose and is void only if it was, in place of an order. It is gone if nothing is left of it.
     pub fn change_order(&mut self, slot: Slot, new: Order, listings: &Listings) {
         let mut quote = self.quote_of(&new);
         quote.discount(&self.orders[slot]);
         if new.terms.size > Size::ZERO {
             quote.count(&new);
-            self.orders[slot] = new;
+            self.orders.replace(&mut quote.orders, slot, new);
             return self.set_quote(quote, listings);
         }
         self.orders.remove(&mut quote.orders, slot);
@@ -290,7 +290,7 @@ impl Account {
     pub fn put_order(&mut self, order: Order, listings: &Listings) {
         if let Some(slot) = self.orders.find(OrderRef::Id(order.id)) {
             let old = self.orders[slot];
-            if old.arrival == order.arrival {
+            if old.purpose() == order.purpose() && order.terms.size > Size::ZERO {
                 return self.change_order(slot, order, listings);
             }
             self.change_order(slot, old.with_size(Size::ZERO), listings);

@@ -6,7 +6,7 @@
 use std::hash::{BuildHasher, Hash};
 use std::io;
 use std::num::NonZeroU32;
-use std::ops::{Index, IndexMut};
+use std::ops::Index;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::quality::RandomState;
@@ -148,19 +148,24 @@ impl OpenOrders {
 
     /// Keeps an order on a list, which is in order of arrival.
     pub(super) fn insert(&mut self, ends: &mut Chain, order: Order) {
-        let (mut before, mut after) = (ends.last, None);
-        while let Some(later) = before.filter(|slot| self[*slot].arrival > order.arrival) {
-            (before, after) = (self.neighbours(later).first, before);
-        }
         let slot = self.vacant.unwrap_or_else(|| self.grow());
-        let taken = Cell::Taken { order, neighbours: Chain { first: before, last: after } };
+        let taken = Cell::Taken { order, neighbours: Chain::default() };
         let Cell::Vacant { next } = std::mem::replace(self.cell_mut(slot), taken) else {
             unreachable!("the list of vacant cells holds no order")
         };
         self.vacant = next;
-        self.link(ends, before, Some(slot));
-        self.link(ends, Some(slot), after);
+        self.enlist(ends, slot, order.arrival);
         self.count(&order, slot);
+    }
+
+    /// Puts `order`, which has the same names, in `slot`.
+    #[inline]
+    pub(super) fn replace(&mut self, ends: &mut Chain, slot: Slot, order: Order) {
+        let (old, &mut Chain { first, last }) = self.taken_mut(slot);
+        if std::mem::replace(old, order).arrival != order.arrival {
+            self.link(ends, first, last);
+            self.enlist(ends, slot, order.arrival);
+        }
     }
 
     pub(super) fn remove(&mut self, ends: &mut Chain, slot: Slot) {
@@ -284,6 +289,17 @@ impl OpenOrders {
         }
     }
 
+    /// Few orders, if any, have arrived later.
+    #[inline]
+    fn enlist(&mut self, ends: &mut Chain, slot: Slot, arrival: u64) {
+        let (mut before, mut after) = (ends.last, None);
+        while let Some(later) = before.filter(|slot| self[*slot].arrival > arrival) {
+            (before, after) = (self.neighbours(later).first, before);
+        }
+        self.link(ends, before, Some(slot));
+        self.link(ends, Some(slot), after);
+    }
+
     /// Makes `after` follow `before`. Either may be an end of the list.
     #[inline]
     fn link(&mut self, ends: &mut Chain, before: Option<Slot>, after: Option<Slot>) {
@@ -339,13 +355,6 @@ impl Index<Slot> for OpenOrders {
     #[inline]
     fn index(&self, slot: Slot) -> &Order {
         self.cell(slot).order().expect("the order is kept")
-    }
-}
-
-impl IndexMut<Slot> for OpenOrders {
-    #[inline]
-    fn index_mut(&mut self, slot: Slot) -> &mut Order {
-        self.taken_mut(slot).0
     }
 }
 

@@ -37,6 +37,8 @@ pub(super) struct Round {
     pub early_arrivals: u64,
     pub arrivals: u64,
     pub kept: u64,
+    /// A later round finds its accounts in the cache.
+    pub is_first: bool,
 }
 
 /// What a shard of accounts has made of its commands.

@@ -120,7 +120,10 @@ impl Matcher<'_> {
             return Ok(None);
         }
         let new = Ticket { filled: old.filled, ..new.with_size(size) };
-        if !new.order.reduce_only {
+        // Other markets leave it the margin that admission found, but a fill here, or one alone, may not.
+        let may_be_short =
+            self.is_alone() || self.participant(id).is_some_and(|it| it.has_filled());
+        if may_be_short && !new.order.reduce_only {
             self.without_reserve(id, &old, |it| it.check_margin(id, &new.order, limit))?;
         }
         let running = self.prepare(id, new, limit, Some(&old), OwnOrders::spared(), budget)?;

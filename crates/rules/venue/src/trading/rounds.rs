@@ -85,7 +85,7 @@ impl Venue {
     /// Gives an outcome to each of the traders' `commands` that has none.
     pub(crate) fn run_in_rounds(&mut self, context: &mut Context, commands: &mut [Pending]) {
         let (queued, places) = self.queue(context, commands);
-        let mut has_others = queued.iter().any(|it| !matches!(it.action, Action::Trade { .. }));
+        let has_others = queued.iter().any(|it| !matches!(it.action, Action::Trade { .. }));
         let mut backlogs =
             Vec::from_iter(queued.chunk_by(|a, b| a.account == b.account).map(|own| {
                 let steps = own.iter().map(|it| 1 + instruction_count(it.action)).sum();
@@ -93,16 +93,17 @@ impl Venue {
             }));
         let ids = self.traders.orders.ids;
         self.traders.orders.ids += u64::from(places);
+        let mut is_first = true;
         while !backlogs.is_empty() {
             if has_others {
                 self.run_others(context, commands, &mut backlogs);
             }
             let counts = &mut self.traders.orders;
             let (early_arrivals, arrivals) = (counts.arrivals, counts.arrivals + u64::from(places));
-            let round = Round { ids, early_arrivals, arrivals, kept: counts.kept };
+            let round = Round { ids, early_arrivals, arrivals, kept: counts.kept, is_first };
             counts.arrivals = arrivals + u64::from(places);
             backlogs = self.exchange().run_round(context, &round, commands, &mut backlogs);
-            has_others &= !backlogs.is_empty();
+            is_first = false;
         }
     }
 
@@ -190,7 +191,12 @@ impl Exchange<'_> {
             let mut admitted = Admitted::with_room(backlogs.len(), steps);
             context.events.reserve(steps);
             for batch in backlogs.chunks_mut(WARM_BATCH) {
-                shard.warm_senders(batch.iter().map(|it| (it.account, it.instructions())), books);
+                if round.is_first {
+                    shard.warm_senders(
+                        batch.iter().map(|it| (it.account, it.instructions())),
+                        books,
+                    );
+                }
                 for backlog in batch {
                     let owner = shard.account_mut(backlog.account);
                     Admission::new(owner, context, treasury, books, round, &mut admitted)
