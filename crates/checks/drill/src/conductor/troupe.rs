@@ -38,7 +38,7 @@ pub fn start_here(
 ) -> io::Result<Vec<Cues>> {
     let commands = scenario.stretches().into_iter().map(|it| {
         it.traffic.orders_per_s / it.traffic.orders_per_signature as f64
-            * (1.0 + it.traffic.orders_per_signature as f64 / 4.0)
+            * it.traffic.work_per_command()
             + it.traffic.lien_ops_per_s
     });
     let for_traffic = (commands.fold(0.0, f64::max) / COMMANDS_PER_S).ceil() as usize;

@@ -74,6 +74,13 @@ pub struct Traffic {
     pub price_updates_per_s: f64,
 }
 
+impl Traffic {
+    /// What one command of orders costs its sender, if a lien operation costs one.
+    pub fn work_per_command(&self) -> f64 {
+        1.0 + self.orders_per_signature as f64 / 4.0
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Expect {
     pub times: Vec<(Timing, Duration)>,

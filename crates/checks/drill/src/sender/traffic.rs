@@ -26,6 +26,9 @@ const RESTING_SECONDS: f64 = 2.5;
 const RESTING_PER_MARKET: f64 = 24.0;
 /// The most that is sent, or read, before the other gets a turn.
 const TURN_MAX: usize = 128;
+/// Orders get this much [work](crate::scenario::Traffic::work_per_command) in a turn, which is under a
+/// millisecond. Tasks run in the order that they wake, so more would hold up the feeds that time a lock.
+const ORDER_WORK_MAX: f64 = 20.0;
 /// A sender wakes for what is due at most this often. Each wake-up costs it and the leader system calls.
 const GRAIN_MICROS: u64 = 250;
 const TALLY_EVERY: Duration = Duration::from_millis(250);
@@ -201,11 +204,13 @@ impl<'a> Traffic<'a> {
         let beats = |per_s: f64| Metronome::new(*from, *until, per_s * share, phase);
         let (mut orders, mut liens) =
             (beats(traffic.orders_per_s / batch as f64), beats(traffic.lien_ops_per_s));
+        let commands_max = (ORDER_WORK_MAX / traffic.work_per_command()).max(1.0) as usize;
         loop {
             let now = self.tick();
-            for _ in 0..TURN_MAX {
+            for round in 0..TURN_MAX {
                 let lien = liens.take(now).inspect(|due| self.send_lien_operation(*due));
-                let order = orders.take(now).inspect(|due| self.send_orders(batch, *due));
+                let order = (round < commands_max).then(|| orders.take(now)).flatten();
+                order.inspect(|due| self.send_orders(batch, *due));
                 let backlog = backlogs.iter_mut().filter_map(|it| it.beats.take(now).map(|_| it));
                 let backlog = backlog.map(|it| it.send_next(&mut self.wires)).count();
                 if lien.is_none() && order.is_none() && backlog == 0 {
