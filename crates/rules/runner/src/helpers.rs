@@ -10,27 +10,18 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use crossbeam_utils::CachePadded;
-use parking_lot::Mutex;
 use rayon_core::Yield;
-use rustix::time::ClockId;
-
-use crate::crowding::Crowding;
 
 /// How long a helper spins with nothing to do after a block, since rows may be copied or another follow...
 const SPIN_AFTER_BLOCK: Duration = Duration::from_micros(50);
 /// ...and within one, whose serial work may be long.
 const SPIN_IN_BLOCK: Duration = Duration::from_millis(1);
-/// Waking an idle core takes up to this long. A helper that starts later has waited for a busy one.
-const WAKING: Duration = Duration::from_micros(300);
-/// How often a helper that stays awake says how long it has run.
-const NOTED_EVERY: Duration = Duration::from_millis(10);
 
 /// What the caller and its helpers share. The caller is thread 0.
 #[derive(Debug)]
 pub(crate) struct Helpers {
     pub signals: CachePadded<Signals>,
     seats: Vec<CachePadded<Seat>>,
-    pub crowding: Mutex<Crowding>,
 }
 
 /// Only the caller writes these.
@@ -50,14 +41,13 @@ pub(crate) struct Signals {
 struct Seat {
     thread: OnceLock<Thread>,
     is_asleep: AtomicBool,
-    woken_at: Mutex<Option<Instant>>,
 }
 
 impl Helpers {
     pub fn new(threads: usize) -> Self {
         let signals = Signals { in_use: 1.into(), ..Signals::default() };
         let seats = (0..threads).map(|_| Default::default()).collect();
-        Self { signals: signals.into(), seats, crowding: Crowding::new(threads).into() }
+        Self { signals: signals.into(), seats }
     }
 
     /// Calls the helpers that are in use. The first two wake the others, so the caller need not.
@@ -75,7 +65,6 @@ impl Helpers {
         let in_use = &self.seats[..self.signals.in_use.load(Relaxed)];
         for seat in in_use.iter().skip(2 * number + 1).take(2) {
             if seat.is_asleep.load(SeqCst) && seat.is_asleep.swap(false, SeqCst) {
-                *seat.woken_at.lock() = Some(Instant::now());
                 seat.thread.get().inspect(|thread| thread.unpark());
             }
         }
@@ -99,46 +88,34 @@ impl Helpers {
                     thread::park();
                 }
             }
-            let now = Instant::now();
-            let due = seat.woken_at.lock().take().map_or(now, |at| now.min(at + WAKING));
-            self.spin(number, &mut calls, due);
+            self.spin(number, &mut calls);
         }
     }
 
-    /// Takes the pool's jobs until there has been no call for a while. It should have run `since` then.
-    fn spin(&self, number: usize, calls: &mut usize, mut since: Instant) {
-        let (signals, mut ran_before) = (&self.signals, read(ClockId::ThreadCPUTime));
-        let mut last_used = Instant::now();
+    /// Takes the pool's jobs until there has been no call for a while.
+    fn spin(&self, number: usize, calls: &mut usize) {
+        let (signals, mut last_call) = (&self.signals, Instant::now());
         loop {
             let newest = signals.calls.load(SeqCst);
             let is_called = std::mem::replace(calls, newest) != newest;
-            let is_in_use = number < signals.in_use.load(Relaxed);
-            if is_called && is_in_use {
+            if number >= signals.in_use.load(Relaxed) {
+                return;
+            }
+            if is_called {
                 self.wake_after(number);
                 while signals.has_jobs.load(Relaxed)
                     && rayon_core::yield_now() != Some(Yield::Executed)
                 {
                     std::hint::spin_loop();
                 }
+                last_call = Instant::now();
             }
-            let now = Instant::now();
-            last_used = if is_called { now } else { last_used };
             let most =
                 if signals.is_in_block.load(Relaxed) { SPIN_IN_BLOCK } else { SPIN_AFTER_BLOCK };
-            let is_done = !is_in_use || now - last_used > most;
-            if is_done || now - since > NOTED_EVERY {
-                let ran = read(ClockId::ThreadCPUTime);
-                self.crowding.lock().note(now - since, ran - ran_before);
-                (since, ran_before) = (now, ran);
-            }
-            if is_done {
+            if last_call.elapsed() > most {
                 return;
             }
             (0..8).for_each(|_| std::hint::spin_loop());
         }
     }
-}
-
-pub(crate) fn read(clock: ClockId) -> Duration {
-    rustix::time::clock_gettime(clock).try_into().unwrap_or_default()
 }

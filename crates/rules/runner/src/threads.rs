@@ -12,9 +12,9 @@ use std::time::{Duration, Instant};
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
-use rustix::time::ClockId;
 
-use crate::helpers::{Helpers, read};
+use crate::crowding::Crowding;
+use crate::helpers::Helpers;
 
 /// A shard has at least this many steps, or handing it over would cost more than it saves.
 const SHARD_STEPS_MIN: usize = 6;
@@ -30,10 +30,13 @@ const SPIN_MAX: Duration = Duration::from_millis(1);
 pub struct Threads {
     pool: ThreadPool,
     helpers: Arc<Helpers>,
+    /// Only the caller takes this lock.
+    crowding: Mutex<Crowding>,
+    started: Instant,
 }
 
-/// A task, and then its result.
-type Job<T, R> = CachePadded<Mutex<(Option<T>, Option<R>)>>;
+/// A task, and then its result and how long it took.
+type Job<T, R> = CachePadded<Mutex<(Option<T>, Option<(R, Duration)>)>>;
 
 impl Threads {
     /// Starts `count - 1` helpers for the calling thread, which can do this only once.
@@ -47,7 +50,12 @@ impl Threads {
                 theirs.serve(thread.index());
             }
         });
-        Ok(Self { pool, helpers })
+        Ok(Self {
+            pool,
+            helpers,
+            crowding: Crowding::new(count.max(1)).into(),
+            started: Instant::now(),
+        })
     }
 
     pub(crate) fn in_use(&self) -> usize {
@@ -65,10 +73,7 @@ impl Threads {
     pub(crate) fn begin_block(&self, steps: usize) {
         let mut count = if self.is_caller() { (steps / BLOCK_STEPS_PER_THREAD).max(1) } else { 1 };
         if count > 1 {
-            // A helper may have lost its core while it held the lock.
-            let crowding = self.helpers.crowding.try_lock();
-            let allowed = crowding.map(|mut it| it.allowed(read(ClockId::Monotonic)));
-            count = count.min(allowed.unwrap_or(self.in_use()));
+            count = count.min(self.crowding.lock().allowed(self.started.elapsed()));
         }
         self.helpers.signals.in_use.store(count, Relaxed);
         if count > 1 {
@@ -114,11 +119,17 @@ impl Threads {
             tasks.into_iter().map(|task| Mutex::new((Some(task), None)).into()).collect();
         let do_job = |place: usize| {
             let (task, result) = &mut *jobs[place].lock();
-            *result = task.take().map(&work);
+            let start = Instant::now();
+            *result = task.take().map(|task| (work(task), start.elapsed()));
         };
-        Phase::new(self.in_use(), jobs.len(), &do_job).run(&self.helpers);
+        let (threads, start) = (self.in_use(), Instant::now());
+        Phase::new(threads, jobs.len(), &do_job).run(&self.helpers);
+        let (helpers, took) = (threads.min(jobs.len()) - 1, start.elapsed());
         let results = jobs.into_iter().map(|job| job.into_inner().into_inner().1);
-        results.map(|result| result.expect("every task has run")).collect()
+        let (results, times): (_, Vec<Duration>) =
+            results.map(|it| it.expect("every task has run")).unzip();
+        self.crowding.lock().note(helpers, took, times.into_iter().sum());
+        results
     }
 }
 
