@@ -209,6 +209,7 @@ impl Shard<'_, '_> {
 
     /// Starts fetching what judging some accounts will read.
     pub fn warm(&self, ids: &[AccountId]) {
+        ids.iter().for_each(|id| self.queues.watch.warm(*id));
         ids.iter().for_each(|id| self.warm_row(*id));
         ids.iter().for_each(|id| self.accounts[id.0].warm_standing(&self.shared.listings));
     }

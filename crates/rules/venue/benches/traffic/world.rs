@@ -5,8 +5,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ledger::{CUTS_KEPT, Context, Peer, Rules};
-use rand::RngExt;
 use rand::seq::{IndexedRandom, index};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use table::{Changes, Part};
 use tidewater_venue::Versioned;
 use wire::*;
@@ -47,6 +48,8 @@ pub struct World {
     pub losses: Losses,
     /// The markets, the breachers' market, and then the assets.
     prices: Vec<f64>,
+    /// Prices have a generator of their own, so that all rules meet the same path.
+    noise: ChaCha8Rng,
     inbox: Vec<(LedgerId, Message)>,
     commands: Vec<Command>,
     serial: u64,
@@ -76,6 +79,7 @@ impl World {
             pause: None,
             losses: Losses::default(),
             prices: [vec![100.0; population.markets + 1], vec![1.0; 3]].concat(),
+            noise: ChaCha8Rng::seed_from_u64(2),
             inbox: vec![],
             commands: vec![],
             serial: 0,
@@ -219,7 +223,7 @@ impl World {
         let markets = self.crowd.population.markets;
         for index in (0..self.prices.len()).filter(|index| *index != markets + 1) {
             let drift = if index == markets { weather.breachers_drift } else { weather.drift };
-            self.prices[index] *= 1.0 + drift + self.crowd.random.random_range(-0.0005..0.0005);
+            self.prices[index] *= 1.0 + drift + self.noise.random_range(-0.0005..0.0005);
         }
         self.report();
     }

@@ -55,6 +55,8 @@ pub(crate) enum Entry {
         reason: SeizureReason,
     },
     Late(Box<Seizure>),
+    /// So much of an expired claim would have paid a debt.
+    Lost(Amount),
 }
 
 /// What a shard has yet to post.
@@ -85,6 +87,7 @@ impl Bookkeeping for Treasury {
                 }
                 self.uncounted.push(Count { ledger, owner, asset, amount, is_payout: false });
             }
+            Entry::Lost(amount) => totals.supply.lose(amount),
             Entry::Late(seizure) => {
                 self.fund.booked -= seizure.value;
                 self.counts.late_seizures += 1;

@@ -4,11 +4,17 @@
 //! finds the accounts that nobody is asking about, and tells their owners.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use either::Either::{Left, Right};
 use ledger::Context;
 use wire::{Amount, ClaimChange, Height, LedgerId, LienId, Usd};
 
+use super::bookkeeping::Journal;
 use crate::budget::Budget;
+use crate::parts::Traders;
 use crate::scopes::{AccountMut, AccountRef, Custody};
+use crate::shards::Shard;
+use crate::state::WARM_BATCH;
+use crate::state::account::AccountId;
 use crate::state::calendar::Date;
 use crate::state::claims::{Place, SUMMED_FROM};
 use crate::state::holding::Holding;
@@ -193,46 +199,84 @@ impl Custody<'_> {
         budget: &mut Budget,
     ) {
         while *cursor != target {
-            self.traders.claims.calendar.catch_up();
-            let forwards = *cursor < target;
-            let next = match forwards {
-                true => self.traders.claims.calendar.between(ledger, *cursor..target).next(),
-                false => self.traders.claims.calendar.between(ledger, target..*cursor).next_back(),
-            };
-            let Some((expiry, serial)) = next else {
-                *cursor = target;
-                return;
-            };
-            if !budget.step() {
+            let mut places = self.next_to_age(ledger, cursor, target, budget);
+            if places.is_empty() {
                 return;
             }
-            *cursor = match serial.checked_add(1) {
-                _ if !forwards => (expiry, serial),
-                Some(serial) => (expiry, serial),
-                None => (expiry.plus(1), 0),
-            };
-            self.age_claim(context, LienId { ledger, serial }, budget);
+            places.sort_by_key(|(id, _)| *id);
+            let aged = self.traders.in_shards(
+                context,
+                self.shared,
+                &mut places,
+                |shard, context, places| {
+                    let (mut journal, mut steps) = (Journal::default(), 0);
+                    shard.each_account(places, Shard::warm_with_claims, |owner, own| {
+                        steps += owner.restage() / SUMMED_PER_STEP;
+                        own.iter()
+                            .for_each(|(_, place)| owner.age_claim(context, &mut journal, *place));
+                    });
+                    (journal, steps)
+                },
+            );
+            let (journals, steps): (_, Vec<_>) = aged.into_iter().unzip();
+            self.post(journals);
+            budget.spend(steps.into_iter().sum());
         }
     }
 
-    fn age_claim(&mut self, context: &mut Context, lien: LienId, budget: &mut Budget) {
-        let place = self.traders.claims.place(lien).expect("every lien with an expiry has a place");
-        budget.spend(self.account_mut(place.account).restage() / SUMMED_PER_STEP);
-        let Some(claimed) = self.traders.claims.get(&place) else { return };
-        if place.expiry <= self.shared.links.bound(lien.ledger).proven {
-            self.count_write_off(place.account, place.asset, claimed.amount);
-            self.change(place.account, |owner, treasury| {
-                owner.cut_claim(context, treasury, place, claimed.amount, ClaimChange::WrittenOff);
+    /// Moves `cursor` past a batch of liens, for a step each. It ends at an account that is dear to restage.
+    fn next_to_age(
+        &mut self,
+        ledger: LedgerId,
+        cursor: &mut Cursor,
+        target: Cursor,
+        budget: &mut Budget,
+    ) -> Vec<(AccountId, Place)> {
+        self.traders.claims.calendar.catch_up();
+        let (Traders { accounts, claims, .. }, forwards) = (&*self.traders, *cursor < target);
+        let between = claims.calendar.between(ledger, target.min(*cursor)..target.max(*cursor));
+        let mut dates = if forwards { Left(between) } else { Right(between.rev()) }.peekable();
+        let mut places = vec![];
+        while dates.peek().is_some() && !budget.is_spent() {
+            let batch = Vec::from_iter(dates.by_ref().take(budget.left().min(WARM_BATCH)));
+            let liens = batch.into_iter().map(|(_, serial)| LienId { ledger, serial });
+            liens.clone().for_each(|lien| claims.warm_lien(lien));
+            let place_of =
+                |lien| claims.place(lien).expect("every lien with an expiry has a place");
+            let batch = Vec::from_iter(liens.map(place_of));
+            batch.iter().for_each(|place| accounts.warm_row(place.account));
+            for place @ Place { account, expiry, serial, .. } in batch {
+                budget.spend(1);
+                places.push((account, place));
+                *cursor = match serial.checked_add(1) {
+                    _ if !forwards => (expiry, serial),
+                    Some(serial) => (expiry, serial),
+                    None => (expiry.plus(1), 0),
+                };
+                let owner = self.account(account);
+                if !owner.are_staged(&owner.account.holdings) && owner.is_surely_summed() {
+                    return places;
+                }
+            }
+        }
+        if dates.peek().is_none() {
+            *cursor = target;
+        }
+        places
+    }
+}
+
+impl AccountMut<'_> {
+    /// The account must be staged.
+    fn age_claim(&mut self, context: &mut Context, journal: &mut Journal, place: Place) {
+        let Some(claimed) = self.claims.get(&place) else { return };
+        if place.expiry <= self.shared.links.bound(place.ledger).proven {
+            self.count_write_off(journal, place.asset, claimed.amount);
+            self.change(|owner| {
+                owner.cut_claim(context, journal, place, claimed.amount, ClaimChange::WrittenOff);
             });
-        } else if claimed.told != self.shared.links.stage(lien.ledger, place.expiry) {
-            let mut owner = self.traders.account_mut(self.shared, place.account);
-            owner.neutral().cut_claim(
-                context,
-                self.treasury,
-                place,
-                Amount::ZERO,
-                ClaimChange::Stage,
-            );
+        } else if claimed.told != self.shared.links.stage(place.ledger, place.expiry) {
+            self.neutral().cut_claim(context, journal, place, Amount::ZERO, ClaimChange::Stage);
         }
     }
 }

@@ -13,7 +13,7 @@ use super::bookkeeping::{Bookkeeping, Entry};
 use crate::math::{amount_ceil, amount_floor, clamp_unsigned};
 use crate::parts::Treasury;
 use crate::scopes::{AccountMut, Custody};
-use crate::state::account::{AccountId, FUND};
+use crate::state::account::FUND;
 use crate::state::supply::Supply;
 use crate::state::totals::AssetTotals;
 
@@ -149,20 +149,23 @@ impl Custody<'_> {
             self.move_cash(context, FUND, value, CashReason::PoolFunded { asset, amount });
         }
     }
-
-    /// Keeps under the cap as much of an expired claim as would have paid its owner's debt.
-    pub(super) fn count_write_off(&mut self, id: AccountId, asset: AssetId, claimed: Amount) {
-        let standing = self.account_mut(id).current_standing();
-        let owed = standing.sure_debt();
-        let listed = &self.shared.listings[asset];
-        let fee = listed.terms.conversion_fee;
-        if let Some(price) = listed.pricing.known_price().filter(|_| fee < Rate::ONE) {
-            self.treasury[asset].supply.lose(claimed.min(amount_ceil(owed, price, fee)));
-        }
-    }
 }
 
 impl AccountMut<'_> {
+    /// Keeps under the cap as much of an expired claim as would have paid its owner's debt.
+    pub(super) fn count_write_off(
+        &mut self,
+        treasury: &mut impl Bookkeeping,
+        asset: AssetId,
+        claimed: Amount,
+    ) {
+        let (owed, listed) = (self.current_standing().sure_debt(), &self.shared.listings[asset]);
+        let fee = listed.terms.conversion_fee;
+        if let Some(price) = listed.pricing.known_price().filter(|_| fee < Rate::ONE) {
+            treasury.post(asset, Entry::Lost(claimed.min(amount_ceil(owed, price, fee))));
+        }
+    }
+
     /// Returns an account's reserve to the asset's room, and says how much it was.
     pub(super) fn free_reserve(
         &mut self,

@@ -174,6 +174,7 @@ impl Traders {
             let mut found = vec![];
             for batch in self.queues.watch.suspects(line, part).chunks(WARM_BATCH) {
                 if found.len() < most {
+                    batch.iter().for_each(|id| self.queues.watch.warm(*id));
                     self.accounts.warm(batch, &shared.listings);
                     found.extend(batch.iter().filter(|id| self.is_past(shared, **id, line)));
                 }

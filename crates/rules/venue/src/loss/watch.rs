@@ -14,7 +14,6 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use wire::{MarketId, Price, Rate, Usd};
 
-use crate::math::{clamp_unsigned, mul_div_floor};
 use crate::state::account::AccountId;
 use crate::state::books::Books;
 use crate::state::holders::Holders;
@@ -75,6 +74,17 @@ impl Moves {
     }
 }
 
+/// `slack / (gross + slack)`. Both are cut to 34 bits, so that one division of 64 gives it.
+#[inline]
+fn tolerance_floor(slack: Usd, gross: Usd) -> u64 {
+    if slack <= Usd::ZERO {
+        return 0;
+    }
+    let whole = (gross + slack).0;
+    let shift = whole.ilog2().saturating_sub(33);
+    (slack.0 >> shift) as u64 * WHOLE / ((whole >> shift) as u64 + 1)
+}
+
 fn relative_ceil(old: Price, new: Price) -> u64 {
     let moved = u128::from(old.0.abs_diff(new.0)) * u128::from(WHOLE);
     moved.div_ceil(old.0.max(1).into()).min(WHOLE.into()) as u64
@@ -83,12 +93,18 @@ fn relative_ceil(old: Price, new: Price) -> u64 {
 impl Alarms {
     /// An account that it has no room for is due, and stays so.
     #[inline]
-    fn set(&self, id: AccountId, change: impl FnOnce(u64) -> u64) {
+    fn set(&self, id: AccountId, alarm: u64) {
         let Some(own) = self.each.get(id.0 as usize) else { return };
-        let (alarm, soonest) = (change(own.load(Relaxed)), &self.soonest[id.0 as usize / GROUP]);
+        let soonest = &self.soonest[id.0 as usize / GROUP];
         own.store(alarm, Relaxed);
         if alarm < soonest.load(Relaxed) {
             soonest.fetch_min(alarm, Relaxed);
+        }
+    }
+
+    fn advance(&self, id: AccountId, step: u64) {
+        if let Some(own) = self.each.get(id.0 as usize) {
+            self.set(id, own.load(Relaxed).saturating_sub(step));
         }
     }
 
@@ -136,7 +152,7 @@ impl Watch {
 
     fn charge_holders(&mut self, holders: &mut Holders, step: u64) {
         for id in holders.all() {
-            self.alarms.iter_mut().for_each(|it| it.set(id, |alarm| alarm.saturating_sub(step)));
+            self.alarms.iter_mut().for_each(|it| it.advance(id, step));
         }
     }
 
@@ -147,7 +163,7 @@ impl Watch {
 
     /// For an account that has changed since it was armed.
     pub fn suspect(&mut self, id: AccountId) {
-        self.alarms.iter_mut().for_each(|it| it.set(id, |_| 0));
+        self.alarms.iter_mut().for_each(|it| it.set(id, 0));
     }
 
     pub fn suspect_holders(&mut self, holders: &mut Holders) {
@@ -167,18 +183,17 @@ impl Watch {
     /// Starts fetching what [`arm`](Self::arm) will write.
     #[inline]
     pub fn warm(&self, id: AccountId) {
-        self.alarms.iter().filter_map(|it| it.each.get(id.0 as usize)).for_each(table::prefetch);
+        for alarms in self.alarms.iter().filter(|it| (id.0 as usize) < it.each.len()) {
+            table::prefetch(&alarms.each[id.0 as usize]);
+            table::prefetch(&alarms.soonest[id.0 as usize / GROUP]);
+        }
     }
 
     /// Leaves an account alone until prices could have cost it `slack`, or with `None`, until it
     /// is armed again.
     pub fn arm(&self, id: AccountId, line: Threshold, slack: Option<Usd>, gross: Usd) {
-        let tolerance = |slack: Usd| match slack > Usd::ZERO {
-            true => clamp_unsigned(mul_div_floor(slack.0, WHOLE.into(), (gross + slack).0)),
-            false => 0,
-        };
-        let alarm = slack.map_or(u64::MAX, |slack| self.odometer + tolerance(slack));
-        self.alarms[line as usize].set(id, |_| alarm);
+        let alarm = slack.map_or(u64::MAX, |slack| self.odometer + tolerance_floor(slack, gross));
+        self.alarms[line as usize].set(id, alarm);
     }
 }
 
@@ -187,9 +202,9 @@ fn exactly_the_accounts_that_are_due_are_found_in_and_across_groups() {
     let mut watch = Watch::default();
     watch.cover(102);
     let alarms = &watch.alarms[0];
-    (0..100).for_each(|id| alarms.set(AccountId(id), |_| 10));
+    (0..100).for_each(|id| alarms.set(AccountId(id), 10));
     let due_after = |changes: &[(u32, u64)], reading, among| {
-        changes.iter().for_each(|(id, alarm)| alarms.set(AccountId(*id), |_| *alarm));
+        changes.iter().for_each(|(id, alarm)| alarms.set(AccountId(*id), *alarm));
         Vec::from_iter(alarms.due(reading, among).iter().map(|id| id.0))
     };
     assert_eq!(due_after(&[], 9, 0..102), [100, 101]);
@@ -197,4 +212,13 @@ fn exactly_the_accounts_that_are_due_are_found_in_and_across_groups() {
     assert_eq!(due_after(&[(31, 20)], 6, 0..32), [0]);
     assert_eq!(due_after(&[(0, 20), (32, 20)], 7, 0..71), [70]);
     assert_eq!(due_after(&[], 10, 30..34), [30, 33]);
+}
+
+#[test]
+fn a_tolerance_is_never_too_large_and_nearly_exact() {
+    for (slack, gross) in [(1, 0), (5_000_000, 95_000_000), (1 << 34, 1), (3 << 80, 1 << 90)] {
+        let exact = crate::math::mul_div_floor(slack, WHOLE.into(), gross + slack) as u64;
+        let found = tolerance_floor(Usd(slack), Usd(gross));
+        assert!(found <= exact && (slack == 1 || exact - found < 2), "{found} for {exact}");
+    }
 }
