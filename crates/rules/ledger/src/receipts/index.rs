@@ -17,8 +17,8 @@ const SHARDS: usize = 256;
 /// A clone is empty, and is filled again if it ever executes.
 pub(super) struct Index {
     shards: Vec<Shard>,
-    /// Each page by a short number, and the reverse.
-    pages: Slab<PageId>,
+    /// Each page with its count of requests, by a short number, and the reverse.
+    pages: Slab<(PageId, usize)>,
     numbers: HashMap<PageId, u32>,
     hasher: foldhash::quality::RandomState,
 }
@@ -44,6 +44,7 @@ impl Index {
             let page = index.number_of(id);
             for (shard, tag) in requests.map(|request| index.locate(&request)) {
                 slots[shard].push(Slot { tag, page });
+                index.pages[page as usize].1 += 1;
             }
         }
         index.shards = slots.iter().map(|slots| Shard::of(slots)).collect();
@@ -57,16 +58,22 @@ impl Index {
     pub fn insert(&mut self, request: &Digest, id: PageId) {
         let (page, (shard, tag)) = (self.number_of(id), self.locate(request));
         self.shards[shard].insert(Slot { tag, page });
+        self.pages[page as usize].1 += 1;
     }
 
     fn number_of(&mut self, id: PageId) -> u32 {
-        *self.numbers.entry(id).or_insert_with(|| self.pages.insert(id) as u32)
+        *self.numbers.entry(id).or_insert_with(|| self.pages.insert((id, 0)) as u32)
+    }
+
+    /// How many requests a page holds.
+    pub fn count(&self, id: PageId) -> usize {
+        self.pages[self.numbers[&id] as usize].1
     }
 
     /// Every page that holds `request`, and very rarely another.
     pub fn candidates(&self, request: &Digest) -> impl Iterator<Item = PageId> {
         let (shard, tag) = self.locate(request);
-        self.shards[shard].pages(tag).map(|page| self.pages[page as usize])
+        self.shards[shard].pages(tag).map(|page| self.pages[page as usize].0)
     }
 
     /// Starts fetching `request`'s place from memory.
@@ -75,14 +82,13 @@ impl Index {
         self.shards[shard].warm(tag);
     }
 
-    /// Forgets a page, given all the `requests` in it, and returns how many those are.
-    pub fn remove(&mut self, id: PageId, requests: impl Iterator<Item = Digest>) -> usize {
+    /// Forgets a page, given all the `requests` in it.
+    pub fn remove(&mut self, id: PageId, requests: impl Iterator<Item = Digest>) {
         let page = self.numbers.remove(&id).expect("every page is in the index");
         self.pages.remove(page as usize);
         let places: Vec<_> = requests.map(|request| self.locate(&request)).collect();
         places.iter().for_each(|&(shard, tag)| self.shards[shard].warm(tag));
         places.iter().for_each(|&(shard, tag)| self.shards[shard].remove(Slot { tag, page }));
-        places.len()
     }
 
     fn locate(&self, request: &Digest) -> (usize, u32) {
@@ -104,7 +110,8 @@ mod tests {
         index.insert(&first, (1, 7));
         index.insert(&second, (2, 7));
         assert_eq!(index.candidates(&first).count(), 2);
-        assert_eq!(index.remove((1, 7), [first].into_iter()), 1);
+        assert_eq!(index.count((1, 7)), 1);
+        index.remove((1, 7), [first].into_iter());
         assert_eq!(Vec::from_iter(index.candidates(&second)), [(2, 7)]);
     }
 }

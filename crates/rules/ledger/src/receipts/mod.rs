@@ -50,6 +50,9 @@ pub(crate) struct Receipts {
     /// What the block that is being executed will add.
     #[borsh(skip)]
     fresh: Vec<Fresh>,
+    /// The pages that it has forgotten, which stay in the index until it ends.
+    #[borsh(skip)]
+    forgotten: Vec<(PageId, Arc<[u8]>)>,
     /// Where a page is put together. It is empty between blocks.
     #[borsh(skip)]
     page: Vec<u8>,
@@ -113,7 +116,8 @@ impl Receipts {
             && let Some(id) = self.pages.first_key().filter(|id| id.0 < oldest)
         {
             let page = self.pages.remove(&id).expect("the page was just found");
-            forgotten += self.index.remove(id, entries(&page).map(|entry| entry.request));
+            forgotten += self.index.count(id);
+            self.forgotten.push((id, page));
         }
     }
 
@@ -187,8 +191,12 @@ impl Receipts {
         self.add(Fresh { step, request: request.0, command, receipt }, now.number);
     }
 
-    /// Ends the block `now`, whose commands got these `receipts`.
+    /// Ends the block `now`, whose commands got these `receipts`. Most of the work is left until
+    /// here, where another thread can do it.
     pub fn finish(&mut self, now: &BlockInfo, receipts: &[Receipt]) {
+        for (id, page) in self.forgotten.drain(..) {
+            self.index.remove(id, entries(&page).map(|entry| entry.request));
+        }
         self.fresh.sort_by_key(|fresh| fresh.step);
         let page = &mut self.page;
         for entries in self.fresh.chunk_by(|first, second| first.step == second.step) {
