@@ -3,6 +3,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use runner::Runner;
 use table::Listed;
 use wire::{
     BlockInfo, Bound, Command, Deployment, Downtime, Event, FreezeCause, Height, LedgerId, Message,
@@ -100,6 +101,14 @@ pub trait Rules: Clone + Send + Sync + BorshSerialize + BorshDeserialize + 'stat
         0
     }
 
+    /// From version 4: where each tree of its certified records comes from.
+    const SOURCES: &'static [certified::Source] = &[];
+
+    /// From version 4: the totals that it certifies. This is asked of a shell, whose tables are empty.
+    fn totals(&self) -> certified::Totals {
+        certified::Totals::Collateral(vec![])
+    }
+
     /// Whether the last block left work undone, so that the next should follow at once.
     fn has_work(&self) -> bool {
         false
@@ -130,6 +139,8 @@ pub struct Context {
     pub peers: Vec<Peer>,
     /// The halves of repairs that have run in this block, before its proofs.
     pub repairs: Vec<Repair>,
+    /// Runs the shards of the block's phases. It differs between replicas, and changes no result.
+    pub runner: Runner,
     pub events: Vec<Event>,
     pub sent: Vec<(LedgerId, Message)>,
 }
@@ -164,6 +175,18 @@ pub struct Work {
     pub matching_by: Vec<(wire::Key, wire::RequestId, u32)>,
     /// What nobody sent a command for. The block's allowance limits it.
     pub background: u32,
+    pub arrears: Arrears,
+}
+
+/// Background work that a block has left undone, and that costs traders more the longer it waits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Arrears {
+    #[default]
+    None,
+    /// Many accounts are waiting to be judged, seized or closed.
+    Liquidation,
+    /// Nothing fills until it is done.
+    Pause,
 }
 
 impl Work {

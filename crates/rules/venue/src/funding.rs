@@ -6,12 +6,13 @@ use std::collections::BTreeSet;
 use ledger::Context;
 use wire::{
     CashReason, Event, FinePrice, LedgerId, MICRO, MarketId, MarketStatus, Message, Rate, Side,
-    Size, Span, Usd,
+    Span, Usd,
 };
 
 use crate::Venue;
 use crate::budget::Budget;
-use crate::math::{FINE_UNIT, fine, fine_value_floor, mul_div_ceil, mul_div_floor, mul_remainder};
+use crate::math::{FINE_UNIT, fine, fine_value_floor, mul_div_ceil, mul_div_floor};
+use crate::parts::Shared;
 use crate::scopes::AccountMut;
 use crate::state::account::FUND;
 use crate::state::funding::{Funding, RATE_PERIOD};
@@ -42,8 +43,9 @@ impl Venue {
             unsampled -= 1;
             let market = MarketId(unsampled);
             if self.shared.listings[market].is_open() {
-                let [bid, ask] = [Side::Buy, Side::Sell].map(|side| {
-                    self.exchange().impact_price(context, market, side, &topping_up, budget)
+                let [bid, ask] = self.exchange().in_market(context, market, |matcher| {
+                    [Side::Buy, Side::Sell]
+                        .map(|side| matcher.impact_price(side, &topping_up, budget))
                 });
                 self.shared.listings[market].sample_premium(bid, ask);
             }
@@ -54,12 +56,14 @@ impl Venue {
     /// Counts `elapsed` in each market that is open, and charges the funding that has fallen due.
     /// A market whose price is in doubt keeps what has accrued until the price is back.
     pub(crate) fn accrue_funding(&mut self, context: &mut Context, elapsed: Span) {
+        self.shared.listings.pass_time(elapsed);
+        if self.shared.listings.is_quiet(self.shared.now) {
+            return;
+        }
+        self.shared.listings.stir();
         let mut largest = None;
         for place in 0..self.shared.listings.markets.len() {
-            let market = &mut self.shared.listings.markets[place];
-            if market.is_open() {
-                market.funding.open.0 += elapsed.0;
-            }
+            let market = &self.shared.listings.markets[place];
             let is_due = match market.status {
                 MarketStatus::Delisted => market.funding.open > Span(0),
                 _ => market.funding.due || market.funding.open >= RATE_PERIOD,
@@ -74,6 +78,11 @@ impl Venue {
             self.shared.current_move.has_begun = true;
             self.shared.listings.epoch += 1;
             self.shared.listings.funded_at = self.shared.listings.epoch;
+        }
+        let Shared { now, terms, links, listings, awaited_prices, pause, .. } = &mut self.shared;
+        if pause.is_none() && !awaited_prices.any() {
+            let next_reading = self.reporting.moved.after(links.protocol.pace);
+            listings.begin_quiet(*now, terms.price_age_max, next_reading);
         }
     }
 
@@ -109,12 +118,8 @@ impl AccountMut<'_> {
     /// Moves the funding that has accrued on one position to cash.
     pub(crate) fn pay_funding(&mut self, context: &mut Context, market: MarketId) {
         let (mut position, listed) = (self.account.position(market), &self.shared.listings[market]);
-        let each = position.funding_per_contract(listed);
-        if each == FinePrice(0) || position.size == Size::ZERO {
-            return;
-        }
-        self.totals.funding_dust[market.index()] +=
-            mul_remainder(position.size.wide(), each.0, FINE_UNIT);
+        let Some(dust) = position.funding_dust(listed) else { return };
+        self.totals.add_funding_dust(market, dust);
         let accrued = position.take_funding(listed);
         self.account.set_position(position, &self.shared.listings);
         self.neutral().move_cash(context, accrued, CashReason::Funding { market });

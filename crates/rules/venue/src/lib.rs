@@ -14,6 +14,7 @@
 
 mod budget;
 mod change;
+mod chores;
 mod collateral;
 mod delisting;
 mod figures;
@@ -21,15 +22,18 @@ mod funding;
 mod loss;
 mod margin;
 mod math;
+mod notes;
 mod operators;
 mod oracle;
 mod parts;
 mod pause;
 mod preview;
 mod reading;
+mod records;
 mod reports;
 mod scopes;
 mod settlement;
+mod shards;
 mod standing;
 mod state;
 mod trading;

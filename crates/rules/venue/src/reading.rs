@@ -6,8 +6,7 @@ use wire::{Key, Query, View};
 use crate::Venue;
 use crate::preview::shown;
 use crate::state::account::AccountId;
-use crate::state::orders::Order;
-use crate::views::{book_view, list_orders, order_lists};
+use crate::views::{book_view, list_orders};
 
 /// An answer with no more entries than this is made at once, in about a tenth of a millisecond.
 const AT_ONCE_MAX: usize = 256;
@@ -16,8 +15,8 @@ impl Venue {
     pub(crate) fn begin_reading(&mut self, context: Context, query: &Query) -> Reading<Self> {
         match *query {
             Query::Account { account } if let Some(id) = self.find_large(&account) => {
-                let account = self.account_with_orders(id);
-                self.read_orders_of(id, |orders| View::Account(Box::new(account(&orders))))
+                let account = self.later_view_of(id);
+                Reading::later(move || Ok(View::Account(Box::new(account()))))
             }
             Query::Book { market, depth } => {
                 let book = self.shared.listings.market(market).map(|_| self.books[market].clone());
@@ -48,26 +47,16 @@ impl Venue {
         self.traders.accounts.find(key).filter(|id| self.has_more_than(*id, AT_ONCE_MAX))
     }
 
-    pub(crate) fn read_orders_of(
+    /// What makes, on another thread, the view of an account as it is now.
+    pub(crate) fn later_view_of(
         &mut self,
         id: AccountId,
-        view: impl FnOnce(Vec<Order>) -> View + Send + 'static,
-    ) -> Reading<Self> {
-        let reading =
-            self.traders.orders.read(order_lists(&self.traders.accounts[id]).collect(), view);
-        reading.within(|venue| &mut venue.traders.orders)
-    }
-
-    /// What makes, on another thread, the view of an account as it is now, given its orders.
-    pub(crate) fn account_with_orders(
-        &mut self,
-        id: AccountId,
-    ) -> impl FnOnce(&[Order]) -> wire::Account + use<> {
+    ) -> impl FnOnce() -> wire::Account + use<> {
         let (account, mut view) = (self.traders.accounts[id].clone(), self.account_summary(id));
         let claims = self.with_claims_of(&[id]);
-        move |orders| {
+        move || {
             claims().list_claims(&mut view, id, &account);
-            list_orders(&mut view, &account, orders.iter());
+            list_orders(&mut view, &account);
             view
         }
     }

@@ -1,7 +1,6 @@
 //! Runs each block on the venue of its version. Only this module knows of the frozen venues.
 
 mod conversion;
-mod exits;
 mod rounds;
 mod rows;
 
@@ -188,6 +187,13 @@ impl Rules for Versioned {
 
     fn counted_rows(&self) -> u32 {
         with_venue!(self, it => it.counted_rows(), _ => 0)
+    }
+
+    const SOURCES: &'static [certified::Source] = crate::records::SOURCES;
+
+    fn totals(&self) -> certified::Totals {
+        let Self::V4(venue) = self else { unreachable!("only version 4 is certified") };
+        venue.totals()
     }
 
     fn has_work(&self) -> bool {
