@@ -14,3 +14,13 @@ have room of their own.
 **What failed on the way:** Nothing.
 
 **Test:** `a_burst_waits_and_lasting_overload_is_shed_but_for_cancels`.
+
+## It came back
+
+Once orders were shed by their wait, the script failed again: trades stopped after 40 s. A client believes no gateway's `overloaded`, so it asks a replica to sign the outcome of each shed order.
+That made 35,000 questions a second, and a gateway stopped reading a connection at 64 unanswered ones. Later orders waited behind them in the client until they had expired.
+
+A gateway now queues 2,048 such questions and refuses more, so it goes on reading. The client asks 1,024 at a time, and reports an unknown outcome for an order that gets no turn within 2 s.
+A window of 32 in the client alone was not built: at a round trip of 150 ms it would confirm only 200 refusals a second.
+
+**Test:** `questions_about_outcomes_that_nobody_answers_do_not_stop_a_connection_being_read`.

@@ -45,6 +45,9 @@ pub const CANCEL_BYTES_MAX: usize = 4 << 20;
 pub const COMMAND_BYTES_ASSURED: usize = 4 << 10;
 /// Unanswered queries on one connection. Further calls wait.
 pub const CONNECTION_QUERIES_MAX: usize = 64;
+/// Its questions about commands' outcomes, of which as many are asked at once. Further ones are
+/// `overloaded`. Each shed order brings one, so waiting for them would make later orders expire.
+pub const CONNECTION_OUTCOMES_MAX: usize = 2_048;
 /// Queries that one ledger's follower has at once. Further ones wait their turn.
 pub const QUERIES_MAX: usize = 1_024;
 /// Of those, the queries of margin feeds, which thus leave room for all others.

@@ -192,13 +192,15 @@ impl Ledger {
         if matches!(refusal, Refusal::Overloaded | Refusal::DeadlineTooFar { .. }) {
             return Err(Failure { refusal: Some(refusal), in_doubt: true });
         }
-        if let Some(receipt) = self.signed_receipt(&signed.command).await {
-            return Ok(Response::Receipt(receipt));
-        }
-        if let Some(direct) = &self.0.direct
-            && let Some(answer) = direct.second_opinion(signed).await
-        {
-            return answer;
+        if let Some(_turn) = self.inquiry().await {
+            if let Some(receipt) = self.signed_receipt(&signed.command).await {
+                return Ok(Response::Receipt(receipt));
+            }
+            if let Some(direct) = &self.0.direct
+                && let Some(answer) = direct.second_opinion(signed).await
+            {
+                return answer;
+            }
         }
         let cause = format_args!("no replica confirms what the gateway says: {refusal}");
         Err(Failure { refusal: Some(Refusal::invalid(cause)), in_doubt: true })

@@ -48,6 +48,8 @@ struct Inner {
     names: tokio::sync::Mutex<Option<numbers::Reading>>,
     last_seen: reports::LastSeen,
     outbox: Outbox,
+    /// Turns at asking what became of a command.
+    inquiries: tokio::sync::Semaphore,
     unsent: Arc<Unsent>,
 }
 
@@ -76,6 +78,7 @@ impl Ledger {
                 clock_reading: Default::default(),
                 last_seen: Default::default(),
                 outbox: Outbox::default(),
+                inquiries: tokio::sync::Semaphore::new(outcomes::INQUIRIES_MAX),
                 unsent: Arc::default(),
             }),
             None,
@@ -100,6 +103,7 @@ impl Ledger {
                 clock_reading: Default::default(),
                 last_seen: Default::default(),
                 outbox: Outbox::default(),
+                inquiries: tokio::sync::Semaphore::new(outcomes::INQUIRIES_MAX),
                 unsent: self.0.unsent.clone(),
             }),
             self.1.clone(),

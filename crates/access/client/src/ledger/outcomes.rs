@@ -5,6 +5,7 @@
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use tokio::sync::SemaphorePermit;
 use tokio::time::{sleep, timeout};
 use wire::stream::{Dialect, Request, Response};
 use wire::*;
@@ -52,7 +53,16 @@ pub(super) fn is_inadmissible(signed: &Signed) -> bool {
     action.check_size().is_err() || action.check_recipients().is_err()
 }
 
+/// How many refusals are being confirmed at once. In overload they come faster than replicas can sign
+/// outcomes, and the questions would otherwise pile up in the connection, ahead of later commands.
+pub(super) const INQUIRIES_MAX: usize = 1_024;
+
 impl Ledger {
+    /// A turn at confirming a refusal, unless too many others wait for one.
+    pub(super) async fn inquiry(&self) -> Option<SemaphorePermit<'_>> {
+        timeout(CONFIRMATION_TIME_MAX, self.0.inquiries.acquire()).await.ok()?.ok()
+    }
+
     /// A command's receipt under a replica's signature, by way of any gateway. It is `None` if the
     /// command may still run, or no replica says.
     pub(super) async fn signed_receipt(&self, command: &Command) -> Option<Receipt> {
@@ -65,6 +75,7 @@ impl Ledger {
     pub(super) async fn receipt_after_deadline(&self, command: &Command) -> Option<Receipt> {
         let left = command.deadline.since(self.now().await.ok()?).into();
         sleep(self.patience().min(left)).await;
+        let _turn = self.inquiry().await?;
         let asking = async {
             let mut backoff = Backoff::default();
             loop {

@@ -2,7 +2,7 @@
 //!
 //! The limits here work by not reading: a client that asks for too much, reads too slowly or sends
 //! junk is made to wait, and what it has already been promised is still answered. Only a lasting
-//! backlog of commands is shed.
+//! backlog of commands is shed, and an excess of the questions that shedding brings.
 
 use std::future::poll_fn;
 use std::io;
@@ -24,6 +24,7 @@ use super::streams::{Item, Streams};
 use crate::limits::*;
 use crate::proofs::Courier;
 use crate::unsent::Room;
+use crate::upstream::turn;
 use crate::{Permit, Submissions, Upstream};
 
 /// What has come back for a call.
@@ -45,6 +46,8 @@ pub(super) struct Session {
     rooms: Vec<Room>,
     submissions: Submissions,
     queries: usize,
+    outcomes: usize,
+    outcome_turns: Arc<Semaphore>,
     relay_calls: RelayCalls,
     calls: FuturesUnordered<BoxFuture<'static, Answered>>,
     streams: Streams,
@@ -72,6 +75,8 @@ impl Session {
             permit,
             rooms: vec![],
             queries: 0,
+            outcomes: 0,
+            outcome_turns: Arc::new(Semaphore::new(CONNECTION_QUERIES_MAX)),
             relay_calls,
             calls,
             streams,
@@ -172,9 +177,16 @@ impl Session {
                 let answer = async move { upstream.query_shared(query, consistency).await };
                 self.calls.push(answer.map(move |it| Answered::Query(id, it)).boxed());
             }
+            Request::Outcome { .. } if self.outcomes == CONNECTION_OUTCOMES_MAX => {
+                return Err(Refusal::Overloaded);
+            }
             Request::Outcome { command, replicas } => {
-                self.queries += 1;
-                let answer = upstream.signed_outcome(command, replicas, self.dialect);
+                self.outcomes += 1;
+                let (turns, dialect) = (self.outcome_turns.clone(), self.dialect);
+                let answer = async move {
+                    let _turn = turn(&turns).await?;
+                    upstream.signed_outcome(command, replicas, dialect).await
+                };
                 self.calls
                     .push(answer.map(move |it| Answered::Outcome(id, it.map(Box::new))).boxed());
             }
@@ -276,7 +288,7 @@ impl Session {
                     }
                 }
                 Answered::Outcome(id, answer) => {
-                    self.queries -= 1;
+                    self.outcomes -= 1;
                     self.answer_or_refuse(id, answer.map(|it| Response::Outcome(*it)));
                 }
                 Answered::Evidence(id, answer) => {

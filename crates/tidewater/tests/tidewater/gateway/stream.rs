@@ -184,6 +184,24 @@ async fn one_connection_cannot_take_every_stream() {
 }
 
 #[tokio::test]
+async fn questions_about_outcomes_that_nobody_answers_do_not_stop_a_connection_being_read() {
+    let (rig, _) = open().await;
+    let action = Action::DeadMansSwitch { account: None, after: None };
+    let venue = through_gateway(&rig).venue().clone();
+    let command = venue.sign(&SecretKey::from_phrase("alice"), action).await.unwrap().command.id();
+    let (mut reader, mut writer) = raw(&rig).await;
+    rig.cluster.kill_all(rig.leader_first(VENUE).await);
+    let excess = gateway::limits::CONNECTION_OUTCOMES_MAX as u64 + 1;
+    for id in 1..=excess {
+        writer
+            .queue(&encode(&Call { id, request: Request::Outcome { command, replicas: vec![] } }));
+    }
+    writer.flush().await.unwrap();
+    let response = Response::Refused(Refusal::Overloaded);
+    assert_eq!(read(&mut reader).await, Answer { id: excess, response });
+}
+
+#[tokio::test]
 async fn strangers_who_deliver_nothing_leave_room_for_a_relay() {
     let (rig, _) = open().await;
     let ask_for_cursor = async || {
