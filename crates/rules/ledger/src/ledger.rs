@@ -10,8 +10,8 @@ use table::Listed;
 use wire::{
     AddedLedger, Basis, BlockInfo, Bound, Change, Command, Delivery, Deployment, Done, Downtime,
     Effects, Event, KeySet, LedgerId, LedgerView, LinkView, Message, Operation, Outcome, Payload,
-    Protocol, Query, Receipt, Refusal, ReplicaInfo, Restore, Sent, Span, Verified, Version,
-    Versions, View, latest_keys,
+    Protocol, Query, Receipt, Refusal, ReplicaInfo, Restore, Span, Verified, Version, Versions,
+    View, latest_keys,
 };
 
 use crate::backlog::Backlog;
@@ -22,6 +22,7 @@ use crate::gate::Gate;
 use crate::reading::Reading;
 use crate::receipts::{Found, Receipts, Seen};
 use crate::rules::{Context, Peer, Rules, Uncounted, Work};
+use crate::sending::Sender;
 use crate::versions::PeerVersions;
 
 /// The version of the state's encoding, which is its first two bytes.
@@ -385,12 +386,12 @@ impl<R: Rules> Ledger<R> {
         }
 
         effects.receipts = receipts_of(verdicts, outcomes, &now);
-        self.receipts.finish(&now, &effects.receipts);
         effects.events = context.events;
-        let can_read = |peer| self.peer_versions.shared_with(peer, self.version) >= Version::V4;
-        crate::results::join(&mut context.sent, can_read);
-        effects.sent =
-            context.sent.into_iter().map(|(to, message)| self.send(to, message)).collect();
+        let Self { links, peer_versions, receipts, .. } = self;
+        effects.sent = context.runner.beside(
+            || receipts.finish(&now, &effects.receipts),
+            || Sender { links, peer_versions, version }.send(&context.runner, context.sent),
+        );
         let checkpoints = self
             .links
             .iter_mut()
@@ -698,18 +699,6 @@ impl<R: Rules> Ledger<R> {
         let signing = self.links.iter_mut().filter(|link| !link.is_silent());
         signing.for_each(|link| link.rotate(*keys, &self.last, self.version));
         Ok(())
-    }
-
-    fn send(&mut self, destination: LedgerId, message: Message) -> Sent {
-        let index = self.link_index(destination).expect("the rules send only to peers");
-        let shared = self.peer_versions.shared_with(destination, self.version);
-        assert!(message.since() <= shared || message.may_be_skipped(), "{message:?} would be lost");
-        let (link, payload) = (&mut self.links[index], Payload::of(&message));
-        let position = match message.is_result() && self.version > Version::V1 {
-            true => link.reply(payload),
-            false => link.send(message.lane(), payload),
-        };
-        Sent { destination, position, message }
     }
 }
 

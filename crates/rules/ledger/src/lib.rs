@@ -24,6 +24,7 @@ mod receipts;
 mod recovery;
 mod results;
 mod rules;
+mod sending;
 mod shards;
 pub mod stored;
 mod totals;

@@ -34,7 +34,8 @@ impl Routes {
         match progress {
             Progress::Committed(position) => _ = self.lead.send(lead::News::Committed(position)),
             Progress::Executed(block) => {
-                self.execution_micros.fetch_add(block.took, Relaxed);
+                // A leader has fewer cores to spare, and must not seem slow for using fewer.
+                self.execution_micros.fetch_add(block.took * block.threads, Relaxed);
                 _ = self.feeds.send(FeedNews::Block(block.clone()));
                 _ = self.sign.send(sign::News::Block(block.clone()));
                 _ = self.lead.send(lead::News::Executed(block.clone()));

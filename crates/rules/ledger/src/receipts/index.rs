@@ -42,7 +42,8 @@ impl Index {
         let (mut index, mut slots) = (Self::default(), vec![vec![]; SHARDS]);
         for (id, requests) in pages {
             let page = index.number_of(id);
-            for (shard, tag) in requests.map(|request| index.locate(&request)) {
+            for request in requests {
+                let (shard, tag) = index.locate(&request);
                 slots[shard].push(Slot { tag, page });
                 index.pages[page as usize].1 += 1;
             }

@@ -80,12 +80,16 @@ impl<R: Rules> Executor<R> {
         let position = saved.position;
         let (mut ledger, recorder) = load::<R>(saved)?;
         require_agreement(&self.file.0, self.file.1, &ledger).map_err(io::Error::other)?;
-        ledger.prepare();
         let runner = self.runner.take().unwrap_or_else(|| self.new_runner());
         self.cutter.runner = self.runner.insert(runner.clone()).clone();
         let outputs = &self.outputs;
         let is_disowned = outputs.diverged.load(Relaxed) || outputs.given_up.load(Relaxed);
-        outputs.history.reopen(*ledger.last(), !is_disowned);
+        let last = *ledger.last();
+        // One computes, and the other mostly waits for the disk.
+        std::thread::scope(|scope| {
+            scope.spawn(|| ledger.prepare());
+            outputs.history.reopen(last, !is_disowned);
+        });
         (outputs.publish)(Progress::Restored(ledger.last().number));
         outputs.replicas.send_replace(ledger.replicas().to_vec());
         outputs.version.send_replace(ledger.version());
@@ -143,8 +147,8 @@ impl<R: Rules> Executor<R> {
             while self.exports.work(&mut state.ledger, || false) {}
             state.preparation.finish(&mut state.ledger, block.version);
         }
-        let executed = state.apply(position, bytes, &block, &self.host);
-        let executed = Arc::new(Executed { _room: room, ..executed });
+        let executed = Arc::new(state.apply(position, bytes, (block, room), &self.host));
+        let block = &executed.block;
 
         let outputs = &self.outputs;
         outputs.head.send_replace(Some(executed.head.clone()));
@@ -164,9 +168,9 @@ impl<R: Rules> Executor<R> {
         metrics.time(Stage::ExecutionWait, committed_at, began);
         metrics.time(Stage::Execution, began, began + executed.took);
         metrics.blocks.inc();
-        metrics.block_threads.inc_by(state.runner.threads() as u64);
+        metrics.block_threads.inc_by(executed.threads);
         metrics.commands.inc_by(block.commands.len() as u64);
-        report_forgeries(&block, &executed.effects, metrics);
+        report_forgeries(block, &executed.effects, metrics);
         metrics.proofs.inc_by(block.proofs.len() as u64);
         metrics.messages.inc_by(executed.effects.sent.len() as u64);
         if block.proofs.iter().any(|it| it.proof().certificate.checkpoint.source == LedgerId::VENUE)
@@ -201,13 +205,13 @@ impl<R: Rules> State<R> {
         &mut self,
         position: Position,
         bytes: Bytes,
-        block: &CheckedBlock,
+        (block, _room): (CheckedBlock, Option<OwnedSemaphorePermit>),
         host: &Host,
     ) -> Executed {
         let (began, is_upgrade) =
             (host.clock.boot_micros(), block.version != self.ledger.version());
         let ledger::Executed { effects, checkpoints, work } =
-            self.ledger.apply_on(self.runner.clone(), position.index, position.term, block);
+            self.ledger.apply_on(self.runner.clone(), position.index, position.term, &block);
         let mut operations = vec![];
         let mut commands = block.commands.iter().flatten();
         if commands.any(|it| it.command().action.operation().is_some()) || is_upgrade {
@@ -219,8 +223,19 @@ impl<R: Rules> State<R> {
         }
         let head = self.head(position, host.clock.boot_micros());
         let took = head.executed_at - began + host.threads.simulate_work(work.steps());
-        let effects = Arc::new(effects);
-        Executed { head, bytes, effects, checkpoints, operations, work, took, _room: None }
+        let (effects, threads) = (Arc::new(effects), self.runner.threads() as u64);
+        Executed {
+            head,
+            bytes,
+            effects,
+            checkpoints,
+            operations,
+            work,
+            took,
+            threads,
+            block,
+            _room,
+        }
     }
 
     fn head(&self, position: Position, executed_at: u64) -> Head {
