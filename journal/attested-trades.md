@@ -24,7 +24,7 @@ The chosen design sends each trade twice to one follower, which adds a quarter t
 
 ## Decisions inside it
 
-- **Credit in place of a failure detector.** A follower offers room for four batches each `pace`, which counts if the round trip was within 3 ms. A timely attestation pulls one more batch, and a late one does not.
+- **Credit in place of a failure detector.** A follower offers room for six batches each `pace`, which counts if it is [near](#on-a-full-machine). A timely attestation pulls one more batch, and a late one does not.
 - **A batch names keys and generations.** So the early check needs no state, and execution only compares them with the seats. If they differ, it checks the trader's signature.
 - **A member's hash covers its signature.** Otherwise a leader alone could log a true command with a signature that fails the audit.
 - **A batch may span blocks,** since senders take turns. Each block lists the hashes of the absent members.
@@ -45,8 +45,24 @@ The runs alternated, and every audit was clean. Its host was busy, and took away
 
 Only the first pair served alike, and there attestations saved three cores. They did not help a lock's p99.
 
-**Two checks were not reached.** Simulated replicas make exactly two, but here 3,200 to 3,900 batches a run went unattested. Probably a saturated machine's round trips pass 3 ms,
-so that a busy follower looks far away. That was not traced. Judging distance by the least recent round trip, and waiting as long as the leader's own check took, are next to try.
+**Two checks were not reached at first.** Simulated replicas made exactly two, but here 3,200 to 3,900 batches a run went unattested.
 
 **Gathering lost, and was taken out.** It saved no cores that could be told from noise, probably because batches already grow with the checks that are running. In `distance` at half size,
 where nothing was attested, it took the median order from 87, 88 and 88 ms to 89, 90 and 101.
+
+## On a full machine
+
+An offer counted only if its own round trip took 3 ms, and a batch waited 4 ms. So a busy follower passed for a far one, and each miss added four checks to the load that had caused it.
+Now one quick round trip in 10 s makes a follower near, a batch waits up to 15 ms, and a follower is passed over only while it takes twice as long as the quickest. A far follower never has a quick round trip, so distance still adds nothing.
+
+These are 11 s at the peak of `bench/faults-at-the-peak.toml`, on 32 threads without IFMA, in two alternate runs of each.
+
+| | Checks an order | Batches missed | Cores of four followers' checks | Commands a second | Order p50, ms |
+| --- | --- | --- | --- | --- | --- |
+| Before | 4.30, 3.88 | 2,099, 2,091 | 5.4, 5.4 | 66,900, 77,600 | 754, 485 |
+| After | 2.08, 2.26 | 10, 26 | 2.7, 3.0 | 79,900, 80,000 | 80, 78 |
+
+Of those 2.7 cores, 1.8 are the second check. The rest decodes and hashes each block, and checks its attestations and certificates.
+
+**Overload still splits batches.** For some seconds after a restart there were 3.3 to 4.0 checks with no batch missed. Checked orders waited 200 to 370 ms and took turns by sender, so few of a batch shared a block.
+The leader now checks only 10 ms ahead. A Merkle path for each member would make any fragment cheap to check, but could triple the bytes of an order, and was not built.

@@ -29,6 +29,19 @@ Measured once each, on a debug build and a busy machine:
 | Long commands on 100 Mbit/s | Proofs took 1.24 s | 223 ms | 60 ms |
 | 20 ms of processor in every 100 | Orders took 0.2 s | | 29 ms |
 
+## A second reading
+
+A reader who had not written the state machine tried to break it, and found three faults.
+
+| Fault | Why | Fix |
+| --- | --- | --- |
+| A saturated leader stepped down as slow | Its answers waited in its own thread's queue, which its successor would inherit. The model had no load | The slack for answers is divided by the part of the time that its thread is idle, and a thread that is nine tenths full shows no full uplink |
+| A leader that was throttled hard could stay for ever | Followers time only a leader that cuts 24 blocks a second, which it no longer could. This was found by reading, and is now in the model | Each process has a thread that sleeps for 25 ms and adds up how late it wakes. Own work does not stop that thread, and a quota does |
+| Execution on several threads could depose a leader | It has fewer cores to spare, so it would use fewer threads and seem three times as slow. This was reasoned | Time is multiplied by the threads that were used |
+
+The processor time of the leader's thread was not used, since on a full machine a saturated thread gets no more of it than a throttled one. Nor was its wait for a processor, which Linux also counts under a quota.
+Five replicas with equal quotas that are too small only for a leader still take turns, at first every 15 s. Only a trial of a follower's processor could tell that from one slow machine, and it would add to the overload.
+
 ## Beside 0.2.0
 
 The old calls keep their bytes, and the three new ones wait for version 4. With three new replicas and two of 0.2.0, under load, no term ended without a fault.
