@@ -13,7 +13,7 @@ use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use host::{Pending, Priority, share};
 use strum::VariantArray;
-use wire::{Action, Command, Refusal, Signed, Verified};
+use wire::{Action, Command, Refusal, Signed, Stamp, Verified};
 
 use super::Submission;
 use super::queue::Queue;
@@ -44,6 +44,9 @@ const POOL_TIME: u64 = 100_000;
 /// A larger batch is hardly cheaper for each signature, and this one takes two milliseconds.
 const BATCH_COMMANDS_MAX: usize = 256;
 const BATCH_BYTES_MAX: usize = BATCH_COMMANDS_MAX * COMMAND_BYTES_PER_STEP;
+/// A command counts once more for each step beyond these. So the batches that are running hold little
+/// work, even while its cost is misjudged.
+const SHORT_COMMAND_STEPS: usize = 12;
 /// A long command counts a step for each this many bytes, which bounds a block's size. A single
 /// order is just under it.
 pub const COMMAND_BYTES_PER_STEP: usize = 256;
@@ -84,6 +87,8 @@ pub struct Pipeline {
     /// But one more is after a block has taken some, lest a quiet sender wait for a slow queue to shrink.
     was_taken: [bool; KINDS],
     pub ready: Queue<Ready>,
+    /// The ledger's clock at the last look.
+    stamp: Stamp,
     /// Until then, nothing is checked in place.
     pool_until: u64,
     /// Whether `unchecked` has commands that wait to be checked in place.
@@ -95,7 +100,7 @@ pub struct Pipeline {
 pub struct Unchecked {
     pub call: Submission,
     /// When its deadline passes, so that it is no longer worth its check.
-    pub expires_at: u64,
+    pub expires_at: Stamp,
 }
 
 struct Checking {
@@ -144,7 +149,7 @@ impl Pipeline {
         Self {
             capacity,
             batches_max,
-            unchecked: Queue::new(Senders::default()),
+            unchecked: Queue::new(Senders::before_check()),
             paused: vec![],
             batches: FuturesOrdered::new(),
             attesting: FuturesOrdered::new(),
@@ -154,14 +159,15 @@ impl Pipeline {
             steps_ahead: usize::MAX,
             was_taken: [false; KINDS],
             ready: Queue::new(Senders::default()),
+            stamp: Stamp(0),
             pool_until: 0,
             has_deferred: false,
             gathers_until: None,
         }
     }
 
-    pub fn has_commands(&self) -> bool {
-        self.has_deferred || self.ready.bytes() > 0
+    pub fn has_commands(&self, wanted: impl Fn(Kind) -> bool) -> bool {
+        self.has_deferred || self.ready.has_next(wanted)
     }
 
     /// What waits for room in blocks, as against for a processor to check it.
@@ -239,7 +245,14 @@ impl Pipeline {
             || (*kind != Kind::Order && by_connection + bytes <= CANCEL_BYTES_ASSURED)
     }
 
-    pub fn start_checks(&mut self, node: &Node, step_time: f64, accounts: &mut Traders) {
+    pub fn start_checks(
+        &mut self,
+        node: &Arc<Node>,
+        stamp: Stamp,
+        step_time: f64,
+        accounts: &mut Traders,
+    ) {
+        self.stamp = stamp;
         let restored = self.paused.extract_if(.., |it| !it.junk.is_spent());
         self.unchecked.senders.resume(restored.map(|it| it.id));
         let now = node.now();
@@ -262,8 +275,9 @@ impl Pipeline {
             let has_orders =
                 commands.iter().any(|it| matches!(it.command.action, Action::Trade { .. }));
             let priority = if has_orders { Priority::Low } else { Priority::Normal };
-            let asked = Asked::send(node, commands.iter().map(|it| &**it));
-            self.batches.push_back(node.host.compute_at(priority, || {
+            let own = node.clone();
+            self.batches.push_back(node.host.compute_at(priority, move || {
+                let asked = Asked::send(&own, commands.iter().map(|it| &**it));
                 let verdicts = check_all(commands);
                 let half = asked.map(|it| it.sign(verdicts.iter().flatten().map(|it| &**it)));
                 (verdicts, half)
@@ -288,19 +302,20 @@ impl Pipeline {
     /// Moves commands from `unchecked` to `checking`.
     fn next_batch(&mut self, node: &Node) -> Option<Batch> {
         let began = node.now();
-        let (mut commands, mut oldest, mut bytes) = (vec![], began, 0);
-        while commands.len() < BATCH_COMMANDS_MAX
+        let (mut commands, mut oldest, mut count, mut bytes) = (vec![], began, 0, 0);
+        while count < BATCH_COMMANDS_MAX
             && bytes < BATCH_BYTES_MAX
             && let Some((ticket, turn, Unchecked { call, expires_at })) =
                 self.unchecked.pop(self.wanted())
         {
-            if began > expires_at {
+            if self.stamp > expires_at {
                 // Only the log could say that it never ran, since it may be a resend.
                 call.reply.refuse(Refusal::Overloaded);
                 continue;
             }
             oldest = oldest.min(call.arrived_at);
             bytes += ticket.bytes;
+            count += 1 + ticket.steps.saturating_sub(SHORT_COMMAND_STEPS);
             self.checking_steps[ticket.served_as as usize] += ticket.steps;
             self.was_taken[ticket.served_as as usize] = false;
             self.checking.push_back(Checking { ticket, turn, reply: call.reply, began });
