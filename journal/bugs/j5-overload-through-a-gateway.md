@@ -23,4 +23,6 @@ That made 35,000 questions a second, and a gateway stopped reading a connection 
 A gateway now queues 2,048 such questions and refuses more, so it goes on reading. The client asks 1,024 at a time, and reports an unknown outcome for an order that gets no turn within 2 s.
 A window of 32 in the client alone was not built: at a round trip of 150 ms it would confirm only 200 refusals a second.
 
-**Test:** `questions_about_outcomes_that_nobody_answers_do_not_stop_a_connection_being_read`.
+That put the collapse off to 60 s. Each `deadline_passed` also made the client read the ledger's clock again, and all new commands waited for the answer. It now does so only if its own clock had not yet passed that deadline.
+
+**Tests:** `questions_about_outcomes_that_nobody_answers_do_not_stop_a_connection_being_read`, `a_command_that_was_simply_late_makes_no_later_one_wait_for_the_clock`.

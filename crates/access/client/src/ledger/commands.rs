@@ -114,7 +114,13 @@ impl Ledger {
         | Err(Failure { refusal: Some(refusal), .. }) = &answer
             && (is_out_of_time(refusal) || *refusal == Refusal::OutcomeForgotten)
         {
-            self.redialer().clock().doubt();
+            // A command that was late by this clock too says nothing against it. Every later one would
+            // wait while it was read again, and in overload that would never end.
+            let clock = self.redialer().clock();
+            let was_late = clock.now().is_some_and(|now| now > signed.command.deadline);
+            if !(was_late && *refusal == Refusal::DeadlinePassed) {
+                clock.doubt();
+            }
         }
         if signed.command.action.is_report() {
             self.0.last_seen.follow(answer.as_ref().ok());

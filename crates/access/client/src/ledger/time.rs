@@ -23,7 +23,7 @@ pub(super) struct Lead {
 
 impl Ledger {
     /// An estimate of the ledger's clock. The first call waits for a connection. The clock is read
-    /// afresh every few minutes, and after a refused deadline.
+    /// afresh every few minutes, and after a deadline that it refused unexpectedly.
     pub async fn now(&self) -> Result<Stamp> {
         let clock = self.redialer().clock();
         if let Some(now) = clock.now().filter(|_| !clock.is_stale())

@@ -251,6 +251,19 @@ async fn a_command_that_waited_out_its_deadline_is_not_signed_again() {
     assert_eq!(replicas.script().receipts.len(), 1);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_command_that_was_simply_late_makes_no_later_one_wait_for_the_clock() {
+    let replicas = Scripted::start().await;
+    let venue = replicas.connect(Options::default());
+    let signed = venue.sign(&trader(), ACTION).await.unwrap();
+    sleep(25_000 * MS).await;
+    assert_eq!(venue.submit(signed).await.unwrap().outcome, Err(Refusal::DeadlinePassed));
+    replicas.script().moods = [Mood::Paused; KEYS];
+    let began = Instant::now();
+    venue.sign(&trader(), ACTION).await.unwrap();
+    assert!(began.elapsed().is_zero());
+}
+
 /// A handle whose reading of the ledger's clock is too old to use, while no replica answers.
 async fn in_a_long_outage(replicas: &Scripted) -> Ledger {
     let venue = replicas.connect(Options::default());
