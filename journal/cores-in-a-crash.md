@@ -1,0 +1,55 @@
+# Where the processors go in a crash
+
+**Problem.** One machine of 32 threads runs all twenty replicas in `cascade`, and it is full, which is most of a lock's p99. The goal is 10 cores for replicas and relays. **It is missed.**
+
+`bench/roles.py PROGRAM bench/faults-at-the-peak.toml 8-19` reads each thread's time at 80,000 orders and 6,000 lien operations a second. The machines had no IFMA and ran nothing else.
+
+## Each change by itself
+
+Figures are the replicas' cores at the peak, for each run. Rows in one group alternated on one machine. They are from before blocks ran in phases.
+
+| Change | Before | After | Also |
+| --- | --- | --- | --- |
+| [Attestations that hold under load](attested-trades.md#on-a-full-machine) | 18.4, 18.1 | 16.9, 17.3 | It saved 2.5 cores of checks, and kept up with the orders. Commits became quicker, so the collateral ledgers cut 250 blocks a second and not 190, which took 0.9 back |
+| The venue's proofs leave every 20 ms, and not with each block | 18.8, 18.1 | 17.9, 17.9 | The first run was overloaded. So the gain is about 0.2, without the relays' |
+| A collateral ledger's blocks are 6 ms apart | 17.9, 17.9 | 16.5, 16.6 | The median lock fell from 17.2 ms to 15.6, and the median order from 22 to 15 |
+| Trades are checked at normal priority | 17.9, 16.6 | 17.9, 16.5 | No change |
+
+The last three have switches in `24812f1c`. **A freed core is spent on more blocks,** since gaps follow the time of a commit. So a saving shows in the total only once the gaps are at their limits.
+
+## What is left, at 16.5 cores
+
+| Part | Cores | Its floor, and why it is not nearer |
+| --- | --- | --- |
+| Two checks of each order | 3.7 | 23 µs each, in the library. Only other arithmetic, or fewer signatures, would cut it |
+| Venue followers' decoding, hashes and certificates | 0.9 | |
+| Execution, five times | 2.3 | [The engine's](cheaper-execution.md) |
+| Venue replication, leading, connections and log | 3.5 | 430 blocks a second, and two feeds for each account |
+| Records and cuts, five times | 1.6 | Half is LZ4 |
+| Fifteen collateral replicas | 4.1 | About a quarter is signatures, which every replica must check |
+
+## What lost
+
+- **The program's code in huge pages.** A collateral replica's profile is flat, and each wake-up starts on cold caches, so misses of the instruction TLB were suspected. A preloaded library copied the code into
+  anonymous huge pages. In three pairs of simultaneous runs a block then cost 5 to 13% **more**, probably since twenty processes no longer shared their code in the caches.
+- **Quicker compression.** These are MB/s and the stored share, for real records and cuts, with the reference libraries. Speed comes only with nearly as many more bytes, which the shared disk must then write.
+
+  | | Records | Cuts |
+  | --- | --- | --- |
+  | LZ4, as now | 725; 0.48 | 789; 0.44 |
+  | LZ4 with acceleration 8 | 851; 0.54 | 929; 0.48 |
+  | With 32 | 1,330; 0.74 | 1,096; 0.66 |
+  | Zstandard at -5 | 751; 0.48 | 845; 0.43 |
+  | At -20 | 1,122; 0.68 | 1,367; 0.56 |
+
+- **A cut every two seconds** should save 0.45 cores, and add a quarter of a second to a restart. This is arithmetic.
+- **Sending blocks late to one follower** should save 0.65 cores, but a commit would wait for the second of three and not of four. This is arithmetic too.
+
+## The frame's share of execution
+
+With ten orders a command, one profile of 830 samples put 2.7% of the executing thread in lanes, 2.1% in finding and forgetting results, 1.0% in writing them, and 1.7% in applying proofs.
+Forgetting and writing results now run on a helper, beside the lanes, and each link's lane is hashed on a thread of its own. A block's commands are freed by its last reader.
+That saves no processor time, and counts only where [helpers run](../crates/rules/runner/src/lib.rs). Its gain was not timed by itself.
+
+Records took 0.24 cores at 230,000 orders a second in `flood`, so 500,000 should take about half of their thread. Once they pass their bound, another thread summarises them,
+at 118 MB of stored records a second on a fast host. The target should write about 75.
