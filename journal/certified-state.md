@@ -52,4 +52,6 @@ The first design cost 67, 109 and 150 in a build without link-time optimisation,
 
 During a full-size `cascade`, all 42 short statements and 7 full ones verified. That machine was overloaded, and served 14% of the orders. A short one took 0.1 to 0.8 s to make, and a full one 4 to 6 s.
 A full one had 97 MB and 397,000 claims, and verified in 0.9 s on one thread. Its surplus was within $1.21 of the venue's own figure, which is about half a millionth for each position.
+Python took 18 s to reach the same sums. One account's proof had 10 KB, and verified in about 1 ms. Its statement misses the goal of 5 ms at the peak of the crash: it carries all 19,000 messages
+in flight, in 870 KB, and took 17 to 21 ms. A lane is one tree for all owners, so no message can be left out. Those Rust times are without link-time optimisation.
 The effect on a lock's latency was not measured, for want of a quiet machine.
