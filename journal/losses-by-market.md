@@ -19,8 +19,7 @@ A slide of 35% in 40 s bankrupts nobody while liquidation keeps up. Once it fell
 2. **The whole queue was seized again at every price.** An account that is queued for a close now pays at its turn.
 3. **A turn closed one position,** however many the account needed. In a crowd it now closes up to 16, so a longer queue costs less for each close.
 4. **The leader gave all background work a quarter of a full thread,** even in a pause, when most of the orders that took the rest were refused.
-   It now gets three quarters in a pause, or once most of a crowd's turns have for a second found accounts deep in breach.
-   **Lost** (`7874e0d7`): doing so after any lag of a second. A lag in `cascade` is harmless, and that build served 63 to 72% of its orders, though other changes came with it.
+   It now gets three quarters in a pause, or once liquidation has been in arrears for a second.
 
 The first bankruptcies then paused the venue, the pause held liquidation up, and the held prices landed as a jump.
 

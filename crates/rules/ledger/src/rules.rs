@@ -183,7 +183,7 @@ pub struct Work {
 pub enum Arrears {
     #[default]
     None,
-    /// A crowd is waiting to be closed, and most are deep in breach when their turn comes.
+    /// Many accounts are waiting to be judged, seized or closed.
     Liquidation,
     /// Nothing fills until it is done.
     Pause,

@@ -94,7 +94,6 @@ struct Planned {
     turn: Option<Turn>,
     has_orders_to_clear: bool,
     must_pay_first: bool,
-    is_deep: bool,
     /// Whether it needs something that cannot share a round.
     goes_alone: bool,
 }
@@ -112,8 +111,7 @@ impl AccountRef<'_> {
         let turn = goal.and_then(|goal| self.turn(books, standing, goal));
         let has_orders_to_clear = is_liquidated && has_orders && !goes_alone;
         let must_pay_first = matches!(need, Some(Need::Seize));
-        let is_deep = turn.is_some() && standing.is_deep(standing.excused_equity());
-        Planned { id: self.id, turn, has_orders_to_clear, must_pay_first, is_deep, goes_alone }
+        Planned { id: self.id, turn, has_orders_to_clear, must_pay_first, goes_alone }
     }
 }
 
@@ -128,15 +126,14 @@ impl Venue {
         self.run_task(Task::Liquidations, |it, budget| it.serve_closing(context, budget));
     }
 
-    /// What the leader should know as the block ends.
+    /// What the leader should know, if it is not to leave losses a small share of a full thread.
     pub(crate) fn arrears(&self) -> Arrears {
-        let trouble = &self.traders.queues.trouble;
         match self.shared.pause {
             Some(Pause::Sweep) if self.is_sweeping() && !self.sweep_awaits_a_price() => {
                 Arrears::Pause
             }
             Some(Pause::WriteDown) => Arrears::Pause,
-            None if trouble.is_sinking && trouble.is_behind() => Arrears::Liquidation,
+            None if self.traders.queues.trouble.is_in_arrears() => Arrears::Liquidation,
             _ => Arrears::None,
         }
     }
@@ -160,7 +157,6 @@ impl Venue {
     /// Runs rounds of the closing queue, each with about as many accounts as `budget` has room for.
     fn serve_closing(&mut self, context: &mut Context, budget: &mut Budget) {
         let mut steps_each = None;
-        self.traders.queues.trouble.is_sinking = false;
         while !budget.is_spent() && !self.traders.queues.trouble.closing.is_empty() {
             let trouble = &mut self.traders.queues.trouble;
             let excess = trouble.in_breach.saturating_sub(WAITING_MAX) as usize;
@@ -198,10 +194,6 @@ impl Venue {
             debtors.iter().for_each(|id| self.traders.queues.trouble.closing.remove(*id));
             plans.append(&mut self.plan_all(context, &mut debtors, is_crowded));
             plans.sort_by_key(|it| it.id);
-        }
-        // A long queue does no harm by itself. It does once accounts have sunk far by their turn.
-        if is_crowded && 2 * plans.iter().filter(|it| it.is_deep).count() > plans.len() {
-            self.traders.queues.trouble.is_sinking = true;
         }
         let (mut turns, mut alone) = (vec![], vec![]);
         for Planned { id, turn, has_orders_to_clear, goes_alone, .. } in plans {

@@ -35,6 +35,9 @@ const SEARCHED_PER_STEP: usize = 64;
 const ARMING_THREADS: u32 = 6;
 const ARMED_PER_THREAD_MIN: u32 = 4_096;
 
+/// No block has more steps than this.
+const QUEUED_MAX: u64 = 4_096;
+
 /// The accounts that the venue has work to do on.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Trouble {
@@ -49,9 +52,6 @@ pub(crate) struct Trouble {
     /// Where the round has got to, and how many accounts it has not seen since prices moved.
     next: u32,
     unseen: u32,
-    /// Whether a round of this block has found most of a crowd deep in breach.
-    #[borsh(skip)]
-    pub(super) is_sinking: bool,
 }
 
 impl Trouble {
@@ -61,6 +61,11 @@ impl Trouble {
 
     pub fn may_have_debts_to_seize(&self) -> bool {
         self.due > 0 || self.unseen > 0 || !self.seizing.is_empty()
+    }
+
+    /// Whether breaches have yet to be found, or more are queued than the next block could deal with.
+    pub fn is_in_arrears(&self) -> bool {
+        self.unseen > 0 || self.seizing.len() + self.closing.len() > QUEUED_MAX
     }
 
     pub fn is_behind(&self) -> bool {

@@ -155,23 +155,25 @@ fn a_turn_that_must_begin_with_a_seizure_still_closes() {
 }
 
 #[test]
-fn the_leader_is_told_of_a_crowd_that_is_deep_in_breach_and_of_a_pause() {
+fn the_leader_is_told_of_a_long_queue_and_of_a_pause() {
     let mut desk = usual().with_crowd(9_000, "200");
     desk.finish_work();
     desk.allowance = 1_024;
-    for (mark, expected) in
-        [("84", None), ("82", Some(Arrears::Liquidation)), ("60", Some(Arrears::Pause))]
-    {
-        let (mut desk, mut seen) = (desk.clone(), vec![]);
-        desk.report_marks(&[mark]);
+    let mut seen = vec![desk.work.arrears];
+    for marks in ["84", "60"] {
+        let mut desk = desk.clone();
+        desk.report_marks(&[marks]);
         while desk.venue.has_work() {
-            seen.push(desk.work.arrears);
             desk.block_after(Span::millis(1), vec![]);
+            seen.push(desk.work.arrears);
         }
-        assert!(seen.len() > 10);
-        assert_eq!(seen.into_iter().find(|it| *it != Arrears::None), expected, "at {mark}");
-        assert_eq!(desk.work.arrears, Arrears::None);
     }
+    seen.dedup();
+    assert!(
+        seen.starts_with(&[Arrears::None, Arrears::Liquidation, Arrears::None, Arrears::Pause]),
+        "{seen:?}"
+    );
+    assert_eq!(seen.last(), Some(&Arrears::None));
 }
 
 #[test]

@@ -34,8 +34,8 @@ const REFILL: f64 = 0.1;
 /// Background work counts this many times its weight in a pause, or while liquidation is losing ground.
 /// It then has three quarters of the thread beside traders. See journal/losses-by-market.md.
 const CATCH_UP: f64 = 9.0;
-/// How many microseconds of arrears come first, less those without. A burst of breaches is cleared sooner,
-/// and a steep slide takes longer to turn a deep breach into a bankruptcy.
+/// How many microseconds liquidation may be in arrears first. A burst of breaches is cleared sooner, and
+/// a steep slide takes several times as long to turn a breach into a bankruptcy.
 const ARREARS_MAX: u64 = 1_000_000;
 
 impl Class {
@@ -59,9 +59,8 @@ pub struct Shares {
     has_large_backlog: bool,
     /// The backlogs' work to which orders have lately given way.
     given: f64,
-    /// The time that background work has lately been in arrears, less the time that it has not.
-    arrears: u64,
-    noted_at: Option<u64>,
+    /// Since when background work has been in arrears, and whether that is too long.
+    arrears_since: Option<u64>,
     is_catching_up: bool,
 }
 
@@ -109,12 +108,13 @@ impl Shares {
 
     /// The block that has just been executed left these `arrears`.
     pub fn note_arrears(&mut self, arrears: Arrears, now: u64) {
-        let passed = self.noted_at.replace(now).map_or(0, |then| now.saturating_sub(then));
-        self.arrears = match arrears {
-            Arrears::None => self.arrears.saturating_sub(passed),
-            Arrears::Liquidation | Arrears::Pause => (self.arrears + passed).min(ARREARS_MAX),
+        let since = *self.arrears_since.get_or_insert(now);
+        self.is_catching_up = match arrears {
+            Arrears::None => false,
+            Arrears::Liquidation => self.is_catching_up || now - since >= ARREARS_MAX,
+            Arrears::Pause => true,
         };
-        self.is_catching_up = arrears == Arrears::Pause || self.arrears == ARREARS_MAX;
+        self.arrears_since.take_if(|_| arrears == Arrears::None);
     }
 
     /// Where a class's next turn begins. One that was idle has saved nothing up.
@@ -162,16 +162,14 @@ fn traders_give_way_to_a_pause_at_once_and_to_liquidation_that_stays_behind() {
         (turns.count() + 10) / 20
     };
     let blocks = [
-        (Arrears::None, 5_000, 25),
-        (Arrears::Liquidation, 5_900, 25),
-        (Arrears::None, 6_000, 25),
-        (Arrears::Liquidation, 6_199, 25),
-        (Arrears::Liquidation, 6_200, 75),
-        (Arrears::Liquidation, 9_000, 75),
-        (Arrears::None, 9_001, 25),
-        (Arrears::None, 10_000, 25),
-        (Arrears::Pause, 10_001, 75),
-        (Arrears::Liquidation, 10_002, 25),
+        (Arrears::Liquidation, 0, 25),
+        (Arrears::None, 900, 25),
+        (Arrears::Liquidation, 1_000, 25),
+        (Arrears::Liquidation, 1_999, 25),
+        (Arrears::Liquidation, 2_000, 75),
+        (Arrears::None, 2_001, 25),
+        (Arrears::Pause, 2_002, 75),
+        (Arrears::Liquidation, 2_003, 75),
     ];
     for (arrears, millis, expected) in blocks {
         assert_eq!(percentage_after(arrears, millis), expected, "at {millis} ms");
