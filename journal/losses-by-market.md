@@ -41,7 +41,8 @@ These are at scale 0.3, with a fall in 40 s and a block every 2 ms. All rows hav
 | | 1, 2 and 3 | 11.1 | 50 | 23,440 |
 | | And three times the steps in a pause, as a model of 4 | 1.4 | 32 | 12,895 |
 
-I first guessed that the third mattered most. The fourth has been tested only in the governor's shares, and not measured on a cluster.
+I first guessed that the third mattered most. In one full-size `cascade` on a host that could not keep up, the fourth left the share of orders served as it was, and cut the slowest seizure from 8 s to 1.7.
+I had blamed it for that run's shed orders, and built a trigger that waits until most of a crowd is deep in breach (`40610043`). That was dropped unmeasured, since a mild slide would not set it off and seizures would be late again.
 
 ## Rounds
 
