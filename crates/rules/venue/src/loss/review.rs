@@ -214,14 +214,18 @@ impl Traders {
 
     /// Has the next of the accounts reviewed that were in trouble when prices last moved.
     ///
-    /// One that waits for a turn to be closed is passed over, since that turn judges it and seizes its
-    /// debt. Otherwise a long queue would be seized at every price, which leaves little for closing it.
+    /// One that has lately paid and waits for a turn to be closed is passed over, since that turn seizes
+    /// its debt. Otherwise a long queue would be seized at every price, which leaves little for closing it.
     pub(crate) fn revisit_watched(&mut self, shared: &Shared, budget: &mut Budget) {
         let Queues { trouble, touched, .. } = &mut self.queues;
         while trouble.due > 0 && !budget.is_spent() {
             trouble.due -= 1;
             match trouble.watched.pop() {
-                Some(id) if shared.pause.is_none() && trouble.closing.contains(id) => {
+                Some(id)
+                    if shared.pause.is_none()
+                        && trouble.closing.contains(id)
+                        && self.accounts[id].breaches.allow_waiting_for_turn(shared.now) =>
+                {
                     trouble.watched.add(id);
                     budget.spend_on_visit(trouble.due as u32);
                 }

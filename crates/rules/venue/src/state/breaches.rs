@@ -8,6 +8,8 @@ const RUN_GAP: Span = Span::seconds(60);
 /// How long a debt may wait for closes to end its breach. With a revisit and a relay's round trip,
 /// that leaves a seizure well inside the two seconds that a proof may take.
 const WAIT_MAX: Span = Span::millis(500);
+/// How long it may wait for a turn that is queued already, however slowly closes go.
+const QUEUED_MAX: Span = Span::seconds(1);
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Breaches {
@@ -28,5 +30,9 @@ impl Breaches {
 
     pub fn allow_waiting(&self, now: Stamp) -> bool {
         self.has_paid && now.since(self.latest) < WAIT_MAX
+    }
+
+    pub fn allow_waiting_for_turn(&self, now: Stamp) -> bool {
+        self.has_paid && now.since(self.latest) < QUEUED_MAX
     }
 }
