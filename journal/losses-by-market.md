@@ -16,7 +16,7 @@ So rules were compared with a fixed clock and a fixed allowance, which gives the
 A slide of 35% in 40 s bankrupts nobody while liquidation keeps up. Once it fell behind, it got slower, for four reasons.
 
 1. **An account that had waited for its turn owed more again,** so the turn went on a seizure, and the account went to the back. In one test 235 turns closed 15 positions. A turn now seizes and then closes.
-2. **The whole queue was seized again at every price.** An account that is queued for a close now pays at its turn.
+2. **The whole queue was seized again at every price.** An account that is queued for a close now pays at its turn, or a second after it last did.
 3. **A turn closed one position,** however many the account needed. In a crowd it now closes up to 16, so a longer queue costs less for each close.
 4. **The leader gave all background work a quarter of a full thread,** even in a pause, when most of the orders that took the rest were refused.
    It now gets three quarters in a pause, or once liquidation has been in arrears for a second.
@@ -40,6 +40,17 @@ These are at scale 0.3, with a fall in 40 s and a block every 2 ms. All rows hav
 | 100 | None | 14.5 | 42 | 25,653 |
 | | 1, 2 and 3 | 11.1 | 50 | 23,440 |
 | | And three times the steps in a pause, as a model of 4 | 1.4 | 32 | 12,895 |
+
+Those runs had no limit of a second on the wait in 2. It was added so that no seizure depends on how fast closes go, and it gives back most of that change's gain in deep overload.
+
+| Steps a block | A queued account's debt waits | Paused, s | Bankruptcies | Longest wait for a seizure, s |
+| --- | --- | --- | --- | --- |
+| 170 | Not at all | 0 | 3,453 | 1.6 |
+| | **For up to a second: kept** | 0 | 1,032 | 1.2 |
+| | For its turn (`d993187b`) | 0 | 555 | 1.7 |
+| 130 | Not at all | 5.6 | 20,045 | 2.3 |
+| | **For up to a second** | 5.3 | 19,397 | 2.5 |
+| | For its turn | 0.09 | 6,046 | 2.6 |
 
 I first guessed that the third mattered most. In one full-size `cascade` on a host that could not keep up, the fourth left the share of orders served as it was, and cut the slowest seizure from 8 s to 1.7.
 I had blamed it for that run's shed orders, and built a trigger that waits until most of a crowd is deep in breach (`40610043`). That was dropped unmeasured, since a mild slide would not set it off and seizures would be late again.
