@@ -137,21 +137,27 @@ fn a_turn_in_a_crowd_closes_as_many_positions_as_end_the_breach_and_no_more() {
 }
 
 #[test]
-fn a_turn_that_must_begin_with_a_seizure_still_closes() {
+fn a_new_debt_is_seized_in_the_turn_that_closes_or_else_after_a_second() {
     let mut desk = usual().with_crowd(5_000, "200");
     desk.allowance = 256;
     desk.mark("82");
     while desk.risk().seizures < 5_000 {
         desk.block_after(Span::millis(1), vec![]);
     }
-    // Each price adds to every debt, and comes before the seizures have been round.
-    let before = desk.risk();
+    // Each price adds to every debt.
     desk.allowance = 100;
-    for cents in 1..=20 {
-        desk.report_marks(&[&Price(82_000_000 - 10_000 * cents).to_string()]);
-    }
-    let closed = before.positions - desk.risk().positions;
-    assert_eq!((closed > 100, closed), (true, desk.risk().seizures - before.seizures));
+    let mut closes_and_seizures = |moves| {
+        let before = desk.risk();
+        for _ in 0..moves {
+            desk.marks[0].0 -= 10_000;
+            desk.tick();
+        }
+        (before.positions - desk.risk().positions, desk.risk().seizures - before.seizures)
+    };
+    let (closes, seizures) = closes_and_seizures(8);
+    assert!(closes > 40 && closes == seizures, "{closes} {seizures}");
+    let (closes, seizures) = closes_and_seizures(12);
+    assert!(seizures > closes + 20, "{closes} {seizures}");
 }
 
 #[test]
