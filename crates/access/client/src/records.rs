@@ -188,7 +188,7 @@ impl Records {
                         (self.tried, self.gone_since) = Default::default();
                         if std::mem::replace(&mut self.term, record.term) != record.term {
                             self.is_last_resort = false;
-                            self.survey();
+                            self.ledger.survey_seats();
                         }
                         return Ok(Summary::Record(record.into(), bytes));
                     }
@@ -244,8 +244,7 @@ impl Records {
     async fn read(&mut self) -> Option<Response> {
         if self.subscription.is_none() {
             self.parts = vec![];
-            let endpoint = &self.ledger.credible_endpoint(self.seat()).await;
-            let connection = self.ledger.redialer().dialer().open(endpoint).await.ok()?;
+            let connection = self.ledger.connect_to(self.seat()).await.ok()?;
             self.rival = self.watch_for_rival(connection.clone());
             let request = match self.source {
                 Source::Records => Request::Records { after: self.after },
@@ -272,7 +271,7 @@ impl Records {
             (self.tried, self.turn) = (BTreeMap::new(), seat);
             return Err(Refusal::RecordsGone { oldest }.into());
         }
-        self.survey();
+        self.ledger.survey_seats();
         self.ledger.pause(&mut self.backoff).await;
         Ok(())
     }
@@ -302,12 +301,5 @@ impl Records {
 
     fn is_at_leader(&self) -> bool {
         matches!(self.ledger.redialer().access(), Access::Replicas(finder, _) if finder.leads(self.turn % KEYS))
-    }
-
-    /// Finds out who leads, and whether a replica has been replaced.
-    fn survey(&self) {
-        if let Access::Replicas(finder, _) = self.ledger.redialer().access() {
-            finder.survey();
-        }
     }
 }

@@ -8,7 +8,7 @@ use wire::stream::Request;
 use wire::{KEYS, Notice, ReplicaInfo, ReplicaStatus};
 
 use crate::redial::Access;
-use crate::{Endpoint, KnownKeys, Ledger, Result};
+use crate::{Connection, Endpoint, KnownKeys, Ledger, Result};
 
 /// A round trip between continents, with time to spare.
 const CONNECTING_TIME_MAX: Duration = Duration::from_millis(500);
@@ -67,6 +67,18 @@ impl Ledger {
         };
         let replicas = join_all(self.endpoints().into_iter().map(greets)).await;
         !replicas.contains(&Some(true)) && replicas.iter().flatten().count() <= KEYS / 2
+    }
+
+    /// Asks the replicas, in the background, who leads and who holds each seat.
+    pub fn survey_seats(&self) {
+        if let Access::Replicas(finder, _) = self.redialer().access() {
+            finder.survey();
+        }
+    }
+
+    /// A connection of its own to the holder of `seat`, once it is clear that it has not been replaced.
+    pub async fn connect_to(&self, seat: usize) -> std::io::Result<Connection> {
+        self.redialer().dialer().open(&self.credible_endpoint(seat).await).await
     }
 
     /// Where the holder of `seat` is, once it is clear that it has not been replaced.

@@ -97,8 +97,7 @@ impl Gateway {
     /// Keeps the metrics of backing up to date for ever. Only if it `reads_all` does that take in every lien.
     pub async fn watch_backing(self, reads_all: bool) {
         let started = (self.0.host.clock.wall_micros() / 1_000_000) as i64;
-        let proven =
-            || self.0.metrics.backing_proven.get_or_create(&[("form", "short")]).clone();
+        let proven = || self.0.metrics.backing_proven.get_or_create(&[("form", "short")]).clone();
         proven().set(started);
         let short = async {
             loop {

@@ -8,10 +8,11 @@ use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, Permissions};
 use std::io::{self, Read};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use consensus::FileKind;
+use consensus::standby::{CURRENT, LAST_BLOCK};
 use host::Host;
 use ledger::{CheckedBlock, Ledger, Rules};
 use serde::Serialize;
@@ -23,7 +24,7 @@ use wire::{
 
 use crate::{Error, Result, files, rehearsal};
 
-/// A running replica may retire a file in the middle of a copy, which then looks damaged.
+/// A running replica or standby may retire a file in the middle of a copy, which then looks damaged.
 const ATTEMPTS: u32 = 3;
 /// Large writes suit a disk that is across a network.
 const WRITE_BYTES: usize = 1 << 20;
@@ -37,8 +38,6 @@ const LEADER_FORGOTTEN: Duration = Duration::from_secs(2);
 const STAGING: &str = ".copy-";
 /// Without this file a folder holds no ledger, so a restore moves it into place last.
 const SNAPSHOT: &str = "snapshot";
-/// Names a backup's last block. A log that has lost its newest files would look whole without it.
-const LAST_BLOCK: &str = "last-block.json";
 
 /// A copy of a data folder under a temporary name, and the state that it leads to.
 struct Copy<R> {
@@ -56,13 +55,8 @@ pub async fn take<R: Rules>(
 ) -> Result<BlockInfo> {
     files::require_absent(backup)?;
     let beside = cluster::files::parent(backup);
-    let mut copy = Copy::<R>::make(of, data, beside).await;
-    for _ in 1..ATTEMPTS {
-        if matches!(copy, Err(Error::BadBackup { .. })) {
-            copy = Copy::make(of, data, beside).await;
-        }
-    }
-    let (Copy { folder, state, .. }, host) = (copy?, Host::real());
+    let Copy { folder, state, .. } = Copy::<R>::make(of, data, beside).await?;
+    let host = Host::real();
     let marked = consensus::mark_backup(&host, folder.path()).await;
     drop(host.disk.remove_witness_folder(folder.path()));
     marked?;
@@ -102,8 +96,11 @@ pub async fn restore<R: Rules>(
     require_empty(data)?;
     host.disk.folder(data).map_err(cluster::Error::io("create", data))?;
     let restored = async {
+        // A standby that is running may name a later block by the time that its log has been copied.
+        let named = ledger_folder(backup).join(LAST_BLOCK);
+        let named = named.exists().then(|| files::read_json(&named)).transpose()?;
         let copy = Copy::<R>::make((deployment.id, ledger.id()), backup, data).await?;
-        require_whole(backup, &copy)?;
+        require_whole(backup, named, &copy)?;
         rehearsal::require_contained(deployment, ledger.id(), copy.state.replicas())?;
         let staged = copy.folder.path();
         if deployment.is_rehearsal() {
@@ -125,20 +122,24 @@ pub async fn restore<R: Rules>(
         move_files(staged, data).map_err(cluster::Error::io("write", data))?;
         Ok(Restored {
             last: *copy.state.last(),
-            is_known_whole: backup.join(LAST_BLOCK).exists(),
+            is_known_whole: named.is_some(),
             authorities: authorities(&copy.state),
         })
     };
     restored.await.inspect_err(|_| drop(is_new.then(|| fs::remove_dir(data))))
 }
 
+/// The folder that holds the log: `path` itself, or the current copy if it is a standby's.
+fn ledger_folder(path: &Path) -> PathBuf {
+    fs::canonicalize(path.join(CURRENT)).unwrap_or_else(|_| path.to_owned())
+}
+
 /// Refuses a backup that has lost blocks since it was taken.
 ///
 /// One from an earlier release names no block. But proving it began a last log file, with no entries.
-fn require_whole<R: Rules>(backup: &Path, copy: &Copy<R>) -> Result<()> {
-    let (path, reached) = (backup.join(LAST_BLOCK), copy.state.last());
-    let cause = if path.exists() {
-        let taken: BlockInfo = files::read_json(&path)?;
+fn require_whole<R: Rules>(backup: &Path, named: Option<BlockInfo>, copy: &Copy<R>) -> Result<()> {
+    let reached = copy.state.last();
+    let cause = if let Some(taken) = named {
         if (reached.term, reached.number) >= (taken.term, taken.number) {
             return Ok(());
         }
@@ -251,11 +252,21 @@ fn authorities<R: Rules>(state: &Ledger<R>) -> Vec<Authority> {
 impl<R: Rules> Copy<R> {
     /// Copies `source` into a new folder in `parent`.
     async fn make(of: (DeploymentId, LedgerId), source: &Path, parent: &Path) -> Result<Self> {
+        for _ in 1..ATTEMPTS {
+            match Self::attempt(of, source, parent).await {
+                Err(Error::BadBackup { .. }) => {}
+                copy => return copy,
+            }
+        }
+        Self::attempt(of, source, parent).await
+    }
+
+    async fn attempt(of: (DeploymentId, LedgerId), source: &Path, parent: &Path) -> Result<Self> {
         let private = Permissions::from_mode(0o700);
         let folder =
             tempfile::Builder::new().prefix(STAGING).permissions(private).tempdir_in(parent);
         let folder = folder.map_err(cluster::Error::io("write in", parent))?;
-        Source::read(source)
+        Source::read(&ledger_folder(source))
             .and_then(|it| it.write(folder.path()))
             .map_err(cluster::Error::io("copy", source))?;
 

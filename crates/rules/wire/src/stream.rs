@@ -132,6 +132,10 @@ pub enum Request {
     Forward { leader: Key },
     /// Best sent to a follower, from version 4 of the rules. Answered by `Evidence`.
     Evidence(Evidence),
+    /// To a replica that does not lead. Answered by `Log`s with the committed entries `after` the one of
+    /// this term and index, or else with a snapshot and those after it. `records_gone` means that this
+    /// replica's log does not pass through that entry.
+    Log { after: Option<(u64, u64)> },
 }
 
 /// What can be asked of a ledger's certified state. `docs/state-format.md` has the answers' bytes.
@@ -306,6 +310,12 @@ pub enum Response {
     Delivered(Delivered),
     Outcome(SignedOutcome),
     Evidence(Bytes),
+    /// What a standby stores next. If that takes it to the replica's `newest` block, it names that
+    /// block and its time by the wall clocks.
+    Log {
+        shipment: Bytes,
+        newest: Option<(BlockInfo, Stamp)>,
+    },
 }
 
 impl Response {

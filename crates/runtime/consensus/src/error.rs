@@ -32,6 +32,12 @@ pub enum StartError {
         .0.display()
     )]
     RealFolder(PathBuf),
+    #[error(
+        "{} is a replica's folder or a backup, and was left as it is; give the standby its own \
+         folder, or an empty one",
+        .0.display()
+    )]
+    NotStandbyFolder(PathBuf),
     #[error(transparent)]
     Store(#[from] store::Error),
     #[error(transparent)]
@@ -39,14 +45,20 @@ pub enum StartError {
 }
 
 impl StartError {
+    /// Another process has locked the folder at `path`.
+    pub fn in_use(path: PathBuf) -> Self {
+        store::Error::InUse(path).into()
+    }
+
     pub fn code(&self) -> &'static str {
         match self {
             Self::NoSuchSeat(_) => "no_such_seat",
             Self::WrongIdentity(_) => "wrong_identity",
             Self::AlreadyFounded(_) => "already_founded",
-            Self::ForeignFolder(_) | Self::RehearsalFolder(_) | Self::RealFolder(_) => {
-                "foreign_folder"
-            }
+            Self::ForeignFolder(_)
+            | Self::RehearsalFolder(_)
+            | Self::RealFolder(_)
+            | Self::NotStandbyFolder(_) => "foreign_folder",
             Self::Store(error) => error.code(),
             Self::Io(error) if error.kind() == io::ErrorKind::AddrInUse => "port_in_use",
             Self::Io(_) => "io",

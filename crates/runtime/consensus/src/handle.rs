@@ -16,8 +16,9 @@ use crate::format::Block;
 use crate::net::Traffic;
 use crate::net::protocol::{ActiveVersion, Request};
 use crate::node::{Node, Note};
+use crate::standby::{Shipper, Unshipped};
 use crate::supervisor::Supervisor;
-use crate::{BLOCK_BYTES_MAX, Config, Member, Progress, Refusal, SEATS, Seat};
+use crate::{BLOCK_BYTES_MAX, Config, Member, Position, Progress, Refusal, SEATS, Seat};
 use crate::{Readiness, StartError, StateMachine, Status, Vitals};
 
 /// Notes that may wait for their reader. More are dropped.
@@ -165,6 +166,11 @@ impl Consensus {
         if self.node.role.status().is_sound() {
             self.node.outvoted.notify_one();
         }
+    }
+
+    /// Starts sending a standby the entries `after` its last, or else a snapshot and those after that.
+    pub fn ship(&self, after: Option<Position>) -> Result<Shipper, Unshipped> {
+        Shipper::new(self.node.clone(), after)
     }
 
     /// Stops, and waits until the folder and the port are free.

@@ -19,6 +19,7 @@
 //! | `recovery` | Rejoining with an old, empty or damaged disk |
 //! | `duties` | Elections, proposals, replication and reads |
 //! | `serve` | Answering peers |
+//! | `standby` | Sending the log to a copy that does not vote, and keeping that copy |
 //! | `supervisor`, `handle`, `fuzzing` | Putting it together |
 
 mod config;
@@ -38,6 +39,7 @@ mod recovery;
 mod serve;
 mod service;
 mod snapshots;
+pub mod standby;
 mod status;
 mod supervisor;
 

@@ -121,6 +121,7 @@ impl Supervisor {
         let term = node.role.status().term;
         node.role.reset(Readiness::Starting, term);
         *node.progress.lock() = None;
+        *node.store.lock() = None;
         if let Some(raft) = service.raft.get() {
             drop(raft.shutdown().await);
         }
@@ -230,6 +231,7 @@ impl Supervisor {
         let raft = service.raft.get_or_init(|| raft);
         let (metrics, disk) = (raft.metrics(), store.clone());
         *node.progress.lock() = Some(Box::new(move || progress(&metrics.borrow_watched(), &disk)));
+        *node.store.lock() = Some(store.clone());
 
         // These wake rarely, so they share a task, apart from the one that every block wakes.
         let mut upkeep =

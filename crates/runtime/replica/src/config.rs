@@ -97,12 +97,17 @@ impl Config {
         }
     }
 
+    /// What replication calls this ledger.
+    pub(crate) fn group(&self) -> String {
+        format!("{}/{}", self.deployment.id, self.ledger)
+    }
+
     /// The configuration of this replica's part in replication.
     pub fn for_consensus(&self) -> Result<consensus::Config, Refusal> {
         self.deployment.check()?;
         let replicas = &self.deployment.ledger(self.ledger)?.replicas;
         Ok(consensus::Config {
-            group: format!("{}/{}", self.deployment.id, self.ledger),
+            group: self.group(),
             is_rehearsal: self.deployment.is_rehearsal(),
             seat: self.replica.0,
             identity: self.tls_identity(),

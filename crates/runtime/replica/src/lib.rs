@@ -11,6 +11,7 @@
 //! | `execute` | Checks committed blocks again, and executes them on a thread of its own |
 //! | `sign` | Signs checkpoints, gathers certificates, and compares states with the peers |
 //! | `records` | Keeps what each block did, for the audit and the history |
+//! | `standby` | At another site: copies a follower's log, and checks it with `execute` |
 //!
 //! `execute` publishes its progress and knows no reader, and `routes` passes that and the peers'
 //! notes on. `tests/replica/imports.rs` says which module may import which.
@@ -38,6 +39,7 @@ mod routes;
 mod run;
 mod serve;
 mod sign;
+pub mod standby;
 
 pub use config::{Config, KeyRing, Options};
 pub use error::Error;

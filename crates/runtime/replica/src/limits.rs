@@ -64,6 +64,11 @@ pub const REPLAY_TIME_MAX: Duration = Duration::from_secs(10);
 /// It may always go back this many paces, since a silent server takes several to notice.
 pub const REPLAY_PACES_MIN: u64 = 20;
 
+/// Snapshots on their way to standbys. Each keeps its parts on disk.
+pub const SEEDS_MAX: usize = 2;
+/// How long one of them may take.
+pub const SEED_TIME_MAX: Duration = Duration::from_secs(600);
+
 /// Open connections to the metrics port. A new one displaces the oldest.
 pub const MONITORS_MAX: usize = 64;
 /// How long one of them may last.

@@ -9,7 +9,7 @@ use consensus::{Consensus, Readiness, Vitals};
 use host::Host;
 use ledger::Rules;
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use wire::{LedgerId, ReplicaInfo, Version};
 
@@ -20,7 +20,7 @@ use crate::node::Node;
 use crate::records::Archive;
 use crate::routes::Routes;
 use crate::serve::{Forwarding, Services};
-use crate::{Config, Error, lead, monitor, notices, serve, sign};
+use crate::{Config, Error, lead, limits, monitor, notices, serve, sign};
 
 /// How long a leader that is shutting down tries to hand over.
 const HAND_OVER_TIME_MAX: Duration = Duration::from_secs(1);
@@ -162,6 +162,7 @@ async fn start<R: Rules>(
         feeds: to_feeds,
         archive: archive.clone(),
         exports,
+        seeds: Semaphore::new(limits::SEEDS_MAX),
         notices: Default::default(),
         node: node.clone(),
     };

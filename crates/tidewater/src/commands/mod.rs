@@ -17,6 +17,7 @@ mod relay;
 mod replica;
 mod risk;
 mod sim;
+mod standby;
 mod status;
 mod trader;
 mod up;
@@ -79,6 +80,7 @@ commands! {
 
     // Serving
     Replica(replica::Replica),
+    Standby(standby::Standby),
     Relay(relay::Relay),
     Gateway(gateway::Gateway),
     Oracle(oracle::Oracle),
@@ -111,7 +113,7 @@ commands! {
 impl Command {
     /// Whether it serves until it is stopped, with nobody at its terminal.
     pub fn is_server(&self) -> bool {
-        matches!(self, Self::Replica(_) | Self::Gateway(_) | Self::Oracle(_))
+        matches!(self, Self::Replica(_) | Self::Standby(_) | Self::Gateway(_) | Self::Oracle(_))
             || matches!(self, Self::Relay(relay) if !relay.once)
             || matches!(self, Self::Keeper(keeper) if keeper.is_server())
     }

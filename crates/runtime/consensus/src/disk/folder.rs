@@ -84,13 +84,16 @@ pub async fn read_folder(host: &Host, path: &Path) -> Result<Option<Contents>, S
     let Opened { store, damage, was_idle: was_read, .. } = open(host, path, None).await?;
     let mut contents = None;
     if let Some(snapshot) = store.snapshot() {
-        let stored = store.read(snapshot.last().index + 1..u64::MAX, u64::MAX).await?.into_iter();
-        let entries = stored.map(|it| Entry::try_from(Record::from(it)).map(crate::Entry::from));
-        let entries = entries.collect::<io::Result<_>>()?;
+        let stored = store.read(snapshot.last().index + 1..u64::MAX, u64::MAX).await?;
+        let entries = decode_entries(stored)?;
         contents = Some(Contents { state: Saved::from(&snapshot), entries, damage, was_read });
     }
     store.close().await?;
     Ok(contents)
+}
+
+pub(crate) fn decode_entries(stored: Vec<store::Entry>) -> io::Result<Vec<crate::Entry>> {
+    stored.into_iter().map(|it| Entry::try_from(Record::from(it)).map(crate::Entry::from)).collect()
 }
 
 /// Marks a folder as a backup, so that a group which needs it to start skips terms, even if it was
@@ -109,9 +112,13 @@ pub async fn skip_terms(host: &Host, path: &Path) -> Result<(), StartError> {
 async fn mark(host: &Host, path: &Path, term_after: impl Fn(u64) -> u64) -> Result<(), StartError> {
     let store = open(host, path, None).await?.store;
     let term = term_after(highest_term(&store)?);
-    store.save_vote(encode(&Ballot { term, seat: NOBODY, elected: false })).await?;
+    vote_for_nobody(&store, term).await?;
     store.clear_loss().await?;
     Ok(store.close().await?)
+}
+
+pub(crate) fn vote_for_nobody(store: &Store, term: u64) -> store::Synced {
+    store.save_vote(encode(&Ballot { term, seat: NOBODY, elected: false }))
 }
 
 /// Whether this folder has the mark of a backup, and its replica has not entered a term since.

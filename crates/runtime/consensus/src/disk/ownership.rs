@@ -68,7 +68,7 @@ fn ran_elsewhere(stored: &Stored, header: &Header, config: &Config) -> bool {
 fn is_foreign(header: &Header, config: &Config) -> bool {
     let Ok((label, endorsements)) = read_meta(&header.meta) else { return false };
     if let Some(hash) = header.hash.filter(|_| !endorsements.is_empty()) {
-        return !endorsements.iter().any(|it| it.is_for(config, header.last.into(), hash));
+        return !endorsements.iter().any(|it| it.is_for(&config.group, header.last.into(), hash));
     }
     let seats = label.layout.holders.values().zip(&config.members);
     let founders = Vec::from_iter(

@@ -17,17 +17,17 @@ pub(crate) struct Endorsement {
 
 impl Endorsement {
     pub fn sign(config: &Config, position: Position, hash: StateHash) -> Self {
-        let signature = config.identity.sign(&statement(config, position, hash));
+        let signature = config.identity.sign(&statement(&config.group, position, hash));
         Self { key: config.identity.public_key(), signature }
     }
 
-    pub fn is_for(&self, config: &Config, position: Position, hash: StateHash) -> bool {
-        tls::verify(&self.key, &statement(config, position, hash), &self.signature)
+    pub fn is_for(&self, group: &str, position: Position, hash: StateHash) -> bool {
+        tls::verify(&self.key, &statement(group, position, hash), &self.signature)
     }
 }
 
-fn statement(config: &Config, position: Position, hash: StateHash) -> Vec<u8> {
-    encode(&("tidewater snapshot", &config.group, position, hash))
+fn statement(group: &str, position: Position, hash: StateHash) -> Vec<u8> {
+    encode(&("tidewater snapshot", group, position, hash))
 }
 
 /// A snapshot's metadata is its label, followed by any number of endorsements.

@@ -85,7 +85,7 @@ impl Endorsements {
 
 /// Notes a peer's announcement, unless the holder of `seat` has not signed it.
 pub(crate) fn hear(node: &Node, seat: Seat, position: Position, hash: StateHash, by: Endorsement) {
-    if node.roster.confirm(seat, by.key).is_ok() && by.is_for(&node.config, position, hash) {
+    if node.roster.confirm(seat, by.key).is_ok() && by.is_for(&node.config.group, position, hash) {
         node.endorsements.heard.send_modify(|peers| {
             let heard = peers.entry(seat).or_default();
             heard.truncate(HEARD_MAX - 1);
@@ -94,21 +94,36 @@ pub(crate) fn hear(node: &Node, seat: Seat, position: Position, hash: StateHash,
     }
 }
 
+/// The signatures in `header`, unless its label does not fit it.
+fn endorsements_of(header: &Header) -> Option<Vec<Endorsement>> {
+    let (label, endorsements) = read_meta(&header.meta).ok()?;
+    label.fits(header.last.into()).then_some(endorsements)
+}
+
+/// Whether the holders of two of `group`'s seats have signed the hash in `header`.
+pub(crate) fn is_endorsed(
+    group: &str,
+    header: &Header,
+    seat_of: impl Fn(&PublicKey) -> Option<Seat>,
+) -> bool {
+    let Some((hash, endorsements)) = header.hash.zip(endorsements_of(header)) else { return false };
+    let signer =
+        |it: &Endorsement| seat_of(&it.key).filter(|_| it.is_for(group, header.last.into(), hash));
+    endorsements.len() <= ENDORSEMENTS_MAX
+        && BTreeSet::from_iter(endorsements.iter().filter_map(signer)).len() >= SIGNERS_MIN
+}
+
 /// Whether a peer's snapshot is worth receiving: two seats have signed it, or it claims to be the
 /// founding state, which [`is_genuine`] checks once it has arrived.
 pub(crate) fn is_plausible(node: &Node, header: &Header) -> bool {
     let position = Position::from(header.last);
-    let meta = read_meta(&header.meta).ok().filter(|(label, _)| label.fits(position));
-    let is_plausible = meta.is_some_and(|(_, endorsements)| {
-        let Some(hash) = header.hash else { return position == Position::default() };
-        let trusted = node.endorsements.trusted.lock();
-        let signer = |it: &Endorsement| {
-            let (seat, _) = trusted.get(&it.key)?;
-            it.is_for(&node.config, position, hash).then_some(seat)
-        };
-        endorsements.len() <= ENDORSEMENTS_MAX
-            && BTreeSet::from_iter(endorsements.iter().filter_map(signer)).len() >= SIGNERS_MIN
-    });
+    let is_plausible = match header.hash {
+        None => position == Position::default() && endorsements_of(header).is_some(),
+        Some(_) => {
+            let trusted = node.endorsements.trusted.lock();
+            is_endorsed(&node.config.group, header, |key| Some(trusted.get(key)?.0))
+        }
+    };
     if !is_plausible {
         node.endorsements.refusals.notify_one();
         if node.endorsements.refused.lock().replace(position) != Some(position) {

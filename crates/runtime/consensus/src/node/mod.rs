@@ -56,6 +56,8 @@ pub(crate) struct Node {
     pub endorsements: Endorsements,
     /// Reads the counters of the Raft that is running, if one is.
     pub progress: Mutex<Option<Box<dyn Fn() -> Progress + Send>>>,
+    /// The store that this Raft runs on, which standbys are sent from.
+    pub store: Mutex<Option<store::Store>>,
     /// See [`Consensus::loss`](crate::Consensus::loss).
     pub loss: Mutex<Option<Vec<String>>>,
     /// Set off when a snapshot turns out not to hold the state that it names.
@@ -101,6 +103,7 @@ impl Node {
             overdue_purge: watch::Sender::default(),
             endorsements: Endorsements::new(&config, machine),
             progress: Mutex::default(),
+            store: Mutex::default(),
             loss: Mutex::default(),
             rebuild: Arc::default(),
             outvoted: Notify::new(),

@@ -4,11 +4,14 @@ use std::collections::VecDeque;
 
 use futures::future::BoxFuture;
 use openraft::type_config::alias::StoredMembershipOf;
-use store::{Part, Snapshot};
+use store::{Header, Part, Snapshot};
 use tokio::sync::{mpsc, watch};
 
 use crate::format::Types;
 use crate::{Cut, Cuts};
+
+/// How many written cuts may wait for a slower peer to reach them.
+const UNCOMPARED_MAX: usize = 8;
 
 type Membership = StoredMembershipOf<Types>;
 
@@ -28,5 +31,20 @@ impl Chain {
         let (sender, cuts) = mpsc::channel(1);
         let parts = restored.parts().to_vec();
         (Self { cuts, memberships, parts, uncompared: VecDeque::new() }, Cuts(sender))
+    }
+
+    /// Adds a cut that has been written as `part`, and `needs` that many earlier ones.
+    pub fn add(
+        &mut self,
+        header: Header,
+        part: Part,
+        needs: usize,
+        history: BoxFuture<'static, ()>,
+    ) {
+        let unneeded = self.parts.len().checked_sub(needs).expect("a cut needs only earlier cuts");
+        self.parts.drain(..unneeded);
+        self.parts.push(part);
+        self.uncompared.truncate(UNCOMPARED_MAX - 1);
+        self.uncompared.push_front((Snapshot::new(header, self.parts.clone()), history));
     }
 }

@@ -20,9 +20,6 @@ use crate::node::endorsements::Endorsements;
 use crate::raft::{Chain, Raft};
 use crate::{Cut, Position};
 
-/// How many written cuts may wait for a slower peer to reach them.
-const UNCOMPARED_MAX: usize = 8;
-
 impl Chain {
     async fn write(&mut self, node: &Node, store: Store, cut: Cut) -> io::Result<()> {
         let Cut { position, hash, needs, bytes, history } = cut;
@@ -32,14 +29,9 @@ impl Chain {
             .seats()
             .for_each(|it| node.peers.tell(it, Traffic::Control, announcement.clone()));
         let part = node.snapshots.run(move |()| store.write_part(bytes)).await?;
-
-        let unneeded = self.parts.len().checked_sub(needs).expect("a cut needs only earlier cuts");
-        self.parts.drain(..unneeded);
-        self.parts.push(part);
         let meta = encode(&(self.label(position), endorsement));
         let header = Header { last: position.stored(), hash: Some(hash), meta };
-        self.uncompared.truncate(UNCOMPARED_MAX - 1);
-        self.uncompared.push_front((Snapshot::new(header, self.parts.clone()), history));
+        self.add(header, part, needs, history);
         Ok(())
     }
 

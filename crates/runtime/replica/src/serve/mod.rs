@@ -8,6 +8,7 @@ mod exports;
 mod feeds;
 mod forwarding;
 mod listener;
+mod log;
 mod reads;
 mod recent;
 mod session;
@@ -41,5 +42,7 @@ pub struct Services {
     pub evidence: Arc<sign::Evidence>,
     pub archive: Arc<Archive>,
     pub exports: Exports,
+    /// A permit for each snapshot that may be on its way to a standby.
+    pub seeds: tokio::sync::Semaphore,
     pub notices: Noticeboard,
 }

@@ -21,7 +21,7 @@ use super::backlog::Backlog;
 use super::deliveries::Deliveries;
 use super::exports::export;
 use super::feeds::Opening;
-use super::{FeedNews, Services, evidence, streams};
+use super::{FeedNews, Services, evidence, log, streams};
 use crate::connection::{Connection, Reply};
 use crate::execute::Wanted;
 use crate::lead::Submission;
@@ -266,6 +266,9 @@ impl Session {
             }
             Request::State => {
                 self.stream(&reply, export(services.clone(), reply.clone(), Wanted::State));
+            }
+            Request::Log { after } => {
+                self.stream(&reply, log::ship(services.clone(), reply.clone(), after));
             }
             Request::Evidence(asked) => {
                 let (building, turn) = (self.building.clone(), self.question(bytes).await);

@@ -29,6 +29,7 @@ const STAGES: &[(&str, &[&str])] = &[
     ("notices", &["node", "peers"]),
     ("monitor", &["execute", "node"]),
     ("serve", &["execute", "node", "records", "lead", "sign", "notices"]),
+    ("standby", &["execute", "monitor"]),
     ("routes", &["execute", "node", "peers", "attest", "records", "lead", "sign", "serve"]),
 ];
 

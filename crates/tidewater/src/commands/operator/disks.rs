@@ -22,7 +22,7 @@ Example:
 pub struct Backup {
     #[command(flatten)]
     ledger: OwnLedger,
-    /// The replica's data folder
+    /// The replica's data folder, or a standby's
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
     /// A new folder for the backup. It holds no secrets
@@ -38,7 +38,7 @@ This is for a ledger that has lost all five disks. A lost replica needs only an 
 Example:
   tidewater operator restore backup-monday --ledger saltmarsh --data data")]
 pub struct Restore {
-    /// The folder that `backup` wrote
+    /// The folder that `backup` wrote, or a standby's
     backup: PathBuf,
     #[command(flatten)]
     ledger: OwnLedger,

@@ -1,0 +1,303 @@
+//! A standby's store: a snapshot that two replicas have signed, and the committed entries after it.
+//!
+//! Entries are synced as they arrive and executed afterwards, so slow execution loses nothing. The
+//! standby writes its own cuts, and one becomes its snapshot once replicas have signed the same hash.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use host::tls::PublicKey;
+use host::{Host, Worker};
+use parking_lot::Mutex;
+use store::{Header, Snapshot, SnapshotCopy, Store};
+use tokio::sync::{Semaphore, watch};
+
+use super::Shipment;
+use crate::disk::folder;
+use crate::format::{Entry, Record, decode, read_meta};
+use crate::node::endorsements::is_endorsed;
+use crate::raft::Chain;
+use crate::{Cut, Position, SEATS, Saved, Seat, StartError, StateMachine, Tuning};
+
+/// No more is received while this much waits for the disk.
+const UNSYNCED_BYTES_MAX: usize = 32 << 20;
+/// How much of the log goes to the state machine at a time.
+const APPLIED_BYTES_MAX: u64 = 1 << 20;
+/// With this much log after its snapshot, a standby cannot keep up, and a new seed bounds its disk.
+const UNCHECKED_BYTES_MAX: u64 = 1 << 30;
+/// How many signed hashes may wait for execution to reach them.
+const HEADERS_MAX: usize = 4096;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Fault {
+    /// The replica that sent the shipment is at fault, and another may do better.
+    #[error("{0}")]
+    Refused(&'static str),
+    #[error("its state after entry {0} is not the one that the replicas signed")]
+    Diverged(u64),
+    /// The copy can be taken no further, and a new one must be seeded.
+    #[error("{0}")]
+    Stuck(String),
+    #[error(transparent)]
+    Fatal(StartError),
+}
+
+impl From<store::Error> for Fault {
+    fn from(error: store::Error) -> Self {
+        match error {
+            store::Error::Damaged(damage) => Self::Stuck(damage),
+            error => Self::Fatal(error.into()),
+        }
+    }
+}
+
+impl From<io::Error> for Fault {
+    fn from(error: io::Error) -> Self {
+        error.downcast::<store::Error>().map_or_else(|error| Self::Fatal(error.into()), Self::from)
+    }
+}
+
+pub struct Mirror {
+    group: String,
+    store: Store,
+    /// Writes cuts, and the seed that is arriving.
+    parts: Worker<Option<(SnapshotCopy, u64)>>,
+    unsynced: Arc<Semaphore>,
+    /// Those of the replicas' snapshots that no cut has been compared with, oldest first.
+    headers: Mutex<VecDeque<Header>>,
+    /// Changes with each shipment.
+    received: watch::Sender<()>,
+    /// Where its snapshot is, once the state machine has had that state.
+    checked: Mutex<Option<Position>>,
+}
+
+impl Mirror {
+    /// Opens a copy of `group`, or an empty folder for one. Another group's is left as it is.
+    pub async fn open(host: &Host, path: &Path, group: String) -> Result<Self, StartError> {
+        let (disk, folder) = (host.disk.clone(), path.to_owned());
+        let header = host.compute(move || Header::read(&*disk.folder(&folder)?)).await?;
+        if header.is_some_and(|it| !names_group(&it, &group)) {
+            return Err(StartError::ForeignFolder(path.to_owned()));
+        }
+        let store = folder::open(host, path, None).await?.store;
+        // It has promised nothing to anyone, so whatever it lost is only fetched again.
+        store.clear_loss().await?;
+        let (parts, unsynced) = (host.worker("snapshot", None), Semaphore::new(UNSYNCED_BYTES_MAX));
+        let (headers, received, checked) = Default::default();
+        Ok(Self { group, store, parts, unsynced: unsynced.into(), headers, received, checked })
+    }
+
+    /// Its last entry, synced or not, unless it has no snapshot yet.
+    pub fn last(&self) -> Option<Position> {
+        self.store.snapshot().and(folder::last(&self.store))
+    }
+
+    /// Whether a seed has begun to arrive, and is not yet whole.
+    pub fn has_partial_seed(&self) -> bool {
+        self.store.last().is_some() && self.store.snapshot().is_none()
+    }
+
+    /// The last entry after which its state had a hash that two replicas signed.
+    pub fn checked(&self) -> Option<Position> {
+        *self.checked.lock()
+    }
+
+    /// How much log a restore would have to execute.
+    pub fn unchecked_bytes(&self) -> u64 {
+        self.store.bytes_from(self.store.snapshot().map_or(0, |it| it.last().index + 1))
+    }
+
+    /// Stores a shipment, and calls `synced` on the log's thread once its entries are on disk. `holders`
+    /// has each seat's key. Returns false if it brought a hash that two of those have not signed.
+    pub async fn receive(
+        &self,
+        shipment: &[u8],
+        holders: &[PublicKey; SEATS],
+        synced: impl FnOnce() + Send + 'static,
+    ) -> Result<bool, Fault> {
+        let seat_of = |key: &PublicKey| Some(holders.iter().position(|it| it == key)? as Seat);
+        let is_signed = |header: &Header| is_endorsed(&self.group, header, seat_of);
+        let Shipment { manifest, piece, entries, header } =
+            decode(shipment).map_err(|_| Fault::Refused("it sent something unreadable"))?;
+        if let Some(manifest) = manifest {
+            if self.store.last().is_some() || !is_signed(&manifest.header) {
+                return Err(Fault::Refused("two known replicas have not signed its snapshot"));
+            }
+            self.mark(manifest.header.last.term)?;
+            self.store.purge(manifest.header.last).await?;
+            let (store, pieces) = (self.store.clone(), manifest.pieces());
+            let begun = move |seed: &mut Option<_>| {
+                store.begin_copy(manifest).map(|copy| *seed = Some((copy, pieces)))
+            };
+            self.parts.run(begun).await?;
+        }
+        self.append(entries, synced).await?;
+        if let Some(piece) = piece
+            && let Some(file) = self.parts.run(move |seed| add_piece(seed, &piece)).await?
+        {
+            self.store.install_snapshot(file).await?;
+        }
+        let is_known = header.as_ref().is_none_or(is_signed);
+        if let Some(header) = header.filter(|_| is_known) {
+            let mut headers = self.headers.lock();
+            headers.push_back(header);
+            if headers.len() > HEADERS_MAX {
+                headers.pop_front();
+            }
+        }
+        self.received.send_replace(());
+        match self.unchecked_bytes() > UNCHECKED_BYTES_MAX && self.checked().is_some() {
+            true => Err(Fault::Stuck("its execution cannot keep up".into())),
+            false => Ok(is_known),
+        }
+    }
+
+    async fn append(
+        &self,
+        records: Vec<Record>,
+        synced: impl FnOnce() + Send + 'static,
+    ) -> Result<(), Fault> {
+        let mut last = folder::last(&self.store).ok_or(Fault::Refused("it sent no snapshot"))?;
+        for record in &records {
+            let Position { term, index } = record.position;
+            if index != last.index + 1
+                || term < last.term
+                || Entry::try_from(record.clone()).is_err()
+            {
+                return Err(Fault::Refused("its entries do not continue the log"));
+            }
+            last = record.position;
+        }
+        let bytes: usize = records.iter().map(|it| it.payload.len()).sum();
+        let room = self.unsynced.clone().acquire_many_owned(bytes.min(UNSYNCED_BYTES_MAX) as u32);
+        let room = room.await.expect("it is never closed");
+        self.mark(last.term)?;
+        let entry = |it: Record| store::Entry { id: it.position.stored(), payload: it.payload };
+        self.store.append(records.into_iter().map(entry).collect(), move |result| {
+            drop(room);
+            if result.is_ok() {
+                synced();
+            }
+        });
+        Ok(())
+    }
+
+    /// Keeps the mark of a backup in the log's last term, in case the folder is put in place by hand.
+    fn mark(&self, term: u64) -> io::Result<()> {
+        if folder::ballot(&self.store)?.is_none_or(|it| it.term < term) {
+            drop(folder::vote_for_nobody(&self.store, term));
+        }
+        Ok(())
+    }
+
+    /// Loads the snapshot into `machine` once there is one, and then executes and checks all that arrives.
+    pub async fn execute(&self, machine: &mut impl StateMachine) -> Fault {
+        let executing = async {
+            let mut received = self.received.subscribe();
+            drop(received.wait_for(|()| self.store.snapshot().is_some()).await);
+            let file = self.store.snapshot().expect("a store keeps its snapshot");
+            let (chain, cuts) = Chain::new(&file, watch::channel(vec![]).1);
+            let (saved, position) = (Saved::from(&file), Position::from(file.last()));
+            drop(file);
+            machine.restore(saved, cuts).await.map_err(|error| match error.kind() {
+                io::ErrorKind::InvalidData => Fault::Diverged(position.index),
+                _ => error.into(),
+            })?;
+            *self.checked.lock() = Some(position);
+            tokio::select! {
+                ended = self.apply(machine, position.index + 1) => ended,
+                ended = self.keep_cuts(chain) => ended,
+            }
+        };
+        tokio::select! {
+            error = self.store.failed() => error.into(),
+            Err(fault) = executing => fault,
+        }
+    }
+
+    async fn apply(
+        &self,
+        machine: &mut impl StateMachine,
+        mut next: u64,
+    ) -> Result<Infallible, Fault> {
+        let mut received = self.received.subscribe();
+        loop {
+            let stored = self.store.read(next..u64::MAX, APPLIED_BYTES_MAX).await?;
+            next += stored.len() as u64;
+            match stored.is_empty() {
+                true => drop(received.changed().await),
+                false => machine.apply(folder::decode_entries(stored)?).await,
+            }
+        }
+    }
+
+    async fn keep_cuts(&self, mut chain: Chain) -> Result<Infallible, Fault> {
+        let mut received = self.received.subscribe();
+        loop {
+            tokio::select! {
+                Some(Cut { position, hash, needs, bytes, history }) = chain.cuts.recv() => {
+                    let store = self.store.clone();
+                    let part = self.parts.run(move |_| store.write_part(bytes)).await?;
+                    let header = Header { last: position.stored(), hash: Some(hash), meta: vec![] };
+                    chain.add(header, part, needs, history);
+                }
+                _ = received.changed() => {}
+            }
+            let Some(file) = self.take_signed(&mut chain)? else { continue };
+            let last = file.last();
+            self.store.install_snapshot(file).await?;
+            *self.checked.lock() = Some(last.into());
+            // Purges are rare, since each can spoil a copy that is being made of the folder.
+            if self.store.bytes_from(0) >= Tuning::default().log_kept_bytes {
+                self.store.purge(last).await?;
+            }
+        }
+    }
+
+    /// The newest cut whose hash the replicas have signed, under their header.
+    fn take_signed(&self, chain: &mut Chain) -> Result<Option<Snapshot>, Fault> {
+        let mut headers = self.headers.lock();
+        let matched = chain.uncompared.iter().enumerate().find_map(|(place, (own, _))| {
+            Some((place, headers.iter().find(|it| it.last == own.last())?.clone()))
+        });
+        let Some((place, signed)) = matched else { return Ok(None) };
+        headers.retain(|it| it.last > signed.last);
+        let (own, _) = chain.uncompared.drain(place..).next().expect("it was just found");
+        match own.header().hash == signed.hash {
+            true => Ok(Some(Snapshot::new(signed, own.parts().to_vec()))),
+            false => Err(Fault::Diverged(signed.last.index)),
+        }
+    }
+
+    /// Finishes its writes, and unlocks the folder.
+    pub async fn close(&self) {
+        self.parts.run(|seed| *seed = None).await;
+        // A failure of the disk has been reported by then, or is found when the folder is next opened.
+        drop(self.store.close().await);
+    }
+}
+
+/// Whether some key has signed `header` for `group`. A standby keeps only signed snapshots.
+fn names_group(header: &Header, group: &str) -> bool {
+    header.hash.zip(read_meta(&header.meta).ok()).is_some_and(|(hash, (_, endorsements))| {
+        endorsements.iter().any(|it| it.is_for(group, header.last.into(), hash))
+    })
+}
+
+/// Returns the snapshot after its last piece. `seed` has the number of pieces that are left.
+fn add_piece(
+    seed: &mut Option<(SnapshotCopy, u64)>,
+    piece: &[u8],
+) -> Result<Option<Snapshot>, Fault> {
+    let damaged = || Fault::Refused("its snapshot arrived damaged");
+    let (copy, left) = seed.take().ok_or_else(damaged)?;
+    let copy = copy.write_piece(piece)?.ok_or_else(damaged)?;
+    if left > 1 {
+        *seed = Some((copy, left - 1));
+        return Ok(None);
+    }
+    copy.finish().map(Some).ok_or_else(damaged)
+}

@@ -1,0 +1,101 @@
+//! Reads what one standby needs next. It holds back no purge, so a slow standby loses its place.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use store::{Snapshot, Store};
+
+use super::Shipment;
+use crate::Position;
+use crate::format::{Record, encode};
+use crate::node::Node;
+use crate::snapshots::transfer::read_piece;
+
+/// A shipment takes no further entry once it has this many bytes of them.
+const ENTRY_BYTES_MAX: u64 = 1 << 20;
+
+/// Why a replica sends a standby no more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unshipped {
+    /// It is starting, or has yet to reach the standby's last entry.
+    NotReady,
+    /// It has purged that entry, or a restore has given it up.
+    Gone,
+}
+
+pub struct Shipped {
+    /// For [`Mirror::receive`](super::Mirror::receive).
+    pub bytes: Bytes,
+    /// Whether it takes the standby's log to the entry that was named as committed.
+    pub reaches_end: bool,
+}
+
+pub struct Shipper {
+    node: Arc<Node>,
+    store: Store,
+    /// The last entry that the standby has been sent.
+    after: Position,
+    /// The seed and its next piece, until all have been sent.
+    seed: Option<(Snapshot, u64)>,
+    /// The snapshot whose header was last sent.
+    announced: Option<store::LogId>,
+}
+
+impl Shipper {
+    pub(crate) fn new(node: Arc<Node>, after: Option<Position>) -> Result<Self, Unshipped> {
+        let store = node.store.lock().clone().ok_or(Unshipped::NotReady)?;
+        let (after, seed) = match after {
+            Some(after) => (after, None),
+            None => {
+                let signed = store.snapshot().filter(|it| it.header().hash.is_some());
+                let file = signed.ok_or(Unshipped::NotReady)?;
+                (file.last().into(), Some((file, 0)))
+            }
+        };
+        Ok(Self { node, store, after, seed, announced: None })
+    }
+
+    pub fn is_seeding(&self) -> bool {
+        self.seed.is_some()
+    }
+
+    /// The next shipment, which goes no further than the entry that is known to be `committed`.
+    pub async fn next(&mut self, committed: Position) -> Result<Shipped, Unshipped> {
+        let entries = self.read_entries(committed).await?;
+        self.after = entries.last().map_or(self.after, |it| it.position);
+        let reaches_end = self.after == committed;
+        let mut shipment = Shipment { entries, ..Shipment::default() };
+        // The log comes first, since the replica keeps the seed and not the log.
+        if let Some((file, number)) = self.seed.take_if(|(_, number)| *number == 0 || reaches_end) {
+            shipment.manifest = (number == 0).then(|| self.node.endorsements.manifest_of(&file));
+            let piece = read_piece(&self.node, &self.store, file.clone(), number).await;
+            shipment.piece = Some(piece.map_err(|_| Unshipped::NotReady)?);
+            self.seed = (number + 1 < file.manifest().pieces()).then_some((file, number + 1));
+        }
+        if let Some(file) = self.store.snapshot().filter(|it| Some(it.last()) != self.announced) {
+            self.announced = Some(file.last());
+            shipment.header = Some(self.node.endorsements.manifest_of(&file).header);
+        }
+        Ok(Shipped { bytes: encode(&shipment).into(), reaches_end })
+    }
+
+    async fn read_entries(&self, committed: Position) -> Result<Vec<Record>, Unshipped> {
+        let (store, after) = (&self.store, self.after);
+        let holds = |at: Position| {
+            store.id_at(at.index) == Some(at.stored()) || store.purged() == Some(at.stored())
+        };
+        // Every entry before a committed one is committed too, and will never be replaced.
+        if committed < after || !holds(committed) {
+            return Err(Unshipped::NotReady);
+        }
+        if committed.index < after.index || !holds(after) {
+            return Err(Unshipped::Gone);
+        }
+        let read = store.read(after.index + 1..committed.index + 1, ENTRY_BYTES_MAX).await;
+        let entries = read.map_err(|_| Unshipped::NotReady)?;
+        match entries.first().map_or(after == committed, |it| it.id.index == after.index + 1) {
+            true => Ok(entries.into_iter().map(Record::from).collect()),
+            false => Err(Unshipped::Gone),
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! Sends a standby the committed log, as fast as it reads. A leader never does, so no block waits for it.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use consensus::Position;
+use consensus::standby::{Shipped, Unshipped};
+use tokio::time::{Instant, sleep};
+use wire::stream::Response;
+use wire::{Refusal, Stamp};
+
+use super::{Reply, Services};
+use crate::limits::SEED_TIME_MAX;
+
+/// Blocks are gathered for this long, so that each does not cost a write here and a sync there.
+const GATHERING_TIME: Duration = Duration::from_millis(10);
+
+/// Ships what follows the entry with this term and index, or else a seed. Returns why it had to stop.
+pub async fn ship(services: Arc<Services>, reply: Reply, after: Option<(u64, u64)>) -> Refusal {
+    let after = after.map(|(term, index)| Position { term, index });
+    let Err(refusal) = send(&services, &reply, after).await;
+    refusal
+}
+
+async fn send(
+    Services { node, seeds, .. }: &Services,
+    reply: &Reply,
+    after: Option<Position>,
+) -> Result<Infallible, Refusal> {
+    let refusal = |why| match why {
+        Unshipped::NotReady => Refusal::unavailable("this replica is behind"),
+        Unshipped::Gone => {
+            Refusal::RecordsGone { oldest: node.consensus.progress().snapshot_index }
+        }
+    };
+    let busy = |_| Refusal::unavailable("this replica is already seeding other standbys");
+    let mut turn = after.is_none().then(|| seeds.try_acquire()).transpose().map_err(busy)?;
+    let mut shipper = node.consensus.ship(after).map_err(refusal)?;
+    let (mut heads, began) = (node.head.clone(), Instant::now());
+    loop {
+        reply.connection.outbox.room().await;
+        node.require_sound()?;
+        if node.status.borrow().leading.is_some() {
+            return Err(Refusal::unavailable("a leader feeds no standby"));
+        }
+        let newest = heads.borrow_and_update().as_ref().map(|head| {
+            let wall = Stamp(head.block.stamp.0.saturating_sub(head.clock_offset.0));
+            (head.position, (head.block, wall))
+        });
+        let (executed, newest) = newest.ok_or(Unshipped::NotReady).map_err(refusal)?;
+        let Shipped { bytes, reaches_end } = shipper.next(executed).await.map_err(refusal)?;
+        reply.send(Response::Log { shipment: bytes, newest: reaches_end.then_some(newest) });
+
+        turn = turn.filter(|_| shipper.is_seeding());
+        if turn.is_some() && began.elapsed() > SEED_TIME_MAX {
+            return Err(Refusal::unavailable("the snapshot was read too slowly"));
+        } else if turn.is_some() || !reaches_end {
+            tokio::task::yield_now().await;
+        } else {
+            sleep(GATHERING_TIME).await;
+            heads.changed().await.map_err(|_| Refusal::unavailable("this replica is stopping"))?;
+        }
+    }
+}

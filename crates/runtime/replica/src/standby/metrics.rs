@@ -1,0 +1,68 @@
+//! What a standby counts. `docs/monitoring.md` describes each metric.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use host::Host;
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use wire::Stamp;
+
+use super::Copy;
+
+pub struct Metrics {
+    host: Host,
+    started: Stamp,
+    /// The copy that a restore would use.
+    complete: Mutex<Option<Arc<Copy>>>,
+    pub seeds: Counter,
+    pub divergences: Counter,
+    pub received_bytes: Counter,
+}
+
+impl Metrics {
+    pub fn new(host: Host) -> Self {
+        let (complete, seeds, divergences, received_bytes) = Default::default();
+        let started = Stamp(host.clock.wall_micros());
+        Self { host, started, complete, seeds, divergences, received_bytes }
+    }
+
+    pub fn show(&self, complete: &Arc<Copy>) {
+        *self.complete.lock() = Some(complete.clone());
+    }
+
+    pub fn render(&self) -> String {
+        let copy = self.complete.lock().clone();
+        let synced = copy.as_ref().and_then(|it| *it.synced.borrow());
+        let (block, time) = synced.map_or((0, self.started), |(block, time)| (block.number, time));
+        let lag = Duration::from_micros(Stamp(self.host.clock.wall_micros()).since(time).0);
+        let checked = copy.as_ref().and_then(|it| it.mirror.checked()).map_or(0, |it| it.index);
+        let unchecked = copy.map_or(0, |it| it.mirror.unchecked_bytes());
+
+        let mut registry = Registry::with_prefix("tidewater_standby");
+        for (name, help, value) in [
+            ("lag_seconds", "The age of the newest block on disk", lag.as_secs_f64()),
+            ("block", "The number of that block", block as f64),
+            ("checked_block", "The last block whose state had the replicas' hash", checked as f64),
+            ("unchecked_bytes", "The log after that block", unchecked as f64),
+        ] {
+            let gauge = Gauge::<f64, AtomicU64>::default();
+            gauge.set(value);
+            registry.register(name, help, gauge);
+        }
+        for (name, help, counter) in [
+            ("seeds", "New copies that were completed", &self.seeds),
+            ("divergences", "States that differed from the replicas'", &self.divergences),
+            ("received_bytes", "Bytes of log and snapshots", &self.received_bytes),
+        ] {
+            registry.register(name, help, counter.clone());
+        }
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &registry)
+            .expect("writing to memory cannot fail");
+        text
+    }
+}

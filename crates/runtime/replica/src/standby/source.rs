@@ -1,0 +1,170 @@
+//! Reads the log from one follower at a time, and leaves one that is silent, behind or elected.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use client::{Client, Overflow};
+use consensus::Status;
+use consensus::standby::Fault;
+use host::Host;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+use wire::stream::{Request, Response};
+use wire::{KEYS, Refusal, Span, Stamp};
+
+use super::{Config, Copy, Metrics};
+
+/// A follower is left once it has been silent for a pace and this long, or is that far behind.
+const QUIET_MIN: Duration = Duration::from_millis(400);
+/// The wait doubles up to this after each round that brings nothing, so that a slow path gets through.
+const QUIET_MAX: Duration = Duration::from_secs(10);
+/// A follower that is behind is read for this long first, since all five may be.
+const STAY_MIN: Duration = Duration::from_secs(2);
+/// The pause after a round of the replicas that brought nothing.
+const ROUND_GAP: Duration = Duration::from_millis(100);
+
+pub enum Ended {
+    Fault(Fault),
+    ReplicasTooOld,
+}
+
+/// Why one replica was left.
+enum Left {
+    /// Its log does not pass through the copy's last entry.
+    Gone,
+    TooOld,
+    Other(String),
+    Fault(Fault),
+}
+
+pub struct Source {
+    host: Host,
+    ledger: client::Ledger,
+    pace: Duration,
+    seat: usize,
+    /// Replicas tried since the last shipment.
+    fruitless: usize,
+    too_old: BTreeSet<usize>,
+    /// Shows execution the log's last term.
+    status: watch::Sender<Status>,
+    metrics: Arc<Metrics>,
+}
+
+impl Source {
+    pub fn new(
+        host: &Host,
+        config: &Config,
+        status: watch::Sender<Status>,
+        metrics: Arc<Metrics>,
+    ) -> Result<Self, Refusal> {
+        let client = Client::new(host.clone(), config.deployment.clone());
+        Ok(Self {
+            host: host.clone(),
+            ledger: client.ledger(config.ledger).map_err(client::Error::into_refusal)?.clone(),
+            pace: Duration::from_micros(config.deployment.protocol.pace.0),
+            seat: host.random.range(0..KEYS as u64) as usize,
+            fruitless: 0,
+            too_old: BTreeSet::new(),
+            status,
+            metrics,
+        })
+    }
+
+    pub fn move_on(&mut self) {
+        self.seat = (self.seat + 1) % KEYS;
+        self.ledger.survey_seats();
+    }
+
+    /// Feeds `copy`, through any outage, until no replica can take it further.
+    pub async fn fill(&mut self, copy: &Copy) -> Ended {
+        let mut is_gone = false;
+        self.fruitless = 0;
+        self.show_term(copy);
+        loop {
+            self.fruitless += 1;
+            let (left, seat) = (self.read(copy).await, self.seat);
+            self.move_on();
+            is_gone = matches!(left, Left::Gone) || is_gone && self.fruitless > 0;
+            let cause = match left {
+                Left::Fault(fault) => return Ended::Fault(fault),
+                Left::Gone => "its log does not continue this copy's".to_owned(),
+                Left::TooOld => {
+                    self.too_old.insert(seat);
+                    "it must be upgraded before it can feed a standby".to_owned()
+                }
+                Left::Other(cause) => cause,
+            };
+            // An outage is logged ever more rarely.
+            if self.fruitless == 0 || (self.fruitless / KEYS).is_power_of_two() {
+                tracing::warn!(seat, cause, "cannot read from a replica");
+            }
+            if self.too_old.len() == KEYS {
+                return Ended::ReplicasTooOld;
+            } else if copy.mirror.has_partial_seed() {
+                return Ended::Fault(Fault::Stuck("the snapshot was cut short".into()));
+            } else if is_gone && self.fruitless >= KEYS {
+                return Ended::Fault(Fault::Stuck("no replica's log continues this copy's".into()));
+            } else if self.fruitless > 0 && self.fruitless.is_multiple_of(KEYS) {
+                sleep(ROUND_GAP).await;
+            }
+        }
+    }
+
+    async fn read(&mut self, copy: &Copy) -> Left {
+        let rounds = (self.fruitless / KEYS).min(8);
+        let patience = self.pace + (QUIET_MIN * (1 << rounds)).min(QUIET_MAX);
+        // A greeting takes several round trips.
+        let connection = match timeout(2 * patience, self.ledger.connect_to(self.seat)).await {
+            Ok(Ok(connection)) => connection,
+            Ok(Err(error)) => return Left::Other(error.to_string()),
+            Err(_) => return Left::Other("it does not answer, or its peers do not".into()),
+        };
+        let after = copy.mirror.last().map(|it| (it.term, it.index));
+        let mut shipments = connection.subscribe(0, &Request::Log { after }, Overflow::Wait);
+        let began = Instant::now();
+        loop {
+            // A seed cannot go on from another replica, so it is not given up lightly.
+            let is_seeding = copy.mirror.last().is_none();
+            let quiet = if is_seeding { self.pace + QUIET_MAX } else { patience };
+            let (shipment, newest) = match timeout(quiet, shipments.next()).await {
+                Ok(Some((_, Response::Log { shipment, newest }))) => (shipment, newest),
+                Ok(Some((_, Response::Refused(Refusal::RecordsGone { .. })))) => return Left::Gone,
+                Ok(Some((_, Response::Refused(Refusal::Malformed { .. })))) => return Left::TooOld,
+                Ok(Some((_, Response::Refused(refusal)))) => {
+                    return Left::Other(refusal.to_string());
+                }
+                Ok(_) => return Left::Other("it hung up".into()),
+                Err(_) => return Left::Other("it is silent".into()),
+            };
+            self.too_old.remove(&self.seat);
+            self.metrics.received_bytes.inc_by(shipment.len() as u64);
+            let (before, synced) = (copy.mirror.last(), copy.synced.clone());
+            let note = move || _ = newest.map(|it| synced.send_replace(Some(it)));
+            match copy
+                .mirror
+                .receive(&shipment, &self.ledger.identities().map(|it| it.0), note)
+                .await
+            {
+                Ok(true) => {}
+                Ok(false) => self.ledger.survey_seats(),
+                Err(Fault::Refused(cause)) => return Left::Other(cause.into()),
+                Err(fault) => return Left::Fault(fault),
+            }
+            self.show_term(copy);
+            if copy.mirror.last() != before && std::mem::take(&mut self.fruitless) > 0 {
+                tracing::info!(seat = self.seat, "following a replica");
+            }
+            let now = Stamp(self.host.clock.wall_micros());
+            let is_behind = |(_, time)| now.since(time) > Span::from(self.pace + QUIET_MIN);
+            if !is_seeding && began.elapsed() > STAY_MIN && newest.is_some_and(is_behind) {
+                return Left::Other("it is behind, or this machine's clock is ahead".into());
+            }
+        }
+    }
+
+    fn show_term(&self, copy: &Copy) {
+        let term = copy.mirror.last().map_or(0, |it| it.term);
+        self.status.send_if_modified(|status| std::mem::replace(&mut status.term, term) != term);
+    }
+}
