@@ -399,3 +399,22 @@ tests:
         eval_time: 60s
         exp_samples:
           - { labels: '{alertname="TidewaterHistoryGap"}', value: 1 }
+
+  - name: a standby that stays behind or down is an alert, and one that catches up is not
+    interval: 5s
+    input_series:
+      - series: tidewater_standby_lag_seconds{job="tidewater-standby", ledger="tidewater", instance="behind"}
+        values: 0.05x4 3x20
+      - series: tidewater_standby_lag_seconds{job="tidewater-standby", ledger="tidewater", instance="reseeded"}
+        values: 0.05x4 9x6 0.05x13
+      - series: up{job="tidewater-standby", ledger="saltmarsh", instance="down"}
+        values: 1x4 0x20
+      - series: tidewater_standby_divergences_total{job="tidewater-standby", ledger="tidewater", instance="wrong"}
+        values: 0x4 1x20
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 110s
+        exp_samples:
+          - { labels: '{alertname="TidewaterStandbyBehind", instance="behind"}', value: 1 }
+          - { labels: '{alertname="TidewaterStandbyBehind", instance="down"}', value: 1 }
+          - { labels: '{alertname="TidewaterStandbyDiverged", instance="wrong"}', value: 1 }

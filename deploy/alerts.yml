@@ -234,6 +234,22 @@ groups:
           summary: "{{ $labels.asset }} is near its supply cap, past which locks are returned"
           action: "If its issuer is sound, raise the cap with `tidewater operator propose supply-cap`."
 
+  - name: tidewater-standbys
+    rules:
+      - alert: TidewaterStandbyBehind
+        expr: tidewater_standby_lag_seconds > 1 or up{job="tidewater-standby"} == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The standby of {{ $labels.ledger }} at {{ $labels.instance }} is down, or over a second behind"
+          action: "A lost site would cost all that it lacks. Read its log, and check its clock, its disk and its bandwidth."
+      - alert: TidewaterStandbyDiverged
+        expr: increase(tidewater_standby_divergences_total[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The standby of {{ $labels.ledger }} at {{ $labels.instance }} reached another state than the replicas"
+          action: "It fetches a new copy by itself. Check its memory, and that it runs the replicas' release."
+
   - name: tidewater-gateways
     rules:
       - alert: TidewaterGatewayDown

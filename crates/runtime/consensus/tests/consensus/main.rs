@@ -15,5 +15,6 @@ mod moving;
 mod replacing;
 mod replicating;
 mod restoring;
+mod standbys;
 mod storms;
 mod traces;

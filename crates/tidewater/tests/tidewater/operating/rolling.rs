@@ -17,6 +17,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Child;
 use tokio::time::sleep;
 
+use super::standby::Standby;
 use super::*;
 use crate::gateway::web::scrape;
 use crate::shell::{PROGRAM, signal};
@@ -69,6 +70,9 @@ impl Upgrade {
         for ledger in [SALTMARSH, VENUE] {
             self.roll(ledger).await;
         }
+        rig.shell.fails("standby --ledger ferrow --data other", 1, "replica_not_upgraded").await;
+        let standby = Standby::start(rig, VENUE, "standby").await;
+        standby.passes(rig, "checked_block").await;
         self.succeeds(old, "audit").await;
         assert_eq!(
             self.versions().await,
@@ -87,6 +91,9 @@ impl Upgrade {
             self.versions().await,
             json!([[4, [4, 4, 4, 4, 4]], [4, [4, 4, 4, 4, 4]], [3, [3, 3, 3, 3, 3]]])
         );
+
+        standby.passes(rig, "checked_block").await;
+        drop(standby);
 
         self.old_replica_stops_and_loses_nothing().await;
         self.old_replica_with_an_empty_disk_is_refused().await;
