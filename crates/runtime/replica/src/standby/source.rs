@@ -122,11 +122,9 @@ impl Source {
         };
         let after = copy.mirror.last().map(|it| (it.term, it.index));
         let mut shipments = connection.subscribe(0, &Request::Log { after }, Overflow::Wait);
-        let began = Instant::now();
+        let (began, mut quiet) = (Instant::now(), patience);
         loop {
-            // A seed cannot go on from another replica, so it is not given up lightly.
             let is_seeding = copy.mirror.last().is_none();
-            let quiet = if is_seeding { self.pace + QUIET_MAX } else { patience };
             let (shipment, newest) = match timeout(quiet, shipments.next()).await {
                 Ok(Some((_, Response::Log { shipment, newest }))) => (shipment, newest),
                 Ok(Some((_, Response::Refused(Refusal::RecordsGone { .. })))) => return Left::Gone,
@@ -137,6 +135,8 @@ impl Source {
                 Ok(_) => return Left::Other("it hung up".into()),
                 Err(_) => return Left::Other("it is silent".into()),
             };
+            // A backlog comes in large shipments, and a seed cannot go on from another replica.
+            quiet = self.pace + if is_seeding || newest.is_none() { QUIET_MAX } else { QUIET_MIN };
             self.too_old.remove(&self.seat);
             self.metrics.received_bytes.inc_by(shipment.len() as u64);
             let (before, synced) = (copy.mirror.last(), copy.synced.clone());

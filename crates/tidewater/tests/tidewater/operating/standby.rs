@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::process::Stdio;
+use std::time::Duration;
 
 use tokio::process::Child;
 
@@ -218,7 +219,13 @@ async fn a_standby_goes_on_checking_hashes_when_only_one_founder_is_left() {
         let start = start.replace("change.json", "seat-$SEAT.json");
         newcomers.push(Service::start(script(shell, &start, &machine), data));
         sign_and_submit(rig).await.unwrap();
-        shell.text("operator may-stop --ledger saltmarsh --replica 4").await;
+        let all_vote = async || {
+            let statuses = rig.ledger(SALTMARSH).current_statuses(Duration::from_secs(5)).await;
+            let votes = |it: &ReplicaStatus| matches!(it.role, Role::Leader | Role::Follower);
+            statuses[seat].0.address.starts_with(&machine[1].1)
+                && statuses.iter().all(|(_, status)| status.as_ref().is_ok_and(votes))
+        };
+        becomes(true, all_vote).await;
         run(shell, refresh, &machine).await;
     }
     // An idle ledger seldom takes a snapshot.
