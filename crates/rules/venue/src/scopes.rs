@@ -23,6 +23,7 @@ use crate::state::claim_rows::ClaimRows;
 use crate::state::holding::Holding;
 use crate::state::listings::AssetState;
 use crate::state::permits::LinkStatus;
+use crate::trading::scratch::Scratch;
 
 /// One account, to be judged.
 #[derive(Clone, Copy)]
@@ -59,6 +60,7 @@ pub(crate) struct Exchange<'a> {
     pub books: &'a mut Books,
     pub treasury: &'a Treasury,
     pub allowance: &'a mut Allowance,
+    pub scratch: &'a mut Scratch,
 }
 
 impl Venue {
@@ -70,8 +72,8 @@ impl Venue {
 
     #[inline]
     pub(crate) fn exchange(&mut self) -> Exchange<'_> {
-        let Self { shared, traders, books, treasury, allowance, .. } = self;
-        Exchange { shared, traders, books, treasury, allowance }
+        let Self { shared, traders, books, treasury, allowance, scratch, .. } = self;
+        Exchange { shared, traders, books, treasury, allowance, scratch }
     }
 }
 

@@ -22,6 +22,7 @@ use crate::state::permits::Permits;
 use crate::state::reporting::Reporting;
 use crate::state::totals::AssetTotals;
 use crate::trading::rounds::Pending;
+use crate::trading::scratch::Scratch;
 
 /// The most room that is kept for the next block's events, which is about 10 MB.
 const EVENTS_KEPT_MAX: usize = 1 << 16;
@@ -40,6 +41,8 @@ pub struct Venue {
     /// their size, since feeds keep it.
     #[borsh(skip)]
     pub(crate) events: Vec<Event>,
+    #[borsh(skip)]
+    pub(crate) scratch: Scratch,
 }
 
 impl Rules for Venue {
@@ -55,6 +58,7 @@ impl Rules for Venue {
             sweep: Sweep::default(),
             allowance: Allowance::default(),
             events: vec![],
+            scratch: Scratch::default(),
         };
         venue.grow();
         venue

@@ -18,6 +18,7 @@ use super::incoming::placed;
 use super::matching::Taken;
 use super::requests::{Edit, Incoming, Requests, Source};
 use super::rounds::Backlog;
+use super::scratch::KEPT_MAX;
 use crate::MAKERS_ASSURED;
 use crate::budget::Budget;
 use crate::math::{gap, share_ceil, value_ceil};
@@ -100,13 +101,15 @@ impl From<Refusal> for NotNow {
 }
 
 impl Admitted {
-    pub fn with_room(accounts: usize, steps: usize) -> Self {
-        let mut admitted = Self::default();
-        admitted.outcomes.reserve(2 * accounts);
-        admitted.grants.reserve(accounts);
-        admitted.requests.list.reserve(steps);
-        admitted.requests.routes.reserve(steps);
-        admitted
+    /// Keeps its room. Its outcomes and grants must have been taken.
+    pub fn emptied(mut self) -> Self {
+        if self.requests.list.capacity() > KEPT_MAX {
+            return Self::default();
+        }
+        self.requests.list.clear();
+        self.requests.routes.clear();
+        self.removals.clear();
+        Self { added_orders: 0, ..self }
     }
 }
 

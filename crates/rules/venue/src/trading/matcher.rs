@@ -11,6 +11,7 @@ use wire::{Event, MarketId, OrderId, Usd};
 use super::clearing::{Grant, Start};
 use super::participant::Participant;
 use super::requests::{Edit, Reply};
+use super::scratch::KEPT_MAX;
 use crate::budget::{Allowance, Budget};
 use crate::parts::{Shared, Traders, Treasury};
 use crate::scopes::AccountRef;
@@ -79,19 +80,20 @@ pub(super) struct Sheet {
 }
 
 impl Sheet {
-    pub fn new(markets: Range<usize>) -> Self {
-        Self { markets, ..Self::default() }
-    }
-
-    /// For what is usual of so many `jobs`, which are the more likely to fill the more `steps` they have.
-    pub fn make_room(&mut self, jobs: usize, steps: usize) {
-        let fills = (steps - jobs) / 2;
-        self.events.reserve(2 * jobs + 5 * fills);
-        self.participants.reserve(2 * fills);
-        self.changed.reserve(2 * fills);
-        self.by_account.reserve(2 * fills);
-        self.by_order.reserve(fills);
-        self.trades.reserve(fills);
+    /// Empties all but its events, and keeps its room. Its replies must have been taken.
+    pub fn clear(&mut self) {
+        if self.participants.capacity().max(self.by_order.capacity()) > KEPT_MAX {
+            *self = Self { events: std::mem::take(&mut self.events), ..Self::default() };
+        }
+        self.participants.clear();
+        self.changed.clear();
+        self.by_account.clear();
+        self.by_order.clear();
+        self.trades.clear();
+        self.funding_dust.clear();
+        self.holding.clear();
+        self.charges.clear();
+        (self.fees, self.single_steps) = (Usd::ZERO, 0);
     }
 }
 

@@ -28,6 +28,7 @@ pub(crate) mod pass;
 mod requests;
 mod resting;
 pub(crate) mod rounds;
+pub(crate) mod scratch;
 mod settling;
 pub(crate) mod switches;
 mod triggers;

@@ -96,8 +96,8 @@ impl Exchange<'_> {
         work: impl FnOnce(&mut Matcher) -> T,
     ) -> T {
         self.traders.orders.arrivals += 1;
-        let mut sheet = Sheet::new(market.index()..market.index() + 1);
-        sheet.events = std::mem::take(&mut context.events);
+        let mut sheet = self.scratch.sheet_for(market.index()..market.index() + 1);
+        std::mem::swap(&mut sheet.events, &mut context.events);
         let mut matcher = Matcher {
             shared: self.shared,
             treasury: self.treasury,
@@ -160,16 +160,14 @@ impl Exchange<'_> {
         let (traders, allowance) = (&*self.traders, &*self.allowance);
         let pass = Pass { shared, treasury, traders, allowance, grants, markets, steps };
 
-        // The first shard's events are next anyway, so they need not be copied.
-        let (mut books, mut events) =
-            (&mut self.books.markets[..], std::mem::take(&mut context.events));
-        let shards = shards.into_iter().map(|(markets, jobs)| {
+        let mut books = &mut self.books.markets[..];
+        let mut shards = Vec::from_iter(shards.into_iter().map(|(markets, jobs)| {
             let books = books.split_off_mut(..markets.len()).expect("each market has a book");
-            (markets, books, jobs, std::mem::take(&mut events))
-        });
-        let done = context.runner.run(shards.collect(), |(markets, books, mut jobs, events)| {
-            let mut sheet = Sheet::new(markets);
-            sheet.events = events;
+            (self.scratch.sheet_for(markets), books, jobs)
+        }));
+        // The first shard's events are next anyway, so they need not be copied.
+        std::mem::swap(&mut shards[0].0.events, &mut context.events);
+        let done = context.runner.run(shards, |(mut sheet, books, mut jobs)| {
             pass.run(books, &mut jobs, &mut sheet, work);
             (sheet, jobs)
         });
@@ -217,7 +215,6 @@ impl Pass<'_> {
     ) {
         let Self { shared, treasury, traders, allowance, grants, markets, .. } = *self;
         sort(jobs);
-        sheet.make_room(jobs.len(), steps_of(jobs));
         let (first, mut rest) = (sheet.markets.start, &mut jobs[..]);
         while !rest.is_empty() {
             let ends = |place: &usize| !is_same_market(&rest[place - 1], &rest[*place]);

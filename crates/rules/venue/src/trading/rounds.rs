@@ -6,7 +6,7 @@
 use ledger::Context;
 use wire::{Action, Done, InstructionResult, Key, Outcome, Refusal};
 
-use super::admission::{Admission, Admitted, Round, answer_stranger};
+use super::admission::{Admission, Round, answer_stranger};
 use super::requests::{Reply, Request, Source};
 use crate::Venue;
 use crate::scopes::Exchange;
@@ -185,11 +185,10 @@ impl Exchange<'_> {
         commands: &mut [Pending],
         backlogs: &mut [Backlog<'a>],
     ) -> Vec<Backlog<'a>> {
-        let (treasury, books) = (self.treasury, &*self.books);
+        let (treasury, books, scratch) = (self.treasury, &*self.books, &*self.scratch);
         let admit = |shard: &mut Shard, context: &mut Context, backlogs: &mut [Backlog<'a>]| {
-            let steps = backlogs.iter().map(Backlog::steps).sum();
-            let mut admitted = Admitted::with_room(backlogs.len(), steps);
-            context.events.reserve(steps);
+            let mut admitted = scratch.take_admitted();
+            context.events.reserve(backlogs.iter().map(Backlog::steps).sum());
             for batch in backlogs.chunks_mut(WARM_BATCH) {
                 if round.is_first {
                     shard.warm_senders(
@@ -236,6 +235,7 @@ impl Exchange<'_> {
                 }
                 Request::Incoming(order) => matcher.receive(order),
             });
+        self.scratch.keep_admitted(shards);
         for Reply { source: Source { command, instruction }, result, steps } in replies {
             let command = &mut commands[command as usize];
             command.results()[instruction as usize] = result;

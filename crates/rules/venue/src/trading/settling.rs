@@ -5,6 +5,7 @@ use wire::{Event, OrderChange, Side, Size, Stamp, Trade, TradeId, Usd};
 
 use super::matcher::Sheet;
 use super::participant::Participant;
+use super::scratch::KEPT_MAX;
 use crate::change::Changing;
 use crate::scopes::{AccountMut, Exchange};
 use crate::shards::{ForAccount, Shard};
@@ -52,15 +53,19 @@ impl Exchange<'_> {
             (sheet, place, books, last_trade)
         }));
         // Each sheet's events and books are still in the cache of the thread that wrote them.
-        let done = context.runner.run(shards, |(mut sheet, place, books, last_trade)| {
+        let mut done = context.runner.run(shards, |(mut sheet, place, books, last_trade)| {
             corrections.iter().filter(|it| it.sheet == place).for_each(|it| sheet.correct(it));
             sheet.number_trades(books, last_trade, now);
-            sheet.events
+            sheet.clear();
+            sheet
         });
-        let of_reviews = std::mem::take(&mut context.events);
-        let mut lists = done.into_iter().chain([of_reviews]);
-        context.events = lists.next().expect("a pass has a sheet");
-        lists.for_each(|mut events| context.events.append(&mut events));
+        // The first sheet gets its own list back, with the events of the reviews.
+        std::mem::swap(&mut done[0].events, &mut context.events);
+        for place in (1..done.len()).chain([0]) {
+            context.events.append(&mut done[place].events);
+            done[place].events.shrink_to(KEPT_MAX);
+        }
+        self.scratch.sheets.extend(done.into_iter().rev());
     }
 
     fn settle_accounts(

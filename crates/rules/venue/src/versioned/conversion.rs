@@ -73,6 +73,7 @@ pub(super) fn venue(old: &venue_v3::Venue, tables: Tables) -> Venue {
         sweep: Default::default(),
         allowance: same(&old.allowance),
         events: vec![],
+        scratch: Default::default(),
     };
     venue.sweep = same(&(old.sweep.search, closings(old, &venue)));
     venue.books.markets.iter_mut().zip(depths).for_each(|(book, it)| book.depth = it);
