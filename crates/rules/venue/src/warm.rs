@@ -1,86 +1,121 @@
 //! Fetching from memory what is about to be used. Nothing here changes the state.
 //!
-//! The state is far larger than any cache, so execution mostly waits for memory. Each step of an
-//! order needs the one before, but the same step of many orders can be waited for together. So work
-//! is taken a batch at a time, and each pointer is followed for the whole batch before the next.
+//! The state is far larger than any cache, so execution would mostly wait for memory. Each step of an
+//! order needs the one before. So while one item runs, each of the next few follows one more pointer.
 
-use smallvec::SmallVec;
-use wire::{Instruction, MarketId, NewOrder, OrderRef, Price, Side, Size};
+use wire::{Instruction, MarketId, NewOrder, OrderId, OrderRef, Price, Side, Size};
 
 use crate::parts::{Shared, Traders};
 use crate::shards::Shard;
-use crate::state::WARM_BATCH;
-use crate::state::account::AccountId;
+use crate::state::account::{Account, AccountId};
 use crate::state::book::Book;
 use crate::state::books::Books;
 use crate::state::depth::Maker;
 use crate::state::listings::is_within;
 use crate::state::orders::limit_of;
 
-/// No more of one account's instructions are fetched ahead, as they would push each other out of the cache.
-const INSTRUCTIONS_MAX: usize = 512;
+/// How many pointers lead to all that an instruction changes in its account.
+pub(crate) const SENDER_STAGES: usize = 5;
 
-/// What is found for one batch. It seldom needs the heap.
-type Batch<T> = SmallVec<[T; 2 * WARM_BATCH]>;
+/// Must be called before the item at each `place` of so many runs. Each item is then given to `warm` once for
+/// each of its `stages`, which are at most seven, with `gap` items running between one and the next.
+#[inline(always)]
+pub(crate) fn ahead(
+    place: usize,
+    count: usize,
+    stages: usize,
+    gap: usize,
+    mut warm: impl FnMut(usize, usize),
+) {
+    if place == 0 {
+        for stage in 0..stages {
+            (0..count.min((stages - stage) * gap)).for_each(|item| warm(stage, item));
+        }
+    }
+    // Written out, each call has a stage that the compiler knows.
+    macro_rules! each {
+        ($($stage:literal)*) => {$(
+            if $stage < stages && place + (stages - $stage) * gap < count {
+                warm($stage, place + (stages - $stage) * gap);
+            }
+        )*};
+    }
+    each!(0 1 2 3 4 5 6);
+}
 
 impl Shard<'_, '_> {
-    /// Warms some accounts, and the orders and quotes that their instructions name.
-    pub(crate) fn warm_senders<'a, I: Iterator<Item = &'a Instruction>>(
+    /// One stage of warming an account for its `instructions`, each with the id that it would give an order.
+    #[inline(always)]
+    pub(crate) fn warm_sender<'a>(
         &self,
-        senders: impl Iterator<Item = (AccountId, I)> + Clone,
+        stage: usize,
+        id: AccountId,
+        instructions: impl Iterator<Item = (&'a Instruction, OrderId)>,
         books: &Books,
     ) {
-        senders.clone().for_each(|(id, _)| self.warm_row(id));
-        let mut all = Batch::new();
-        for (id, instructions) in senders {
-            let (account, mut is_judged, mut is_searched) =
-                (self.account(id).account, false, false);
-            for instruction in instructions.take(INSTRUCTIONS_MAX) {
-                let (order, name) = match instruction {
-                    Instruction::Place { order } => {
-                        (Some(order), order.client_id.map(OrderRef::ClientId))
-                    }
-                    _ => (None, instruction.order()),
-                };
-                let rests = order.filter(|it| limit_of(it.kind).is_some()).map(|it| it.market);
-                rests
-                    .and_then(|it| books.markets.get(it.index()))
-                    .inspect(|it| table::prefetch(&it.depth));
-                is_judged |= !matches!(instruction, Instruction::Cancel { .. });
-                is_searched |= name.is_some() || rests.is_some();
-                all.push((account, order.map(|it| it.market), name, None));
-            }
-            if is_searched {
-                account.orders().warm();
-            }
-            if is_judged {
-                account.warm_standing(&self.shared.listings);
-            }
+        if stage == 0 {
+            self.warm_row(id);
+            return instructions.for_each(|it| table::prefetch(it.0));
         }
-        for (account, market, name, slot) in &mut all {
-            market.inspect(|market| account.warm_quote(*market));
-            *slot = name.and_then(|name| account.orders().warm_name(name));
+        let account = self.account(id).account;
+        if stage > 1 {
+            return instructions.for_each(|(it, id)| account.warm_instruction(stage, it, id));
         }
-        for (account, market, _, slot) in all {
-            if let Some(market) = market {
-                account.warm_addition(market);
-            } else if let Some(slot) = slot {
-                account.orders().warm_removal(slot);
-                account.warm_quote(account.orders()[slot].terms.market);
+        let (mut is_judged, mut is_searched) = (false, false);
+        for (instruction, _) in instructions {
+            is_judged |= !matches!(instruction, Instruction::Cancel { .. });
+            is_searched |= match instruction {
+                Instruction::Place { order } => {
+                    books
+                        .markets
+                        .get(order.market.index())
+                        .inspect(|it| table::prefetch(&it.depth));
+                    order.client_id.is_some() || limit_of(order.kind).is_some()
+                }
+                _ => true,
+            };
+        }
+        if is_searched {
+            account.orders().warm();
+        }
+        if is_judged {
+            account.warm_standing(&self.shared.listings);
+        }
+    }
+}
+
+impl Account {
+    #[inline(always)]
+    fn warm_instruction(&self, stage: usize, instruction: &Instruction, id: OrderId) {
+        let orders = self.orders();
+        match (stage, instruction, instruction.order()) {
+            (2, Instruction::Place { order }, _) => {
+                self.warm_quote(order.market);
+                order.client_id.inspect(|it| orders.warm_index(OrderRef::ClientId(*it)));
+                limit_of(order.kind).inspect(|_| orders.warm_index(OrderRef::Id(id)));
             }
+            (3, Instruction::Place { order }, _) if limit_of(order.kind).is_some() => {
+                self.warm_addition(order.market);
+            }
+            (2, _, Some(name)) => orders.warm_index(name),
+            (3, _, Some(name)) => orders.warm_name(name),
+            (4, _, Some(name)) if let Some(slot) = orders.find(name) => {
+                orders.warm_removal(slot);
+                self.warm_quote(orders[slot].terms.market);
+            }
+            _ => {}
         }
     }
 }
 
 impl Book {
     /// Warms the queue at `price`. Each `stage` follows what the last has fetched.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn warm(&self, stage: usize, side: Side, price: Price) {
         match stage {
             0 => self.depth.warm_side(side),
-            1 => self.depth.warm_prices(side),
-            2 => self.depth.warm_level(side, price),
-            3 => self.depth.warm_queue(side, price),
+            1 => self.depth.warm_level(side, price),
+            2 => self.depth.warm_queue(side, price),
             _ => {}
         }
     }
@@ -88,7 +123,7 @@ impl Book {
 
 impl Traders {
     /// One stage of warming the place where an order would rest, or else the maker that it would meet.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn warm_order(
         &self,
         shared: &Shared,
@@ -104,43 +139,31 @@ impl Traders {
         book.warm(stage, side, best);
         let maker = || book.depth.best(side).map(|it| it.order);
         match stage {
-            2 => self.accounts.warm_row(owner),
-            3 => self.warm_stake(shared, owner, order.market),
-            4 if let Some(maker) = maker() => self.accounts.warm_row(maker.account),
+            1 => self.accounts.warm_row(owner),
+            2 => self.accounts[owner].warm_position(order.market),
+            3 if let Some(maker) = maker() => self.accounts.warm_row(maker.account),
+            4 if let Some(maker) = maker() => self.warm_stake(shared, maker.account, order.market),
             5 if let Some(maker) = maker() => {
-                self.warm_stake(shared, maker.account, order.market);
-                self.accounts[maker.account].orders().warm();
-            }
-            6 if let Some(maker) = maker() => {
                 self.accounts[maker.account].orders().warm_name(OrderRef::Id(maker.id));
             }
             _ => {}
         }
     }
 
-    /// Warms a maker's owner, all at once. If `wanted` would use the order up, it also starts on the next.
+    /// Starts on the order after `maker`, if `wanted` would reach it.
     #[inline]
-    pub(crate) fn warm_maker(
-        &self,
-        shared: &Shared,
-        book: &Book,
-        maker: &Maker,
-        market: MarketId,
-        wanted: Size,
-    ) {
-        self.accounts.warm_row(maker.order.account);
+    pub(crate) fn warm_next_maker(&self, book: &Book, maker: &Maker, wanted: Size) {
         if wanted > maker.order.size {
             book.depth.after(maker).inspect(|next| self.accounts.warm_row(next.order.account));
         }
-        self.warm_stake(shared, maker.order.account, market);
-        self.accounts[maker.order.account].orders().warm();
     }
 
     #[inline]
-    fn warm_stake(&self, shared: &Shared, id: AccountId, market: MarketId) {
+    pub(crate) fn warm_stake(&self, shared: &Shared, id: AccountId, market: MarketId) {
         let account = &self.accounts[id];
         account.warm_standing(&shared.listings);
         account.warm_position(market);
         account.warm_quote(market);
+        account.orders().warm();
     }
 }

@@ -290,7 +290,9 @@ impl Account {
     pub fn put_order(&mut self, order: Order, listings: &Listings) {
         if let Some(slot) = self.orders.find(OrderRef::Id(order.id)) {
             let old = self.orders[slot];
-            if old.purpose() == order.purpose() && order.terms.size > Size::ZERO {
+            let is_alike =
+                old.purpose() == order.purpose() && self.why_void(&old) == self.why_void(&order);
+            if is_alike && order.terms.size > Size::ZERO {
                 return self.change_order(slot, order, listings);
             }
             self.change_order(slot, old.with_size(Size::ZERO), listings);

@@ -115,11 +115,6 @@ impl Depth {
     }
 
     #[inline]
-    pub fn warm_prices(&self, side: Side) {
-        self.ladder(side).warm();
-    }
-
-    #[inline]
     pub fn warm_level(&self, side: Side, price: Price) {
         self.ladder(side).get_near(rank(side, price.0)).inspect(|level| table::prefetch(*level));
     }

@@ -48,12 +48,6 @@ impl<V: Clone + Default> Ladder<V> {
         near.chain(self.far.iter()).map(|(key, value)| (*key, value))
     }
 
-    /// Starts fetching what a search reads.
-    #[inline]
-    pub fn warm(&self) {
-        table::prefetch(self.near.as_slice());
-    }
-
     /// The value at `key`, if that is among the least.
     #[inline]
     pub fn get_near(&self, key: u64) -> Option<&V> {

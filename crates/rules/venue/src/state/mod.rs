@@ -61,6 +61,7 @@ pub(crate) mod pricing;
 pub(crate) mod queue;
 pub(crate) mod quiet;
 pub(crate) mod reporting;
+mod slots;
 pub(crate) mod stake;
 mod staleness;
 pub(crate) mod stops;

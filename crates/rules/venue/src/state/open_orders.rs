@@ -10,12 +10,12 @@ use std::ops::Index;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::quality::RandomState;
-use hashbrown::HashTable;
 use table::prefetch;
 use triomphe::Arc;
 use wire::{OrderId, OrderRef};
 
 use super::orders::Order;
+use super::slots::Slots;
 
 /// Searching this many is quicker than keeping an index.
 const FIRST_MAX: usize = 8;
@@ -63,16 +63,9 @@ pub(crate) struct OpenOrders {
 #[derive(Clone, Default)]
 struct Pages {
     pages: Vec<Arc<[Cell; PAGE]>>,
-    /// Hashes and slots. They keep the hash, so that growing reads no order.
-    by_id: HashTable<(u32, Slot)>,
-    by_client_id: HashTable<(u32, Slot)>,
+    by_id: Slots,
+    by_client_id: Slots,
     hasher: RandomState,
-}
-
-/// A table takes its tags from a hash's high bits, and its places from the low.
-#[inline]
-fn widen(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
 }
 
 impl Pages {
@@ -82,24 +75,27 @@ impl Pages {
     }
 
     #[inline]
-    fn candidates(&self, name: OrderRef) -> impl Iterator<Item = Slot> {
-        let (index, hash) = match name {
+    fn index_of(&self, name: OrderRef) -> (&Slots, u32) {
+        match name {
             OrderRef::Id(id) => (&self.by_id, self.hash(id)),
             OrderRef::ClientId(id) => (&self.by_client_id, self.hash(id)),
-        };
-        index.iter_hash(widen(hash)).filter(move |it| it.0 == hash).map(|it| it.1)
+        }
+    }
+
+    #[inline]
+    fn candidates(&self, name: OrderRef) -> impl Iterator<Item = Slot> {
+        let (index, hash) = self.index_of(name);
+        index.get(hash)
     }
 
     #[inline]
     fn index(&mut self, order: &Order, slot: Slot) {
-        self.reindex(order, |index, hash| {
-            index.insert_unique(widen(hash), (hash, slot), |it| widen(it.0));
-        });
+        self.reindex(order, |index, hash| index.insert(hash, slot));
     }
 
     /// Calls `change` with each index that lists `order`, and its hash there.
     #[inline]
-    fn reindex(&mut self, order: &Order, change: impl Fn(&mut HashTable<(u32, Slot)>, u32)) {
+    fn reindex(&mut self, order: &Order, change: impl Fn(&mut Slots, u32)) {
         let (id, client_id) = (self.hash(order.id), order.terms.client_id.map(|it| self.hash(it)));
         change(&mut self.by_id, id);
         client_id.into_iter().for_each(|hash| change(&mut self.by_client_id, hash));
@@ -177,10 +173,7 @@ impl OpenOrders {
         self.link(ends, neighbours.first, neighbours.last);
         self.len -= 1;
         if let Some(rest) = &mut self.rest {
-            Arc::make_mut(rest).reindex(&order, |index, hash| {
-                let entry = index.find_entry(widen(hash), |it| it.1 == slot);
-                entry.ok().expect("every order is indexed").remove();
-            });
+            Arc::make_mut(rest).reindex(&order, |index, hash| index.remove(hash, slot));
         }
     }
 
@@ -208,22 +201,30 @@ impl OpenOrders {
         }
     }
 
-    /// Warms the order of that name, after [`warm`](Self::warm). Returns where it nearly always is.
+    /// Warms where the index has or would have a name, after [`warm`](Self::warm).
     #[inline]
-    pub fn warm_name(&self, name: OrderRef) -> Option<Slot> {
-        match &self.rest {
-            Some(rest) => rest.candidates(name).next().inspect(|slot| self.warm_slot(*slot)),
-            None => self.find(name),
+    pub fn warm_index(&self, name: OrderRef) {
+        if let Some(rest) = &self.rest {
+            let (index, hash) = rest.index_of(name);
+            index.warm(hash);
         }
+    }
+
+    /// Warms the order of that name, after [`warm_index`](Self::warm_index).
+    #[inline]
+    pub fn warm_name(&self, name: OrderRef) {
+        let slot = self.rest.as_ref().and_then(|rest| rest.candidates(name).next());
+        slot.inspect(|slot| self.warm_slot(*slot));
     }
 
     /// Warms what else removing an order changes.
     #[inline]
     pub fn warm_removal(&self, slot: Slot) {
-        if let Some(rest) = &self.rest {
+        if self.rest.is_some() {
             let Chain { first, last } = self.neighbours(slot);
             [first, last].into_iter().flatten().for_each(|slot| self.warm_slot(slot));
-            std::hint::black_box(rest.candidates(OrderRef::Id(self[slot].id)).next());
+            self.warm_index(OrderRef::Id(self[slot].id));
+            self[slot].terms.client_id.inspect(|id| self.warm_index(OrderRef::ClientId(*id)));
         }
     }
 

@@ -7,7 +7,7 @@ use ledger::Context;
 use smallvec::SmallVec;
 use wire::{
     Action, Done, Event, Instruction, InstructionResult, MarketId, NewOrder, OrderChange, OrderId,
-    OrderRef, Outcome, Price, Refusal, Size, Stamp, Usd,
+    OrderRef, Outcome, Price, Refusal, Side, Size, Stamp, Usd,
 };
 
 use super::amendment::{Changes, Resize};
@@ -16,6 +16,7 @@ use super::deposits::{check_deposit, check_room};
 use super::form::{can_rest, check_form, check_value, limit_for, needs_margin};
 use super::incoming::placed;
 use super::matching::Taken;
+use super::replacing::Markets;
 use super::requests::{Edit, Incoming, Requests, Source};
 use super::rounds::Backlog;
 use super::scratch::KEPT_MAX;
@@ -34,9 +35,10 @@ use crate::state::stops::Held;
 /// The counts as a round begins. An instruction's id and arrival follow them by its place in the block.
 pub(super) struct Round {
     pub ids: u64,
-    /// For the held orders that are changed before markets match, and for the orders that go to them.
-    pub early_arrivals: u64,
+    /// It uses three runs of so many `places`: for held orders that are changed, for orders that go early,
+    /// and for all others.
     pub arrivals: u64,
+    pub places: u32,
     pub kept: u64,
     /// A later round finds its accounts in the cache.
     pub is_first: bool,
@@ -67,9 +69,9 @@ pub(super) type Answer = Result<InstructionResult, NotNow>;
 /// What an account has sent to the markets in this round.
 #[derive(Default)]
 pub(super) struct InFlight {
-    markets: SmallVec<[MarketId; 16]>,
+    pub sent: SmallVec<[Sent; 10]>,
     /// Those where its position or its reserve is likely to change.
-    unsettled: SmallVec<[MarketId; 8]>,
+    pub unsettled: SmallVec<[MarketId; 8]>,
     pub amended: SmallVec<[OrderId; 2]>,
     /// The most margin that those orders could need beyond their reserves.
     claimed: Usd,
@@ -77,6 +79,16 @@ pub(super) struct InFlight {
     granted: Usd,
     /// More margin than they could free.
     may_free: Usd,
+}
+
+pub(super) struct Sent {
+    pub market: MarketId,
+    pub side: Side,
+    /// A held order has none.
+    pub price: Option<Price>,
+    pub is_early: bool,
+    /// Whether it is likely to change a position or a reserve.
+    pub is_unsettled: bool,
 }
 
 pub(super) struct Admission<'a, 'b> {
@@ -88,10 +100,31 @@ pub(super) struct Admission<'a, 'b> {
     pub out: &'a mut Admitted,
     pub in_flight: InFlight,
     source: Source,
+    /// The markets in which the current command replaces quotes.
+    pub replacing: Markets,
     /// What backs its new risk, and what it is worth. No instruction changes those before it settles.
     available: Option<Usd>,
     worth: Option<Usd>,
     orders_before: u32,
+}
+
+impl InFlight {
+    /// In one market, or in any.
+    pub fn has_any_in(&self, market: Option<MarketId>) -> bool {
+        self.sent.iter().any(|it| market.is_none_or(|market| market == it.market))
+    }
+}
+
+impl Round {
+    #[inline]
+    fn arrival_at(&self, run: u64, place: u32) -> u64 {
+        self.arrivals + run * u64::from(self.places) + 1 + u64::from(place)
+    }
+
+    #[inline]
+    pub fn id_at(&self, place: u32) -> OrderId {
+        OrderId(self.ids + 1 + u64::from(place))
+    }
 }
 
 impl From<Refusal> for NotNow {
@@ -142,7 +175,7 @@ impl<'a, 'b> Admission<'a, 'b> {
         round: &'a Round,
         out: &'a mut Admitted,
     ) -> Self {
-        let (in_flight, source, available, worth) = Default::default();
+        let (in_flight, source, replacing, available, worth) = Default::default();
         let orders_before = owner.account.orders().len();
         Self {
             owner,
@@ -153,6 +186,7 @@ impl<'a, 'b> Admission<'a, 'b> {
             out,
             in_flight,
             source,
+            replacing,
             available,
             worth,
             orders_before,
@@ -169,6 +203,10 @@ impl<'a, 'b> Admission<'a, 'b> {
                 backlog.commands = rest;
                 continue;
             }
+            let Ok(replacing) = self.markets_replaced_by(&instructions[backlog.done..]) else {
+                break;
+            };
+            self.replacing = replacing;
             let mut results = Vec::with_capacity(instructions.len());
             for (instruction, index) in instructions.iter().zip(0..).skip(backlog.done) {
                 self.source = Source { command: next.command, instruction: index };
@@ -202,8 +240,9 @@ impl<'a, 'b> Admission<'a, 'b> {
         i64::from(self.owner.account.orders().len()) - i64::from(self.orders_before)
     }
 
-    fn arrival(&self) -> u64 {
-        self.round.arrivals + 1 + u64::from(self.out.requests.place)
+    #[inline]
+    fn arrival(&self, is_early: bool) -> u64 {
+        self.round.arrival_at(if is_early { 1 } else { 2 }, self.out.requests.place)
     }
 
     fn instruct(&mut self, instruction: &Instruction) -> Answer {
@@ -228,21 +267,25 @@ impl<'a, 'b> Admission<'a, 'b> {
     pub fn find_open(&mut self, name: OrderRef) -> Result<Option<Slot>, NotNow> {
         let Some(slot) = self.owner.account.orders().find(name) else { return Ok(None) };
         let order = &self.owner.account.orders()[slot];
-        let NewOrder { market, side, reduce_only, .. } = order.terms;
-        // The fill that closes a position ends its exits, and the entries that those protect.
-        let protects = Purpose::Exit { side: side.opposite(), is_protective: true };
-        let is_entry =
-            || order.filled > Size::ZERO && self.owner.account.quote_for(market, protects).open > 0;
-        let may_end = (reduce_only || is_entry()) && self.in_flight.unsettled.contains(&market);
-        if order.arrival > self.round.arrivals
-            || may_end
-            || self.in_flight.amended.contains(&order.id)
-        {
+        if self.must_wait_for(order) {
             return Err(NotNow::Waits);
         }
         let Some(change) = self.owner.account.why_void(order) else { return Ok(Some(slot)) };
         self.cancel(slot, change);
         Ok(None)
+    }
+
+    /// Whether an order in flight is this one, or could change it.
+    #[inline]
+    pub fn must_wait_for(&self, order: &Order) -> bool {
+        let NewOrder { market, side, reduce_only, .. } = order.terms;
+        // The fill that closes a position ends its exits, and the entries that those protect.
+        let protects = Purpose::Exit { side: side.opposite(), is_protective: true };
+        let is_entry =
+            || order.filled > Size::ZERO && self.owner.account.quote_for(market, protects).open > 0;
+        order.arrival >= self.round.arrival_at(1, 0)
+            || self.in_flight.amended.contains(&order.id)
+            || self.in_flight.unsettled.contains(&market) && (reduce_only || is_entry())
     }
 
     #[inline]
@@ -260,7 +303,7 @@ impl<'a, 'b> Admission<'a, 'b> {
 
     fn cancel_all(&mut self, market: Option<MarketId>) -> Answer {
         market.map(|market| self.owner.shared.listings.market(market)).transpose()?;
-        if self.in_flight.markets.iter().any(|it| market.is_none_or(|market| market == *it)) {
+        if self.in_flight.has_any_in(market) {
             return Err(NotNow::Waits);
         }
         let (mut budget, change) = (Budget::new(MAKERS_ASSURED), OrderChange::Cancelled);
@@ -280,14 +323,14 @@ impl<'a, 'b> Admission<'a, 'b> {
             return Err(self.once_settled(market, Refusal::ClientIdInUse));
         }
         self.owner.make_room(self.context, &mut self.out.requests);
-        let id = OrderId(self.round.ids + 1 + u64::from(self.out.requests.place));
+        let id = self.round.id_at(self.out.requests.place);
         let ticket = Ticket { id, order, filled: Size::ZERO, fired: false };
         if order.trigger.is_some() {
             self.check_value(&ticket)?;
             self.check_room()?;
-            let (arrival, listings) = (self.arrival(), &self.owner.shared.listings);
+            let (arrival, listings) = (self.arrival(false), &self.owner.shared.listings);
             self.owner.account.add_order(Order::new(ticket, arrival, None), listings);
-            self.forward(ticket, Price::ZERO, None, Usd::ZERO, false);
+            self.forward(ticket, None, None, Usd::ZERO, [false; 2]);
         } else {
             self.send(ticket, None)?;
         }
@@ -296,7 +339,7 @@ impl<'a, 'b> Admission<'a, 'b> {
 
     /// Holds an order again, with new terms. It still ends with a position that closes in this round.
     pub fn hold_again(&mut self, ticket: Ticket, retry_at: Option<Stamp>) {
-        let arrival = self.round.early_arrivals + 1 + u64::from(self.out.requests.place);
+        let arrival = self.round.arrival_at(0, self.out.requests.place);
         let order = Order::new(ticket, arrival, retry_at);
         self.owner.account.add_order(order, &self.owner.shared.listings);
         self.out.requests.edit(
@@ -325,10 +368,10 @@ impl<'a, 'b> Admission<'a, 'b> {
             spare = self.check_margin(order, limit, replaced)?;
         }
         let is_recorded = replaced.is_none() && can_rest(order);
-        let mut claim = Usd::ZERO;
+        let (mut claim, is_early) = (Usd::ZERO, self.may_go_early(order, limit));
         if is_recorded {
             self.check_room()?;
-            let arrival = self.arrival();
+            let arrival = self.arrival(is_early);
             self.owner.account.add_order(Order::new(ticket, arrival, None), &shared.listings);
         } else {
             claim = margin_bound(order, limit, replaced, market);
@@ -345,7 +388,13 @@ impl<'a, 'b> Admission<'a, 'b> {
             self.in_flight.amended.extend(replaced.map(|old| old.id));
             self.in_flight.claimed += claim;
         }
-        self.forward(ticket, limit, amends, claim.min(spare).max(Usd::ZERO), may_fill);
+        self.forward(
+            ticket,
+            Some(limit),
+            amends,
+            claim.min(spare).max(Usd::ZERO),
+            [may_fill, is_early],
+        );
         Ok(())
     }
 
@@ -353,23 +402,25 @@ impl<'a, 'b> Admission<'a, 'b> {
     fn forward(
         &mut self,
         ticket: Ticket,
-        limit: Price,
+        price: Option<Price>,
         amends: Option<Resize>,
         grant: Usd,
-        may_fill: bool,
+        [may_fill, is_early]: [bool; 2],
     ) {
-        self.in_flight.markets.push(ticket.order.market);
+        let (NewOrder { market, side, .. }, is_unsettled) =
+            (ticket.order, may_fill || amends.is_some());
+        self.in_flight.sent.push(Sent { market, side, price, is_early, is_unsettled });
         self.in_flight.granted += grant;
-        let (account, arrival, source) = (self.owner.id, self.arrival(), self.source);
         let incoming = Incoming {
-            account,
+            account: self.owner.id,
             key: self.owner.account.key,
             ticket,
-            limit,
-            arrival,
+            limit: price.unwrap_or_default(),
+            arrival: self.arrival(false),
+            head_start: if is_early { self.round.places } else { 0 },
             amends,
             grant,
-            source,
+            source: self.source,
             progress: None,
         };
         self.out.requests.send(incoming, may_fill);

@@ -50,6 +50,17 @@ impl From<Contested> for Halt {
 }
 
 impl Matcher<'_> {
+    /// Runs an order ahead of its turn unless it would trade, and returns whether it did.
+    #[inline]
+    pub(super) fn receive_early(&mut self, incoming: &mut Incoming) -> bool {
+        let rests = !self.crosses(&incoming.ticket.order, incoming.limit);
+        if rests {
+            incoming.arrival -= u64::from(std::mem::take(&mut incoming.head_start));
+            self.receive(incoming).expect("only a fill can be contested");
+        }
+        rests
+    }
+
     #[inline]
     pub(super) fn receive(&mut self, incoming: &mut Incoming) -> Result<(), Contested> {
         let Incoming { account, ticket, limit, arrival, amends, .. } = *incoming;
@@ -57,6 +68,7 @@ impl Matcher<'_> {
         let is_plain = can_rest(&ticket.order) && !ticket.order.reduce_only && amends.is_none();
         if ticket.order.trigger.is_some()
             || is_plain
+                && incoming.head_start == 0
                 && incoming.progress.is_none()
                 && !self.crosses(&ticket.order, limit)
                 && self.check_level(&ticket.order, limit).is_ok()

@@ -89,7 +89,10 @@ impl Matcher<'_> {
                 break;
             }
             let wanted = taker.size - taken.filled;
-            self.traders.warm_maker(self.shared, self.book, &maker, self.id(), wanted);
+            self.traders.warm_next_maker(self.book, &maker, wanted);
+            if taken.filled > Size::ZERO {
+                self.traders.warm_stake(self.shared, maker.order.account, self.id());
+            }
             let order = self.order_of(&maker);
             match self.offer(taker, wanted, &maker, &order) {
                 Ok(Offer { deal, is_contested, .. }) => match self.check_taker(&deal) {

@@ -25,6 +25,7 @@ pub(crate) mod matching;
 mod own_orders;
 mod participant;
 pub(crate) mod pass;
+mod replacing;
 mod requests;
 mod resting;
 pub(crate) mod rounds;

@@ -14,13 +14,13 @@ use super::requests::Reply;
 use crate::budget::Allowance;
 use crate::parts::{Shared, Traders, Treasury};
 use crate::scopes::Exchange;
-use crate::state::WARM_BATCH;
 use crate::state::book::Book;
+use crate::warm::ahead;
 
-/// More than this many of one market's jobs are not fetched ahead. They soon warm each other's way.
-const WARM_MAX: usize = 8 * WARM_BATCH;
-/// How many stages of fetching reach a level's queue.
-const LEVEL_STAGES: usize = 4;
+/// How many stages of fetching reach a level's queue, which is as far as a job of one step goes.
+const LEVEL_STAGES: usize = 3;
+/// So many jobs take about as long as a trip to memory.
+const WARM_GAP: usize = 2;
 /// The runner counts in microseconds, which are about this many of a job's steps.
 const STEPS_PER_MICROSECOND: usize = 2;
 
@@ -34,6 +34,11 @@ pub(crate) trait Job: Send {
     /// About how long it takes, if resting an order takes one.
     fn steps(&self) -> u8;
 
+    /// Does it ahead of its turn if it can, and returns whether it did. Only one that is routed early is asked.
+    fn do_early(&mut self, _: &mut Matcher) -> bool {
+        false
+    }
+
     /// Starts fetching from memory what it will use.
     fn warm(&self, _stage: usize, _: &Book, _: &Traders, _: &Shared) {}
 }
@@ -44,6 +49,8 @@ pub(super) struct Route {
     pub market: MarketId,
     /// None are left once it is done.
     pub steps: u8,
+    /// Whether it is offered a turn before all that are not.
+    pub is_early: bool,
     pub turn: u32,
 }
 
@@ -83,7 +90,7 @@ impl Exchange<'_> {
         work: impl Fn(&mut Matcher, &mut J) -> Result<(), Contested> + Sync,
     ) {
         let routed = jobs.iter_mut().zip(0..).map(|(job, turn)| {
-            (Route { market: job.market(), steps: job.steps().max(1), turn }, job)
+            (Route { market: job.market(), steps: job.steps().max(1), is_early: false, turn }, job)
         });
         self.run_pass(context, routed.collect(), None, work);
     }
@@ -135,10 +142,8 @@ impl Exchange<'_> {
         }
         for jobs in jobs.chunk_by_mut(is_same_market) {
             self.in_market(context, jobs[0].0.market, |matcher| {
-                warm(jobs, |_| matcher.book, matcher.traders, matcher.shared);
-                for (_, job) in jobs {
-                    work(matcher, job).expect("nothing is contested in a market that is alone");
-                }
+                do_jobs(matcher, jobs, 0..jobs.len(), &[], &work)
+                    .expect("nothing is contested in a market that is alone");
                 replies.append(&mut matcher.sheet.replies);
             });
         }
@@ -215,53 +220,85 @@ impl Pass<'_> {
     ) {
         let Self { shared, treasury, traders, allowance, grants, markets, .. } = *self;
         sort(jobs);
-        let (first, mut rest) = (sheet.markets.start, &mut jobs[..]);
-        while !rest.is_empty() {
-            let ends = |place: &usize| !is_same_market(&rest[place - 1], &rest[*place]);
-            let count = (WARM_BATCH..rest.len()).find(ends).unwrap_or(rest.len());
-            let batch = rest.split_off_mut(..count).expect("they were just counted");
-            warm(batch, |market| &books[market.index() - first], traders, shared);
-            for jobs in batch.chunk_by_mut(is_same_market) {
-                let market = jobs[0].0.market;
-                let quota =
-                    (allowance.assured_left() as usize * steps_of(jobs) / self.steps) as u32;
-                let mut matcher = Matcher {
-                    shared,
-                    treasury,
-                    market: &shared.listings[market],
-                    book: &mut books[market.index() - first],
-                    traders,
-                    company: Company::Shared { markets, grants, allowance, quota },
-                    first_participant: sheet.participants.len(),
-                    sheet,
-                    arrival: traders.orders.arrivals,
-                };
-                for (route, job) in jobs {
-                    let Ok(()) = work(&mut matcher, job) else { break };
-                    route.steps = 0;
-                }
-                matcher.finish();
-            }
+        let (mut later, mut first, mut start) = (books, sheet.markets.start, 0);
+        while let Some((Route { market, .. }, _)) = jobs.get(start) {
+            let (market, count) =
+                (*market, jobs[start..].iter().take_while(|it| it.0.market == *market).count());
+            let (own, steps) = (start..start + count, steps_of(&jobs[start..start + count]));
+            let quota = (allowance.assured_left() as usize * steps / self.steps) as u32;
+            let passed = later.split_off_mut(..=market.index() - first);
+            (first, start) = (market.index() + 1, own.end);
+            let mut matcher = Matcher {
+                shared,
+                treasury,
+                market: &shared.listings[market],
+                book: passed.and_then(<[_]>::last_mut).expect("each market has a book"),
+                traders,
+                company: Company::Shared { markets, grants, allowance, quota },
+                first_participant: sheet.participants.len(),
+                sheet,
+                arrival: traders.orders.arrivals,
+            };
+            _ = do_jobs(&mut matcher, jobs, own, later, &work);
+            matcher.finish();
         }
         jobs.retain(|(route, _)| route.steps > 0);
     }
 }
 
-fn warm<'a, J: Job>(
-    jobs: &[Routed<J>],
-    book: impl Fn(MarketId) -> &'a Book,
-    traders: &Traders,
-    shared: &Shared,
-) {
-    let jobs = &jobs[..jobs.len().min(WARM_MAX)];
-    for (route, job) in jobs {
-        table::prefetch::<J>(job);
-        table::prefetch(&book(route.market).depth);
-    }
-    for stage in 0..J::WARM_STAGES {
-        // Only a job of several steps goes beyond its own level of the book.
-        for (route, job) in jobs.iter().filter(|it| it.0.steps > 1 || stage < LEVEL_STAGES) {
-            job.warm(stage, book(route.market), traders, shared);
+/// Does a market's `own` jobs up to the first that is contested. `later` has the books of the markets after it.
+fn do_jobs<J: Job>(
+    matcher: &mut Matcher,
+    jobs: &mut [Routed<J>],
+    own: Range<usize>,
+    later: &[Book],
+    work: &impl Fn(&mut Matcher, &mut J) -> Result<(), Contested>,
+) -> Result<(), Contested> {
+    // Jobs are fetched ahead while the early ones run, unless there are none.
+    let has_early = jobs[own.clone()].iter().any(|it| it.0.is_early);
+    for is_early in [true, false].into_iter().skip(usize::from(!has_early)) {
+        for place in own.clone() {
+            if is_early == has_early {
+                warm_ahead(jobs, place, matcher, later);
+            }
+            let (route, job) = &mut jobs[place];
+            if is_early && !(std::mem::take(&mut route.is_early) && job.do_early(matcher)) {
+                continue;
+            } else if !is_early && route.steps > 0 {
+                work(matcher, job)?;
+            }
+            route.steps = 0;
         }
     }
+    Ok(())
+}
+
+#[inline(always)]
+fn warm_ahead<J: Job>(jobs: &[Routed<J>], place: usize, matcher: &Matcher, later: &[Book]) {
+    let next_market = matcher.id().index() + 1;
+    ahead(
+        place,
+        jobs.len(),
+        1 + J::WARM_STAGES,
+        WARM_GAP,
+        #[inline(always)]
+        |stage, place| {
+            let (route, job) = &jobs[place];
+            if stage > LEVEL_STAGES && route.steps <= 1 {
+                return;
+            }
+            let book = route
+                .market
+                .index()
+                .checked_sub(next_market)
+                .map_or(&*matcher.book, |it| &later[it]);
+            match stage {
+                0 => {
+                    table::prefetch::<J>(job);
+                    table::prefetch(&book.depth);
+                }
+                _ => job.warm(stage - 1, book, matcher.traders, matcher.shared),
+            }
+        },
+    );
 }

@@ -7,6 +7,7 @@ use wire::{Event, InstructionResult, Key, MarketId, OrderChange, Price, Size, Us
 
 use super::amendment::Resize;
 use super::incoming::Progress;
+use super::matcher::Matcher;
 use super::pass::{Job, Route};
 use crate::parts::{Shared, Traders};
 use crate::scopes::{AccountMut, Exchange};
@@ -44,6 +45,8 @@ pub(super) struct Incoming {
     /// A held order has none yet.
     pub limit: Price,
     pub arrival: u64,
+    /// How much sooner it arrives if it goes early, as its account has recorded that it will.
+    pub head_start: u32,
     /// If it replaces the order with its id: how its size follows that one's fills.
     pub amends: Option<Resize>,
     /// The margin that was kept back for it.
@@ -88,20 +91,21 @@ impl Requests {
 
     #[inline]
     pub fn edit(&mut self, market: MarketId, edit: Edit) {
-        self.routes.push(Route { market, steps: 1, turn: 0 });
+        self.routes.push(Route { market, steps: 1, is_early: true, turn: 0 });
         self.list.push(Request::Edit(market, edit));
     }
 
     #[inline]
     pub fn send(&mut self, order: Incoming, may_fill: bool) {
         let (market, steps) = (order.ticket.order.market, if may_fill { TAKER_STEPS } else { 1 });
-        self.routes.push(Route { market, steps, turn: FIRST_ORDER + self.place });
+        let is_early = order.head_start > 0;
+        self.routes.push(Route { market, steps, is_early, turn: FIRST_ORDER + self.place });
         self.list.push(Request::Incoming(order));
     }
 }
 
 impl Job for Request {
-    const WARM_STAGES: usize = 7;
+    const WARM_STAGES: usize = 6;
 
     fn market(&self) -> MarketId {
         match self {
@@ -115,6 +119,15 @@ impl Job for Request {
     }
 
     #[inline]
+    fn do_early(&mut self, matcher: &mut Matcher) -> bool {
+        match self {
+            Self::Edit(_, edit) => matcher.edit(edit),
+            Self::Incoming(order) => return matcher.receive_early(order),
+        }
+        true
+    }
+
+    #[inline(always)]
     fn warm(&self, stage: usize, book: &Book, traders: &Traders, shared: &Shared) {
         match self {
             Self::Edit(_, Edit::Shrink { maker, .. }) => book.warm(stage, maker.side, maker.price),

@@ -4,7 +4,7 @@
 //! one waits for the next round, with all that follow it. Most blocks need only one.
 
 use ledger::Context;
-use wire::{Action, Done, InstructionResult, Key, Outcome, Refusal};
+use wire::{Action, Done, Instruction, InstructionResult, Key, OrderId, Outcome, Refusal};
 
 use super::admission::{Admission, Round, answer_stranger};
 use super::requests::{Reply, Request, Source};
@@ -13,6 +13,7 @@ use crate::scopes::Exchange;
 use crate::shards::{ForAccount, Shard};
 use crate::state::WARM_BATCH;
 use crate::state::account::AccountId;
+use crate::warm::{SENDER_STAGES, ahead};
 
 /// A command, and what has come of it so far.
 pub(crate) struct Pending<'a> {
@@ -99,9 +100,9 @@ impl Venue {
                 self.run_others(context, commands, &mut backlogs);
             }
             let counts = &mut self.traders.orders;
-            let (early_arrivals, arrivals) = (counts.arrivals, counts.arrivals + u64::from(places));
-            let round = Round { ids, early_arrivals, arrivals, kept: counts.kept, is_first };
-            counts.arrivals = arrivals + u64::from(places);
+            let round =
+                Round { ids, arrivals: counts.arrivals, places, kept: counts.kept, is_first };
+            counts.arrivals += 3 * u64::from(places);
             backlogs = self.exchange().run_round(context, &round, commands, &mut backlogs);
             is_first = false;
         }
@@ -127,7 +128,7 @@ impl Venue {
                 }
             }
         }
-        queued.sort_unstable_by_key(|it| (it.account, it.command));
+        queued.sort_unstable_by_key(|it| u64::from(it.account.0) << 32 | u64::from(it.command));
         (queued, place)
     }
 
@@ -189,18 +190,24 @@ impl Exchange<'_> {
         let admit = |shard: &mut Shard, context: &mut Context, backlogs: &mut [Backlog<'a>]| {
             let mut admitted = scratch.take_admitted();
             context.events.reserve(backlogs.iter().map(Backlog::steps).sum());
-            for batch in backlogs.chunks_mut(WARM_BATCH) {
+            for place in 0..backlogs.len() {
                 if round.is_first {
-                    shard.warm_senders(
-                        batch.iter().map(|it| (it.account, it.instructions())),
-                        books,
+                    ahead(
+                        place,
+                        backlogs.len(),
+                        SENDER_STAGES,
+                        1,
+                        #[inline(always)]
+                        |stage, place| {
+                            let next = &backlogs[place];
+                            shard.warm_sender(stage, next.account, next.instructions(round), books);
+                        },
                     );
                 }
-                for backlog in batch {
-                    let owner = shard.account_mut(backlog.account);
-                    Admission::new(owner, context, treasury, books, round, &mut admitted)
-                        .run(backlog);
-                }
+                let owner = shard.account_mut(backlogs[place].account);
+                let admission =
+                    Admission::new(owner, context, treasury, books, round, &mut admitted);
+                admission.run(&mut backlogs[place]);
             }
             admitted
         };
@@ -229,10 +236,7 @@ impl Exchange<'_> {
 
         let replies =
             self.run_pass(context, jobs, Some(&grants), |matcher, request| match request {
-                Request::Edit(_, edit) => {
-                    matcher.edit(edit);
-                    Ok(())
-                }
+                Request::Edit(..) => unreachable!("every edit is made early"),
                 Request::Incoming(order) => matcher.receive(order),
             });
         self.scratch.keep_admitted(shards);
@@ -246,12 +250,16 @@ impl Exchange<'_> {
 }
 
 impl<'a> Backlog<'a> {
-    fn instructions(&self) -> impl Iterator<Item = &'a wire::Instruction> + Clone + use<'a> {
-        let lists = self.commands.iter().map(|it| match it.action {
-            Action::Trade { instructions, .. } => instructions.as_slice(),
-            _ => &[],
-        });
-        lists.flatten().skip(self.done)
+    /// Each has the id that it would give an order.
+    #[inline]
+    fn instructions(&self, round: &Round) -> impl Iterator<Item = (&'a Instruction, OrderId)> {
+        self.commands.iter().flat_map(|it| {
+            let instructions = match it.action {
+                Action::Trade { instructions, .. } => instructions.as_slice(),
+                _ => &[],
+            };
+            instructions.iter().zip(it.place..).map(|(it, place)| (it, round.id_at(place)))
+        })
     }
 
     /// After a round, in which it has run some of its steps. Counting them again could take long.

@@ -1,7 +1,7 @@
 //! Accounts take over what the markets have done, in the order of the markets' events.
 
 use ledger::Context;
-use wire::{Event, OrderChange, Side, Size, Stamp, Trade, TradeId, Usd};
+use wire::{Event, OrderChange, OrderRef, Side, Size, Stamp, Trade, TradeId, Usd};
 
 use super::matcher::Sheet;
 use super::participant::Participant;
@@ -9,10 +9,10 @@ use super::scratch::KEPT_MAX;
 use crate::change::Changing;
 use crate::scopes::{AccountMut, Exchange};
 use crate::shards::{ForAccount, Shard};
-use crate::state::WARM_BATCH;
 use crate::state::account::{AccountId, FUND};
 use crate::state::book::Book;
 use crate::state::orders::Purpose;
+use crate::warm::ahead;
 
 struct Settlement<'a> {
     account: AccountId,
@@ -89,11 +89,17 @@ impl Exchange<'_> {
         }
         all.sort_by_key(|it| it.account);
         let settle = |shard: &mut Shard, context: &mut Context, all: &mut [Settlement]| {
-            let (mut settled, mut warmed, mut place) = (Settled::default(), 0, 0);
+            let (mut settled, mut place) = (Settled::default(), 0);
             for own in all.chunk_by(|a, b| a.account == b.account) {
-                if place >= warmed {
-                    warmed = all.len().min(place + WARM_BATCH);
-                    shard.warm_participants(all[place..warmed].iter().map(|it| it.participant));
+                for place in place..place + own.len() {
+                    ahead(
+                        place,
+                        all.len(),
+                        3,
+                        1,
+                        #[inline(always)]
+                        |stage, it| shard.warm_settlement(stage, &all[it]),
+                    );
                 }
                 place += own.len();
                 let mut owner = shard.account_mut(own[0].account);
@@ -157,13 +163,25 @@ impl Sheet {
 }
 
 impl Shard<'_, '_> {
-    fn warm_participants<'a>(&self, all: impl Iterator<Item = &'a Participant> + Clone) {
-        all.clone().for_each(table::prefetch);
-        all.clone().for_each(|it| self.warm_row(it.id));
-        for Participant { id, stake, .. } in all {
-            let account = self.account(*id).account;
+    #[inline(always)]
+    fn warm_settlement(
+        &self,
+        stage: usize,
+        &Settlement { account: id, participant, .. }: &Settlement,
+    ) {
+        if stage == 0 {
+            table::prefetch(participant);
+            return self.warm_row(id);
+        }
+        let account = self.account(id).account;
+        if stage == 1 {
             account.warm_standing(&self.shared.listings);
-            account.warm_position(stake.position.market);
+            account.warm_position(participant.stake.position.market);
+        } else if let Some(order) = participant.orders.first() {
+            account
+                .orders()
+                .find(OrderRef::Id(order.id))
+                .inspect(|it| account.orders().warm_removal(*it));
         }
     }
 }

@@ -147,6 +147,56 @@ fn a_cancel_beats_an_earlier_taker_of_its_round() {
 }
 
 #[test]
+fn a_taker_meets_the_new_quotes_of_a_batch_that_replaces_them_later_in_its_block() {
+    let cancel = Instruction::Cancel { order: OrderRef::ClientId(NAME) };
+    let all = Instruction::CancelAll { market: None };
+    // The new bid is above the old ask.
+    let [bid, ask] = [limit(Buy, "1", "101.5"), limit(Sell, "1", "102")]
+        .map(|order| Instruction::Place { order });
+    let far = OrderRef::ClientId(ClientOrderId([8; 16]));
+    let nearer =
+        Instruction::Modify { order: far, price: Some(n("102")), total: None, trigger: None };
+    for batch in
+        [vec![all, bid, ask], vec![cancel, bid, ask], vec![ask, cancel], vec![cancel, nearer]]
+    {
+        for earlier in [vec![], vec![sol(limit(Buy, "1", "90"))], vec![market_order(Sell, "1")]] {
+            let mut desk = traders();
+            let client_id = Some(ClientOrderId([8; 16]));
+            let order = NewOrder { client_id, ..limit(Sell, "1", "104") };
+            desk.run('A', trade([named(limit(Sell, "1", "101")), Instruction::Place { order }]))
+                .unwrap();
+            let waits = earlier.iter().any(|it| it.market == BTC || batch.contains(&all));
+            let block = [
+                ('B', place(market_order(Buy, "1"))),
+                ('A', place_all(earlier)),
+                ('A', trade(batch.clone())),
+            ];
+            desk.block_after(PACE, block.map(|(name, action)| (key(name), action)).to_vec());
+            // A batch that waits for its account's earlier order leaves the old quotes for that round.
+            assert_eq!(
+                desk.trades(),
+                [(FillKind::Order, n("1"), n(if waits { "101" } else { "102" }))]
+            );
+        }
+    }
+}
+
+#[test]
+fn a_batch_that_replaces_quotes_takes_nothing_out_of_turn() {
+    let mut desk = traders();
+    desk.place('C', limit(Sell, "1", "101")).unwrap();
+    batch(&mut desk, 'A', &[named(limit(Buy, "1", "99"))]);
+    let replace = trade([Instruction::CancelAll { market: None }, named(limit(Buy, "1", "101"))]);
+    let block = vec![(key('B'), place(market_order(Buy, "1"))), (key('A'), replace)];
+    assert_eq!(
+        told(desk.block_after(PACE, block)),
+        ["1 filled, 0 open", "1 cancelled", "0 filled, 1 open"]
+    );
+    assert_eq!(batch(&mut desk, 'A', &[Instruction::CancelAll { market: None }]), ["1 cancelled"]);
+    assert_eq!(desk.book(BTC).bids, []);
+}
+
+#[test]
 fn a_stop_that_follows_a_close_in_its_batch_is_for_the_next_position() {
     let mut desk = Desk::long(USD, "10000", "10");
     let stop_at = |mark| stop(mark, reducing(market_order(Sell, "10")));
