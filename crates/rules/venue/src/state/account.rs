@@ -13,6 +13,7 @@ use super::breaches::Breaches;
 use super::collections::{ByMarket, PerMarket, Sorted};
 use super::holding::{Holding, Holdings};
 use super::listings::Listings;
+use super::lookup::InHalves;
 use super::open_orders::{OpenOrders, Slot};
 use super::orders::{Order, Purpose};
 use super::positions::Positions;
@@ -424,7 +425,7 @@ impl Account {
 pub(crate) struct Accounts {
     list: Table<Account>,
     #[borsh(skip)]
-    ids: Lookup<Key, AccountId>,
+    ids: Lookup<Key, AccountId, InHalves>,
     /// The places of closed accounts. Each holds a blank, which has the fund's key.
     #[borsh(skip)]
     vacant: Sorted<AccountId>,

@@ -1,11 +1,23 @@
-//! How the venue's numbered keys are spread over a [`Lookup`](table::Lookup).
+//! How the venue's keys are spread over a [`Lookup`](table::Lookup).
 
 use std::hash::{BuildHasher, Hash};
 
 use table::Spread;
-use wire::{LienId, SeizureId};
+use wire::{Key, LienId, SeizureId};
 
 const RUN: u64 = 64;
+
+/// Hashes a key as two numbers, which takes a third as long as hashing its bytes.
+#[derive(Clone)]
+pub(crate) struct InHalves;
+
+impl Spread<Key> for InHalves {
+    #[inline]
+    fn spread(key: &Key, hasher: &impl BuildHasher) -> u64 {
+        let (halves, _) = key.0.as_chunks();
+        hasher.hash_one((u128::from_le_bytes(halves[0]), u128::from_le_bytes(halves[1])))
+    }
+}
 
 /// Numbers that are given out in order share neighbouring buckets, in runs of [`RUN`].
 #[derive(Clone)]

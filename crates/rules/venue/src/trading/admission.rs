@@ -481,6 +481,13 @@ impl<'a, 'b> Admission<'a, 'b> {
     fn check_room(&mut self) -> Result<(), Refusal> {
         let open = self.owner.account.open_orders as usize + 1;
         check_room(open, self.round.kept.saturating_add_signed(self.added_orders()) as usize + 1)?;
+        // What backs new risk is never more than the account is worth, and is often known already.
+        if self.available.is_some_and(|available| check_deposit(open, available).is_ok()) {
+            debug_assert!(
+                self.available <= Some(self.owner.current_standing().accepted_solvency())
+            );
+            return Ok(());
+        }
         let worth = || self.owner.current_standing().accepted_solvency();
         check_deposit(open, *self.worth.get_or_insert_with(worth))
     }
