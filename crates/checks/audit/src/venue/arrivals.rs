@@ -1,7 +1,8 @@
 //! The orders that a block's commands bring, and the order in which they reach their markets.
 //!
 //! Up to version 3 that is the order of the commands. From version 4 markets match side by side, so
-//! it holds only within a market. There an order may also wait for an earlier instruction of its account.
+//! it holds only within a market. There an order may also wait for an earlier instruction of its account,
+//! and a quote that replaces another may rest early, so that no taker finds both gone.
 
 use std::collections::VecDeque;
 
@@ -33,6 +34,8 @@ pub struct Arrivals {
 pub struct Arrival {
     place: u32,
     first: u32,
+    /// Whether it only rests, and its command also asks to remove an order.
+    pub may_be_early: bool,
 }
 
 /// An order whose receipt says that it filled at once, and whose fills have not all come yet.
@@ -51,7 +54,7 @@ impl Arrivals {
         let from = self.instructions;
         self.instructions = from.saturating_add(count as u32);
         let first = *self.accounts.entry(account).or_insert(from);
-        (from..self.instructions).map(move |place| Arrival { place, first })
+        (from..self.instructions).map(move |place| Arrival { place, first, may_be_early: false })
     }
 
     pub fn expect_open(&mut self, id: OrderId, arrival: Arrival) {
@@ -88,14 +91,17 @@ impl Arrivals {
 
     /// Checks that no later order has reached the market first, unless this one may have waited.
     pub fn reach(&mut self, id: OrderId, arrival: Arrival, market: MarketId, out: &mut Findings) {
-        let Arrival { place, first } = arrival;
-        let own = self.latest_own.entry((first, market)).or_insert(place);
+        let Arrival { place, first, may_be_early } = arrival;
+        let own = self.latest_own.entry((first, market)).or_default();
         require!(out, *own <= place, WrongMatch, "order {id} ran after a later one of its account");
-        *own = place.max(*own);
+        if !may_be_early {
+            *own = place.max(*own);
+        }
         match slot(&mut self.latest, market.index()) {
             Some((later, other)) if *later > place => {
                 require!(out, first < place, WrongMatch, "order {other} ran ahead of order {id}");
             }
+            _ if may_be_early => {}
             latest => *latest = Some((place, id)),
         }
     }

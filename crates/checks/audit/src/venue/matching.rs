@@ -20,7 +20,8 @@ impl Venue {
         out: &mut Findings,
     ) {
         let arrivals = self.block.arrivals.number(account, instructions.len());
-        for ((&instruction, result), arrival) in instructions.iter().zip(results).zip(arrivals) {
+        for ((&instruction, result), mut arrival) in instructions.iter().zip(results).zip(arrivals)
+        {
             let &InstructionResult::Placed { order: id, filled, notional, open, .. } = result
             else {
                 continue;
@@ -46,8 +47,13 @@ impl Venue {
                 let taking = Taking { arrival, account, instruction, size, notional };
                 self.block.arrivals.expect_taker(id, taking, self.version < Version::V4);
             }
-            if self.is_v4() && matches!(instruction, Instruction::Place { .. }) && open > Size::ZERO
+            if let Instruction::Place { order } = instruction
+                && self.is_v4()
+                && open > Size::ZERO
             {
+                arrival.may_be_early = filled == Size::ZERO
+                    && order.trigger.is_none()
+                    && instructions.iter().any(|it| may_remove(it, order.market));
                 self.block.arrivals.expect_open(id, arrival);
             }
         }
@@ -258,6 +264,15 @@ impl Venue {
         if let Some((id, _)) = self.block.maker {
             out.violate(Check::WrongMatch, format_args!("order {id} filled, and did not shrink"));
         }
+    }
+}
+
+/// Whether an instruction may ask to take some of an order off the book of `market`.
+fn may_remove(instruction: &Instruction, market: MarketId) -> bool {
+    match instruction {
+        Instruction::Place { .. } => false,
+        Instruction::CancelAll { market: Some(named) } => *named == market,
+        _ => true,
     }
 }
 

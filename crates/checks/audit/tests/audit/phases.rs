@@ -171,6 +171,23 @@ fn one_that_takes_a_markets_orders_out_of_turn() {
 }
 
 #[test]
+fn only_a_quote_that_replaces_another_may_rest_before_an_earlier_taker() {
+    let mut world = thin_and_rich(Version::CURRENT, 1_000);
+    in_one_block(&mut world, [("rich", order(MARKET, -10, 101))]);
+    let taker = sign(&mut world, "second", Instruction::Place { order: order(MARKET, 10, 102) });
+    let quote = Instruction::Place { order: order(MARKET, -10, 102) };
+    let instructions = vec![Instruction::CancelAll { market: Some(MARKET) }, quote];
+    let batch = world.sign(VENUE, &trader("rich"), Action::Trade { account: None, instructions });
+    world.submit(vec![taker, batch]).unwrap();
+    assert_eq!(fills_of(&mut world.tape, "second"), 1);
+    catches(&world, Check::WrongMatch, "order 4 ran ahead of order 2", |tape| {
+        let action = &mut last_record(tape).block.commands[1].command.action;
+        let Action::Trade { instructions, .. } = action else { panic!() };
+        instructions[0] = Instruction::CancelAll { market: Some(OTHER) };
+    });
+}
+
+#[test]
 fn only_version_4_may_take_the_markets_in_any_order() {
     let found = [Version::V3, Version::CURRENT].map(|version| {
         let mut world = thin_and_rich(version, 1_000);

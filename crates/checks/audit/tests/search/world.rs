@@ -3,6 +3,8 @@
 //! Signatures take most of the time, so the pace is slow, and a checkpoint is signed only when a
 //! relay carries it.
 
+use std::collections::BTreeMap;
+
 use fixtures::{Solo, key};
 use ledger::{CheckedBlock, Rules};
 use tidewater_audit::{Auditor, Moment, Observation};
@@ -201,11 +203,15 @@ impl World {
         self.commit_at_venue(vec![], commands);
     }
 
-    /// The same, and requires the results that a block for each command would give.
-    pub fn act_as_if_alone(&mut self, actions: Vec<(usize, Action)>) {
+    /// The same, and requires the results that a block for each command would give, if the commands of
+    /// the `early` traders came first.
+    pub fn act_as_if_alone(&mut self, actions: Vec<(usize, Action)>, early: &[usize]) {
+        let mut places = Vec::from_iter(0..actions.len());
+        places.sort_by_key(|place| !early.contains(&actions[*place].0));
         let (commands, mut twin) = (self.sign(actions), self.venue.clone());
-        let alone = commands.iter().flat_map(|it| twin.commit(vec![], vec![it.clone()]).receipts);
-        let alone = Vec::from_iter(alone);
+        let mut run = |place: usize| twin.commit(vec![], vec![commands[place].clone()]).receipts;
+        let alone = BTreeMap::from_iter(places.into_iter().map(|place| (place, run(place))));
+        let alone = Vec::from_iter(alone.into_values().flatten());
         let receipts = self.commit_at_venue(vec![], commands);
         let keys = Vec::from_iter(self.traders.iter().map(SecretKey::public));
         let books = [self.books(), &Books::read(&twin, &keys)];

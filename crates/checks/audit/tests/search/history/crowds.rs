@@ -332,6 +332,7 @@ impl History {
         self.world.allowance = Block::ALLOWANCE_USUAL;
         self.lift_caps();
         let ample = [(); 4].map(|()| self.newcomer(1e7, STABLE));
+        self.replace_quotes([ample[0], ample[1]], [ample[2], ample[3]]);
         for _ in 0..4 {
             let taker = self.quote_unevenly();
             let (mut cancels, mut orders) = (vec![], vec![self.place(ample[0], taker)]);
@@ -376,7 +377,57 @@ impl History {
                 orders.push(self.place(thin, order));
             }
             orders.shuffle(&mut self.rng);
-            self.world.act_as_if_alone([cancels, orders].concat());
+            self.world.act_as_if_alone([cancels, orders].concat(), &[]);
+        }
+    }
+
+    /// Each maker replaces all its quotes in one command, among takers. None may find a book between
+    /// the old quotes and the new.
+    fn replace_quotes(&mut self, makers: [usize; 2], takers: [usize; 2]) {
+        for _ in 0..4 {
+            let mut actions = vec![];
+            for maker in makers {
+                let old = self.account(maker).orders;
+                let cancel = |it: &OpenOrder| Instruction::Cancel { order: OrderRef::Id(it.id) };
+                let by_market =
+                    self.all_markets().map(|it| Instruction::CancelAll { market: Some(it) });
+                let mut batch = match self.rng.random_range(0..3) {
+                    0 => vec![Instruction::CancelAll { market: None }],
+                    1 => by_market.collect(),
+                    _ => old.iter().map(cancel).collect(),
+                };
+                let may_mix = matches!(batch.first(), Some(Instruction::Cancel { .. }));
+                for market in self.all_markets() {
+                    for (side, away) in [(Side::Buy, -1.0), (Side::Sell, -1.0), (Side::Buy, -30.0)]
+                    {
+                        let price = self.pick(&[0.001, 0.0015]) * away;
+                        let price = self.worse(market, side, price);
+                        let kind =
+                            self.pick(&[OrderKind::Limit { price }, OrderKind::PostOnly { price }]);
+                        let order = NewOrder::new(market, side, self.lots(market, 10_000.0), kind);
+                        batch.push(Instruction::Place { order: self.named(order) });
+                    }
+                }
+                if may_mix {
+                    batch.shuffle(&mut self.rng);
+                }
+                actions.push(trade(maker, batch));
+            }
+            // The first quotes replace nothing, and so keep their turns.
+            let is_quoted = !self.account(makers[0]).orders.is_empty();
+            for _ in 0..if is_quoted { 6 } else { 0 } {
+                let (taker, market, side) = (self.pick(&takers), self.market(), self.side());
+                let dollars = self.pick(&[4_000.0, 15_000.0]);
+                let kind = OrderKind::Market { slippage: Rate(10_000) };
+                actions.push(
+                    self.place(
+                        taker,
+                        NewOrder::new(market, side, self.lots(market, dollars), kind),
+                    ),
+                );
+            }
+            actions.shuffle(&mut self.rng);
+            self.world.act_as_if_alone(actions, &makers);
         }
     }
 
