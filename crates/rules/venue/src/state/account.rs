@@ -13,6 +13,7 @@ use super::breaches::Breaches;
 use super::collections::{ByMarket, PerMarket, Sorted};
 use super::holding::{Holding, Holdings};
 use super::listings::Listings;
+use super::lookup::InHalves;
 use super::open_orders::{OpenOrders, Slot};
 use super::orders::{Order, Purpose};
 use super::positions::Positions;
@@ -290,7 +291,9 @@ impl Account {
     pub fn put_order(&mut self, order: Order, listings: &Listings) {
         if let Some(slot) = self.orders.find(OrderRef::Id(order.id)) {
             let old = self.orders[slot];
-            if old.purpose() == order.purpose() && order.terms.size > Size::ZERO {
+            let is_alike =
+                old.purpose() == order.purpose() && self.why_void(&old) == self.why_void(&order);
+            if is_alike && order.terms.size > Size::ZERO {
                 return self.change_order(slot, order, listings);
             }
             self.change_order(slot, old.with_size(Size::ZERO), listings);
@@ -422,7 +425,7 @@ impl Account {
 pub(crate) struct Accounts {
     list: Table<Account>,
     #[borsh(skip)]
-    ids: Lookup<Key, AccountId>,
+    ids: Lookup<Key, AccountId, InHalves>,
     /// The places of closed accounts. Each holds a blank, which has the fund's key.
     #[borsh(skip)]
     vacant: Sorted<AccountId>,
