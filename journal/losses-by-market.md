@@ -106,3 +106,13 @@ A fall of 35% within seconds bankrupts over half of the accounts, and closing th
 
 In 40 s the only pause is a write-down. **The quicker falls miss the goal of 2 s on this host.** It had no free cores, so the last row says little about threads.
 The profile of a jump is flat: closing 43%, seizures and their results 23%, traders' orders 16% and reviews 8%. With six threads about a third of that work was still serial, in the collateral's totals, the sweep's queue and the merging of events.
+
+A drill in which 100,000 traders' markets fall 32% in 4 s must seize every debt within 4 s. These are all its runs, at a load of 100 to 200, and each had a clean audit.
+
+| | Slowest seizure, s |
+| --- | --- |
+| Before | 3.7 and 3.9 |
+| Rounds and change 3 | 2.2 |
+| All changes | **4.8** and 1.4 |
+
+The run that failed had the highest load, but its cause was not traced.
