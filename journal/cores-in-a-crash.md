@@ -53,3 +53,9 @@ That saves no processor time, and counts only where [helpers run](../crates/rule
 
 Records took 0.24 cores at 230,000 orders a second in `flood`, so 500,000 should take about half of their thread. Once they pass their bound, another thread summarises them,
 at 118 MB of stored records a second on a fast host. The target should write about 75.
+
+## With phases, helpers and certified cuts
+
+The same kind of machine then needed 19.3 to 20.4 cores at the peak, in four runs, and no longer served it. Helper threads took up to 3 cores in a trial of a rule that woke them sooner, while the executing thread hardly gained.
+Cuts took 1.2 to 1.4 cores at the venue and 0.4 to 0.9 elsewhere, against 0.9 and 0.15. Once execution is the limit, senders take turns and batches split, so an order was checked 2.7 to 4.5 times.
+Gathering each batch for 2 ms, and not 1, saved 0.3 cores in one pair of runs, and was not kept.

@@ -37,10 +37,25 @@ A reader who had not written the state machine tried to break it, and found thre
 | --- | --- | --- |
 | A saturated leader stepped down as slow | Its answers waited in its own thread's queue, which its successor would inherit. The model had no load | The slack for answers is divided by the part of the time that its thread is idle, and a thread that is nine tenths full shows no full uplink |
 | A leader that was throttled hard could stay for ever | Followers time only a leader that cuts 24 blocks a second, which it no longer could. This was found by reading, and is now in the model | Each process has a thread that sleeps for 25 ms and adds up how late it wakes. Own work does not stop that thread, and a quota does |
-| Execution on several threads could depose a leader | It has fewer cores to spare, so it would use fewer threads and seem three times as slow. This was reasoned | Time is multiplied by the threads that were used |
+| Execution on several threads could depose a leader | It has fewer cores to spare, so it would use fewer threads and seem three times as slow. This was reasoned | A follower's time is multiplied by its threads. At first the leader's was too, which could depose one that used more threads to no gain |
 
 The processor time of the leader's thread was not used, since on a full machine a saturated thread gets no more of it than a throttled one. Nor was its wait for a processor, which Linux also counts under a quota.
 Five replicas with equal quotas that are too small only for a leader still take turns, at first every 15 s. Only a trial of a follower's processor could tell that from one slow machine, and it would add to the overload.
+
+## At the peak
+
+`bench/failovers-at-the-peak.toml` kills the leader, throttles the next to a fifth, and then kills the leader and a follower of all four ledgers. It ran twice on 32 threads without IFMA, with blocks in phases.
+
+| | First | Second |
+| --- | --- | --- |
+| The longest gap between answers in the whole run, ms | 177 | 128 |
+| From a kill until another replica leads, ms | 60, 50 | 50, 70 |
+| From the throttling until another leads, s | 2.07 | 2.10 |
+
+Cancels now pass while a new leader waits for its links, so that gap no longer shows the wait of new orders. The machine was overloaded throughout, and served 79 to 80%.
+In the four seconds after the last kill it served under half, so the return of eight replicas is not yet free. No leader changed in one run of `flood`.
+
+In one of two runs of `restart-in-crash`, a leader gave up its place ten seconds after the restart. That host took 166 processor seconds away from the run. The reason was not kept, so it may have been the threads above, or a real stall.
 
 ## Beside 0.2.0
 

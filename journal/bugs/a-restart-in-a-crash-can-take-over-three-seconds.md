@@ -18,5 +18,17 @@ In the slowest, the five replicas wrote their cuts of that log to the one disk t
 
 **What failed on the way.** [Cheaper cuts and loads](../streaming-cuts.md) were not enough. [A regression that left four times as much log](a-crash-put-every-cut-off.md) is fixed, which brought the outage back to that of `708256d`.
 
+**Since then.** The log's segments are checked side by side, records are reopened while the state is prepared, and cancels no longer wait for the links. The last was about 0.3 s of the outage.
+The gains of the first two were within the spread of runs. With blocks in phases, the outage was 2.53 and 3.00 s, and the aim of 2 s is missed.
+
+| Seconds after the kill | First run | Second |
+| --- | --- | --- |
+| The folders are open | 1.2 | 1.35 |
+| The snapshots are loaded, and a leader is elected | 1.9 | 2.1 |
+| The log has run again, and the leader begins | 2.4 | 2.9 |
+
+Two fifths of a load's processor time is the kernel clearing fresh pages. Those runs served 66 and 83%, mostly because the machine was shedding orders before the kill.
+Before phases, a shorter scenario lost 190,000 to 220,000 orders to the restart in five runs of six, which would be 4 to 5% of this one's.
+
 **Test, expected to fail.** `a_venue_that_is_killed_for_a_second_in_a_crash_answers_within_three`, in the replica crate, in simulated time. It gives the log a fixed cost, so it shows that nothing is answered
 until the log has run. Only the drill can show that a restart has become cheap enough.

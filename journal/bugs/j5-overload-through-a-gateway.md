@@ -26,3 +26,6 @@ A window of 32 in the client alone was not built: at a round trip of 150 ms it w
 That put the collapse off to 60 s. Each `deadline_passed` also made the client read the ledger's clock again, and all new commands waited for the answer. It now does so only if its own clock had not yet passed that deadline.
 
 **Tests:** `questions_about_outcomes_that_nobody_answers_do_not_stop_a_connection_being_read`, `a_command_that_was_simply_late_makes_no_later_one_wait_for_the_clock`.
+
+The script then passed two runs of two on a quiet machine, at 3,700 to 6,800 trades a second. It still failed once at a load average of 230, where other programs shared the replicas' one core.
+Most shed orders end as `outcome_unknown`, since the replicas cannot sign outcomes that fast.

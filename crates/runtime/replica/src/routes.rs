@@ -23,8 +23,8 @@ pub struct Routes {
     pub sign: UnboundedSender<sign::News>,
     pub feeds: UnboundedSender<FeedNews>,
     pub archive: Arc<Archive>,
-    /// The time that execution has taken so far.
-    pub execution_micros: Arc<AtomicU64>,
+    /// The time that execution has taken so far, and the same times each block's threads.
+    pub execution_micros: Arc<[AtomicU64; 2]>,
     /// What each peer last answered.
     pub mandates: watch::Sender<BTreeMap<Seat, Mandates>>,
 }
@@ -34,8 +34,9 @@ impl Routes {
         match progress {
             Progress::Committed(position) => _ = self.lead.send(lead::News::Committed(position)),
             Progress::Executed(block) => {
-                // A leader has fewer cores to spare, and must not seem slow for using fewer.
-                self.execution_micros.fetch_add(block.took * block.threads, Relaxed);
+                let [elapsed, on_threads] = &*self.execution_micros;
+                elapsed.fetch_add(block.took, Relaxed);
+                on_threads.fetch_add(block.took * block.threads, Relaxed);
                 _ = self.feeds.send(FeedNews::Block(block.clone()));
                 _ = self.sign.send(sign::News::Block(block.clone()));
                 _ = self.lead.send(lead::News::Executed(block.clone()));

@@ -247,15 +247,18 @@ impl Round {
         !follower.is_appending || self.now.has_synced[usize::from(seat)]
     }
 
-    /// Whether the leader's execution is at least half busy, and `follower` clearly quicker at it.
+    /// Whether the leader's execution is at least half busy, and `follower` clearly quicker at it even
+    /// on one thread. A leader has fewer cores to spare, and so would its successor.
     fn executes_quicker(&self, seat: Seat, follower: &Health) -> bool {
-        let spent = |before: Option<Vitals>, now: Option<Vitals>| {
-            let entries = now?.executed.checked_sub(before?.executed)?;
-            let micros = now?.execution_micros?.checked_sub(before?.execution_micros?)?;
-            Some((Duration::from_micros(micros), micros.checked_div(entries)?))
-        };
+        let spent =
+            |before: Option<Vitals>, now: Option<Vitals>, time: fn(Vitals) -> Option<u64>| {
+                let entries = now?.executed.checked_sub(before?.executed)?;
+                let micros = time(now?)?.checked_sub(time(before?)?)?;
+                Some((Duration::from_micros(micros), micros.checked_div(entries)?))
+            };
         let (then, earlier) = (&self.earlier.0, self.earlier_health(seat).and_then(|it| it.vitals));
-        let both = spent(then.own.vitals, self.now.own.vitals).zip(spent(earlier, follower.vitals));
+        let own = spent(then.own.vitals, self.now.own.vitals, |it| it.execution_micros);
+        let both = own.zip(spent(earlier, follower.vitals, |it| it.thread_micros));
         both.is_some_and(|((busy, own), (_, theirs))| {
             2 * busy >= self.now.at - then.at && own / u64::from(CLEARLY) > theirs
         })

@@ -265,15 +265,15 @@ impl Group {
             Some(Ailment::ExecutionHangs { since }) => since,
             _ => self.delivered(leader),
         };
+        let micros = executed * if ailment == Some(Ailment::Processor) { 1_000 } else { 100 };
         Vitals {
             executed,
             certified: executed,
             backlog_percent: if ailment == Some(Ailment::RecordsHang) { 100 } else { 1 },
             misses_leader: self.replicas[leader].ailment == Some(Ailment::ClientPort)
                 && ailment.is_none(),
-            execution_micros: Some(
-                executed * if ailment == Some(Ailment::Processor) { 1_000 } else { 100 },
-            ),
+            execution_micros: Some(micros),
+            thread_micros: Some(micros),
         }
     }
 

@@ -23,6 +23,9 @@ pub struct Vitals {
     /// The time that it has spent on executing blocks.
     #[borsh(skip)]
     pub execution_micros: Option<u64>,
+    /// The same, times the threads that each block had. One thread would have taken no longer.
+    #[borsh(skip)]
+    pub thread_micros: Option<u64>,
 }
 
 impl Vitals {
@@ -67,21 +70,21 @@ pub(crate) struct Health {
 /// The parts of a [`Health`] that its own encoding leaves out.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Timings {
-    execution_micros: Option<u64>,
+    thread_micros: Option<u64>,
     round_trip_micros: [Option<u32>; SEATS],
     stalled_micros: Option<u64>,
 }
 
 impl Health {
     pub fn timings(&self) -> Timings {
-        let execution_micros = self.vitals.and_then(|it| it.execution_micros);
+        let thread_micros = self.vitals.and_then(|it| it.thread_micros);
         let Self { round_trip_micros, stalled_micros, .. } = *self;
-        Timings { execution_micros, round_trip_micros, stalled_micros }
+        Timings { thread_micros, round_trip_micros, stalled_micros }
     }
 
     pub fn with(self, timings: Timings) -> Self {
-        let Timings { execution_micros, round_trip_micros, stalled_micros } = timings;
-        let vitals = self.vitals.map(|it| Vitals { execution_micros, ..it });
+        let Timings { thread_micros, round_trip_micros, stalled_micros } = timings;
+        let vitals = self.vitals.map(|it| Vitals { thread_micros, ..it });
         Self { vitals, round_trip_micros, stalled_micros, ..self }
     }
 
