@@ -34,17 +34,22 @@ replicas keep their log, so the entries after it travel beside it, into a store 
 Lag is the metric, sampled for 30 s before and 30 s after a new copy. The loss is the time between the standby's last block and the newest in any log of three lost disks, so it may count blocks that were never acknowledged.
 A killed process's sockets still deliver what they hold. A real site would also lose what is on the wire, which is half a round trip.
 
-| Share of the full load | 0.1 |
-| --- | --- |
-| The machine's load average | 260 to 700 |
-| Commands a second | 4,010 |
-| To the standby, MB/s | 0.86 |
-| Lag, median and worst | 36 ms, 0.53 s |
-| First copy | 43 MB in 1.2 s |
-| New copy after an absence | 10 s |
-| Lost | 0.11 s, in 24 blocks |
-| From the loss to a leader, and to three repaired links | 22 s, 26 s |
-| Audit | Clean |
+| Share of the full load that was offered | 0.1 | 0.4 | 0.4 |
+| --- | --- | --- | --- |
+| The machine's load average | 260 to 700 | 100 to 270 | 180 to 260 |
+| Commands a second, in each 30 s | 4,010; 4,010 | 16,010; 5,890 | 6,940; 10,270 |
+| To the standby, MB/s | 0.86; 0.86 | 3.3; 1.4 | 1.7; 2.4 |
+| Median lag, ms | 36; 36 | 14; 103 | 88; 78 |
+| Worst lag, ms | 122; 527 | 121; 430 | 524; 365 |
+| First copy | 43 MB in 1.2 s | 159 MB in 1.1 s | 133 MB in 4.0 s |
+| New copy after an absence | 10 s | 7.6 s | 3.9 s |
+| Lost, ms and blocks | 107; 24 | 96; 5 | 13; 1 |
+| From the loss to a leader | 22 s | 12 s | 10 s |
+| From the loss to three repaired links | 26 s | 35 s | 24 s |
+| Audit, which starts after the restore | Clean | Clean | Clean |
+
+Those are all the runs. The full load was not tried, since the machine could not keep up 0.4 of it: the loss came at the second of each pair of rates.
+The rate fell as the standby returned in the second run, and before it had started in the third. So these runs cannot show what a standby costs the ledger, which needs a quiet machine.
 
 In the first run the leader sent each follower 272 bytes a command, by the sockets' counters. That includes the batches that it asks one of them to attest.
 
