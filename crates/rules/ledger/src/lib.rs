@@ -6,6 +6,7 @@
 
 mod attesters;
 mod backlog;
+mod certify;
 mod changes;
 mod checked;
 mod conversion;
@@ -23,19 +24,21 @@ mod receipts;
 mod recovery;
 mod results;
 mod rules;
+mod shards;
 pub mod stored;
 mod totals;
 mod versions;
 
+pub use certify::Certifiable;
 pub use checked::CheckedBlock;
 pub use conversion::{Conversion, Converting, Progress};
 pub use copy::Copying;
-pub use cut::{CUTS_KEPT, Cut, Cutting, Piece, Recorder};
+pub use cut::{CUTS_KEPT, Chain, Cut, Cutting, Piece, Recorder};
 pub use export::Export;
 pub use gate::Gate;
 pub use ledger::{Executed, Ledger, TERMS_SKIPPED_BY_RESTORE};
 pub use mandates::Mandates;
 pub use reading::{Answer, Reading, Step};
-pub use rules::{Context, LinkState, Peer, Rules, Trader, Uncounted, Work};
+pub use rules::{Arrears, Context, LinkState, Peer, Rules, Trader, Uncounted, Work};
 pub use table::Listed;
 pub use totals::{TotalsByOwner, count_between};

@@ -20,7 +20,8 @@ pub(crate) struct Header {
 
 pub(crate) const HEADER_BYTES: usize = 10;
 
-/// Collects the encoded rows of one table.
+/// Collects encoded rows of one table. Those of different threads lie side by side.
+#[repr(align(128))]
 pub(crate) struct Encoder<T> {
     table: u16,
     encode: fn(&T, &mut Room) -> io::Result<()>,
@@ -56,6 +57,11 @@ impl<T> Encoder<T> {
     {
         let encode = |item: &T, room: &mut Room| item.serialize(room);
         Self { table, encode, full: vec![], buffer: vec![], used: 0 }
+    }
+
+    /// An empty one for the same table.
+    pub fn another(&self) -> Self {
+        Self { full: vec![], buffer: vec![], used: 0, ..*self }
     }
 
     /// Returns false, and adds nothing, if `item` is too large.
@@ -95,6 +101,21 @@ pub(crate) fn encode_large(table: u16, row: u32, item: &impl BorshSerialize) -> 
     let length = u32::try_from(bytes.len() - HEADER_BYTES).expect("a row is under 4 GiB");
     Header { table, row, length }.serialize(&mut Room(&mut bytes)).expect("a header fits");
     bytes
+}
+
+/// Some rows, each after its header, as a cut stores them.
+#[derive(Clone, Copy)]
+pub struct EncodedRows<'a>(pub(crate) &'a [u8]);
+
+impl<'a> EncodedRows<'a> {
+    pub fn bytes(self) -> &'a [u8] {
+        self.0
+    }
+
+    /// Each one's table, number and encoding.
+    pub fn iter(self) -> impl Iterator<Item = (u16, u32, &'a [u8])> {
+        rows_in(self.0).map(|(header, encoded)| (header.table, header.row, encoded))
+    }
 }
 
 /// The rows in a buffer that was made here.

@@ -3,15 +3,13 @@
 //! Upholds P2. Both read an account's holdings as staged. So new risk is checked only on a [`Staged`]
 //! account, and whatever acts on an account goes by its [`AccountMut::current_standing`].
 
-use std::borrow::Cow;
 use std::ops::Deref;
 
 use wire::{LedgerId, Priced, Rate, Refusal, Usd};
 
 use crate::math::worth_floor;
-use crate::parts::{Shared, Traders, Treasury};
+use crate::parts::Treasury;
 use crate::scopes::{AccountMut, AccountRef};
-use crate::state::account::AccountId;
 use crate::state::holding::Holding;
 use crate::state::links::Phase;
 use crate::state::stake::Exposure;
@@ -51,16 +49,14 @@ impl<'a> Deref for Staged<'a> {
     }
 }
 
-impl Traders {
-    /// Stages an account in place, so that judging it again in this block costs little.
-    #[inline]
-    pub(crate) fn staged<'a>(&'a mut self, shared: &'a Shared, id: AccountId) -> Staged<'a> {
-        self.account_mut(shared, id).stage();
-        Staged(self.account(shared, id))
-    }
-}
-
 impl AccountMut<'_> {
+    /// Stages the account in place, so that judging it again in this block costs little.
+    #[inline]
+    pub(crate) fn staged(&mut self) -> Staged<'_> {
+        self.stage();
+        Staged(self.read())
+    }
+
     #[inline]
     pub(crate) fn stage(&mut self) {
         self.restage();
@@ -71,10 +67,11 @@ impl AccountMut<'_> {
 impl AccountRef<'_> {
     /// Lets `judge` see the account staged, and changes nothing. It is copied only if it needs restaging.
     pub(crate) fn with_staged<T>(&self, judge: impl FnOnce(Staged) -> T) -> T {
-        let mut account = Cow::Borrowed(self.account);
-        if !self.are_staged(&account.holdings) {
-            self.restage_holdings(&mut account.to_mut().holdings);
+        if self.are_staged(&self.account.holdings) {
+            return judge(Staged(*self));
         }
+        let mut account = self.account.clone();
+        self.restage_holdings(&mut account.holdings);
         judge(Staged(AccountRef { account: &account, ..*self }))
     }
 
@@ -197,6 +194,13 @@ impl AccountRef<'_> {
 }
 
 impl Staged<'_> {
+    /// What backs its new risk, given its `exposure`.
+    #[inline]
+    pub(crate) fn available(&self, treasury: &Treasury, exposure: &Exposure) -> Usd {
+        let net_cash = exposure.net_cash(self.account.cash);
+        self.backing(treasury, &self.account.holdings, net_cash, true).available()
+    }
+
     /// Refuses unless the account, with `cash` and `exposure` in place of its own, has initial margin.
     pub(crate) fn check_new_risk(
         &self,

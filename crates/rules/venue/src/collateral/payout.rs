@@ -7,6 +7,7 @@ use wire::{
 };
 
 use super::release::check_backlog;
+use super::statement::Count;
 use crate::CLAIM_VALUE_MIN;
 use crate::loss::fund::Reckoned;
 use crate::margin::Staged;
@@ -48,7 +49,10 @@ impl Custody<'_> {
         let fund = self.check_payable(context, asset, value)?;
         let no_cash = Refusal::CashShort { needed: value, available: Usd::ZERO };
         let id = self.traders.accounts.find(owner).filter(|id| *id != FUND).ok_or(no_cash)?;
-        self.traders.staged(self.shared, id).check_withdrawal(self.treasury, value)?;
+        self.traders
+            .account_mut(self.shared, id)
+            .staged()
+            .check_withdrawal(self.treasury, value)?;
         Refusal::unless(
             value >= CLAIM_VALUE_MIN.min(self.traders.accounts[id].cash),
             format_args!(
@@ -180,7 +184,8 @@ impl Custody<'_> {
         let (listed, totals) = (&self.shared.listings[asset], &mut self.treasury[asset]);
         totals.pool -= amount;
         context.send(listed.terms.ledger, Message::Payout { payout: id, to, asset, amount });
-        self.treasury.repairs.count_payout(listed.terms.ledger, to, asset, amount);
+        let ledger = listed.terms.ledger;
+        self.treasury.uncounted.push(Count { ledger, owner: to, asset, amount, is_payout: true });
         self.treasury.counts.last_payout += 1;
         self.treasury.fund.booked -= value;
         context.emit(Event::Payout { account: self.traders.accounts[from].key, payout });

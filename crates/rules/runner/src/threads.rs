@@ -1,0 +1,182 @@
+//! The threads that help the executing thread with large blocks.
+//!
+//! The executing thread belongs to their pool, and takes any task that no helper has begun. So it never
+//! waits for a helper that is asleep or has no core. See journal/threads.md.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use crossbeam_utils::CachePadded;
+use parking_lot::Mutex;
+use rayon_core::{ThreadPool, ThreadPoolBuilder};
+use rustix::time::ClockId;
+
+use crate::helpers::{Helpers, read};
+
+/// A shard has at least this many steps, or handing it over would cost more than it saves.
+const SHARD_STEPS_MIN: usize = 6;
+/// Each thread has up to this many shards, so that one which finishes early can take another's.
+const SHARDS_PER_THREAD: usize = 2;
+/// A block gets a thread for each this many steps, since waking one takes tens of microseconds.
+const BLOCK_STEPS_PER_THREAD: usize = 70;
+/// How long the caller spins for the last tasks of a phase, before it gives up its core.
+const SPIN_MAX: Duration = Duration::from_millis(1);
+
+/// A pool of threads. Only the thread that started it gets their help.
+#[derive(Debug)]
+pub struct Threads {
+    pool: ThreadPool,
+    helpers: Arc<Helpers>,
+}
+
+/// A task, and then its result.
+type Job<T, R> = CachePadded<Mutex<(Option<T>, Option<R>)>>;
+
+impl Threads {
+    /// Starts `count - 1` helpers for the calling thread, which can do this only once.
+    pub fn start(count: usize) -> io::Result<Self> {
+        let helpers = Arc::new(Helpers::new(count.max(1)));
+        let builder = ThreadPoolBuilder::new().num_threads(count.max(1)).use_current_thread();
+        let pool = builder.thread_name(|number| format!("execute-{number}")).build();
+        let (pool, theirs) = (pool.map_err(io::Error::other)?, helpers.clone());
+        pool.spawn_broadcast(move |thread| {
+            if thread.index() > 0 {
+                theirs.serve(thread.index());
+            }
+        });
+        Ok(Self { pool, helpers })
+    }
+
+    pub(crate) fn in_use(&self) -> usize {
+        self.helpers.signals.in_use.load(Relaxed)
+    }
+
+    fn is_caller(&self) -> bool {
+        self.pool.current_thread_index() == Some(0)
+    }
+
+    pub(crate) fn use_all(&self) {
+        self.helpers.signals.in_use.store(self.pool.current_num_threads(), Relaxed);
+    }
+
+    pub(crate) fn begin_block(&self, steps: usize) {
+        let mut count = if self.is_caller() { (steps / BLOCK_STEPS_PER_THREAD).max(1) } else { 1 };
+        if count > 1 {
+            // A helper may have lost its core while it held the lock.
+            let crowding = self.helpers.crowding.try_lock();
+            let allowed = crowding.map(|mut it| it.allowed(read(ClockId::Monotonic)));
+            count = count.min(allowed.unwrap_or(self.in_use()));
+        }
+        self.helpers.signals.in_use.store(count, Relaxed);
+        if count > 1 {
+            self.helpers.signals.is_in_block.store(true, Relaxed);
+            self.helpers.call();
+        }
+    }
+
+    pub(crate) fn end_block(&self) {
+        self.helpers.signals.is_in_block.store(false, Relaxed);
+    }
+
+    pub(crate) fn shards(&self, steps: usize) -> usize {
+        let (threads, most) = (self.in_use(), steps / SHARD_STEPS_MIN);
+        match most / threads {
+            _ if threads == 1 => 1,
+            0 => most.max(1),
+            each => threads * each.min(SHARDS_PER_THREAD),
+        }
+    }
+
+    /// The chore is the pool's oldest job, so a helper takes it when the next phase begins.
+    pub(crate) fn beside<R>(&self, chore: impl FnOnce() + Send, work: impl FnOnce() -> R) -> R {
+        if !self.is_caller() {
+            chore();
+            return work();
+        }
+        rayon_core::in_place_scope(|scope| {
+            scope.spawn(|_| chore());
+            work()
+        })
+    }
+
+    pub(crate) fn run<T: Send, R: Send>(
+        &self,
+        tasks: Vec<T>,
+        work: impl Fn(T) -> R + Sync,
+    ) -> Vec<R> {
+        if self.in_use() == 1 || !self.is_caller() {
+            return tasks.into_iter().map(work).collect();
+        }
+        let jobs: Vec<Job<T, R>> =
+            tasks.into_iter().map(|task| Mutex::new((Some(task), None)).into()).collect();
+        let do_job = |place: usize| {
+            let (task, result) = &mut *jobs[place].lock();
+            *result = task.take().map(&work);
+        };
+        Phase::new(self.in_use(), jobs.len(), &do_job).run(&self.helpers);
+        let results = jobs.into_iter().map(|job| job.into_inner().into_inner().1);
+        results.map(|result| result.expect("every task has run")).collect()
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.helpers.stop();
+    }
+}
+
+/// Numbered tasks, dealt out in runs. A thread begins with the same run in each phase, since the rows
+/// of its busy accounts and markets are then still in its cache.
+struct Phase<'a> {
+    /// For each thread, the next task of its run and the end.
+    runs: Vec<CachePadded<(AtomicUsize, usize)>>,
+    tasks: usize,
+    /// How many helpers are at work.
+    busy: CachePadded<AtomicUsize>,
+    work: &'a (dyn Fn(usize) + Sync),
+}
+
+impl<'a> Phase<'a> {
+    fn new(threads: usize, tasks: usize, work: &'a (dyn Fn(usize) + Sync)) -> Self {
+        let start = |thread: usize| (thread * tasks).div_ceil(threads);
+        let runs = (0..threads).map(|it| (AtomicUsize::new(start(it)), start(it + 1)).into());
+        Self { runs: runs.collect(), tasks, busy: Default::default(), work }
+    }
+
+    fn run(&self, helpers: &Helpers) {
+        rayon_core::in_place_scope(|scope| {
+            let wanted = self.runs.len().min(self.tasks) - 1;
+            let joined = |_: &_| {
+                let Some(thread @ 1..) = rayon_core::current_thread_index() else { return };
+                self.busy.fetch_add(1, Relaxed);
+                self.take_tasks(thread);
+                self.busy.fetch_sub(1, Relaxed);
+            };
+            (0..wanted).for_each(|_| scope.spawn(joined));
+            helpers.signals.has_jobs.store(true, Relaxed);
+            helpers.call();
+            self.take_tasks(0);
+            helpers.signals.has_jobs.store(false, Relaxed);
+            // The scope would wait too, but it soon sleeps.
+            let start = Instant::now();
+            while self.busy.load(Relaxed) > 0 && start.elapsed() < SPIN_MAX {
+                std::hint::spin_loop();
+            }
+        });
+    }
+
+    fn take_tasks(&self, thread: usize) {
+        for turn in 0..self.runs.len() {
+            let (next, end) = &*self.runs[(thread + turn) % self.runs.len()];
+            while next.load(Relaxed) < *end
+                && let task = next.fetch_add(1, Relaxed)
+                && task < *end
+            {
+                (self.work)(task);
+            }
+        }
+    }
+}
