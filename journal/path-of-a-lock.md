@@ -76,6 +76,6 @@ the kernel 10%, Tokio 8%, replication 4%, and signatures and hashes 2%. So the c
 
 ## Left
 
-1. Let commands pass the fair queues while nothing waits, and move their admission off that thread. At home a commit takes 2 ms.
+1. [The leader's thread](the-leaders-thread.md) has the next traces. The commits that made the two above were lost.
 2. Shorter gaps between blocks were not tried. They would save a few milliseconds, and the collateral ledgers already take five cores of a full machine.
 3. `lagging-relays` and `restart-in-crash` were not traced again.

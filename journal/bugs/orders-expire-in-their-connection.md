@@ -15,6 +15,8 @@ It was reproduced with 60,000 orders a second for 20 s, and each venue replica's
 | `order_p99` and `cancel_p99`, s | 6.8 and 5.2 | 1.5 and 1.5 |
 | `deadline_passed` and `overloaded` | 702,695 and 21 | 0 and 300,113 |
 
-**Left.** The wait is bounded at over a second, and not at the 60 ms of lasting overload, and cancels share it. The thread itself [must do less](../path-of-a-lock.md).
+**A review found three faults in that fix.** It took a connection for empty only if a read had to wait, which a busy thread that keeps up may never do. It now asks whether a read took all that had come.
+The limit stayed at a second in lasting overload, and now falls to 40 ms. And up to 16,000 more commands waited between the connection and the leader's queues, where nothing counted their wait.
+A wait now counts from the read, and the leader admits more at a time the more there are. The thread itself [does less](../the-leaders-thread.md).
 
 **Test.** The one in `replica/src/serve/backlog.rs` covers the detection. No test yet fills the thread of a running leader.

@@ -13,8 +13,8 @@ use tokio::runtime::{Builder, Handle};
 
 use crate::{Executor, Job, Priority, Threads};
 
-/// This gets a tenth of a core that it shares with a normal thread.
-const LOW_NICENESS: i32 = 10;
+/// This gets half as much of a core as a normal thread. At 10, other busy programs starved it.
+const LOW_NICENESS: i32 = 3;
 /// A busy runtime looks at its sockets after this many tasks. Tokio's 61 could take 15 ms.
 const TASKS_PER_POLL: u32 = 7;
 

@@ -31,6 +31,13 @@ const BATCHES_PER_THREAD: usize = 3;
 const PRESSURE_BYTES: f64 = (WAITING_BYTES_MAX / 2) as f64;
 /// Of each kind, as much may be checked ahead as would execute in this part of an order's wait.
 const CHECKED_AHEAD: f64 = 0.25;
+/// Senders take turns once a command has waited this many microseconds, or that much work waits. The
+/// queue that a cut or a burst of liquidation leaves is mostly shorter.
+const CROWDED: u64 = 60_000;
+/// The same in lasting overload, and for a second after a command has caused this many steps of
+/// matching, since what waits may then be far more work than it seems.
+const CROWDED_IF_PRESSED: u64 = 10_000;
+const SWEEP_STEPS: usize = 500;
 /// An order that has waited this many microseconds is late: half of the wait in lasting overload.
 const LATE_WAIT: u64 = OVERLOAD_WAIT_MAX / 2;
 /// A checked order may wait this many more microseconds, so that its check is seldom wasted.
@@ -47,6 +54,7 @@ pub struct Intake {
     accounts: Traders,
     shedding: Shedding,
     shed_at: u64,
+    swept_until: u64,
     /// When the term began, or the last moment at which it held traders' commands. Their wait counts from then.
     held_at: u64,
 }
@@ -64,6 +72,7 @@ impl Intake {
             traders: Pipeline::new(WAITING_BYTES_MAX, batches),
             shedding: Shedding::default(),
             shed_at: 0,
+            swept_until: 0,
         }
     }
 
@@ -113,12 +122,7 @@ impl Intake {
             // Their share is small, so in overload orders that came too late would wait longest of all.
             let is_late_order = command.deadline < stamp && command.action.opens_risk();
             ticket.waits_since = is_late_order.then_some(call.arrived_at);
-            self.traders.admit(
-                ticket,
-                Unchecked { call, expires_at: Stamp(u64::MAX) },
-                now,
-                accounts,
-            );
+            self.traders.admit(ticket, Unchecked { call, expires_at: Stamp(u64::MAX) }, accounts);
             return;
         }
         let expires_at = command.deadline;
@@ -128,13 +132,12 @@ impl Intake {
             _ => false,
         };
         if is_privileged {
-            self.privileged.admit(ticket, Unchecked { call, expires_at }, now, accounts);
+            self.privileged.admit(ticket, Unchecked { call, expires_at }, accounts);
             return;
         }
         let has_orders = kind != Kind::Cancel && matches!(command.action, Action::Trade { .. });
         ticket.waits_since = has_orders.then_some(call.arrived_at);
-        if !self.traders.admit(ticket, Unchecked { call, expires_at }, now, accounts) && has_orders
-        {
+        if !self.traders.admit(ticket, Unchecked { call, expires_at }, accounts) && has_orders {
             self.shedding.refused(now);
         }
     }
@@ -186,8 +189,13 @@ impl Intake {
     /// Starts checking what blocks will soon take, if a step takes `step_time` microseconds.
     pub fn start_checks(&mut self, stamp: Stamp, step_time: f64) {
         self.traders.check_ahead(self.shedding.wait_max() as f64 * CHECKED_AHEAD, step_time);
+        let now = self.node.now();
+        let is_pressed = self.shedding.wait_max() < WAIT_MAX || now < self.swept_until;
+        let crowded = if is_pressed { CROWDED_IF_PRESSED } else { CROWDED };
         for pipeline in [&mut self.privileged, &mut self.traders] {
-            pipeline.start_checks(&self.node, stamp, step_time, &mut self.accounts);
+            pipeline.unchecked.look(now, crowded, step_time, &mut self.accounts);
+            pipeline.ready.look(now, crowded, step_time, &mut self.accounts);
+            pipeline.start_checks(&self.node, stamp);
         }
         let waiting = self.traders.unchecked.bytes() + self.traders.ready.bytes();
         self.node.metrics.waiting_bytes.set(waiting as i64);
@@ -266,6 +274,9 @@ impl Intake {
 
     /// Makes the sender of a command wait for the `steps` that it turned out to cause.
     pub fn charge(&mut self, ticket: Ticket, steps: usize) {
+        if steps >= SWEEP_STEPS {
+            self.swept_until = self.node.now() + WAIT_MAX;
+        }
         let Pipeline { unchecked, ready, .. } = &mut self.traders;
         if unchecked.takes_turns() || ready.takes_turns() {
             let trader = self.accounts.get(&ticket.sender);

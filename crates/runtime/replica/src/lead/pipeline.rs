@@ -181,20 +181,14 @@ impl Pipeline {
     }
 
     /// Queues a command, or refuses it for want of room. Says whether there was room.
-    pub fn admit(
-        &mut self,
-        ticket: Ticket,
-        command: Unchecked,
-        now: u64,
-        accounts: &mut Traders,
-    ) -> bool {
+    pub fn admit(&mut self, ticket: Ticket, command: Unchecked, accounts: &mut Traders) -> bool {
         // Only commands that take turns count against their sender's room.
         if self.unchecked.unsorted_bytes() + ticket.bytes > self.capacity / UNSORTED_ONE_IN {
             self.unchecked.take_turns(accounts);
         }
-        let has_room = self.has_room(&ticket);
+        let (has_room, arrived_at) = (self.has_room(&ticket), command.call.arrived_at);
         match has_room {
-            true => self.unchecked.push(ticket, command, now, accounts),
+            true => self.unchecked.push(ticket, command, arrived_at, accounts),
             false => command.call.reply.refuse(Refusal::Overloaded),
         }
         has_room
@@ -245,19 +239,11 @@ impl Pipeline {
             || (*kind != Kind::Order && by_connection + bytes <= CANCEL_BYTES_ASSURED)
     }
 
-    pub fn start_checks(
-        &mut self,
-        node: &Arc<Node>,
-        stamp: Stamp,
-        step_time: f64,
-        accounts: &mut Traders,
-    ) {
+    pub fn start_checks(&mut self, node: &Arc<Node>, stamp: Stamp) {
         self.stamp = stamp;
         let restored = self.paused.extract_if(.., |it| !it.junk.is_spent());
         self.unchecked.senders.resume(restored.map(|it| it.id));
         let now = node.now();
-        self.unchecked.look(now, step_time, accounts);
-        self.ready.look(now, step_time, accounts);
         self.gathers_until.take_if(|until| *until <= now);
         if self.unchecked.bytes() > IN_PLACE_BYTES_MAX {
             self.pool_until = now + POOL_TIME;

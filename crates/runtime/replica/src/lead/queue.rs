@@ -1,8 +1,8 @@
 //! A queue that is first come, first served until it is crowded.
 //!
-//! While commands leave within a few milliseconds, turns would change little, and they cost several
-//! times as much as all else that the leader does for a command. Once it is crowded, every command
-//! goes to [`Senders`], until those are empty again.
+//! Turns double what the leader spends on a command, and scatter attested batches over many blocks.
+//! On a full machine that makes a queue last, so a short one goes without them. Once it is crowded,
+//! every command goes to [`Senders`], until those are empty again.
 
 use std::collections::VecDeque;
 
@@ -10,9 +10,6 @@ use ledger::Trader;
 
 use super::senders::{KINDS, Kind, Senders, Ticket};
 use super::weights::Turn;
-
-/// It is crowded once a command has waited this many microseconds, or that much work waits.
-const CROWDED: u64 = 10_000;
 
 /// Says which account a command acts for, as far as is known.
 pub trait Identify<T> {
@@ -64,10 +61,21 @@ impl<T> Queue<T> {
         self.arrivals.push_back((now, ticket, command));
     }
 
-    /// Begins to take turns if it is crowded. A step takes `step_time` microseconds.
-    pub fn look(&mut self, now: u64, step_time: f64, accounts: &mut impl Identify<T>) {
+    /// Begins to take turns if a command has waited longer than `crowded` microseconds, or more work
+    /// than that waits. A step takes `step_time`.
+    pub fn look(
+        &mut self,
+        now: u64,
+        crowded: u64,
+        step_time: f64,
+        accounts: &mut impl Identify<T>,
+    ) {
         let work = self.steps.iter().sum::<usize>() as f64 * step_time;
-        if self.arrivals.front().is_some_and(|(at, ..)| CROWDED < (now - at).max(work as u64)) {
+        if self
+            .arrivals
+            .front()
+            .is_some_and(|(at, ..)| crowded < now.saturating_sub(*at).max(work as u64))
+        {
             self.take_turns(accounts);
         }
     }
@@ -121,6 +129,8 @@ fn served_as(ticket: &Ticket) -> Kind {
 mod tests {
     use super::*;
 
+    const CROWDED: u64 = 10_000;
+
     struct Nobody;
 
     impl Identify<&str> for Nobody {
@@ -159,7 +169,7 @@ mod tests {
         {
             let mut queue = Queue::new(Senders::default());
             push(&mut queue, &names[..2], 0);
-            queue.look(now, step_time, &mut Nobody);
+            queue.look(now, CROWDED, step_time, &mut Nobody);
             push(&mut queue, &names[2..], now);
             assert_eq!((queue.len(), queue.bytes(), queue.oldest()), (4, 40, Some(0)));
             assert_eq!(drain(&mut queue), order);
