@@ -36,7 +36,7 @@ const UNCOMMITTED_BYTES_MAX: usize = 8 << 20;
 const UNEXECUTED_BLOCKS_MAX: usize = 32;
 /// How many commands are admitted between two looks at proofs and blocks...
 const ADMIT_AT_ONCE: usize = 256;
-/// ...and how many more for each batch that waits, since nothing takes turns or is shed before admission.
+/// ...or for each batch that waits, if that is more, since nothing takes turns or is shed before admission.
 const ADMIT_PER_BATCH: usize = 32;
 /// Microseconds until the next look, while the last block has yet to enter the log.
 const APPEND_WAIT: u64 = 200;
@@ -123,7 +123,8 @@ impl Term {
             for _ in 0..inputs.relays.len() {
                 inputs.relays.try_recv().into_iter().for_each(|call| self.answer_relay(call));
             }
-            let (mut admitted, most) = (0, ADMIT_AT_ONCE + ADMIT_PER_BATCH * inputs.commands.len());
+            let (mut admitted, most) =
+                (0, ADMIT_AT_ONCE.max(ADMIT_PER_BATCH * inputs.commands.len()));
             while admitted < most
                 && let Ok(calls) = inputs.commands.try_recv()
             {
