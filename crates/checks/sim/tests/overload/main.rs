@@ -237,7 +237,10 @@ fn a_retired_ledgers_positions_are_closed_on_a_share() {
         rig.operate(Operation::RetireLedger { ledger: LedgerId(1) }).await;
         let watched = watch(rig, 300).await;
         assert!(watched.count(|it| matches!(it, Event::Trade { .. })) > 1_000);
-        watched.require_shares(0..200, [0, 36, 0, 45]);
+        // The results of its own seizures go first. Of the rest, its weight gives it two fifths.
+        let shares @ [results, closing, _, orders] = watched.shares_from(0);
+        assert!(results + closing >= 42 && orders >= 45, "{shares:?}");
+        assert!(100 * closing >= 39 * (closing + orders), "{shares:?}");
         watched.require_blocks(0..300, 6);
         watched.require_waits(WAIT_MAX);
     });

@@ -98,13 +98,18 @@ impl Watched {
     #[track_caller]
     pub fn require_shares(&self, window: Range<u64>, least: Steps) {
         for start in window.step_by(200) {
-            let shares: Steps = std::array::from_fn(|kind| {
-                let steps = self.within(start..start + 200).map(|it| it[kind]).sum::<u32>();
-                (STEP * steps).as_millis() as u32 / 2
-            });
+            let shares = self.shares_from(start);
             let is_fair = shares.iter().zip(least).all(|(share, least)| *share >= least);
             assert!(is_fair, "the shares from {start} ms were {shares:?}");
         }
+    }
+
+    /// Each kind's percentage of the 200 ms from `start`.
+    pub fn shares_from(&self, start: u64) -> Steps {
+        std::array::from_fn(|kind| {
+            let steps = self.within(start..start + 200).map(|it| it[kind]).sum::<u32>();
+            (STEP * steps).as_millis() as u32 / 2
+        })
     }
 
     pub fn count(&self, is_wanted: impl Fn(&Event) -> bool) -> usize {
