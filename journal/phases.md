@@ -75,7 +75,7 @@ With 8 orders a block the last ratio is 1.06 to 1.10, so a round's fixed cost is
 The pipeline and the index were measured only together, and were kept because the later gains were built on them. What remains is work: a fill is worked out on a copy and
 then applied, requests are built and sorted, and each phase finds the account's position and quote again. No line has over 1% of the samples.
 
-Moving an amended order in place, and checking its margin again only after a fill, took moving quotes from 0.8 to 1.05 µs down to 0.65. Looking for replacing commands then gave that back.
+Moving an amended order in place, and checking its margin again only after a fill, took moving quotes from 0.8 to 1.05 µs down to 0.65, in single runs. Looking for replacing commands then gave that back.
 Sorting jobs, numbering trades and reviewing inside the shards were meant for threads, and were not timed alone.
 
 ## What went wrong
