@@ -257,7 +257,7 @@ impl Pipeline {
             && self.batches.len() < self.batches_max
         {
             let Some(commands) = self.next_batch(node) else { continue };
-            self.gathers_until = Some(now + BATCH_GAP);
+            self.gathers_until = Some(now + crate::knob!("TW_BATCH_GAP", BATCH_GAP) as u64);
             // On a machine that is short of processors, new orders wait for the work already taken on.
             let has_orders =
                 commands.iter().any(|it| matches!(it.command.action, Action::Trade { .. }));

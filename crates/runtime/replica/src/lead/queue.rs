@@ -67,7 +67,7 @@ impl<T> Queue<T> {
     /// Begins to take turns if it is crowded. A step takes `step_time` microseconds.
     pub fn look(&mut self, now: u64, step_time: f64, accounts: &mut impl Identify<T>) {
         let work = self.steps.iter().sum::<usize>() as f64 * step_time;
-        if self.arrivals.front().is_some_and(|(at, ..)| CROWDED < (now - at).max(work as u64)) {
+        if self.arrivals.front().is_some_and(|(at, ..)| (crate::knob!("TW_CROWDED", CROWDED) as u64) < (now - at).max(work as u64)) {
             self.take_turns(accounts);
         }
     }

@@ -133,7 +133,7 @@ struct Window {
 impl Governor {
     pub fn new(leader: Seat, is_venue: bool) -> Self {
         Self {
-            gap_commits: if is_venue { VENUE_GAP_COMMITS } else { OTHER_GAP_COMMITS },
+            gap_commits: if is_venue { crate::knob!("TW_VGAP", VENUE_GAP_COMMITS) } else { crate::knob!("TW_HGAP", OTHER_GAP_COMMITS) },
             costs: Costs::default(),
             shares: Shares::default(),
             congestion: Congestion::default(),
@@ -283,7 +283,7 @@ impl Governor {
     /// The work that may wait for execution.
     fn queue(&self, demand: Demand) -> f64 {
         self.round_trip
-            .min(QUEUE_MAX / 2.0)
+            .min(crate::knob!("TW_QUEUE", QUEUE_MAX / 2.0))
             .max(QUEUE_MAX * demand.pressure)
             .clamp(QUEUE_MIN, QUEUE_MAX)
     }
