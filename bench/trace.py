@@ -12,7 +12,7 @@ WORK = tempfile.gettempdir() + "/tw-trace"
 out = []
 say = lambda *words: out.append(" ".join(map(str, words)))
 libc = ctypes.CDLL(None, use_errno=True)
-BULK = ("records", "cuts", "cut", "verdicts", "snapshot", "janitor", "summaries", "archive", "hash")
+BULK = ("record-", "cuts", "verdicts", "snapshot", "log-janitor")
 
 def schedule(tid, policy, nice=0, slice_us=0, priority=0):
     attr = struct.pack("IIQiIQQQ", 48, policy, 0, nice, priority, slice_us * 1000, 0, 0)
@@ -55,7 +55,7 @@ def sample(drill, mode, samples, perf):
         if perf and not profiler:
             pids = ",".join(map(str, descendants(drill.pid)))
             if pids.count(",") > 20 and len(samples) * 2 > perf:
-                profiler = subprocess.Popen(f"perf record -q -e cpu-clock -F 499 -o {WORK}/perf.data -p {pids} -- sleep 8".split())
+                profiler = subprocess.Popen(f"perf record -q -e cpu-clock -F 499 -o {WORK}/perf.data -a -- sleep 8".split())
         time.sleep(2)
 
 def quantile(values, q):
