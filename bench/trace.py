@@ -154,11 +154,16 @@ def run(variant):
         say("", *(f"{it.replace('_to_credit', '')} {min(got.get(it + '_ms') or 0, 99999):.1f}" for it in times), f"served {got['served']:.4f} cancels {got.get('cancels_served')} cores {sum(it['cores'] for it in processes.values()):.1f}+{own:.1f}", result["missed"], len(result["violations"]))
         say(" slowest", *(f"{it['stage']} {it['slowest_ms']:.0f}" for it in result["lock_stages"]))
         pids = analyse(folder, seconds, samples)
+        counts = collections.defaultdict(collections.Counter)
+        for line in os.popen(f"perf script -i {WORK}/perf.data -F comm,pid,ip,sym 2>/dev/null") if "of" in keys else []:
+            if len(words := line.split(None, 3)) == 4:
+                counts[words[1], words[0]][words[3].strip()] += 1
+                counts[words[1], words[0], "kernel"][0] += words[2].startswith("ffff")
         for role, comm in (it.split(":") for it in keys.get("of", "").split("/") if it):
-            lines = subprocess.run(f"perf report -i {WORK}/perf.data --pid {pids[role]} --comm {comm} --sort sym -n --stdio -q".split(), capture_output=True, text=True).stdout.splitlines()
-            rows = [(int(it.split()[1]), it.split(None, 3)[3].strip()) for it in lines if it.strip()]
+            rows = [(count, symbol) for symbol, count in counts[str(pids[role]), comm].most_common()]
             total = sum(count for count, _ in rows)
-            say(" perf", role, comm, total, *(f"{100 * count / total:.1f} {re.sub(r'([a-z_0-9]+::)+(?=[A-Z]|[a-z_]+::)', '', symbol)[:int(keys.get('width', 50))]};" for count, symbol in rows[:int(keys.get("rows", 22))]))
+            rows.insert(0, (counts[str(pids[role]), comm, "kernel"][0], "KERNEL"))
+            say(" perf", role, comm, total, *(f"{100 * count / max(total, 1):.1f} {re.sub(r'([a-z_0-9]+::)+(?=[A-Z]|[a-z_]+::)', '', symbol)[:int(keys.get('width', 50))]};" for count, symbol in rows[:int(keys.get("rows", 22))]))
     except Exception as error:
         say(" failed", repr(error), open(WORK + "/result").read()[:300], open(WORK + "/errors").read()[-300:])
 
