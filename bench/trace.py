@@ -20,7 +20,7 @@ def schedule(tid, policy, nice=0, slice_us=0, priority=0):
 
 def tune(mode, role, name, tid):
     if role == "drill":
-        if "a" in mode and name not in ("sender", "commits"): schedule(tid, 3, 10)
+        if "a" in mode and name not in ("sender", "commits", "main") and not name.startswith("tokio"): schedule(tid, 3, 10)
         if "d" in mode and name == "sender": schedule(tid, 0, 0, 500)
         return
     bulk, pool = name.startswith(BULK), name.startswith("compute")
@@ -119,6 +119,10 @@ def analyse(folder, seconds, samples):
     blocks.sort()
     mean = lambda rows: "/".join(f"{sum(it[i] for it in rows) / len(rows):.0f}" for i in range(6))
     say(f" blocks/s {len(blocks) / (seconds - 10):.0f} home", *(f"{sum(start + 10e6 < it[0] < end for it in logs[leader[home]]['cut']) / (seconds - 10):.0f}" for home in ledgers[1:]), "us/cmd/msg/bg/ev/cutus", mean(blocks), "top1%", mean(blocks[-len(blocks) // 100:]))
+    rows = lambda kind: [it for it in logs[leader[0]][kind] if start + 10e6 < it[0] < end]
+    spread = lambda rows: "/".join(f"{quantile([it[2] for it in rows], q) / 1000:.0f}" for q in (.5, .99)) + f"~{sum(it[3] for it in rows) / max(1, len(rows)):.2f}"
+    say(" waits c/r/o", *(f"{kind} " + " ".join(spread([it for it in rows(kind) if it[1] == of]) for of in range(count)) for kind, count in (("q1", 3), ("q2", 1), ("q3", 3))))
+    say(" gov lag3/lag5/pace/room/rt/cost", *(f"{quantile([it[i] for it in rows('gov')], .5)}:{quantile([it[i] for it in rows('gov')], .9)}" for i in range(1, 7)))
     roles = {pid: ("V" if key[0] == 0 else "H") + ("L" if key == leader[key[0]] else "F" if key in fed else "f") for pid, key in own.items()}
     window = [it for it in samples if start + 10e6 < it[0] < end]
     (t0, before, stat0), (t1, last, stat1) = window[0], window[-1]
@@ -126,7 +130,7 @@ def analyse(folder, seconds, samples):
     for tid, (role, name, *values) in last.items():
         for i in range(3): sums[roles.get(role, str(role))][name[:9]][i] += (values[i] - (before[tid][2 + i] if tid in before else 0)) / (t1 - t0)
     for role, threads in sorted(sums.items()):
-        say("", role, *(f"{name} {run / 10:.0f}+{wait / 10:.0f}@{wakes * 1000:.1f}" for name, (run, wait, wakes) in sorted(threads.items(), key=lambda it: -it[1][0]) if run > 30))
+        say("", role, *(f"{name} {run / 10:.0f}+{wait / 10:.0f}@{wakes * 1000:.1f}" for name, (run, wait, wakes) in sorted(threads.items(), key=lambda it: -it[1][0]) if run > 70))
     say(" cores usr/nice/sys/idle/io/irq/soft/steal", *(f"{(b - a) * 1e4 / (t1 - t0):.1f}" for a, b in zip(stat0, stat1)))
     return {role: pid for pid, role in roles.items()}
 

@@ -39,3 +39,4 @@ macro_rules! knob {
         *VALUE
     }};
 }
+pub static HOST: LazyLock<host::Host> = LazyLock::new(host::Host::real);

@@ -197,6 +197,7 @@ impl Pipeline {
     pub fn take(&mut self, wanted: impl Fn(Kind) -> bool) -> Option<(Ticket, Ready)> {
         let (ticket, turn, ready) = self.ready.pop(wanted)?;
         turn.inspect(|turn| self.ready.senders.confirm(&ticket, *turn));
+if ticket.request % 32 == 0 { crate::trace::log("q3", &[ticket.kind as u64, crate::trace::HOST.clock.boot_micros() - ready.checked_at, turn.is_some() as u64]); }
         self.was_taken[ticket.served_as as usize] = true;
         Some((ticket, ready))
     }
@@ -239,7 +240,7 @@ impl Pipeline {
             || (*kind != Kind::Order && by_connection + bytes <= CANCEL_BYTES_ASSURED)
     }
 
-    pub fn start_checks(&mut self, node: &Node, step_time: f64, accounts: &mut Traders) {
+    pub fn start_checks(&mut self, node: &Arc<Node>, step_time: f64, accounts: &mut Traders) {
         let restored = self.paused.extract_if(.., |it| !it.junk.is_spent());
         self.unchecked.senders.resume(restored.map(|it| it.id));
         let now = node.now();
@@ -261,9 +262,10 @@ impl Pipeline {
             // On a machine that is short of processors, new orders wait for the work already taken on.
             let has_orders =
                 commands.iter().any(|it| matches!(it.command.action, Action::Trade { .. }));
-            let priority = if has_orders { Priority::Low } else { Priority::Normal };
-            let asked = Asked::send(node, commands.iter().map(|it| &**it));
-            self.batches.push_back(node.host.compute_at(priority, || {
+            let priority = if has_orders && crate::knob!("TW_LOW", 1) > 0.0 { Priority::Low } else { Priority::Normal };
+            let own = node.clone();
+            self.batches.push_back(node.host.compute_at(priority, move || {
+                let asked = Asked::send(&own, commands.iter().map(|it| &**it));
                 let verdicts = check_all(commands);
                 let half = asked.map(|it| it.sign(verdicts.iter().flatten().map(|it| &**it)));
                 (verdicts, half)
@@ -299,6 +301,7 @@ impl Pipeline {
                 call.reply.refuse(Refusal::Overloaded);
                 continue;
             }
+if ticket.request % 32 == 0 { crate::trace::log("q1", &[ticket.kind as u64, began - call.arrived_at, turn.is_some() as u64]); }
             oldest = oldest.min(call.arrived_at);
             bytes += ticket.bytes;
             self.checking_steps[ticket.served_as as usize] += ticket.steps;
@@ -337,6 +340,7 @@ impl Pipeline {
         let checked_at = node.now();
         node.metrics.time(Stage::SignatureCheck, self.checking[0].began, checked_at);
         let took = (checked_at - self.checking[0].began) as f64;
+crate::trace::log("q2", &[0, took as u64, verdicts.len() as u64]);
         self.check_time += (took - self.check_time) * CHECK_TIME_GAIN;
         for verdict in verdicts {
             let Checking { ticket, turn, reply, .. } = self.checking.pop_front().expect("one each");
