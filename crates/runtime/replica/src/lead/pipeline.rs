@@ -13,7 +13,7 @@ use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use host::{Pending, Priority, share};
 use strum::VariantArray;
-use wire::{Action, Command, Refusal, Signed, Verified};
+use wire::{Action, Command, Refusal, Signed, Stamp, Verified};
 
 use super::Submission;
 use super::queue::Queue;
@@ -28,6 +28,10 @@ use crate::node::Node;
 
 /// A signer may hold one part in this many of the room that its connection has left.
 const SIGNER_SHARE: usize = 4;
+/// The microseconds of waiting, or of work, at which each queue is crowded. Turns after the check would
+/// deal a batch out over many blocks, and spoil its attestation, so they are only for misjudged work.
+const UNCHECKED_CROWDED: u64 = 10_000;
+const READY_CROWDED: u64 = 30_000;
 /// One part in this many of the room may be taken before senders are told apart.
 const UNSORTED_ONE_IN: usize = 16;
 /// Another batch starts only if this much waits for each that is running: 32 single orders. So the
@@ -44,6 +48,9 @@ const POOL_TIME: u64 = 100_000;
 /// A larger batch is hardly cheaper for each signature, and this one takes two milliseconds.
 const BATCH_COMMANDS_MAX: usize = 256;
 const BATCH_BYTES_MAX: usize = BATCH_COMMANDS_MAX * COMMAND_BYTES_PER_STEP;
+/// A command counts once more for each step beyond these. So the batches that are running hold little
+/// work, even while its cost is misjudged.
+const SHORT_COMMAND_STEPS: usize = 12;
 /// A long command counts a step for each this many bytes, which bounds a block's size. A single
 /// order is just under it.
 pub const COMMAND_BYTES_PER_STEP: usize = 256;
@@ -84,6 +91,8 @@ pub struct Pipeline {
     /// But one more is after a block has taken some, lest a quiet sender wait for a slow queue to shrink.
     was_taken: [bool; KINDS],
     pub ready: Queue<Ready>,
+    /// The ledger's clock at the last look.
+    stamp: Stamp,
     /// Until then, nothing is checked in place.
     pool_until: u64,
     /// Whether `unchecked` has commands that wait to be checked in place.
@@ -95,7 +104,7 @@ pub struct Pipeline {
 pub struct Unchecked {
     pub call: Submission,
     /// When its deadline passes, so that it is no longer worth its check.
-    pub expires_at: u64,
+    pub expires_at: Stamp,
 }
 
 struct Checking {
@@ -144,7 +153,7 @@ impl Pipeline {
         Self {
             capacity,
             batches_max,
-            unchecked: Queue::new(Senders::default()),
+            unchecked: Queue::new(Senders::before_check(), crate::knob!("TW_UNCHECKED", UNCHECKED_CROWDED) as u64),
             paused: vec![],
             batches: FuturesOrdered::new(),
             attesting: FuturesOrdered::new(),
@@ -153,7 +162,8 @@ impl Pipeline {
             check_time: 0.0,
             steps_ahead: usize::MAX,
             was_taken: [false; KINDS],
-            ready: Queue::new(Senders::default()),
+            ready: Queue::new(Senders::default(), crate::knob!("TW_READY", READY_CROWDED) as u64),
+            stamp: Stamp(0),
             pool_until: 0,
             has_deferred: false,
             gathers_until: None,
@@ -240,7 +250,14 @@ if ticket.request % 32 == 0 { crate::trace::log("q3", &[ticket.kind as u64, crat
             || (*kind != Kind::Order && by_connection + bytes <= CANCEL_BYTES_ASSURED)
     }
 
-    pub fn start_checks(&mut self, node: &Arc<Node>, step_time: f64, accounts: &mut Traders) {
+    pub fn start_checks(
+        &mut self,
+        node: &Arc<Node>,
+        stamp: Stamp,
+        step_time: f64,
+        accounts: &mut Traders,
+    ) {
+        self.stamp = stamp;
         let restored = self.paused.extract_if(.., |it| !it.junk.is_spent());
         self.unchecked.senders.resume(restored.map(|it| it.id));
         let now = node.now();
@@ -290,13 +307,13 @@ if ticket.request % 32 == 0 { crate::trace::log("q3", &[ticket.kind as u64, crat
     /// Moves commands from `unchecked` to `checking`.
     fn next_batch(&mut self, node: &Node) -> Option<Batch> {
         let began = node.now();
-        let (mut commands, mut oldest, mut bytes) = (vec![], began, 0);
-        while commands.len() < BATCH_COMMANDS_MAX
+        let (mut commands, mut oldest, mut count, mut bytes) = (vec![], began, 0, 0);
+        while count < BATCH_COMMANDS_MAX
             && bytes < BATCH_BYTES_MAX
             && let Some((ticket, turn, Unchecked { call, expires_at })) =
                 self.unchecked.pop(self.wanted())
         {
-            if began > expires_at {
+            if self.stamp > expires_at {
                 // Only the log could say that it never ran, since it may be a resend.
                 call.reply.refuse(Refusal::Overloaded);
                 continue;
@@ -304,6 +321,7 @@ if ticket.request % 32 == 0 { crate::trace::log("q3", &[ticket.kind as u64, crat
 if ticket.request % 32 == 0 { crate::trace::log("q1", &[ticket.kind as u64, began - call.arrived_at, turn.is_some() as u64]); }
             oldest = oldest.min(call.arrived_at);
             bytes += ticket.bytes;
+            count += 1 + ticket.steps.saturating_sub(SHORT_COMMAND_STEPS);
             self.checking_steps[ticket.served_as as usize] += ticket.steps;
             self.was_taken[ticket.served_as as usize] = false;
             self.checking.push_back(Checking { ticket, turn, reply: call.reply, began });

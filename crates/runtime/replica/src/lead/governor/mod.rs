@@ -278,7 +278,7 @@ crate::trace::log("gov", &[(self.followers.lags()[2]) as u64, self.followers.lag
     }
 
     fn gap(&self, least: f64) -> f64 {
-        least.max(self.round_trip.min(SLOW_COMMIT) * self.gap_commits)
+        least.max(if self.gap_commits > 1.0 { crate::knob!("TW_HMIN", 0) } else { crate::knob!("TW_VMIN", 0) }).max(self.round_trip.min(SLOW_COMMIT) * self.gap_commits)
     }
 
     /// The work that may wait for execution.
