@@ -3,6 +3,7 @@
 use wire::stream::{Consistency, Request, Response};
 use wire::*;
 
+use crate::proven::is_provable;
 use crate::{Error, Ledger, Result};
 
 /// A value, and the block that it was read at.
@@ -26,6 +27,9 @@ macro_rules! typed {
 
 impl Ledger {
     pub async fn query(&self, query: Query, consistency: Consistency) -> Result<At<View>> {
+        if let Some(verifier) = self.verifier().filter(|_| is_provable(&query)) {
+            return verifier.query(self.checked_by(None), query, consistency).await;
+        }
         match self.ask(&Request::Query { query, consistency }).await? {
             Response::View { at, view } => {
                 self.meanings().note(&view);

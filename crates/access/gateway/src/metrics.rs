@@ -18,6 +18,8 @@ pub struct Metrics {
     pub(crate) resnapshots: Counter,
     pub(crate) shared_proofs: Counter,
     pub(crate) executed: ByLedger,
+    pub(crate) unbacked: ByWord<Gauge>,
+    pub(crate) backing_proven: ByWord<Gauge>,
     pub(crate) history_through: ByLedger,
     pub(crate) history_gaps: ByLedger,
     pub(crate) history_gap_found: ByLedger,
@@ -59,6 +61,18 @@ impl Default for Metrics {
                 Counter::default(),
             ),
             executed: add(to, "executed_block", "The follower's newest block", Family::default()),
+            unbacked: add(
+                to,
+                "unbacked",
+                "What the last statement found not backed",
+                Family::default(),
+            ),
+            backing_proven: add(
+                to,
+                "backing_proven_seconds",
+                "The Unix time of the last statement that compared every ledger",
+                Family::default(),
+            ),
             history_through: add(to, "history_block", "The last block stored", Family::default()),
             history_gaps: add(to, "history_gaps", "Runs of blocks not stored", Family::default()),
             history_gap_found: add(

@@ -43,6 +43,7 @@ impl Venue {
     }
 
     pub(crate) fn operate(&mut self, context: &mut Context, operation: &Operation) -> Outcome {
+        self.shared.listings.stir();
         let operated = Event::Operated { operation: Box::new(operation.clone()) };
         match operation {
             Operation::SetMarket { market } => self.set_market(market)?,
@@ -76,7 +77,7 @@ impl Venue {
         self.shared.listings.epoch += 1;
         // The watch is right only about accounts that have been reviewed since they changed.
         self.review_touched(context);
-        self.recheck(true);
+        self.recheck(context, true);
         self.review_touched(context);
         self.custody().reckon();
         Ok(Done::Accepted)

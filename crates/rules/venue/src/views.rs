@@ -13,7 +13,6 @@ use crate::state::account::{Account, AccountId, FUND};
 use crate::state::book::Book;
 use crate::state::holding::Holding;
 use crate::state::listings::{AssetState, MarketState};
-use crate::state::orders::{Chain, List, Order};
 use crate::state::stake::Position;
 
 /// How far ahead the risk view counts expiries.
@@ -94,7 +93,7 @@ impl Venue {
         };
         let (account, mut view) = (&self.traders.accounts[id], self.account_summary(id));
         self.list_claims(&mut view, id, account);
-        list_orders(&mut view, account, self.listed_orders(account));
+        list_orders(&mut view, account);
         view
     }
 
@@ -137,16 +136,8 @@ impl Venue {
     /// Whether an account's view would go through more than `most` orders, claims and seizures.
     pub(crate) fn has_more_than(&self, id: AccountId, most: usize) -> bool {
         let account = &self.traders.accounts[id];
-        let left = most.checked_sub((account.claims + account.open_orders) as usize);
-        let others = self.seizures_view(id, account).map(drop);
-        let void = self.listed_orders(account).skip(account.open_orders as usize).map(drop);
-        left.is_none_or(|left| others.chain(void).nth(left).is_some())
-    }
-
-    fn listed_orders(&self, account: &Account) -> impl Iterator<Item = &Order> {
-        let slots =
-            order_lists(account).flat_map(|ends| self.traders.orders.walk(List::Account, ends));
-        slots.map(|slot| &self.traders.orders[slot])
+        let left = most.checked_sub((account.claims + account.orders().len()) as usize);
+        left.is_none_or(|left| self.seizures_view(id, account).nth(left).is_some())
     }
 
     pub(crate) fn list_claims(&self, view: &mut wire::Account, id: AccountId, account: &Account) {
@@ -225,7 +216,7 @@ impl Venue {
         Risk {
             accounts: self.traders.accounts.traders(),
             positions: self.traders.totals.positions,
-            open_orders: self.traders.orders.len() as u64,
+            open_orders: self.traders.orders.kept,
             in_breach: self.traders.queues.trouble.in_breach,
             breaches: self.traders.totals.breaches,
             seizures: self.treasury.counts.seizures,
@@ -272,17 +263,9 @@ impl Venue {
     }
 }
 
-/// An account's lists of orders that have any open.
-pub(crate) fn order_lists(account: &Account) -> impl Iterator<Item = Chain> {
-    account.quotes().filter(|quote| quote.open > 0).map(|quote| quote.orders)
-}
-
-pub(crate) fn list_orders<'a>(
-    view: &mut wire::Account,
-    account: &Account,
-    listed: impl Iterator<Item = &'a Order>,
-) {
-    let mut open = Vec::from_iter(listed.filter(|it| account.why_void(it).is_none()));
+pub(crate) fn list_orders(view: &mut wire::Account, account: &Account) {
+    let mut open =
+        Vec::from_iter(account.orders().iter().filter(|it| account.why_void(it).is_none()));
     open.sort_by_key(|order| (order.terms.market, order.arrival));
     for order in open {
         view.orders.push(order.view());
@@ -291,7 +274,7 @@ pub(crate) fn list_orders<'a>(
 }
 
 pub(crate) fn book_view(book: &Book, depth: usize) -> View {
-    let best = |side| book.levels(side).take(depth).collect();
+    let best = |side| book.depth.levels(side).take(depth).collect();
     View::Book(wire::Book { bids: best(Side::Buy), asks: best(Side::Sell) })
 }
 

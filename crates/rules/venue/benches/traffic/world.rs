@@ -1,5 +1,7 @@
 //! The venue, and all that feeds it: the crowd, the reporters and the collateral ledgers.
 
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ledger::{CUTS_KEPT, Context, Peer, Rules};
@@ -10,7 +12,8 @@ use tidewater_venue::Versioned;
 use wire::*;
 
 use crate::crowd::{Crowd, Population, Traffic, key, on_tick, size_for};
-use crate::timings::{Times, Timings, resident_megabytes, timed};
+use crate::falls::Losses;
+use crate::timings::{Times, Timings, helpers_seconds, resident_megabytes, runner, timed};
 
 /// A day, in heights.
 const LIFE: u64 = 864_000;
@@ -18,6 +21,9 @@ const LIFE: u64 = 864_000;
 const ALLOWANCE: u32 = 200;
 /// How often the venue samples premiums, counting from its first block.
 const BLOCKS_PER_SAMPLE: usize = 5_000;
+
+/// How many milliseconds of traffic a busy block holds.
+pub static BLOCK_MILLIS: AtomicUsize = AtomicUsize::new(1);
 
 /// What happens to prices in a phase, in shares of a price for each move.
 #[derive(Clone, Copy)]
@@ -34,14 +40,18 @@ pub struct World {
     deployment: Deployment,
     pub crowd: Crowd,
     scale: f64,
-    blocks: usize,
+    /// Also the clock, in milliseconds.
+    pub blocks: usize,
+    pub allowance: u32,
+    pub pause: Option<Pause>,
+    pub losses: Losses,
     /// The markets, the breachers' market, and then the assets.
     prices: Vec<f64>,
     inbox: Vec<(LedgerId, Message)>,
     commands: Vec<Command>,
     serial: u64,
     digest: table::Digest,
-    current: Timings,
+    pub current: Timings,
     finished: Vec<Timings>,
 }
 
@@ -62,6 +72,9 @@ impl World {
             crowd: Crowd::new(Population { traders, breachers, resting_orders, ..population }),
             scale,
             blocks: 0,
+            allowance: ALLOWANCE,
+            pause: None,
+            losses: Losses::default(),
             prices: [vec![100.0; population.markets + 1], vec![1.0; 3]].concat(),
             inbox: vec![],
             commands: vec![],
@@ -71,14 +84,19 @@ impl World {
             finished: vec![],
         };
         let ((), took) = timed(|| world.open_accounts());
-        let Ok(View::Risk(risk)) = world.venue.query(world.context(), &Query::Risk) else {
-            unreachable!("the venue always shows its risk")
-        };
+        let risk = world.risk();
         let wanted = population.positions_each * traders as f64;
         assert!(risk.positions as f64 > 0.98 * wanted, "the venue refused the load");
         println!("{} positions loaded in {took:.2?}, {} MB", risk.positions, resident_megabytes());
         world.cut();
         world
+    }
+
+    pub fn risk(&self) -> Risk {
+        match self.venue.query(self.context(), &Query::Risk) {
+            Ok(View::Risk(risk)) => *risk,
+            _ => unreachable!("the venue always shows its risk"),
+        }
     }
 
     fn open_accounts(&mut self) {
@@ -113,6 +131,9 @@ impl World {
         let (rarity, skew) = (people.traders as f64 / trader as f64, people.size_skew);
         // The mean is $10,000.
         let credit = 10_000.0 * (1.0 - skew) * rarity.powf(skew);
+        let side = if self.crowd.random.random_bool(0.7) { Side::Buy } else { Side::Sell };
+        let is_enlarged = people.has_even_sides && side == Side::Sell;
+        let credit = if is_enlarged { credit * 0.7 / 0.3 } else { credit };
         let liens = self.crowd.about(people.liens_each);
         for _ in 0..liens {
             let ([first, second, _], tenth) =
@@ -121,7 +142,6 @@ impl World {
             self.lock(trader, asset, credit / liens as f64);
         }
         let (count, random) = (self.crowd.about(people.positions_each), &mut self.crowd.random);
-        let side = if random.random_bool(0.7) { Side::Buy } else { Side::Sell };
         let leverage = random.random_range(1.0..8.0);
         for market in index::sample(random, people.markets, count) {
             self.open_position(trader, market, side, credit * leverage / count as f64);
@@ -215,7 +235,8 @@ impl World {
             block: BlockInfo { stamp: self.now(), ..BlockInfo::default() },
             peers: self.deployment.peers_of(LedgerId::VENUE).map(peer).collect(),
             version: self.version,
-            allowance: ALLOWANCE,
+            allowance: self.allowance,
+            runner: runner(),
             ..Context::default()
         }
     }
@@ -242,7 +263,9 @@ impl World {
     }
 
     fn learn(&mut self, event: &Event) {
+        self.losses.learn(event);
         match event {
+            Event::Paused { pause } => self.pause = *pause,
             Event::Trade { .. } => self.current.trades += 1,
             Event::Breach { .. } => self.current.breaches += 1,
             Event::Seizure { seizure, .. } => {
@@ -257,20 +280,26 @@ impl World {
     /// Does the executing thread's part of a cut, all at once. A replica spreads the rows over many blocks.
     fn cut(&mut self) {
         let (shell, cloning) = timed(|| table::shell(&mut self.venue, Versioned::tables));
+        let mut batches = vec![];
         let ((), copying) = timed(|| {
             let part = Part { number: self.blocks / 1_000 % CUTS_KEPT, of: CUTS_KEPT };
             let (mut changes, _) = Changes::begin(self.venue.tables(), part);
             while !changes.is_finished() {
-                changes.step(self.venue.tables(), 256);
+                batches.push(changes.step_on(&runner(), self.venue.tables(), 256));
             }
         });
+        if self.version >= Version::V4 {
+            let [hashes, records] = crate::recording::record(batches);
+            self.current.hashes.0.push(hashes);
+            self.current.records.0.push(records);
+        }
         self.current.shells.0.push(cloning);
         self.current.rows.0.push(copying);
         self.current.shell_bytes = encode(&shell).len();
     }
 
-    /// Executes a millisecond of traffic, and returns how long the venue took.
-    pub fn busy_block(&mut self, traffic: Traffic, weather: Weather) -> Duration {
+    /// Adds a millisecond of traffic to the next block.
+    pub fn queue_traffic(&mut self, traffic: Traffic) {
         let batches_per_s =
             traffic.orders_per_s / self.crowd.population.orders_per_signature as f64;
         for _ in 0..self.crowd.about(batches_per_s * self.scale / 1e3) {
@@ -280,12 +309,22 @@ impl World {
         for _ in 0..self.crowd.about(traffic.lien_ops_per_s * self.scale / 1e3) {
             self.lien_operation(traffic.releases);
         }
-        let has_prices = self.blocks % 200 == 100;
-        let has_samples = self.blocks.is_multiple_of(BLOCKS_PER_SAMPLE);
+    }
+
+    /// Executes a block of traffic, and returns how long the venue took.
+    pub fn busy_block(&mut self, traffic: Traffic, weather: Weather) -> Duration {
+        let millis = BLOCK_MILLIS.load(Relaxed);
+        (0..millis).for_each(|_| self.queue_traffic(traffic));
+        self.blocks += millis - 1;
+        let has_prices = (self.blocks + 100) % 200 < millis;
+        let has_samples = self.blocks % BLOCKS_PER_SAMPLE < millis;
         if has_prices {
             self.move_prices(weather);
         }
+        let allowance = self.allowance;
+        self.allowance *= millis as u32;
         let took = self.block();
+        self.allowance = allowance;
         self.current.blocks.0.push(took);
         self.current.price_blocks.0.extend(has_prices.then_some(took));
         self.current.sample_blocks.0.extend(has_samples.then_some(took));
@@ -295,12 +334,13 @@ impl World {
     /// Runs `seconds` of traffic, and prints how long it took.
     pub fn phase(&mut self, name: &str, seconds: usize, traffic: Traffic, weather: Weather) {
         self.current = Timings::default();
-        for block in 0..seconds * 1_000 {
-            self.busy_block(traffic, weather);
-            if block % 1_000 == 999 {
-                self.cut();
-            }
+        let helped = helpers_seconds();
+        for _ in 0..seconds {
+            (0..1_000 / BLOCK_MILLIS.load(Relaxed))
+                .for_each(|_| _ = self.busy_block(traffic, weather));
+            self.cut();
         }
+        self.current.helpers_seconds = helpers_seconds() - helped;
         self.current.print(name, seconds);
         self.finished.push(std::mem::take(&mut self.current));
     }
@@ -339,12 +379,14 @@ impl World {
     }
 
     pub fn print_totals(&self) {
+        self.losses.print(self.risk().fund_value);
         let sum = |part: fn(&Timings) -> f64| self.finished.iter().map(part).sum::<f64>();
         println!(
-            "in all: {} orders, {:.2} s in blocks and {:.2} s in cuts, digest {}",
+            "in all: {} orders, {:.2} s in blocks and {:.2} s in cuts, {:.2} s of helpers, digest {}",
             sum(|it| it.orders as f64),
             sum(|it| it.blocks.seconds()),
             sum(Timings::cut_seconds),
+            sum(|it| it.helpers_seconds),
             Hash(self.digest),
         );
     }

@@ -6,7 +6,7 @@ use std::thread;
 
 use ledger::{Conversion, Progress};
 
-use super::rows::{AccountRows, ClaimRows, OrderRows, Part, TotalRows};
+use super::rows::{AccountRows, ClaimRows, Part, TotalRows};
 use super::{Versioned, conversion};
 use crate::Venue;
 
@@ -18,7 +18,6 @@ const STEP_ROWS: usize = 32;
 pub(super) struct Rounds {
     accounts: Queue<AccountRows>,
     claims: Queue<ClaimRows>,
-    orders: Queue<OrderRows>,
     totals: Vec<Queue<TotalRows>>,
 }
 
@@ -35,20 +34,22 @@ impl<P: Part> Default for Queue<P> {
 }
 
 impl<P: Part> Queue<P> {
-    fn begin_round(&mut self, old: &mut P::Old) {
+    fn begin_round(&mut self, old: &mut P::Old<'_>) {
         self.rows = self.part.written(old).into();
     }
 
-    fn convert(&mut self, old: &mut P::Old, rows_max: usize) {
-        for _ in 0..rows_max {
-            let Some(row) = self.rows.pop_front() else { return };
+    fn convert(&mut self, old: &mut P::Old<'_>, mut rows_max: usize) {
+        while rows_max > 0
+            && let Some(row) = self.rows.pop_front()
+        {
+            rows_max = rows_max.saturating_sub(self.part.weight(old, &row));
             if let Some(rest) = self.part.convert(old, row) {
                 self.rows.push_front(rest);
             }
         }
     }
 
-    fn finish(&mut self, old: &mut P::Old) {
+    fn finish(&mut self, old: &mut P::Old<'_>) {
         self.convert(old, usize::MAX);
         self.begin_round(old);
         self.convert(old, usize::MAX);
@@ -58,26 +59,24 @@ impl<P: Part> Queue<P> {
 impl Rounds {
     fn rows_left(&self) -> usize {
         let totals: usize = self.totals.iter().map(|it| it.rows.len()).sum();
-        self.accounts.rows.len() + self.claims.rows.len() + self.orders.rows.len() + totals
+        self.accounts.rows.len() + self.claims.rows.len() + totals
     }
 
     /// Converts all that is left, with a thread for each part.
     pub fn into_venue(self, old: &mut venue_v3::Venue) -> Venue {
-        let Self { mut accounts, mut claims, mut orders, mut totals } = self;
+        let Self { mut accounts, mut claims, mut totals } = self;
         totals.resize_with(old.repairs.0.len(), Queue::default);
         thread::scope(|scope| {
             scope.spawn(|| claims.finish(&mut old.claims));
-            scope.spawn(|| orders.finish(&mut old.orders));
             let links = totals.iter_mut().zip(&mut old.repairs.0);
             scope.spawn(|| links.for_each(|(totals, old)| totals.finish(old)));
-            accounts.finish(&mut old.accounts);
+            accounts.finish(&mut (&mut old.accounts, &mut old.orders));
         });
         let tables = conversion::Tables {
             accounts: accounts.part.accounts,
             holders: accounts.part.holders,
+            depths: accounts.part.depths,
             claims: claims.part.claims,
-            orders: orders.part.orders,
-            exit_owners: orders.part.exit_owners,
             totals: totals.into_iter().map(|it| it.part.totals).collect(),
         };
         conversion::venue(old, tables)
@@ -91,15 +90,13 @@ impl Conversion<Versioned> for Rounds {
         let is_round_over = self.rows_left() == 0;
         let links = self.totals.iter_mut().zip(&mut old.repairs.0);
         if is_round_over {
-            self.accounts.begin_round(&mut old.accounts);
+            self.accounts.begin_round(&mut (&mut old.accounts, &mut old.orders));
             self.claims.begin_round(&mut old.claims);
-            self.orders.begin_round(&mut old.orders);
             links.for_each(|(totals, old)| totals.begin_round(old));
             return Progress::NewRound { rows: self.rows_left() };
         }
-        self.accounts.convert(&mut old.accounts, STEP_ROWS);
+        self.accounts.convert(&mut (&mut old.accounts, &mut old.orders), STEP_ROWS);
         self.claims.convert(&mut old.claims, STEP_ROWS);
-        self.orders.convert(&mut old.orders, STEP_ROWS);
         links.for_each(|(totals, old)| totals.convert(old, STEP_ROWS));
         Progress::InRound
     }
