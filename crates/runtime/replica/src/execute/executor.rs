@@ -127,6 +127,8 @@ impl<R: Rules> Executor<R> {
     }
 
     pub fn execute(&mut self, committed: Committed) {
+let locks = committed.block.commands.iter().flatten().filter(|it| matches!(it.command().action, wire::Action::Lock {..} | wire::Action::TopUp {..})).count();
+crate::trace::log("begin", &[committed.position.index, locks as u64]);
         let Committed { position, bytes, block, committed_at, room } = committed;
         let state = self.state.as_mut().expect("a state is restored first");
         let (trusted, listed) =
