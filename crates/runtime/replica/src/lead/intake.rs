@@ -185,7 +185,7 @@ impl Intake {
 
     /// Starts checking what blocks will soon take, if a step takes `step_time` microseconds.
     pub fn start_checks(&mut self, stamp: Stamp, step_time: f64) {
-        self.traders.check_ahead(self.shedding.wait_max() as f64 * CHECKED_AHEAD, step_time);
+        self.traders.check_ahead(self.shedding.wait_max() as f64 * crate::knob!("TW_AHEAD", CHECKED_AHEAD), step_time);
         for pipeline in [&mut self.privileged, &mut self.traders] {
             pipeline.start_checks(&self.node, stamp, step_time, &mut self.accounts);
         }
@@ -233,7 +233,7 @@ impl Intake {
 
     /// How long orders are waiting, from 0 to 1.
     pub fn lateness(&self, now: u64) -> f64 {
-        (self.longest_wait(now) as f64 / LATE_WAIT as f64).min(1.0)
+        (self.longest_wait(now) as f64 / crate::knob!("TW_LATE", LATE_WAIT)).min(1.0)
     }
 
     pub fn has_privileged(&self) -> bool {

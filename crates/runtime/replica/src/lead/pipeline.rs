@@ -189,7 +189,7 @@ impl Pipeline {
         accounts: &mut Traders,
     ) -> bool {
         // Only commands that take turns count against their sender's room.
-        if self.unchecked.unsorted_bytes() + ticket.bytes > self.capacity / UNSORTED_ONE_IN {
+        if crate::knob!("TW_SORT1", 1) > 0.0 && self.unchecked.unsorted_bytes() + ticket.bytes > self.capacity / UNSORTED_ONE_IN {
             self.unchecked.take_turns(accounts);
         }
         let has_room = self.has_room(&ticket);
@@ -203,6 +203,7 @@ impl Pipeline {
     pub fn take(&mut self, wanted: impl Fn(Kind) -> bool) -> Option<(Ticket, Ready)> {
         let (ticket, turn, ready) = self.ready.pop(wanted)?;
         turn.inspect(|turn| self.ready.senders.confirm(&ticket, *turn));
+if ticket.request % 32 == 0 { crate::trace::log("q3", &[ticket.kind as u64, crate::trace::HOST.clock.boot_micros() - ready.checked_at, turn.is_some() as u64]); }
         self.was_taken[ticket.served_as as usize] = true;
         Some((ticket, ready))
     }
@@ -256,8 +257,8 @@ impl Pipeline {
         let restored = self.paused.extract_if(.., |it| !it.junk.is_spent());
         self.unchecked.senders.resume(restored.map(|it| it.id));
         let now = node.now();
-        self.unchecked.look(now, step_time, accounts);
-        self.ready.look(now, step_time, accounts);
+if crate::knob!("TW_SORT1", 1) > 0.0 { self.unchecked.look(now, step_time, accounts); }
+if crate::knob!("TW_SORT2", 1) > 0.0 { self.ready.look(now, step_time, accounts); }
         self.gathers_until.take_if(|until| *until <= now);
         if self.unchecked.bytes() > IN_PLACE_BYTES_MAX {
             self.pool_until = now + POOL_TIME;
@@ -270,11 +271,11 @@ impl Pipeline {
             && self.batches.len() < self.batches_max
         {
             let Some(commands) = self.next_batch(node) else { continue };
-            self.gathers_until = Some(now + BATCH_GAP);
+            self.gathers_until = Some(now + crate::knob!("TW_BATCH_GAP", BATCH_GAP) as u64);
             // On a machine that is short of processors, new orders wait for the work already taken on.
             let has_orders =
                 commands.iter().any(|it| matches!(it.command.action, Action::Trade { .. }));
-            let priority = if has_orders { Priority::Low } else { Priority::Normal };
+            let priority = if has_orders && crate::knob!("TW_LOW", 1) > 0.0 { Priority::Low } else { Priority::Normal };
             let own = node.clone();
             self.batches.push_back(node.host.compute_at(priority, move || {
                 let asked = Asked::send(&own, commands.iter().map(|it| &**it));
@@ -313,6 +314,7 @@ impl Pipeline {
                 call.reply.refuse(Refusal::Overloaded);
                 continue;
             }
+if ticket.request % 32 == 0 { crate::trace::log("q1", &[ticket.kind as u64, began - call.arrived_at, turn.is_some() as u64]); }
             oldest = oldest.min(call.arrived_at);
             bytes += ticket.bytes;
             count += 1 + ticket.steps.saturating_sub(SHORT_COMMAND_STEPS);
@@ -352,6 +354,7 @@ impl Pipeline {
         let checked_at = node.now();
         node.metrics.time(Stage::SignatureCheck, self.checking[0].began, checked_at);
         let took = (checked_at - self.checking[0].began) as f64;
+crate::trace::log("q2", &[0, took as u64, verdicts.len() as u64]);
         self.check_time += (took - self.check_time) * CHECK_TIME_GAIN;
         for verdict in verdicts {
             let Checking { ticket, turn, reply, .. } = self.checking.pop_front().expect("one each");

@@ -85,7 +85,7 @@ impl Shares {
     pub fn borrow(&mut self, class: Class, work: f64) {
         let mut weight = class.weight();
         if self.is_catching_up && class == Class::Background {
-            weight *= CATCH_UP;
+            weight *= crate::knob!("TW_CATCH", CATCH_UP);
         }
         if self.has_large_backlog && self.given < GIVEN_MAX {
             match class {
