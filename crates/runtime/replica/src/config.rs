@@ -70,7 +70,7 @@ impl Default for Options {
             records_bytes_max: 2 << 30,
             summaries_bytes_max: None,
             connections_max: crate::limits::CONNECTIONS_MAX,
-            snapshot_period: Span::seconds(1),
+            snapshot_period: Span::seconds(crate::knob!("TW_CUTS", 1) as u64),
             tuning: Tuning::default(),
             version_max: Version::CURRENT,
         }

@@ -38,6 +38,7 @@ mod routes;
 mod run;
 mod serve;
 mod sign;
+mod trace;
 
 pub use config::{Config, KeyRing, Options};
 pub use error::Error;

@@ -31,6 +31,10 @@ pub struct Routes {
 
 impl Routes {
     pub fn publish(&self, progress: Progress) {
+match &progress {
+Progress::Committed(it) => crate::trace::log("commit", &[it.index]),
+Progress::Executed(it) => crate::trace::log("done", &[it.head.block.number, it.head.block.stamp.0, it.work.commands as u64, it.work.messages as u64, it.work.background as u64, it.effects.events.len() as u64]),
+_ => {} }
         match progress {
             Progress::Committed(position) => _ = self.lead.send(lead::News::Committed(position)),
             Progress::Executed(block) => {

@@ -75,13 +75,14 @@ async fn start<R: Rules>(
     config: Config,
     tasks: &mut JoinSet<()>,
 ) -> Result<(Arc<Node>, Arc<Archive>), Error> {
+crate::trace::log("own", &[config.ledger.0 as u64, config.replica.0 as u64]);
     let replication = config.for_consensus()?;
     consensus::require_own_folder(&host, &replication).await?;
     let own = config.own()?.clone();
     // The venue's orders and feeds would hold up replication, which takes many turns for a block.
     // Elsewhere more threads would only add wake-ups.
     let [serving, leading] = ["connections", "lead"].map(|name| match config.ledger {
-        LedgerId::VENUE => host.threads.runtime(name),
+        LedgerId::VENUE if name != "lead" || crate::knob!("TW_LEAD", 1) > 0.0 => host.threads.runtime(name),
         _ => Handle::current(),
     });
     let (net, address) = (host.net.clone(), config.binding(&own.client_address));

@@ -127,6 +127,8 @@ impl<R: Rules> Executor<R> {
     }
 
     pub fn execute(&mut self, committed: Committed) {
+let locks = committed.block.commands.iter().flatten().filter(|it| matches!(it.command().action, wire::Action::Lock {..} | wire::Action::TopUp {..})).count();
+crate::trace::log("begin", &[committed.position.index, locks as u64]);
         let Committed { position, bytes, block, committed_at, room } = committed;
         let state = self.state.as_mut().expect("a state is restored first");
         let (trusted, listed) =
@@ -183,7 +185,7 @@ impl<R: Rules> Executor<R> {
             ordinary_messages(block.proofs.iter().flat_map(|it| &it.proof().run.messages));
         let last = (position, executed.bytes.len(), messages);
         self.cutter.after_block(previous, last, &mut state.ledger);
-        self.copy_rows(executed.took / COPYING_SHARE);
+        self.copy_rows(executed.took / crate::knob!("TW_COPY", COPYING_SHARE) as u64);
     }
 
     /// Copies rows for the cut, the exports and the conversion that are running, for about this long.

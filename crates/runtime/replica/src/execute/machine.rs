@@ -115,6 +115,7 @@ impl<R: Rules> Machine<R> {
                     .borrow()
                     .as_ref()
                     .is_some_and(|it| is_short(&block, position, it));
+crate::trace::log("checked", &[position.index]);
             let committed = Committed { position, bytes, block, committed_at, room };
             let execute = |executor: &mut Executor<R>| executor.execute(committed);
             match is_short {

@@ -114,6 +114,7 @@ impl Inboxes {
         let link = link_of(&head.links, inbox.source);
         let Some(admitted) = link.admit(&mut inbox.proposed, checked)? else { return Ok(false) };
         inbox.can_wait = can_wait;
+crate::trace::log("admit", &[inbox.source.0 as u64, admitted.proof().certificate.checkpoint.block, admitted.proof().run.messages.len() as u64]);
         inbox.push(admitted, now);
         Ok(true)
     }

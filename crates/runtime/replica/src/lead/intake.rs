@@ -188,10 +188,10 @@ impl Intake {
 
     /// Starts checking what blocks will soon take, if a step takes `step_time` microseconds.
     pub fn start_checks(&mut self, stamp: Stamp, step_time: f64) {
-        self.traders.check_ahead(self.shedding.wait_max() as f64 * CHECKED_AHEAD, step_time);
+        self.traders.check_ahead(self.shedding.wait_max() as f64 * crate::knob!("TW_AHEAD", CHECKED_AHEAD), step_time);
         let now = self.node.now();
         let is_pressed = self.shedding.wait_max() < WAIT_MAX || now < self.swept_until;
-        let crowded = if is_pressed { CROWDED_IF_PRESSED } else { CROWDED };
+        let crowded = if is_pressed { CROWDED_IF_PRESSED } else { crate::knob!("TW_CROWDED", CROWDED) as u64 };
         for pipeline in [&mut self.privileged, &mut self.traders] {
             pipeline.unchecked.look(now, crowded, step_time, &mut self.accounts);
             pipeline.ready.look(now, crowded, step_time, &mut self.accounts);
@@ -241,7 +241,7 @@ impl Intake {
 
     /// How long orders are waiting, from 0 to 1.
     pub fn lateness(&self, now: u64) -> f64 {
-        (self.longest_wait(now) as f64 / LATE_WAIT as f64).min(1.0)
+        (self.longest_wait(now) as f64 / crate::knob!("TW_LATE", LATE_WAIT)).min(1.0)
     }
 
     pub fn has_privileged(&self) -> bool {

@@ -197,6 +197,7 @@ impl Pipeline {
     pub fn take(&mut self, wanted: impl Fn(Kind) -> bool) -> Option<(Ticket, Ready)> {
         let (ticket, turn, ready) = self.ready.pop(wanted)?;
         turn.inspect(|turn| self.ready.senders.confirm(&ticket, *turn));
+if ticket.request % 32 == 0 { crate::trace::log("q3", &[ticket.kind as u64, crate::trace::HOST.clock.boot_micros() - ready.checked_at, turn.is_some() as u64]); }
         self.was_taken[ticket.served_as as usize] = true;
         Some((ticket, ready))
     }
@@ -256,7 +257,7 @@ impl Pipeline {
             && self.batches.len() < self.batches_max
         {
             let Some(commands) = self.next_batch(node) else { continue };
-            self.gathers_until = Some(now + BATCH_GAP);
+            self.gathers_until = Some(now + crate::knob!("TW_BATCH_GAP", BATCH_GAP) as u64);
             // On a machine that is short of processors, new orders wait for the work already taken on.
             let has_orders =
                 commands.iter().any(|it| matches!(it.command.action, Action::Trade { .. }));
@@ -299,6 +300,7 @@ impl Pipeline {
                 call.reply.refuse(Refusal::Overloaded);
                 continue;
             }
+if ticket.request % 32 == 0 { crate::trace::log("q1", &[ticket.kind as u64, began - call.arrived_at, turn.is_some() as u64]); }
             oldest = oldest.min(call.arrived_at);
             bytes += ticket.bytes;
             count += 1 + ticket.steps.saturating_sub(SHORT_COMMAND_STEPS);
@@ -338,6 +340,7 @@ impl Pipeline {
         let checked_at = node.now();
         node.metrics.time(Stage::SignatureCheck, self.checking[0].began, checked_at);
         let took = (checked_at - self.checking[0].began) as f64;
+crate::trace::log("q2", &[0, took as u64, verdicts.len() as u64]);
         self.check_time += (took - self.check_time) * CHECK_TIME_GAIN;
         for verdict in verdicts {
             let Checking { ticket, turn, reply, .. } = self.checking.pop_front().expect("one each");

@@ -264,6 +264,8 @@ impl Term {
             self.read_wall_clocks(now);
         }
         let (stamp, height) = self.pacing.next(now);
+crate::trace::log("cut", &[stamp.0, taken.len() as u64, allowance as u64, (demand.pressure * 100.0) as u64, self.flights.len() as u64, self.node.now() - now]);
+for it in proofs.iter().map(|it| it.proof()).filter(|it| !it.run.messages.is_empty()) { crate::trace::log("in", &[stamp.0, it.certificate.checkpoint.source.0 as u64, it.certificate.checkpoint.block, it.run.messages.len() as u64]); }
         let handovers = std::mem::take(&mut self.handovers);
         if may_activate {
             taken.splice(..0, self.activation.take_due(&self.head, stamp, now));

@@ -200,6 +200,7 @@ impl Feeds {
             self.live.send(at, &block.effects.events);
             self.node.metrics.time(Stage::Feed, block.head.executed_at, self.node.now());
         }
+crate::trace::log("fed", &[at.number, self.open.len() as u64]);
         let is_held = self.node.now() < self.held_until;
         self.recent.push(at, block.effects.clone(), self.node.protocol(), is_held);
     }

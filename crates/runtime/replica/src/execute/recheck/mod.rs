@@ -85,6 +85,7 @@ impl Rechecks {
 
     /// Starts on a block that has entered the log.
     pub fn preview(&self, position: Position, bytes: &Bytes) {
+crate::trace::log("append", &[position.index]);
         if self.early.lock().started_bytes > EARLY_BYTES_MAX {
             return;
         }

@@ -183,6 +183,7 @@ impl Governor {
     ) -> u32 {
         let window = self.window(demand, now);
         let room = self.room(&window, demand, now);
+crate::trace::log("gov", &[(self.followers.lags()[2]) as u64, self.followers.lags()[4] as u64, (window.pace * 100.0) as u64, room.max(0.0) as u64, self.round_trip as u64, (self.costs.of_step(Class::Orders) * 100.0) as u64]);
         self.shares.note_backlog(demand.backlog, self.cut_at.map_or(0, |at| now - at) as f64);
         // Some background work never calls for a block. It competes for twice what it last used.
         let wanted = if self.has_background { usize::MAX } else { 2 * self.background_steps };
@@ -282,14 +283,14 @@ impl Governor {
     }
 
     fn gap(&self, least: f64) -> f64 {
-        least.max(self.gaps.longest.min(self.round_trip * self.gaps.commits))
+        least.max(if self.gaps.commits > 1.0 { crate::knob!("TW_HMIN", 0) } else { crate::knob!("TW_VMIN", 0) }).max(self.gaps.longest.min(self.round_trip * self.gaps.commits))
     }
 
     /// The work that may wait for execution.
     fn queue(&self, demand: Demand) -> f64 {
         self.round_trip
-            .min(QUEUE_MAX / 2.0)
-            .max(QUEUE_MAX * demand.pressure)
+            .min(crate::knob!("TW_QUEUE", QUEUE_MAX / 2.0))
+            .max(crate::knob!("TW_PRESSED", QUEUE_MAX) * demand.pressure)
             .clamp(QUEUE_MIN, QUEUE_MAX)
     }
 
@@ -306,14 +307,14 @@ impl Governor {
         let is_lagging = lags[QUORUM..].iter().any(|lag| (LAG_MIN..LAG_MAX).contains(lag));
         let urgency = demand.pressure.max(demand.lateness);
         let pace = if is_lagging { LAGGING_PACE + (PACE - LAGGING_PACE) * urgency } else { PACE };
-        Window { room: own - lags[QUORUM - 1], pace }
+        Window { room: own - lags[crate::knob!("TW_LAG", QUORUM - 1) as usize], pace }
     }
 
     /// The work that a block cut `now` has room for. A late one may make up for one more gap, or
     /// under pressure for all its lateness, lest a leader that is short of processors starve execution.
     fn room(&self, window: &Window, demand: Demand, now: u64) -> f64 {
         let Some(elapsed) = self.cut_at.map(|at| (now - at) as f64) else { return ROOM_MIN };
-        let most = elapsed.min(QUEUE_MAX * demand.pressure).max(2.0 * self.gap(GAP));
+        let most = elapsed.min(QUEUE_MAX * demand.pressure).max(crate::knob!("TW_MOST", 2) * self.gap(GAP));
         let paced = (self.left + elapsed * window.pace).min(most);
         paced.min(window.room.max(self.left.min(0.0) + elapsed * CLOSED_PACE))
     }
