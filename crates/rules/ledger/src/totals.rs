@@ -42,6 +42,11 @@ impl TotalsByOwner {
         seized.0 = seized.0.wrapping_add(amount.0);
     }
 
+    /// Starts fetching the totals of some owners.
+    pub fn warm(&self, keys: impl Iterator<Item = (Key, AssetId)> + Clone) {
+        self.counts.warm(keys);
+    }
+
     pub fn add_paid(&mut self, owner: Key, asset: AssetId, amount: Amount) {
         let (_, paid) = self.counts.get_or_default((owner, asset));
         paid.0 = paid.0.wrapping_add(amount.0);

@@ -1,21 +1,16 @@
 //! What a helper does between tasks.
 //!
-//! Waking a thread takes longer than most phases do. So a helper that a block needs spins until that block
-//! ends, and then sleeps. It never sleeps in the pool's own way, which would wake it for every job.
+//! Waking a thread takes longer than most phases do. So a helper that a block needs spins until a little after
+//! that block, and then sleeps. It never sleeps in the pool's own way, which would wake it for every job.
 
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use crossbeam_utils::CachePadded;
 use rayon_core::Yield;
-
-/// How long a helper spins with nothing to do after a block, since rows may be copied or another follow...
-const SPIN_AFTER_BLOCK: Duration = Duration::from_micros(50);
-/// ...and within one, whose serial work may be long.
-const SPIN_IN_BLOCK: Duration = Duration::from_millis(1);
 
 /// What the caller and its helpers share. The caller is thread 0.
 #[derive(Debug)]
@@ -29,7 +24,8 @@ pub(crate) struct Helpers {
 pub(crate) struct Signals {
     /// How many threads the current block uses, or the last.
     pub in_use: AtomicUsize,
-    pub is_in_block: AtomicBool,
+    /// How many microseconds a helper spins after a call before it sleeps.
+    pub spin_micros: AtomicU64,
     /// Whether a phase has jobs that may not have been taken.
     pub has_jobs: AtomicBool,
     /// Rises with each block and phase that wants help.
@@ -110,9 +106,7 @@ impl Helpers {
                 }
                 last_call = Instant::now();
             }
-            let most =
-                if signals.is_in_block.load(Relaxed) { SPIN_IN_BLOCK } else { SPIN_AFTER_BLOCK };
-            if last_call.elapsed() > most {
+            if last_call.elapsed() > Duration::from_micros(signals.spin_micros.load(Relaxed)) {
                 return;
             }
             (0..8).for_each(|_| std::hint::spin_loop());

@@ -5,6 +5,7 @@
 //! shard runs first. This crate knows nothing of ledgers.
 
 mod crowding;
+mod demand;
 mod helpers;
 mod split;
 mod threads;

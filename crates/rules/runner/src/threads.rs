@@ -14,16 +14,18 @@ use parking_lot::Mutex;
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
 
 use crate::crowding::Crowding;
+use crate::demand::Demand;
 use crate::helpers::Helpers;
 
 /// A shard has at least this many steps, or handing it over would cost more than it saves.
 const SHARD_STEPS_MIN: usize = 6;
 /// Each thread has up to this many shards, so that one which finishes early can take another's.
 const SHARDS_PER_THREAD: usize = 2;
-/// A block gets a thread for each this many steps, since waking one takes tens of microseconds.
-const BLOCK_STEPS_PER_THREAD: usize = 70;
-/// How long the caller spins for the last tasks of a phase, before it gives up its core.
+/// How long any thread spins for another, before it gives up its core.
 const SPIN_MAX: Duration = Duration::from_millis(1);
+/// After a block, helpers spin for its time divided by this. That covers the ledger's work between two
+/// blocks, so they never sleep while execution is behind.
+const SPIN_DIVISOR: u32 = 2;
 
 /// A pool of threads. Only the thread that started it gets their help.
 #[derive(Debug)]
@@ -31,8 +33,24 @@ pub struct Threads {
     pool: ThreadPool,
     helpers: Arc<Helpers>,
     /// Only the caller takes this lock.
-    crowding: Mutex<Crowding>,
+    policy: Mutex<Policy>,
     started: Instant,
+}
+
+#[derive(Debug)]
+struct Policy {
+    demand: Demand,
+    crowding: Crowding,
+    block: Option<Block>,
+}
+
+/// The block that is running on the caller's thread.
+#[derive(Debug)]
+struct Block {
+    began: Instant,
+    steps: u32,
+    /// The time that helpers have taken off it.
+    saved: Duration,
 }
 
 /// A task, and then its result and how long it took.
@@ -50,12 +68,9 @@ impl Threads {
                 theirs.serve(thread.index());
             }
         });
-        Ok(Self {
-            pool,
-            helpers,
-            crowding: Crowding::new(count.max(1)).into(),
-            started: Instant::now(),
-        })
+        let crowding = Crowding::new(count.max(1));
+        let policy = Policy { demand: Demand::default(), crowding, block: None };
+        Ok(Self { pool, helpers, policy: policy.into(), started: Instant::now() })
     }
 
     pub(crate) fn in_use(&self) -> usize {
@@ -71,22 +86,43 @@ impl Threads {
     }
 
     pub(crate) fn begin_block(&self, steps: usize) {
-        let mut count = if self.is_caller() { (steps / BLOCK_STEPS_PER_THREAD).max(1) } else { 1 };
-        if count > 1 {
-            count = count.min(self.crowding.lock().allowed(self.started.elapsed()));
+        if !self.is_caller() {
+            return self.helpers.signals.in_use.store(1, Relaxed);
         }
+        let (policy, steps) = (&mut *self.policy.lock(), steps.try_into().unwrap_or(u32::MAX));
+        policy.block = Some(Block { began: Instant::now(), steps, saved: Duration::ZERO });
+        self.ask_for(policy.demand.of_block(steps), &mut policy.crowding);
+    }
+
+    /// Uses as many of the `wanted` threads as there are cores for.
+    fn ask_for(&self, wanted: usize, crowding: &mut Crowding) {
+        let count =
+            if wanted > 1 { wanted.min(crowding.allowed(self.started.elapsed())) } else { 1 };
         self.helpers.signals.in_use.store(count, Relaxed);
         if count > 1 {
-            self.helpers.signals.is_in_block.store(true, Relaxed);
+            self.helpers.signals.spin_micros.store(SPIN_MAX.as_micros() as u64, Relaxed);
             self.helpers.call();
         }
     }
 
     pub(crate) fn end_block(&self) {
-        self.helpers.signals.is_in_block.store(false, Relaxed);
+        let policy = &mut *self.policy.lock();
+        let Some(Block { began, steps, saved }) = policy.block.take() else { return };
+        let took = began.elapsed();
+        policy.demand.learn(steps, took + saved);
+        let spin = (took / SPIN_DIVISOR).min(SPIN_MAX);
+        self.helpers.signals.spin_micros.store(spin.as_micros() as u64, Relaxed);
     }
 
+    /// A phase may be worth more threads than its block seemed to be, as after a jump in prices.
     pub(crate) fn shards(&self, steps: usize) -> usize {
+        let wanted = Demand::of(Duration::from_micros(steps as u64));
+        if wanted > self.in_use() && self.is_caller() {
+            let policy = &mut *self.policy.lock();
+            if policy.block.is_some() {
+                self.ask_for(wanted, &mut policy.crowding);
+            }
+        }
         let (threads, most) = (self.in_use(), steps / SHARD_STEPS_MIN);
         match most / threads {
             _ if threads == 1 => 1,
@@ -128,7 +164,9 @@ impl Threads {
         let results = jobs.into_iter().map(|job| job.into_inner().into_inner().1);
         let (results, times): (_, Vec<Duration>) =
             results.map(|it| it.expect("every task has run")).unzip();
-        self.crowding.lock().note(helpers, took, times.into_iter().sum());
+        let (policy, in_all) = (&mut *self.policy.lock(), times.into_iter().sum::<Duration>());
+        policy.crowding.note(helpers, took, in_all);
+        policy.block.iter_mut().for_each(|block| block.saved += in_all.saturating_sub(took));
         results
     }
 }

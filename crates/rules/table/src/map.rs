@@ -52,6 +52,11 @@ impl<K: Key, V: Entry> Map<K, V> {
         self.entries.get(key)
     }
 
+    /// Starts fetching what finding each of `keys` will read.
+    pub fn warm(&self, keys: impl Iterator<Item = K> + Clone) {
+        self.entries.warm(keys);
+    }
+
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
         self.entries.get_mut(key)
     }

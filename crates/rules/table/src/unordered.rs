@@ -39,6 +39,11 @@ impl<K: Key, V: Entry> Unordered<K, V> {
         Some(self.entry_in(self.row_of(key)?).1)
     }
 
+    pub(crate) fn warm(&self, keys: impl Iterator<Item = K> + Clone) {
+        keys.clone().for_each(|key| self.lookup.warm(&key));
+        keys.filter_map(|key| self.lookup.guess(&key)).for_each(|row| self.rows.warm(row));
+    }
+
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
         self.row_of(key).map(|row| self.value_in(row))
     }

@@ -20,7 +20,7 @@ impl Venue {
         context: &mut Context,
         work: impl FnOnce(&mut Self, &mut Context) -> T,
     ) -> T {
-        let result = if context.runner.shards(usize::MAX) == 1 {
+        let result = if context.runner.threads() == 1 && context.runner.shards(0) == 1 {
             work(self, context)
         } else {
             let mut calendar = std::mem::take(&mut self.traders.claims.calendar);

@@ -13,6 +13,7 @@ use wire::{
 };
 
 use crate::Venue;
+use crate::state::WARM_BATCH;
 use crate::state::collections::Sorted;
 
 /// One for each collateral ledger.
@@ -100,8 +101,17 @@ impl Repairs {
 
     /// Adds `uncounted` to the totals, and leaves it empty.
     pub fn count(&mut self, uncounted: &mut Vec<Count>) {
-        for Count { ledger, owner, asset, amount, is_payout } in uncounted.drain(..) {
-            let books = self.of(ledger);
+        uncounted.sort_unstable_by_key(|it| it.ledger);
+        let by_ledger = uncounted.chunk_by(|one, next| one.ledger == next.ledger);
+        by_ledger.flat_map(|own| own.chunks(WARM_BATCH)).for_each(|batch| self.count_batch(batch));
+        uncounted.clear();
+    }
+
+    /// They are all of one ledger.
+    fn count_batch(&mut self, batch: &[Count]) {
+        let books = self.of(batch[0].ledger);
+        books.totals.warm(batch.iter().map(|it| (it.owner, it.asset)));
+        for &Count { owner, asset, amount, is_payout, .. } in batch {
             if is_payout {
                 books.totals.add_paid(owner, asset, amount);
             } else if !books.skips_seizures {
