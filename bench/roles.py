@@ -38,8 +38,8 @@ class Reading:
 def read(process: Path, address: str) -> Reading:
     text = DIRECT.open(urllib.request.Request(f"http://{address}/metrics"), timeout=5).read()
     reading = Reading(Counter(), Counter())
-    for name, value in re.findall(r"^tidewater_(\S+) (\d+)$", text.decode(), re.MULTILINE):
-        reading.metrics[name] = int(value)
+    for name, value in re.findall(r"^tidewater_(\S+) ([\d.e-]+)$", text.decode(), re.MULTILINE):
+        reading.metrics[name] = float(value)
     for task in process.glob("task/*"):
         name = "main" if task.name == process.name else (task / "comm").read_text().strip()
         reading.seconds[name] += int((task / "schedstat").read_text().split()[0])
@@ -68,6 +68,9 @@ def show_roles(before: list[list[Reading]], after: list[list[Reading]], seconds:
         rates.append(f"{leader.metrics['blocks_total'] / seconds:.0f}")
         if number == 0:
             total = sum((it.metrics for it in used), Counter[str]())
+            def mean(it, s):
+                return round(1e3 * it.metrics[f'stage_seconds_sum{{stage="{s}"}}'] / max(1, it.metrics[f'stage_seconds_count{{stage="{s}"}}']))
+            print("q/sig/blk/rep/wait", [mean(leader, s) for s in ("queue", "signature_check", "block_wait", "replication", "execution_wait")], "fwait", [mean(it, "execution_wait") for it in used], "feeds", [mean(it, "feed") for it in used])
             checks = total["signature_rechecks_total"] + total["trades_attested_total"]
             commands = leader.metrics["commands_total"]
             print(
@@ -78,7 +81,7 @@ def show_roles(before: list[list[Reading]], after: list[list[Reading]], seconds:
     print(f", {'+'.join(rates)} blocks/s, {cores:.2f} cores")
     for role, threads in sorted(roles.items()):
         parts = ((name, round(nanos / seconds / 1e7)) for name, nanos in threads.most_common())
-        print(f"{role}:", *(f"{name} {part}" for name, part in parts if part > 1))
+        print(f"{role}:", *(f"{name} {part}" for name, part in parts if part > 9))
 
 
 def show_steps(logs: Path, since: float) -> None:
@@ -120,7 +123,9 @@ def main(program: str, scenario: str, *windows: str) -> None:
                 show_roles(readings[0], readings[1], end - start)
             result, progress = drill.communicate()
         rates = re.findall(r"^\s*\d+s +(\d+) orders/s", progress, re.MULTILINE)
-        print("thousands of orders each second:", *(int(it) // 1000 for it in rates))
+        print("thousands of orders each second:", *(int(it) // 1000 for it in rates[20:]))
+        gov = sorted(m for log in Path(folder, "data/logs").glob("tidewater-*") for m in re.findall(r"(20\d\d-\S+Z).*GOV (.*\|)", log.read_text()))
+        print(*[g for t, g in gov if 31 < datetime.fromisoformat(t).timestamp() - began < 37])
         show_steps(Path(folder, "data/logs"), began)
     print("refused:", *(f"{code} {n}" for code, n in json.loads(result)["refusals"].items()))
     sys.stdout.flush()

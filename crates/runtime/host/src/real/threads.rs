@@ -22,7 +22,7 @@ static CORES: LazyLock<usize> =
     LazyLock::new(|| thread::available_parallelism().map_or(1, usize::from));
 static POOL: LazyLock<Queue> = LazyLock::new(|| Queue::served_by(*CORES, "compute", 0));
 static LOW_POOL: LazyLock<Queue> =
-    LazyLock::new(|| Queue::served_by(*CORES, "compute-low", LOW_NICENESS));
+    LazyLock::new(|| Queue::served_by(*CORES, "compute-low", std::env::var("TW_NICE").map_or(LOW_NICENESS, |it| it.parse().unwrap())));
 
 static RUNTIMES: Mutex<BTreeMap<&str, Handle>> = Mutex::new(BTreeMap::new());
 

@@ -18,7 +18,7 @@ use crate::records::{Bookmark, SummaryBookmark};
 
 /// The venue's proofs leave at most once in this many microseconds. No margin waits for them, and one
 /// for each block would cost three relays and five replicas a delivery and a certificate's check.
-const VENUE_PROOF_GAP: u64 = 20_000;
+static VENUE_PROOF_GAP: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("TW_PROOF_GAP").map_or(20_000, |it| it.parse().unwrap()));
 
 /// One stream's place within the limit, until it is dropped.
 pub struct StreamPermit(Reply);
@@ -139,7 +139,7 @@ pub async fn proofs(
                 reply.send(Response::Proof(proof));
                 if node.config.ledger == LedgerId::VENUE {
                     // All streams then wake together, and bring the receiver the same checkpoint.
-                    next_at = (node.now() + 1).next_multiple_of(VENUE_PROOF_GAP);
+                    next_at = (node.now() + 1).next_multiple_of(*VENUE_PROOF_GAP);
                 }
             }
         }

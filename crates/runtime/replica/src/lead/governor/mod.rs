@@ -179,6 +179,10 @@ impl Governor {
     ) -> u32 {
         let window = self.window(demand, now);
         let room = self.room(&window, demand, now);
+        if self.cut_at.is_some_and(|at| at / 1_000_000 != now / 1_000_000) {
+            let lags = self.followers.lags().map(|it| (it / 1e3) as u64);
+            tracing::info!("GOV r{:.0} l{}/{}/{} c{:.0} p{:.1} o{:.0} b{}|", window.room / 1e3, lags[2], lags[3], lags[4], self.round_trip / 1e3, demand.pressure, self.costs.of_step(Class::Orders), u8::from(self.has_background));
+        }
         self.shares.note_backlog(demand.backlog, self.cut_at.map_or(0, |at| now - at) as f64);
         // Some background work never calls for a block. It competes for twice what it last used.
         let wanted = if self.has_background { usize::MAX } else { 2 * self.background_steps };
@@ -277,6 +281,8 @@ impl Governor {
     }
 
     fn gap(&self, least: f64) -> f64 {
+        static HOME: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("TW_HOME_GAP").map_or(0.0, |it| it.parse().unwrap()));
+        let least = if self.gap_commits > 1.0 { least.max(*HOME) } else { least };
         least.max(self.round_trip.min(SLOW_COMMIT) * self.gap_commits)
     }
 
