@@ -74,3 +74,20 @@ before it heard the others. Our own randomised timer never got a turn, because e
 
 `drills/split-vote.toml` is that case alone. With the backstop on, one of four runs never elected anybody and the other
 three needed two terms. With it off, eight of eight passed. Thousands of simulator seeds had missed it.
+
+## The timers
+
+[The manual](../docs/replication.md#elections) has the timers that an operator meets. These are the others.
+
+A leader is busy at 24 blocks a second, and then sends a pulse every 31 ms. Each follower starts with the whole of `--silence`, and comes down to
+half after 10 s of punctual pulses. One stall puts it back up, so a host or a network that stalls often keeps its leader. Within those bounds, a follower waits for four times the longest recent gap.
+
+| Event | What happens |
+| --- | --- |
+| Leadership is transferred | The successor stands once it has synced the leader's last block |
+| Nobody takes over from a leader that has stepped down | After a second it stands in its turn, like any other replica |
+| A replica grants a pre-vote | It waits a round for that candidate, but only once between its own turns |
+| Disks are slow | Each round of voting gets the time of four syncs more, by the replica's last write and up to 12 s. Time for which its process was paused does not count |
+| A winner's first entry waits for slow disks | It sends pulses meanwhile, for up to eight times `--silence` and four syncs |
+
+A leader compares its progress with its followers' four times a second.

@@ -32,3 +32,20 @@ that only one absent peer had recorded could outrank the next, and put a sound r
 
 Seed 47 then hung at the founding. A peer that was asked to record an incarnation waited for its disk to match all that it
 knew, its own incarnation included, and that changed in between.
+
+## The rules of fencing
+
+The peers now fence the old process themselves, since it may still be running. Three have the new incarnation on disk before the replica asks for a floor,
+and any two peers include one of those three.
+
+| Rule | Without it |
+| --- | --- |
+| Each greeting names its sender's incarnation. A request or an answer counts only if that is the latest, on whichever connection | An old leader or follower makes a majority with two peers, and the new process with the other two |
+| A replica greets again when it has recorded news, before it sends anything else | A candidate that missed the news counts the old process beside a peer that has fenced it |
+| A candidate counts no more votes once one of its voters is fenced | The new process votes again in that term, which then has two leaders |
+| Incarnations are ordered first by their holder's [generation](../docs/replication.md#replacing-a-replica) | A replaced holder that reboots fences its successor |
+| A process begins one only when a peer has dialled it, or three are in touch | A stray process fences the real one, cannot take over, and so stops a ledger that has three up |
+| The floor is asked for after the fence. Reports count only once all four peers have recorded the same incarnations | The old process acknowledges blocks above the floor |
+
+Acknowledgements that a leader counted before the fence stay counted, since they lie below the floor. The `model` tests try every schedule of
+two terms in a model of these rules, and find a failure without each. `MODEL_TERMS=3` asks for three, which takes several minutes.

@@ -66,3 +66,12 @@ would damage a copy that another process was making.
 - Fuzzing found that an intact write in the wrong place was reported as damage at every start, even after the repair,
   so that replica could never be sound again. Flipping a bit in every byte had missed it, because a flip always breaks
   a checksum.
+
+## The details that follow from it
+
+- Segments are zero-filled or recycled beforehand on another thread, so a sync changes no file metadata. The zeros are written 256 KiB at a time, in step with the log, so that no sync waits behind a burst.
+- Recovery stops at the first write that fails a checksum, and searches the rest of the log for a later header. A flipped bit in the very last write looks like a tear.
+  The witness catches that case, and with no witness the replica rejoins anyway.
+- A segment is freed once all its entries are purged. A snapshot's part is removed once no snapshot or transfer holds it, and start-up removes those that the list does not name.
+- Records and parts are synced every 512 KiB, so that a sync of the log never waits behind much. A copy from a peer is synced every 4 MiB.
+- Nothing is sent to a follower again on a timer, which bounds what a hung one costs.

@@ -75,3 +75,28 @@ reads therefore accept one, after a search has found nobody to contradict it.
 
 That has a price, which seed 249 showed. After a link's repair no notice can be checked from the founding keys, and one or
 two surviving founders no longer suffice, so such a file must be refreshed before its third replica is replaced.
+
+## How a newcomer gets its floor
+
+The leader writes the new holder into the log, and gives it a floor only after that entry has committed. With no leader, the
+newcomer takes its floor from the reports of all four, once each has noted it on disk. They tell each other
+what they have noted, and the old holder stays until three have, so the news outlives any reboot.
+
+## Which notices a replica believes
+
+The rule is three link keys, and three replicas of the linked ledger that return the notice.
+
+| Its data folder holds | It checks notices from |
+| --- | --- |
+| A state that is loaded | That state's link keys, or their successors |
+| A state that is still loading | Nothing: it does not ask until the state is loaded |
+| No state, or a damaged one | The founding keys, or their successors |
+
+No handover leads to the keys of a [repair](../docs/runbook.md#repair-a-link), so it takes those from three replicas of the linked ledger. Since they could make
+keys up, it then believes a holder only if three replicas in its file do not contradict it, and one of them names that holder too or the ledger's operators have signed for it.
+It gets those signatures from the holders themselves, and checks them from the latest operators that it knows.
+
+If three of the linked ledger's own replicas have moved, two that remain must agree on where the others are. What those say needs the word of a replica in its file.
+
+A replica executes no log until it has a leader, so after a restart it knows only the rotations in its snapshot. Keys that it does
+not know to be retired can mislead it only if three replicas of the linked ledger still accept them too.

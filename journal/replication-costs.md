@@ -26,3 +26,12 @@ The middle row is noise: a starved replica batches more, which costs less for ea
 The first version gave each seat a different first interval. The interval grows with the state, and the
 offsets drifted together: one test run ended with snapshots at indexes 74, 87, 87, 87 and 68. Replicas now
 announce a snapshot, and each waited an eighth of an interval after another's, and [later a fifth](where-to-queue.md).
+
+## The path of a block
+
+The leader sends a block to its followers while its own disk syncs it, and does not wait for earlier
+blocks. It tells the followers as soon as the block commits, because they sign checkpoints too.
+A block of up to 64 steps is executed on the thread that learns of its commit, and a larger one on the execution thread.
+
+Followers send their signatures to the leader, where relays read their proofs. A follower that has readers of proofs
+asks for the signatures too. Once a `pace` the leader passes a certificate on to every replica, so each has a recent one for a new reader.

@@ -32,3 +32,13 @@ two new holders looks the same whether it lies or not. Recovery comes first: aft
 - A snapshot of the earlier release has no signatures. A replica that needs one waits for the first new cut, which takes three others.
 - The snapshot's list of seats is not signed. A false one can fork the ledger, as a lying leader already can.
 - False contents under a true hash are found only on loading, when the receiver has already given up its own state. It rejoins.
+
+## Learning new signers
+
+This is the present rule, and it replaces the fallback to the roster above.
+
+The receiver counts the latest holder of each seat that it knows from its deployment file or its own state, so each replacement makes a new part due. If it knows fewer than two, it logs `refused a snapshot`, and asks its peers for the
+proposals that replaced them, which the state keeps with the operators' signatures. It checks those from the operators in its own state, or else the
+founding ones. Since those may have been replaced, each replica in its file that answers must name the holder too, or have operators from whom the proposal follows. If a replica or the operators were replaced before version 3, it asks a linked ledger for notices. It never takes a peer's word: with neither proof it waits, and logs that it needs the newest deployment file.
+A replica that has a state of its own loads the snapshot once to check it, before it gives that state up.
+The founding state needs no signature, since the receiver can make it.
