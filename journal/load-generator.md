@@ -101,3 +101,10 @@ was 3 to 18 ms at the 99th percentile.
 | `fivefold` | 21 s | Missed: 71% served, at 141,000 orders a second |
 | `short-stall` | 22 s | Missed `proof_p99` at 5.0 s, behind a drain of 5.6 s |
 | `mass-breach`, `lagging-relays` | 21 s, 18 s | Missed; see [the relay's notes](relay.md) |
+
+## How the traders behave
+
+Traders use the client with its default options, and are sensible. Each follows its own account, sends orders that it can afford near the mark, cancels its oldest
+orders, and releases what it can spare. Takers grow and shrink to keep the books level. Trading opens positions
+faster than it closes them, so from the fifth minute on traders enter new markets only as others leave theirs.
+A command that mixes cancels with orders is run or shed whole, so for 2 s after being shed a trader sends its cancels apart.

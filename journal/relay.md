@@ -182,3 +182,16 @@ None is a repeat or a poll, and the relay waits for no answer. Waiting for a blo
 The two announcements could go if followers sent their acknowledgements to each other, and so learned of a commit
 when the leader does. That is twelve more messages a block, and a second way to commit beside the library's, for
 40 ms. It was not built.
+
+## Flow control, as it stands
+
+Runs that continue one another prove the same under the newest of their certificates. A relay joins those
+that wait for a slow path, and a receiver joins those that arrive together on one connection, so a
+backlog costs few signature checks however many blocks it came from. On each lane a relay may have 32 proofs
+unanswered. It may have up to about 250 short ones, if as many were answered in the last 50 ms.
+
+While a relay is behind with the seizures of any link, its lanes of releases wait, and its other lanes
+of seizures send at most four times in each `stale_after`. A lane that stops moving loses that precedence
+within three seconds.
+
+Both ends keep the age of each lane's oldest unacknowledged message, to within one `pace`.

@@ -101,3 +101,28 @@ With a backup from term 1 and survivors in term 4, the jump was 999,998. No link
 
 Two messages also misled. `doctor` said to keep every folder and restore, which `restore` refused with "choose another name". And `differences`
 said "Nothing was lost" whenever the statement agreed, though trades and transfers may have been.
+
+## The statement in detail
+
+[The manual](../docs/protocol.md#the-statement) has the outcome of a comparison. A half of a repair runs before its block's proofs. If the repair of another link has handed this
+one over to the venue's new keys, and it has not frozen since, it may keep those.
+
+For each owner and asset, both ends keep **totals**: the units ever seized from it, and ever paid to it. The venue counts a seizure when it is
+confirmed, and a payout when it is issued. An upgraded ledger marks the place in each lane from which they count, with `CountSeizures` or
+`CountPayouts`. A repair cannot assign to its owner what was lost before that mark, so that goes to the fund.
+
+In the block of its half, the collateral ledger sends its unacknowledged seizure results again, and then the **statement**: `StatedLien` for every
+live lien, `StatedTotals` for every total, `StatedPool` for every asset, and `StatementEnd` with its height. A lien that was topped up since a
+restore is followed by a `Locked` with the sum, so that this cannot hide a lost top-up. Until the venue acknowledges a statement, later ones repeat such sums as
+`StatedTopUps`, with the epoch of the first repair that could have delivered them. The venue ignores a sum if it has applied a statement of that epoch or a later one. The venue applies results at once and
+collects the rest. Its end stays as if frozen until `StatementEnd`, and then it compares everything in one block. It takes the statement only under
+a checkpoint with an echo, because a restored ledger's heights have gone back, and the echo bounds the new ones. So a relay must carry the venue's checkpoint first.
+
+Each owner keeps as many units as the venue was counting for it, whatever the supply cap: those of its claims, even on a lien that it has since
+replaced, and those of seizures that never ran. Units that move to another lien do not [lapse](../docs/collateral.md#lapses) with the old one. Anything more counts against the cap. The pool goes first, then the liens that are claimed already,
+and the excess is returned.
+
+Each cash difference, and each claim that exceeded its lien in amount or life, is a `difference` event with its account and amount. A pool's
+`booked` allows for the other differences. If they take out more than it held, both of its figures are raised by the shortfall.
+
+A statement that is refused, or whose link freezes in the block of its end, proves no height, so no claim is written off because of it.

@@ -42,3 +42,19 @@ All but the first row were reasoned, and not built.
 - Until a majority reports, an account still shows credit by the venue's clocks. Nothing can be opened, released or paid on it, since every price is old.
 - A clock that went back with the venue's is ignored if that shows. If too few are left, every lien may have expired, as in version 3.
 - A liar among the first majority can fire dead-man's switches, and that is not undone. If no honest majority is heard within 30 s, it can also close positions on a dark link.
+
+## The bound after an outage
+
+A term's first block says what its leader knows of the downtime:
+
+| Downtime | When | Until a link echoes that term, its bound |
+| --- | --- | --- |
+| Measured | The leader's boot-time clock, or those of two replicas, ran through it, and it was no restore | Runs on by the formula |
+| Estimated | Not so | Is 2^52 higher for half a seizure window, and then 30 days higher, so that every lien [may have expired](../docs/collateral.md#after-an-outage) |
+| Unknown | Not so, and the median wall clock is over 2 s behind what was counted | The same if the reporters can time it, and otherwise 30 days higher at once |
+
+The bound less 2^52 is the **estimate**. Every claim is then at best `expiring`, which warns its owner, and the estimate decides whether it has lapsed or may have expired.
+A further outage or a restored venue's hold neither renews the half window nor uses it up.
+
+The reporters correct the estimate. Each report carries its reporter's wall clock, and what that has gained on the stamps across the outage is time that they missed.
+The venue adds the least gain that a majority does not exceed, in the block in which prices first count again. It follows later reports too, and never moves a stamp.
