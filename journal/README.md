@@ -4,3 +4,150 @@ Each file here records one decision: the problem, every option tried with its nu
 
 The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result survives, as `ae177bf9`. So these commits, which some entries name, cannot be checked out, and nor can the losing designs that they held:
 `05bff15e`, `31fcfe80`, `39ac2013`, `3db7e9a2`, `50677148`, `55d577ee`, `6e730350`, `7fde50f5`, `af0b5265`, `cde4a9de`, `eb0f3068`, `efc80d86`, `f772a4cc` and `fc321446`.
+
+## Margin and money
+
+- [Where the venue's rules needed a decision](venue-rules.md)
+- [Finding breaches](finding-breaches.md)
+- [The sweep, prices in doubt and write-downs](sweep.md)
+- [Forced closes by account and by market](losses-by-market.md)
+- [Seizing less often](seizing-less.md)
+- [Believing a slide sooner](slides.md)
+- [Stale collateral prices](stale-collateral-prices.md)
+- [Bounding what collateral can cost others](collateral-bounds.md)
+- [Stops that keep working, and amendments that count fills](stops-and-amendments.md)
+- [Keepers, chosen payments and recorded figures](keepers-and-figures.md)
+- [What-ifs, and adding and retiring a ledger](risk-desk.md)
+
+## Links and relays
+
+- [Proving messages in runs](range-proofs.md)
+- [What a relay remembers, and what it merges](relay.md)
+- [Relays that others write](outside-relays.md)
+- [Draining a backlog within two seconds](draining-a-backlog.md)
+- [The slowest locks in a crash](path-of-a-lock.md)
+- [Reports that carry time](timed-reports.md)
+- [Restoring a ledger, and repairing its links](restore-and-repair.md)
+- [Comparing claims with liens on running ledgers](comparing-claims.md)
+- [Certifying the state](certified-state.md)
+
+## Consensus and recovery
+
+- [A failure detector of our own, on top of openraft](failure-detector.md)
+- [One state machine for leadership](leadership.md)
+- [Rejoining with a disk that may be old](rejoining.md)
+- [A witness that outlives a run elsewhere](incarnations.md)
+- [A replacement is an empty disk](replacing-a-replica.md)
+- [A ledger that is ahead of its clocks](clock-offset.md)
+- [A read that was right, and a day old](old-state-after-a-stop.md)
+- [A standby at another site](standby.md)
+- [What replication costs for each block](replication-costs.md)
+
+## Storage and snapshots
+
+- [The log, and telling a tear from damage](log-storage.md)
+- [Taking a snapshot of the venue without a pause](freezing-the-venue.md)
+- [Doing without the clone](tables.md)
+- [Snapshots as chains of cuts](incremental-snapshots.md)
+- [Cheaper cuts, and a quicker load](streaming-cuts.md)
+- [Comparing a snapshot before it is kept](comparing-snapshots.md)
+- [Signing a snapshot's hash](signing-snapshots.md)
+- [Starting from a peer's snapshot](starting-from-a-peer.md)
+
+## Signatures
+
+- [Which Ed25519 library](signature-library.md)
+- [Checking a signature once, and not five times](checking-signatures-once.md)
+- [Checking a trade twice, and not five times](attested-trades.md)
+
+## Overload
+
+- [One governor for the leader](governor.md)
+- [A window on work, and a thread for connections](window.md)
+- [Bounding a block's work](bounding-a-block.md)
+- [Shedding orders](shedding-orders.md)
+- [Where an overloaded venue keeps its queue](where-to-queue.md)
+- [Sharing a replica between senders](sharing-a-replica.md)
+- [The worst legal activity](worst-activity.md)
+
+## Execution and memory
+
+- [Cheaper execution, at full size](cheaper-execution.md)
+- [Dividing the venue's state](dividing-the-venue.md)
+- [Flat state on the crash's path](flat-state.md)
+- [What a small block costs](small-blocks.md)
+- [What the leader spends on a command](the-leaders-thread.md)
+- [Making the venue wait less for memory](venue-memory-layout.md)
+- [Where a venue replica's memory goes](memory.md)
+- [The allocator, and huge pages](allocator.md)
+- [Running a block in phases](phases.md)
+
+## Clients and gateways
+
+- [Remembering results for safe resends](resends.md)
+- [Commands in the order sent](commands-in-order.md)
+- [Finding the leader](finding-the-leader.md)
+- [What a client takes from a gateway](trusting-a-gateway.md)
+- [Moving feeds off a follower that lags](moving-feeds.md)
+- [How a gateway shares feeds](gateway-feeds.md)
+- [Where a gateway's time went](gateway-speed.md)
+- [What slow readers cost a gateway](slow-readers.md)
+- [CCXT's watch calls, mark candles and Freqtrade](ccxt-and-freqtrade.md)
+- [The TypeScript client and the trading page](typescript-and-the-page.md)
+
+## The history
+
+- [Order history and fee tiers](order-history.md)
+- [How the history finds a trader's entries](history-index.md)
+- [Keeping what a history needs](history-summaries.md)
+- [Sealing the history into segments](history-segments.md)
+- [A history that can tell when it is wrong](history-checks.md)
+- [Making the history keep up](history-speed.md)
+
+## Versions and upgrades
+
+- [Giving the rules a version](rule-versions.md)
+- [Rolling in a version of the rules](rolling-upgrades.md)
+- [Converting the venue while it trades](converting-while-trading.md)
+- [Serving the clients of 0.2.0](released-clients.md)
+
+## Testing
+
+- [An audit that trusts no ledger's clock](audit.md)
+- [An audit that knows the rules, and outlives a restore](auditing-the-rules.md)
+- [Checking the phases](checking-the-phases.md)
+- [Searching the money rules](money-search.md)
+- [The simulator: a runtime for each process, and what it found](simulator.md)
+- [The load generator](load-generator.md)
+- [The load generator's cost and delay](load-generator-speed.md)
+- [A cheaper drill](cheaper-drill.md)
+- [Scenarios that had never been run](new-scenarios.md)
+- [Checking the promises from outside](independent-check.md)
+- [Three jobs, from the docs alone](three-jobs.md)
+
+## Measurements
+
+- [Baselines](baselines.md)
+- [What each role needs, and what it takes](replica-roofline.md)
+- [Where the time goes on one machine](where-the-time-goes.md)
+- [Where the processors go in a crash](cores-in-a-crash.md)
+- [What `worst-day` costs the venue](worst-day-traffic.md)
+- [`cascade` at full size, from version 2 of the rules to the governor](full-size-runs.md)
+- [Earlier commits, on a quiet host](quiet-host.md)
+- [What separate machines showed](scale.md)
+- [Runs on separate machines, and an hour of faults](separate-machines.md)
+- [Idling, the audit's cost, and the checks' own time](interfaces-speed.md)
+- [The figures of version 1 of the rules](figures-of-version-1.md)
+- [`cascade` just before 0.2.0](figures-of-0.2.0.md)
+- [The interfaces' figures in versions 1 and 2](figures-of-the-interfaces.md)
+
+## Reviews and open questions
+
+- [A review of the design](review-design.md)
+- [Review of the infrastructure](review-infrastructure.md)
+- [A review of the money rules](review-money.md)
+- [A review of the speed work](review-speed.md)
+- [An independent check of authenticators](review-authenticators.md)
+- [What became of the faults that were known at `708256d`](known-faults.md)
+- [The goals that are missed, and why](missed-goals.md)
+- [Leads, and checks that are loose](leads.md)
