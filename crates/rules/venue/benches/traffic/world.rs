@@ -281,17 +281,25 @@ impl World {
         }
     }
 
-    /// Does the executing thread's part of a cut, all at once. A replica spreads the rows over many blocks.
     fn cut(&mut self) {
+        self.cut_beside(0, |_| Duration::ZERO);
+    }
+
+    /// Makes a cut while so many `blocks` run. As on a replica, rows are copied for a quarter of each
+    /// block's time, and a block that writes to a row which is still owed copies that itself.
+    fn cut_beside(&mut self, blocks: usize, mut block: impl FnMut(&mut Self) -> Duration) {
         let (shell, cloning) = timed(|| table::shell(&mut self.venue, Versioned::tables));
+        let part = Part { number: self.blocks / 1_000 % CUTS_KEPT, of: CUTS_KEPT };
+        let ((mut changes, _), mut copying) = timed(|| Changes::begin(self.venue.tables(), part));
         let mut batches = vec![];
-        let ((), copying) = timed(|| {
-            let part = Part { number: self.blocks / 1_000 % CUTS_KEPT, of: CUTS_KEPT };
-            let (mut changes, _) = Changes::begin(self.venue.tables(), part);
-            while !changes.is_finished() {
-                batches.push(changes.step_on(&runner(), self.venue.tables(), 256));
+        for number in 0..=blocks {
+            let until = if number < blocks { copying + block(self) / 4 } else { Duration::MAX };
+            while !changes.is_finished() && copying < until {
+                let (batch, took) = timed(|| changes.step_on(&runner(), self.venue.tables(), 256));
+                batches.push(batch);
+                copying += took;
             }
-        });
+        }
         if self.version >= Version::V4 {
             let [hashes, records] = crate::recording::record(batches);
             self.current.hashes.0.push(hashes);
@@ -340,9 +348,9 @@ impl World {
         self.current = Timings::default();
         let helped = helpers_seconds();
         for _ in 0..seconds {
-            (0..1_000 / BLOCK_MILLIS.load(Relaxed))
-                .for_each(|_| _ = self.busy_block(traffic, weather));
-            self.cut();
+            self.cut_beside(1_000 / BLOCK_MILLIS.load(Relaxed), |it| {
+                it.busy_block(traffic, weather)
+            });
         }
         self.current.helpers_seconds = helpers_seconds() - helped;
         self.current.print(name, seconds);
