@@ -18,6 +18,8 @@ impl Part {
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Bits(Vec<u64>);
 
+pub(crate) static NO_ROWS: Bits = Bits(Vec::new());
+
 impl Bits {
     /// Every row below `len`.
     pub fn all(len: u32) -> Self {

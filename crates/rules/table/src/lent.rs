@@ -1,12 +1,15 @@
 //! Lending runs of a table's rows to the shards of a phase, which may be on different threads.
 //!
-//! A shard cannot change what the table knows of its rows. So it lists its first writes, with the old
-//! rows that anyone is owed, and the table [takes those back](Table::take_back) after the phase.
+//! A shard cannot change what the table knows of its rows. So it lists its first writes, and the table
+//! [takes those back](crate::Table::take_back) after the phase. It encodes an old row that only a cut is
+//! owed, and clones one that anyone else may need.
 
 use std::ops::{Index, IndexMut};
 
-use crate::table::{CHUNK, Tracking};
-use crate::{Row, Table, prefetch};
+use crate::bits::Bits;
+use crate::encoded::Encoder;
+use crate::table::CHUNK;
+use crate::{Row, prefetch};
 
 /// The rows from one number up to another.
 pub struct Lent<'a, T> {
@@ -15,8 +18,26 @@ pub struct Lent<'a, T> {
     head: &'a mut [T],
     whole: &'a mut [Box<[T; CHUNK]>],
     tail: &'a mut [T],
-    tracking: &'a Tracking<T>,
+    duties: Duties<'a, T>,
+    /// A cut's, if that is the only reader. The first is its own, and each part takes one.
+    encoders: &'a mut [Encoder<T>],
     writes: Writes<T>,
+}
+
+/// What must be done before a write.
+pub(crate) struct Duties<'a, T> {
+    /// The rows that need nothing, unless none does.
+    pub settled: Option<&'a Bits>,
+    pub owed: Owed<'a>,
+    pub warm_lists: fn(&T),
+}
+
+/// The rows whose old values are needed.
+#[derive(Clone, Copy)]
+pub(crate) enum Owed<'a> {
+    Nothing,
+    Rows(&'a Bits),
+    All,
 }
 
 /// The rows that a shard was the first to write, in order, and the old ones that are still needed.
@@ -31,15 +52,23 @@ impl<T> Default for Writes<T> {
     }
 }
 
-impl<T: Row> Table<T> {
-    /// Lends every row. The [`writes`](Lent::writes) to all its parts must be taken back.
-    pub fn lend(&mut self) -> Lent<'_, T> {
-        let (whole, tracking) = self.rows_and_tracking();
-        Lent { first: 0, head: &mut [], whole, tail: &mut [], tracking, writes: Writes::default() }
-    }
-}
-
 impl<'a, T: Row> Lent<'a, T> {
+    pub(crate) fn of(
+        whole: &'a mut [Box<[T; CHUNK]>],
+        duties: Duties<'a, T>,
+        encoders: &'a mut [Encoder<T>],
+    ) -> Self {
+        Self {
+            first: 0,
+            head: &mut [],
+            whole,
+            tail: &mut [],
+            duties,
+            encoders,
+            writes: Writes::default(),
+        }
+    }
+
     /// Gives away the rows before `end`. Nothing may have been written yet.
     pub fn split_before(&mut self, end: u32) -> Self {
         let (first, mut count) = (self.first, (end - self.first) as usize);
@@ -52,7 +81,8 @@ impl<'a, T: Row> Lent<'a, T> {
             (tail, self.head) = chunk.split_at_mut(count % CHUNK);
         }
         self.first = end;
-        Self { first, head, whole, tail, tracking: self.tracking, writes: Writes::default() }
+        let encoders = self.encoders.split_off_mut(..1).unwrap_or_default();
+        Self { first, head, tail, ..Self::of(whole, Duties { ..self.duties }, encoders) }
     }
 
     /// Whether `row` is one of its own.
@@ -80,9 +110,17 @@ impl<'a, T: Row> Lent<'a, T> {
             return;
         };
         rows.insert(place, row);
-        if self.tracking.needs_old(row) {
+        match self.duties.owed {
+            Owed::Nothing => return,
+            Owed::Rows(owed) if !owed.contains(row) => return,
+            Owed::Rows(_) | Owed::All => {}
+        }
+        let encoders = std::mem::take(&mut self.encoders);
+        (self.duties.warm_lists)(&self[row]);
+        if !encoders.first_mut().is_some_and(|encoder| encoder.push(row, &self[row])) {
             self.writes.old.push((row, self[row].clone()));
         }
+        self.encoders = encoders;
     }
 }
 
@@ -103,7 +141,7 @@ impl<T> Index<u32> for Lent<'_, T> {
 impl<T: Row> IndexMut<u32> for Lent<'_, T> {
     #[inline]
     fn index_mut(&mut self, row: u32) -> &mut T {
-        if self.tracking.must_note(row) {
+        if self.duties.settled.is_some_and(|settled| !settled.contains(row)) {
             self.before_write(row);
         }
         let (place, in_whole) = ((row - self.first) as usize, self.whole.len() * CHUNK);
@@ -117,13 +155,13 @@ impl<T: Row> IndexMut<u32> for Lent<'_, T> {
 
 #[cfg(test)]
 mod tests {
-    use crate::{Follower, Listed, Pin, Table, trial};
+    use crate::{Changes, Follower, Listed, Part, Pin, RowHashes, Table, trial};
 
     const WRITTEN: [u32; 8] = [0, 2, 3, 511, 512, 1_100, 1_600, 1_999];
 
     /// Doubles each of those rows twice, and last first, in parts that end within chunks and at their edges.
     fn write_in_parts(table: &mut Table<u32>) {
-        let mut rest = table.lend();
+        let mut rest = table.lend(6);
         let mut parts = [3, 3, 7, 512, 1_600, 2_000].map(|end| rest.split_before(end));
         for row in WRITTEN.iter().chain(&WRITTEN).rev() {
             parts.iter_mut().filter(|part| part.has(*row)).for_each(|part| part[*row] *= 2);
@@ -144,5 +182,25 @@ mod tests {
         assert_eq!(follower.written(&mut table), WRITTEN);
         assert_eq!(WRITTEN.map(|row| table[row]), WRITTEN.map(|row| 4 * (row + 1)));
         assert!((0..2_000).map(pin.rows(&mut table).unwrap()).copied().eq(1..=2_000));
+    }
+
+    #[test]
+    fn a_cut_gets_each_row_once_as_it_was_with_or_without_another_reader() {
+        for is_pinned in [false, true] {
+            let mut table = Table::default();
+            (1..=2_000).for_each(|item| _ = table.push(item));
+            let (mut changes, _) = Changes::begin(vec![Listed::stored(&mut table)], Part::WHOLE);
+            let _pin = is_pinned.then(|| Pin::new(&mut table));
+            write_in_parts(&mut table);
+            let (batch, mut saved) =
+                (changes.step(vec![Listed::stored(&mut table)], 9_999), vec![]);
+            batch.store(&mut RowHashes::default(), &mut saved).unwrap();
+            let rows = crate::encoded::rows_in(&saved).map(|(it, row)| (it.row, row.to_vec()));
+            let mut rows = Vec::from_iter(rows);
+            rows.sort();
+            assert!(
+                rows.into_iter().eq((0..2_000_u32).map(|it| (it, (it + 1).to_le_bytes().to_vec())))
+            );
+        }
     }
 }

@@ -8,9 +8,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use runner::Runner;
 
-use crate::bits::{Bits, Part};
+use crate::bits::{Bits, NO_ROWS, Part};
 use crate::encoded::Encoder;
-use crate::{Writes, prefetch};
+use crate::lent::{Duties, Owed};
+use crate::{Lent, Writes, prefetch};
 
 /// Rows are allocated this many at a time and never move, so growing never pauses a block.
 pub(crate) const CHUNK: usize = 512;
@@ -35,7 +36,7 @@ pub struct Table<T> {
 }
 
 /// Who must hear of a table's writes.
-pub(crate) struct Tracking<T> {
+struct Tracking<T> {
     /// False until it is first read or loaded, which an index never is. Meanwhile every row counts as
     /// dirty, and writes skip the bits.
     is_tracked: bool,
@@ -98,12 +99,8 @@ impl<T> Default for Tracking<T> {
 
 impl<T: Row> Tracking<T> {
     #[inline]
-    pub fn must_note(&self, row: u32) -> bool {
+    fn must_note(&self, row: u32) -> bool {
         self.undo.is_some() || (self.is_tracked && !self.settled.contains(row))
-    }
-
-    pub fn needs_old(&self, row: u32) -> bool {
-        self.undo.is_some() || self.readers.iter().any(|reader| reader.owed.contains(row))
     }
 
     #[inline(never)]
@@ -199,8 +196,24 @@ impl<T: Row> Table<T> {
         prefetch(&self[row]);
     }
 
-    pub(crate) fn rows_and_tracking(&mut self) -> (&mut [Box<[T; CHUNK]>], &Tracking<T>) {
-        (&mut self.chunks, &self.tracking)
+    /// Lends every row, to be split into at most so many `parts`. The [`writes`](Lent::writes) to all
+    /// of them must be taken back.
+    pub fn lend(&mut self, parts: usize) -> Lent<'_, T> {
+        let Tracking { is_tracked, settled, readers, undo, .. } = &mut self.tracking;
+        readers.retain(|reader| reader.ticket.strong_count() > 0);
+        let (owed, encoders) = match &mut readers[..] {
+            _ if undo.is_some() => (Owed::All, &mut [][..]),
+            [] => (Owed::Nothing, &mut [][..]),
+            [Reader { owed, encoders, .. }] => {
+                while (1..parts).contains(&encoders.len()) {
+                    encoders.push(encoders[0].another());
+                }
+                (Owed::Rows(owed), &mut encoders[..])
+            }
+            _ => (Owed::All, &mut [][..]),
+        };
+        let settled = if undo.is_some() { Some(&NO_ROWS) } else { is_tracked.then_some(&*settled) };
+        Lent::of(&mut self.chunks, Duties { settled, owed, warm_lists: self.warm_lists }, encoders)
     }
 
     /// Learns what was written to rows that it had lent.
@@ -208,7 +221,10 @@ impl<T: Row> Table<T> {
         for (row, old) in writes.old {
             self.tracking.keep_old(row, &old);
         }
-        writes.rows.into_iter().for_each(|row| self.tracking.note_write(row));
+        for row in writes.rows {
+            self.tracking.readers.iter_mut().for_each(|reader| _ = reader.owed.remove(row));
+            self.tracking.note_write(row);
+        }
     }
 
     pub(crate) fn begin_trial(&mut self) {

@@ -103,7 +103,7 @@ impl Traders {
         let runs =
             context.runner.split(items, T::steps, |one, next| one.account() == next.account());
         if runs.len() == 1 {
-            let (mut rows, mut notes) = (accounts.rows().lend(), Notes::default());
+            let (mut rows, mut notes) = (accounts.rows().lend(1), Notes::default());
             let (own_rows, own_notes) = (&mut rows, &mut notes);
             let mut shard =
                 Shard { shared, accounts: own_rows, claims, queues, notes: own_notes, totals };
@@ -114,7 +114,8 @@ impl Traders {
             return vec![result];
         }
 
-        let (mut rows, mut claim_rows) = (accounts.rows().lend(), claims.lend());
+        let (mut rows, mut claim_rows) =
+            (accounts.rows().lend(runs.len()), claims.lend(runs.len()));
         let shards = runs.into_iter().map(|run| {
             let items = items.split_off_mut(..run.len()).expect("the runs cover the items");
             let end = items[run.len() - 1].account().0 + 1;

@@ -27,8 +27,12 @@ pub(crate) struct ClaimWrites {
 
 impl Claims {
     /// Lends the rows of all the accounts that it [covers](Self::cover).
-    pub fn lend(&mut self) -> LentClaims<'_> {
-        LentClaims::of(self.claimed.0.lend(), self.seized.0.lend(), Cow::Borrowed(&self.rare))
+    pub fn lend(&mut self, parts: usize) -> LentClaims<'_> {
+        LentClaims::of(
+            self.claimed.0.lend(parts),
+            self.seized.0.lend(parts),
+            Cow::Borrowed(&self.rare),
+        )
     }
 
     pub fn take_back(&mut self, writes: ClaimWrites) {
