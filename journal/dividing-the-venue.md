@@ -50,7 +50,7 @@ These were only reasoned about.
 
 ## What shards still need
 
-There are no shards yet, since under today's rules nothing could use them. They should be borrowed for a phase, as ranges of rows, so that the stored tables stay as they are.
+[Shards came later](threads.md). There were none yet, since under today's rules nothing could use them. They should be borrowed for a phase, as ranges of rows, so that the stored tables stay as they are.
 
 | Shared today | What a shard would do |
 | --- | --- |

@@ -4,6 +4,7 @@
 //! | --- | --- | --- |
 //! | [`AccountRef`] | One account, and claims | Nothing |
 //! | [`AccountMut`] | | One account with its orders, claims, queues and totals |
+//! | [`Shard`](crate::shards::Shard) | | Some accounts, each as an [`AccountMut`] |
 //! | [`Traders`] | | Any account |
 //! | [`Custody`] | | Any account, and the [`Treasury`] |
 //! | [`Exchange`] | The [`Treasury`] | Any account, and the [`Books`] |
