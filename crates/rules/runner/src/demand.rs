@@ -32,7 +32,7 @@ impl Demand {
         (work.as_nanos() / WORK_PER_THREAD.as_nanos()).max(1) as usize
     }
 
-    /// A block of so many `steps` took this much `work` on all its threads.
+    /// A block of so many `steps` took this much `work` on one thread.
     pub fn learn(&mut self, steps: u32, work: Duration) {
         if steps >= LEARNED_FROM_STEPS {
             let step = (work / steps).min(self.step * SURPRISE_MAX + Duration::from_micros(1));

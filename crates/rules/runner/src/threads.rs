@@ -13,6 +13,7 @@ use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
 
+use crate::controls::Controls;
 use crate::crowding::Crowding;
 use crate::demand::Demand;
 use crate::helpers::Helpers;
@@ -41,16 +42,18 @@ pub struct Threads {
 struct Policy {
     demand: Demand,
     crowding: Crowding,
+    controls: Controls,
     block: Option<Block>,
 }
 
 /// The block that is running on the caller's thread.
 #[derive(Debug)]
 struct Block {
-    began: Instant,
+    /// Since the threads started.
+    began: Duration,
     steps: u32,
-    /// The time that helpers have taken off it.
-    saved: Duration,
+    is_large: bool,
+    may_have_help: bool,
 }
 
 /// A task, and then its result and how long it took.
@@ -69,7 +72,12 @@ impl Threads {
             }
         });
         let crowding = Crowding::new(count.max(1));
-        let policy = Policy { demand: Demand::default(), crowding, block: None };
+        let policy = Policy {
+            demand: Demand::default(),
+            crowding,
+            controls: Controls::default(),
+            block: None,
+        };
         Ok(Self { pool, helpers, policy: policy.into(), started: Instant::now() })
     }
 
@@ -90,8 +98,10 @@ impl Threads {
             return self.helpers.signals.in_use.store(1, Relaxed);
         }
         let (policy, steps) = (&mut *self.policy.lock(), steps.try_into().unwrap_or(u32::MAX));
-        policy.block = Some(Block { began: Instant::now(), steps, saved: Duration::ZERO });
-        self.ask_for(policy.demand.of_block(steps), &mut policy.crowding);
+        let (began, wanted) = (self.started.elapsed(), policy.demand.of_block(steps));
+        let may_have_help = policy.controls.allow_help(began);
+        policy.block = Some(Block { began, steps, is_large: wanted > 1, may_have_help });
+        self.ask_for(if may_have_help { wanted } else { 1 }, &mut policy.crowding);
     }
 
     /// Uses as many of the `wanted` threads as there are cores for.
@@ -107,9 +117,14 @@ impl Threads {
 
     pub(crate) fn end_block(&self) {
         let policy = &mut *self.policy.lock();
-        let Some(Block { began, steps, saved }) = policy.block.take() else { return };
-        let took = began.elapsed();
-        policy.demand.learn(steps, took + saved);
+        let Some(Block { began, steps, is_large, .. }) = policy.block.take() else { return };
+        let (took, was_helped) = (self.started.elapsed() - began, self.in_use() > 1);
+        if !was_helped {
+            policy.demand.learn(steps, took);
+        }
+        if is_large {
+            policy.controls.note(began, was_helped, took / steps);
+        }
         let spin = (took / SPIN_DIVISOR).min(SPIN_MAX);
         self.helpers.signals.spin_micros.store(spin.as_micros() as u64, Relaxed);
     }
@@ -119,7 +134,7 @@ impl Threads {
         let wanted = Demand::of(Duration::from_micros(steps as u64));
         if wanted > self.in_use() && self.is_caller() {
             let policy = &mut *self.policy.lock();
-            if policy.block.is_some() {
+            if policy.block.as_ref().is_some_and(|block| block.may_have_help) {
                 self.ask_for(wanted, &mut policy.crowding);
             }
         }
@@ -164,9 +179,7 @@ impl Threads {
         let results = jobs.into_iter().map(|job| job.into_inner().into_inner().1);
         let (results, times): (_, Vec<Duration>) =
             results.map(|it| it.expect("every task has run")).unzip();
-        let (policy, in_all) = (&mut *self.policy.lock(), times.into_iter().sum::<Duration>());
-        policy.crowding.note(helpers, took, in_all);
-        policy.block.iter_mut().for_each(|block| block.saved += in_all.saturating_sub(took));
+        self.policy.lock().crowding.note(helpers, took, times.into_iter().sum());
         results
     }
 }
