@@ -4,6 +4,8 @@ use std::time::Duration;
 
 /// A block gets a thread for each this much work, since waking one takes tens of microseconds.
 const WORK_PER_THREAD: Duration = Duration::from_micros(150);
+/// Less work than this gets no helper. Its phases are too short to repay passing rows between caches.
+const WORK_MIN: Duration = Duration::from_micros(600);
 /// A smaller block says more about a block's own cost than about a step's.
 const LEARNED_FROM_STEPS: u32 = 32;
 /// The newest block has one part in this many of the estimate.
@@ -29,7 +31,7 @@ impl Demand {
     }
 
     pub fn of(work: Duration) -> usize {
-        (work.as_nanos() / WORK_PER_THREAD.as_nanos()).max(1) as usize
+        if work < WORK_MIN { 1 } else { (work.as_nanos() / WORK_PER_THREAD.as_nanos()) as usize }
     }
 
     /// A block of so many `steps` took this much `work` on one thread.

@@ -22,6 +22,8 @@ use crate::helpers::Helpers;
 const SHARD_STEPS_MIN: usize = 6;
 /// Each thread has up to this many shards, so that one which finishes early can take another's.
 const SHARDS_PER_THREAD: usize = 2;
+/// A phase wakes helpers that its block did not only if it has this many steps, which are milliseconds of work.
+const LARGE_PHASE_STEPS: usize = 4_096;
 /// How long any thread spins for another, before it gives up its core.
 const SPIN_MAX: Duration = Duration::from_millis(1);
 /// After a block, helpers spin for its time divided by this. That covers the ledger's work between two
@@ -132,7 +134,7 @@ impl Threads {
     /// A phase may be worth more threads than its block seemed to be, as after a jump in prices.
     pub(crate) fn shards(&self, steps: usize) -> usize {
         let wanted = Demand::of(Duration::from_micros(steps as u64));
-        if wanted > self.in_use() && self.is_caller() {
+        if steps >= LARGE_PHASE_STEPS && wanted > self.in_use() && self.is_caller() {
             let policy = &mut *self.policy.lock();
             if policy.block.as_ref().is_some_and(|block| block.may_have_help) {
                 self.ask_for(wanted, &mut policy.crowding);
