@@ -13,17 +13,22 @@ use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
 
+use crate::controls::Controls;
 use crate::crowding::Crowding;
+use crate::demand::Demand;
 use crate::helpers::Helpers;
 
 /// A shard has at least this many steps, or handing it over would cost more than it saves.
 const SHARD_STEPS_MIN: usize = 6;
 /// Each thread has up to this many shards, so that one which finishes early can take another's.
 const SHARDS_PER_THREAD: usize = 2;
-/// A block gets a thread for each this many steps, since waking one takes tens of microseconds.
-const BLOCK_STEPS_PER_THREAD: usize = 70;
-/// How long the caller spins for the last tasks of a phase, before it gives up its core.
+/// A phase wakes helpers that its block did not only if it has this many steps, which are milliseconds of work.
+const LARGE_PHASE_STEPS: usize = 4_096;
+/// How long any thread spins for another, before it gives up its core.
 const SPIN_MAX: Duration = Duration::from_millis(1);
+/// After a block, helpers spin for its time divided by this. That covers the ledger's work between two
+/// blocks, so they never sleep while execution is behind.
+const SPIN_DIVISOR: u32 = 2;
 
 /// A pool of threads. Only the thread that started it gets their help.
 #[derive(Debug)]
@@ -31,8 +36,26 @@ pub struct Threads {
     pool: ThreadPool,
     helpers: Arc<Helpers>,
     /// Only the caller takes this lock.
-    crowding: Mutex<Crowding>,
+    policy: Mutex<Policy>,
     started: Instant,
+}
+
+#[derive(Debug)]
+struct Policy {
+    demand: Demand,
+    crowding: Crowding,
+    controls: Controls,
+    block: Option<Block>,
+}
+
+/// The block that is running on the caller's thread.
+#[derive(Debug)]
+struct Block {
+    /// Since the threads started.
+    began: Duration,
+    steps: u32,
+    is_large: bool,
+    may_have_help: bool,
 }
 
 /// A task, and then its result and how long it took.
@@ -50,12 +73,14 @@ impl Threads {
                 theirs.serve(thread.index());
             }
         });
-        Ok(Self {
-            pool,
-            helpers,
-            crowding: Crowding::new(count.max(1)).into(),
-            started: Instant::now(),
-        })
+        let crowding = Crowding::new(count.max(1));
+        let policy = Policy {
+            demand: Demand::default(),
+            crowding,
+            controls: Controls::default(),
+            block: None,
+        };
+        Ok(Self { pool, helpers, policy: policy.into(), started: Instant::now() })
     }
 
     pub(crate) fn in_use(&self) -> usize {
@@ -71,22 +96,50 @@ impl Threads {
     }
 
     pub(crate) fn begin_block(&self, steps: usize) {
-        let mut count = if self.is_caller() { (steps / BLOCK_STEPS_PER_THREAD).max(1) } else { 1 };
-        if count > 1 {
-            count = count.min(self.crowding.lock().allowed(self.started.elapsed()));
+        if !self.is_caller() {
+            return self.helpers.signals.in_use.store(1, Relaxed);
         }
+        let (policy, steps) = (&mut *self.policy.lock(), steps.try_into().unwrap_or(u32::MAX));
+        let (began, wanted) = (self.started.elapsed(), policy.demand.of_block(steps));
+        let may_have_help = policy.controls.allow_help(began);
+        policy.block = Some(Block { began, steps, is_large: wanted > 1, may_have_help });
+        self.ask_for(if may_have_help { wanted } else { 1 }, &mut policy.crowding);
+    }
+
+    /// Uses as many of the `wanted` threads as there are cores for.
+    fn ask_for(&self, wanted: usize, crowding: &mut Crowding) {
+        let count =
+            if wanted > 1 { wanted.min(crowding.allowed(self.started.elapsed())) } else { 1 };
         self.helpers.signals.in_use.store(count, Relaxed);
         if count > 1 {
-            self.helpers.signals.is_in_block.store(true, Relaxed);
+            self.helpers.signals.spin_micros.store(SPIN_MAX.as_micros() as u64, Relaxed);
             self.helpers.call();
         }
     }
 
     pub(crate) fn end_block(&self) {
-        self.helpers.signals.is_in_block.store(false, Relaxed);
+        let policy = &mut *self.policy.lock();
+        let Some(Block { began, steps, is_large, .. }) = policy.block.take() else { return };
+        let (took, was_helped) = (self.started.elapsed() - began, self.in_use() > 1);
+        if !was_helped {
+            policy.demand.learn(steps, took);
+        }
+        if is_large {
+            policy.controls.note(began, was_helped, took / steps);
+        }
+        let spin = (took / SPIN_DIVISOR).min(SPIN_MAX);
+        self.helpers.signals.spin_micros.store(spin.as_micros() as u64, Relaxed);
     }
 
+    /// A phase may be worth more threads than its block seemed to be, as after a jump in prices.
     pub(crate) fn shards(&self, steps: usize) -> usize {
+        let wanted = Demand::of(Duration::from_micros(steps as u64));
+        if steps >= LARGE_PHASE_STEPS && wanted > self.in_use() && self.is_caller() {
+            let policy = &mut *self.policy.lock();
+            if policy.block.as_ref().is_some_and(|block| block.may_have_help) {
+                self.ask_for(wanted, &mut policy.crowding);
+            }
+        }
         let (threads, most) = (self.in_use(), steps / SHARD_STEPS_MIN);
         match most / threads {
             _ if threads == 1 => 1,
@@ -128,7 +181,7 @@ impl Threads {
         let results = jobs.into_iter().map(|job| job.into_inner().into_inner().1);
         let (results, times): (_, Vec<Duration>) =
             results.map(|it| it.expect("every task has run")).unzip();
-        self.crowding.lock().note(helpers, took, times.into_iter().sum());
+        self.policy.lock().crowding.note(helpers, took, times.into_iter().sum());
         results
     }
 }
