@@ -1,19 +1,23 @@
 """The verifier of statements against the published vectors, and proven reads from a cluster."""
 
+import asyncio
 import json
 import subprocess
 import sys
 import tomllib
 from decimal import Decimal
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
 from conftest import PROGRAM, ROOT, Cluster, eventually, patiently
 from tidewater import FalseAnswer, SecretKey, orders
 from tidewater.deployment import Deployment
-from tidewater.proofs import Report, verify_statement
+from tidewater.proofs import Report, reads, verify_statement
+from tidewater.proofs.reader import Reader
 from tidewater.proofs.reads import ProvenReads
+from tidewater.proofs.statement import Check
 
 VECTORS = json.loads((ROOT / "docs/state-vectors.json").read_text())
 DEPLOYMENT = Deployment.model_validate(tomllib.loads(VECTORS["deployment"]))
@@ -50,6 +54,55 @@ def test_a_changed_byte_is_refused_or_changes_nothing(number: int) -> None:
         except FalseAnswer:
             refused += 1
     assert refused > 0.99 * len(places)
+
+
+def replaying(number: int, age: int, monkeypatch) -> ProvenReads:
+    """A reader whose gateway always gives one published statement, which is `age` seconds old."""
+    vector = VECTORS["statements"][number]
+
+    async def call(*_, **__) -> bytes:
+        return bytes.fromhex(vector["bytes"])
+
+    async def file() -> SimpleNamespace:
+        return SimpleNamespace(deployment=DEPLOYMENT)
+
+    monkeypatch.setattr(reads, "_now", lambda: vector["report"]["as_of"] + age * 10**6)
+    return ProvenReads(SimpleNamespace(call=call), SimpleNamespace(file=file), 10 * 10**6)
+
+
+def venue_of(number: int):
+    return Check(Reader(bytes.fromhex(VECTORS["statements"][number]["bytes"])), DEPLOYMENT).venue
+
+
+def test_a_gateway_cannot_replay_an_old_statement(monkeypatch) -> None:
+    assert asyncio.run(replaying(0, 20, monkeypatch).backing(False, None)).verdict == "backed"
+    for age, why in ((3_600, "3600.0 s old"), (-60, "dated ahead")):
+        with pytest.raises(FalseAnswer, match=why):
+            asyncio.run(replaying(0, age, monkeypatch).backing(False, None))
+
+
+def test_later_keys_outdate_a_statement_and_a_read_that_was_under_way(monkeypatch) -> None:
+    reader, founding, later = replaying(0, 1, monkeypatch), venue_of(0), venue_of(6)
+
+    async def answer_late(state) -> bool:
+        if state is founding:
+            await reader._confirm_keys(later)
+        return True
+
+    monkeypatch.setattr(reader, "_ask_witnesses", answer_late)
+    for read in (reader._confirm_keys(founding), reader.backing(False, None)):
+        with pytest.raises(FalseAnswer, match="later keys"):
+            asyncio.run(read)
+
+
+def test_an_answer_that_never_ends_is_refused(monkeypatch) -> None:
+    async def for_ever():
+        while True:
+            yield bytes(1_000)
+
+    monkeypatch.setattr(reads, "BYTES_MAX", 10_000)
+    with pytest.raises(FalseAnswer, match="larger"):
+        asyncio.run(reads._body("", SimpleNamespace(content=SimpleNamespace(iter_any=for_ever))))
 
 
 def test_proven_reads_agree_with_the_ledgers_and_show_absence(cluster: Cluster) -> None:

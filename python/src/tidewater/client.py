@@ -339,7 +339,7 @@ class AsyncClient:
         return await self._proven.holdings(ledger, self._owner(owner), stamp(since))
 
     async def backing(self, *, full: bool = False, account: str | None = None) -> proofs.Report:
-        """Fetches a statement of backing and verifies it here. Judge its `verdict` and `as_of`."""
+        """Fetches a recent statement of backing and verifies it here. Judge its `verdict`."""
         return await self._proven.backing(full, account and self._owner(account))
 
     async def explain(

@@ -30,14 +30,15 @@ pub struct Checked {
 
 /// Makes a statement with these `records`, and verifies it. Give it a client of [followers](Client::followers).
 pub async fn check(client: &Client, records: Selection) -> Result<Checked> {
-    let mut from = client.earliest_provable();
+    let earliest = client.earliest_provable();
+    let mut from = earliest;
     for tries_left in (0..TRIES).rev() {
         let (statement, omissions) = match gather(client, records, from).await {
             Err(Error::Refused(Refusal::Invalid { .. })) if tries_left > 0 => continue,
             gathered => gathered?,
         };
         let (own, now) = (client.clone(), Stamp(client.venue().host().clock.wall_micros()));
-        let verify = move || (verify(&own, &statement, now), statement);
+        let verify = move || (verify(&own, &statement, earliest..now), statement);
         match client.venue().host().compute_at(Priority::Low, verify).await {
             (Ok(report), statement) => return Ok(Checked { statement, report, omissions }),
             (Err(Fault::RetiredKeys { .. } | Fault::OutdatedKeys(_)), _) if tries_left > 0 => {
@@ -49,14 +50,15 @@ pub async fn check(client: &Client, records: Selection) -> Result<Checked> {
     unreachable!("the last try returns")
 }
 
-fn verify(client: &Client, statement: &Statement, now: Stamp) -> Result<Report, Fault> {
+/// States are asked for by their stamps, which may run ahead of the clocks, so their `times` are checked too.
+fn verify(client: &Client, statement: &Statement, times: Range<Stamp>) -> Result<Report, Fault> {
     let report = statement.verify(client.deployment())?;
     let homes = statement.homes.iter().flatten().map(|home| &home.before);
     for proof in homes.chain([&statement.venue]) {
         let ledger = proof.certified.state.ledger;
         client.require_latest_keys(&proof.certified.verify(client.deployment(), ledger)?)?;
     }
-    require_recent(report.as_of, now, Span(u64::MAX)).map(|()| report)
+    require_recent(report.as_of, times.end, times.end.since(times.start)).map(|()| report)
 }
 
 async fn gather(

@@ -13,7 +13,7 @@ const PROBLEMS_SHOWN: usize = 20;
 pub struct Report {
     pub form: Form,
     pub verdict: Verdict,
-    /// The time of the venue's state, or of a collateral ledger's latest if that is earlier.
+    /// The time of the oldest state in the statement.
     pub as_of: Stamp,
     pub ledgers: Vec<LedgerReport>,
     pub assets: Vec<AssetReport>,

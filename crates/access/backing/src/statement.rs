@@ -1,9 +1,11 @@
 //! A statement, and its file.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use certified::{CertifiedState, Fault, StateProof};
-use wire::Payload;
 use wire::stream::Selection;
+use wire::{COLLATERAL_LEDGERS_MAX, Payload};
 
 const MAGIC: &[u8] = b"tidewater/backing/1\0";
 /// About twenty times a full statement at the size of the brief.
@@ -15,7 +17,18 @@ pub struct Statement {
     pub records: Selection,
     pub venue: StateProof,
     /// One for each collateral ledger, unless its state could not be had.
+    #[borsh(deserialize_with = "read_homes")]
     pub homes: Vec<Option<Home>>,
+}
+
+/// One that is absent takes a byte to write and hundreds to hold, so the count is checked first.
+fn read_homes(reader: &mut impl io::Read) -> io::Result<Vec<Option<Home>>> {
+    match u32::deserialize_reader(reader)? as usize {
+        count @ ..=COLLATERAL_LEDGERS_MAX => {
+            (0..count).map(|_| BorshDeserialize::deserialize_reader(reader)).collect()
+        }
+        _ => Err(io::Error::other("it has more parts than there can be ledgers")),
+    }
 }
 
 /// One collateral ledger's part.

@@ -3,7 +3,7 @@
 use certified::records::LIENS;
 use certified::{AssetCount, Authentic, Fault, Record, StateProof, Valuation};
 use wire::stream::Selection;
-use wire::{AssetId, Deployment, Height, LedgerId, Usd};
+use wire::{AssetId, Deployment, Height, LedgerId, Stamp, Usd};
 
 use crate::cover::{AssetSums, Sums};
 use crate::flight::Bracket;
@@ -21,6 +21,9 @@ struct Check<'a> {
     /// The venue first.
     ledgers: Vec<LedgerReport>,
     homes: Vec<Option<Liens>>,
+    /// The time of the oldest state so far. Only the earlier state of a home shows that its liens
+    /// were there, since the venue's keys alone can leave out the drops that came after.
+    as_of: Stamp,
     problems: Problems,
 }
 
@@ -43,6 +46,7 @@ impl Statement {
             valuation: Valuation::of(venue.state(), deployment.protocol)?,
             ledgers: vec![],
             homes: vec![],
+            as_of: venue.state().time(),
             problems: Problems::default(),
         };
         check.add_ledger(Some(venue.state()), Err(Doubt::KeysUnconfirmed));
@@ -95,6 +99,7 @@ impl Check<'_> {
         let later = after.as_ref().map(|it| it.verify(self.deployment, ledger)).transpose()?;
         let records = records_in(before, &earlier, self.records)?;
         for state in [&earlier].into_iter().chain(&later) {
+            self.as_of = self.as_of.min(state.state().time());
             state.is_confirmed_by(self.venue)?;
             if self.venue.is_confirmed_by(state)? {
                 self.ledgers[LedgerId::VENUE.index()].doubt = None;
@@ -166,7 +171,7 @@ impl Check<'_> {
         Ok(Report {
             form,
             verdict,
-            as_of: self.ledgers.iter().filter_map(|it| it.time).min().expect("the venue has one"),
+            as_of: self.as_of,
             ledgers: self.ledgers,
             assets,
             claims,

@@ -8,12 +8,14 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use wire::{DeploymentId, KeySet, LedgerId};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SeenKeys {
     /// Epochs are counted on each link. This is the ledger at the other end.
     pub peer: LedgerId,
     pub epoch: u32,
     pub keys: KeySet,
+    /// The keys that handed over to them.
+    pub retired: Vec<KeySet>,
 }
 
 /// Where they are kept. A program that keeps them on disk is protected across its restarts.
@@ -28,7 +30,7 @@ pub struct InProcess(Mutex<BTreeMap<([u8; 16], LedgerId), SeenKeys>>);
 
 impl KeyMemory for InProcess {
     fn recall(&self, deployment: DeploymentId, ledger: LedgerId) -> Option<SeenKeys> {
-        self.0.lock().get(&(deployment.0, ledger)).copied()
+        self.0.lock().get(&(deployment.0, ledger)).cloned()
     }
 
     fn remember(&self, deployment: DeploymentId, ledger: LedgerId, seen: SeenKeys) {
@@ -38,15 +40,16 @@ impl KeyMemory for InProcess {
 
 impl SeenKeys {
     pub fn of(state: &Authentic) -> Self {
-        let signers = state.signers();
-        Self { peer: state.peer(), epoch: signers.epoch, keys: signers.keys }
+        let (signers, retired) = (state.signers(), state.predecessors().collect());
+        Self { peer: state.peer(), epoch: signers.epoch, keys: signers.keys, retired }
     }
 
     /// Whether they show that those who signed `state` have been retired, or never were the ledger's.
     pub fn outdate(&self, state: &Authentic) -> bool {
-        let signed = Self::of(state);
-        // Only a repair, which has a later epoch, leads to keys without a handover.
+        // Only a repair, which has a later epoch, or an added link leads to keys without a handover.
         !state.descends_from(&self.keys)
-            && (!state.follows_repair() || signed.peer == self.peer && signed.epoch <= self.epoch)
+            && (state.is_from_founding()
+                || self.retired.iter().any(|keys| state.descends_from(keys))
+                || state.peer() == self.peer && state.signers().epoch <= self.epoch)
     }
 }

@@ -1,7 +1,7 @@
 //! Reads that rest on three link keys' signatures, whoever passed them on.
 //!
 //! The deployment file cannot show that keys were retired. So a linked ledger is asked which keys it
-//! now accepts, and the latest that have been seen are remembered.
+//! now accepts, or else three replicas which they use, and the latest that have been seen are remembered.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,11 +9,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use certified::records::{BALANCES, LIENS};
 use certified::{Authentic, Fault, Record, StateProof, Valuation, require_recent};
-use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use wire::stream::{Consistency, Evidence, Request, Response, Selection};
 use wire::*;
 
@@ -23,6 +23,9 @@ use crate::{At, Client, Error, KeyMemory, Ledger, Result, SeenKeys};
 const CONFIRMED_FOR: Duration = Duration::from_secs(60);
 /// How long it is waited for, if the keys are remembered.
 const WITNESS_WAIT: Duration = Duration::from_millis(750);
+/// How long linked ledgers have to answer before the replicas are asked too, and how long those then have.
+const REPLICAS_AFTER: Duration = Duration::from_millis(250);
+const REPLICAS_WAIT: Duration = Duration::from_secs(5);
 /// Keys may be rotated between the two ledgers' states, which a later pair then agrees on.
 const TRIES: usize = 3;
 
@@ -44,6 +47,15 @@ pub(crate) struct Verifier {
     memory: Arc<dyn KeyMemory>,
     /// By ledger: the keys that a linked ledger last confirmed, and when.
     confirmed: Mutex<Vec<Option<(KeySet, Instant)>>>,
+    /// By ledger: when three of its replicas last said that it has no proofs.
+    lacked_proofs: Mutex<Vec<Option<Instant>>>,
+    /// The same without the gateway, if there is one.
+    direct: Option<Box<Verifier>>,
+}
+
+/// Release 0.2.0 cannot read the request.
+fn means_no_proofs(refusal: &Refusal) -> bool {
+    matches!(refusal, Refusal::NotActivated { .. } | Refusal::Malformed { .. })
 }
 
 impl Ledger {
@@ -100,11 +112,17 @@ impl Client {
 
 impl Verifier {
     pub fn new(deployment: Arc<Deployment>, ledgers: &[Ledger], options: &crate::Options) -> Self {
+        let direct = ledgers[0].uses_gateway().then(|| {
+            let ledgers = Vec::from_iter(ledgers.iter().map(|it| it.without_gateway().clone()));
+            Box::new(Self::new(deployment.clone(), &ledgers, options))
+        });
         Self {
             provers: ledgers.iter().map(Ledger::follower).collect(),
             age_max: options.proof_age_max,
             memory: options.key_memory.clone(),
             confirmed: vec![None; ledgers.len()].into(),
+            lacked_proofs: vec![None; ledgers.len()].into(),
+            direct,
             deployment,
         }
     }
@@ -215,14 +233,17 @@ impl Verifier {
         if !timeout(wait, self.ask_witnesses(state)).await.unwrap_or(Ok(false))? && !is_known {
             return Err(Fault::Unconfirmed(ledger));
         }
+        // Another read may have seen later keys meanwhile.
+        let seen = self.recall(state)?;
         self.confirmed.lock()[ledger.index()] = Some((signed.keys, Instant::now()));
-        if seen != Some(signed) {
+        if seen.as_ref() != Some(&signed) {
             self.memory.remember(self.deployment.id, ledger, signed);
         }
         Ok(())
     }
 
-    /// Goes by the first linked ledger that has anything to say.
+    /// Goes by the first linked ledger that has anything to say, or by three of the ledger's replicas. A
+    /// linked ledger may be down, frozen, still on version 3, or hidden by the gateway.
     async fn ask_witnesses(&self, state: &Authentic<'_>) -> Result<bool, Fault> {
         let ask = async |peer: LedgerId| {
             let proof = self.provers[peer.index()].state_proof(self.earliest(), Selection::None);
@@ -230,14 +251,48 @@ impl Verifier {
             let witness = self.check(&proof, peer).ok().filter(|it| self.recall(it).is_ok());
             witness.map_or(Ok(false), |witness| state.is_confirmed_by(&witness))
         };
-        let peers = self.deployment.peers_of(state.state().ledger);
-        let mut answers = FuturesUnordered::from_iter(peers.map(ask));
+        let ledger = state.state().ledger;
+        let ask_replicas = async {
+            sleep(REPLICAS_AFTER).await;
+            match timeout(REPLICAS_WAIT, self.keys_of_replicas(ledger)).await {
+                Ok(Ok(Some(keys))) if state.descends_from(&keys) => Ok(true),
+                Ok(Ok(Some(_))) => Err(Fault::OutdatedKeys(ledger)),
+                _ => Ok(false),
+            }
+        };
+        let peers = self.deployment.peers_of(ledger).map(|peer| ask(peer).left_future());
+        let mut answers = FuturesUnordered::from_iter(peers.chain([ask_replicas.right_future()]));
         while let Some(is_confirmed) = answers.next().await {
             if is_confirmed? {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// The keys that three replicas have a recent state of, or none if three say that there are no proofs.
+    async fn keys_of_replicas(&self, ledger: LedgerId) -> Result<Option<KeySet>> {
+        let asked = Evidence::State { from: self.earliest(), records: Selection::None };
+        let keys = |response| match response {
+            Response::Evidence(bytes) => {
+                Some(Some(self.check(&decode(&bytes).ok()?, ledger).ok()?.signers().keys))
+            }
+            Response::Refused(why) if means_no_proofs(&why) => Some(None),
+            _ => None,
+        };
+        let replicas = self.provers[ledger.index()].without_gateway();
+        replicas.agreed_on(&Request::Evidence(asked), keys).await
+    }
+
+    /// The replicas' word on that is taken for as long as a proof would be.
+    async fn lacks_proofs(&self, ledger: LedgerId) -> Result<bool> {
+        let said = self.lacked_proofs.lock()[ledger.index()];
+        if said.is_some_and(|at| Span::from(at.elapsed()) < self.age_max) {
+            return Ok(true);
+        }
+        let lacks = self.keys_of_replicas(ledger).await?.is_none();
+        self.lacked_proofs.lock()[ledger.index()] = lacks.then(Instant::now);
+        Ok(lacks)
     }
 
     /// Asks a gateway, and puts what is proven in place of its word. If the newest state agrees with its
@@ -250,33 +305,46 @@ impl Verifier {
     ) -> BoxFuture<'_, Result<At<View>>> {
         Box::pin(async move {
             let answer = ledger.query(query.clone(), how).await?;
-            self.correct(&ledger, (query, how), answer).await
+            match (self.correct(ledger.id(), &query, &answer).await, &self.direct) {
+                (Err(Error::Refused(why)), Some(direct)) if means_no_proofs(&why) => {
+                    let read = direct.query_replicas(ledger.without_gateway(), query, how);
+                    read.await.map_err(|why| {
+                        ledger.unproven(format_args!(
+                            "the gateway has no proofs, as before version 4 is activated, and {why}"
+                        ))
+                    })
+                }
+                (corrected, _) => corrected,
+            }
         })
+    }
+
+    /// A gateway could deny having proofs only to have its own word taken, or that of one replica. So
+    /// the leader's word is taken only if three replicas deny it too.
+    async fn query_replicas(
+        &self,
+        ledger: &Ledger,
+        query: Query,
+        how: Consistency,
+    ) -> Result<At<View>> {
+        let answer = ledger.query(query.clone(), how).await?;
+        match self.lacks_proofs(ledger.id()).await? {
+            true => Ok(answer),
+            false => self.correct(ledger.id(), &query, &answer).await,
+        }
     }
 
     async fn correct(
         &self,
-        ledger: &Ledger,
-        (query, how): (Query, Consistency),
-        answer: At<View>,
+        ledger: LedgerId,
+        query: &Query,
+        answer: &At<View>,
     ) -> Result<At<View>> {
-        let corrected = match self.overlay(ledger.id(), &query, &answer, Stamp(0)).await {
+        match self.overlay(ledger, query, answer, Stamp(0)).await {
             Ok(newest) if newest.value != answer.value && newest.at.stamp < answer.at.stamp => {
-                self.overlay(ledger.id(), &query, &answer, answer.at.stamp).await
+                self.overlay(ledger, query, answer, answer.at.stamp).await
             }
             newest => newest,
-        };
-        match corrected {
-            // A gateway could say so only to have its word taken, so the replicas themselves are asked.
-            Err(Error::Refused(Refusal::NotActivated { .. } | Refusal::Malformed { .. })) => {
-                let read = ledger.without_gateway().query(query, how);
-                read.await.map_err(|why| {
-                    ledger.unproven(format_args!(
-                        "the gateway has no proofs, as before version 4 is activated, and {why}"
-                    ))
-                })
-            }
-            corrected => corrected,
         }
     }
 

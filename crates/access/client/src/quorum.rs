@@ -23,10 +23,23 @@ impl Ledger {
         part: impl Fn(View) -> Option<T>,
     ) -> Result<T> {
         let request = Request::Query { query, consistency: Consistency::Linearizable };
+        let part = |response| match response {
+            Response::View { view, .. } => part(view),
+            _ => None,
+        };
+        self.agreed_on(&request, part).await
+    }
+
+    /// The same for any request.
+    pub(crate) async fn agreed_on<T: PartialEq>(
+        &self,
+        request: &Request,
+        part: impl Fn(Response) -> Option<T>,
+    ) -> Result<T> {
         let rounds = async {
             let mut backoff = Backoff::default();
             loop {
-                match timeout(ROUND_TIME_MAX, self.ask_all(&request, &part)).await {
+                match timeout(ROUND_TIME_MAX, self.ask_all(request, &part)).await {
                     Ok(Some(agreed)) => return agreed,
                     _ => self.pause(&mut backoff).await,
                 }
@@ -47,15 +60,14 @@ impl Ledger {
     async fn ask_all<T: PartialEq>(
         &self,
         request: &Request,
-        part: impl Fn(View) -> Option<T>,
+        part: impl Fn(Response) -> Option<T>,
     ) -> Option<T> {
         let ask =
             async |at: Endpoint| self.redialer().dialer().open(&at).await.ok()?.call(request).await;
         let mut asked: FuturesUnordered<_> = self.endpoints().into_iter().map(ask).collect();
         let mut answers = vec![];
         while let Some(response) = asked.next().await {
-            let Some(Response::View { view, .. }) = response else { continue };
-            let Some(answer) = part(view) else { continue };
+            let Some(answer) = response.and_then(&part) else { continue };
             if answers.iter().filter(|it| **it == answer).count() + 1 >= QUORUM {
                 return Some(answer);
             }

@@ -41,6 +41,8 @@ pub struct Authentic<'a> {
     lineage: &'a Lineage,
     /// Oldest first. The last ones signed.
     signers: Vec<Signers>,
+    /// Whether those begin with the founding keys, and not with a repair's or an added link's.
+    is_from_founding: bool,
 }
 
 impl CertifiedState {
@@ -54,8 +56,9 @@ impl CertifiedState {
             return Err(Fault::Misaddressed);
         }
         let signers = lineage.follow(deployment, ledger).ok_or(Fault::BrokenLineage(ledger))?;
-        let (authentic, bytes) =
-            (Authentic { state, lineage, signers }, State::signing_bytes(state.hash()));
+        let is_from_founding = signers[0] == Signers::founding(deployment, ledger);
+        let authentic = Authentic { state, lineage, signers, is_from_founding };
+        let bytes = State::signing_bytes(state.hash());
         match link::is_quorum(&bytes, attestations, &authentic.signers().keys) {
             true => Ok(authentic),
             false => Err(Fault::NoQuorum(ledger)),
@@ -89,8 +92,13 @@ impl<'a> Authentic<'a> {
         self.lineage.peer
     }
 
-    pub fn follows_repair(&self) -> bool {
-        !self.lineage.repair.is_empty()
+    pub fn is_from_founding(&self) -> bool {
+        self.is_from_founding
+    }
+
+    /// The keys that handed over to those that signed, oldest first.
+    pub fn predecessors(&self) -> impl Iterator<Item = KeySet> {
+        self.signers[..self.signers.len() - 1].iter().map(|it| it.keys)
     }
 
     /// Whether `keys` signed it, or handed over to those that did.
@@ -99,12 +107,18 @@ impl<'a> Authentic<'a> {
     }
 
     /// Whether a linked ledger's state confirms its keys. A frozen link's end says nothing either
-    /// way, since it may have been frozen for their theft.
+    /// way, since it may have been frozen for their theft. Nor do the other keys of a witness that this
+    /// ledger has cut off, or that has yet to make its half of a repair. A forger gains no more from
+    /// saying so than from leaving that witness out.
     pub fn is_confirmed_by(&self, witness: &Authentic) -> Result<bool, Fault> {
         let (ledger, witness) = (self.state.ledger, witness.state);
+        let own = self.state.link(witness.ledger);
         match witness.link(ledger).filter(|link| !link.frozen) {
             None => Ok(false),
             Some(link) if self.descends_from(&link.peer_keys) => Ok(true),
+            Some(link) if own.is_some_and(|it| it.frozen || it.lane_epoch > link.lane_epoch) => {
+                Ok(false)
+            }
             Some(_) => Err(Fault::RetiredKeys { ledger, witness: witness.ledger }),
         }
     }

@@ -17,7 +17,7 @@ from .reader import Reader, require
 from .records import Record, read_trees
 from .results import Proven, ProvenAccount, Report, decimal
 from .state import VENUE, RetiredKeys, State, read_proof
-from .statement import verify_statement
+from .statement import Check
 from .valuation import Valuation
 
 CLOCK_SKEW_MAX = 5 * 10**6
@@ -27,6 +27,9 @@ WITNESS_SECONDS = 0.75
 """How long it is waited for, if the keys are remembered."""
 SILENCE_SECONDS = 30.0
 """A gateway waits for a cut, and for several to make a statement."""
+STATEMENT_DELAYS = {"short": 30 * 10**6, "account": 30 * 10**6, "full": 180 * 10**6}
+"""How much older than a proof a statement may be, since a gateway makes it and then shares it."""
+BYTES_MAX = 2 << 30
 TRIES = 3
 """Keys may be rotated between the two ledgers' states, which a later pair then agrees on."""
 
@@ -35,6 +38,7 @@ class _Seen(NamedTuple):
     peer: int
     epoch: int
     keys: Keys
+    retired: list[Keys]
     at: float
 
 
@@ -43,7 +47,16 @@ def _now() -> int:
 
 
 async def _body(_: str, response: aiohttp.ClientResponse) -> bytes:
-    return await response.read()
+    body = bytearray()
+    async for part in response.content.iter_any():
+        body += part
+        require(len(body) <= BYTES_MAX, "it is larger than a statement's limit of 2 GiB")
+    return bytes(body)
+
+
+def _require_recent(made: int, asked: int, age_max: int) -> None:
+    require(asked - made <= age_max, f"the proof is {(asked - made) / 10**6:.1f} s old")
+    require(made - _now() <= CLOCK_SKEW_MAX, "the proof is dated ahead of this machine's clock")
 
 
 class ProvenReads:
@@ -74,15 +87,17 @@ class ProvenReads:
     async def backing(self, full: bool, account: str | None) -> Report:
         form = "full" if full else "account" if account else "short"
         query = f"form={form}" + (f"&account={account}" if account else "")
-        deployment, statement = (
-            await self._deployment(),
-            await self._get(f"/v1/backing/statement?{query}"),
-        )
-        report = await asyncio.to_thread(verify_statement, statement, deployment)
+        deployment, asked = await self._deployment(), _now()
+        statement = Reader(await self._get(f"/v1/backing/statement?{query}"))
+        check = await asyncio.to_thread(Check, statement, deployment)
+        report = await asyncio.to_thread(check.report)
         owner = report.account.key if report.account else None
         require(
             (report.form, owner) == (form, account and account.lower()), "it is another statement"
         )
+        _require_recent(report.as_of, asked, self._age_max + STATEMENT_DELAYS[form])
+        for state in check.states:
+            self._recall(state)
         return report
 
     async def _deployment(self) -> Deployment:
@@ -113,17 +128,16 @@ class ProvenReads:
         state, trees = read_proof(reader)
         reader.finish()
         state.verify(deployment, ledger)
-        age = _now() - state.time
-        require(age <= self._age_max, f"the proof is {age / 10**6:.1f} s old")
-        require(-age <= CLOCK_SKEW_MAX, "the proof is dated ahead of this machine's clock")
+        _require_recent(state.time, _now(), self._age_max)
         require(state.block.stamp >= since, "the proof is of an earlier state than was asked for")
         return state, trees
 
     def _recall(self, state: State) -> _Seen | None:
-        """What is remembered, if the state's keys come from it. Only a later repair may not."""
+        """What is remembered, if the state's keys come from it. A repair's or new link's may not."""
         if (seen := self._seen.get(state.ledger)) is None or seen.keys in state.keys:
             return seen
-        if state.lineage.repair and (state.lineage.peer != seen.peer or state.epoch > seen.epoch):
+        is_later = state.lineage.peer != seen.peer or state.epoch > seen.epoch
+        if is_later and not state.is_from_founding and set(state.keys).isdisjoint(seen.retired):
             return None
         raise RetiredKeys(f"ledger {state.ledger} has been seen to sign with later keys")
 
@@ -139,7 +153,9 @@ class ProvenReads:
         require(
             is_confirmed or seen, f"no linked ledger confirms the keys of ledger {state.ledger}"
         )
-        self._seen[state.ledger] = _Seen(state.lineage.peer, state.epoch, state.keys[-1], now)
+        self._recall(state)  # Another read may have seen later keys meanwhile.
+        *retired, keys = state.keys
+        self._seen[state.ledger] = _Seen(state.lineage.peer, state.epoch, keys, retired, now)
 
     async def _ask_witnesses(self, state: State) -> bool:
         """Goes by the first linked ledger that has anything to say."""

@@ -105,6 +105,8 @@ class State:
         self.epoch = 0
         self.keys: list[Keys] = []
         """Each set that leads to the last, which signed."""
+        self.is_from_founding = False
+        """Whether those begin with the founding keys, and not a repair's or an added link's."""
 
     def _read_venues_totals(self, reader: Reader) -> None:
         def market() -> Market:
@@ -120,6 +122,8 @@ class State:
         is_ours = (self.deployment.hex(), self.ledger) == (deployment.id.lower(), ledger)
         require(is_ours, "a state is of another deployment or ledger")
         self.epoch, self.keys = self.lineage.follow(deployment, ledger)
+        founding = tuple(map(bytes.fromhex, deployment.ledger[ledger]["link_keys"]))
+        self.is_from_founding = self.keys[0] == founding
         signed = is_quorum(b"tidewater/state/1\0" + self._hash, self._attestations, self.keys[-1])
         require(signed, f"three link keys of ledger {ledger} did not sign its state")
 
@@ -130,9 +134,12 @@ class State:
         """Raises if a linked ledger's state has keys for this one that its own do not come from."""
         if (link := witness.link(self.ledger)) is None or link.frozen:
             return False
-        if link.peer_keys not in self.keys:
-            raise RetiredKeys(f"ledger {witness.ledger} has other keys for ledger {self.ledger}")
-        return True
+        if link.peer_keys in self.keys:
+            return True
+        # A witness that has been cut off, or has yet to make its half of a repair, cannot know.
+        if (own := self.link(witness.ledger)) and (own.frozen or own.lane_epoch > link.lane_epoch):
+            return False
+        raise RetiredKeys(f"ledger {witness.ledger} has other keys for ledger {self.ledger}")
 
 
 def read_proof(reader: Reader) -> tuple[State, list[bytes]]:

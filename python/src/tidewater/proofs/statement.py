@@ -24,10 +24,10 @@ def verify_statement(statement: bytes, deployment: Deployment | str | os.PathLik
     """
     if not isinstance(deployment, Deployment):
         deployment = DeploymentFile.at(deployment).deployment
-    return _Check(Reader(statement), deployment).report()
+    return Check(Reader(statement), deployment).report()
 
 
-class _Check:
+class Check:
     def __init__(self, reader: Reader, deployment: Deployment) -> None:
         require(reader.take(len(MAGIC)) == MAGIC, "it is not a statement of backing")
         require((form := reader.unsigned(1)) < len(FORMS), "it is of an unknown form")
@@ -38,6 +38,7 @@ class _Check:
         self.records = self._records(self.venue, trees)
         self.valuation = Valuation(self.venue, deployment)
         self.latest, self.doubts = {VENUE: self.venue}, {VENUE: "keys_unconfirmed"}
+        self.states = [self.venue]
         self.homes: dict[int, Liens] = {}
         self.problems: list[str] = []
         count, founders = reader.unsigned(4), len(deployment.ledger) - len(deployment.added_links)
@@ -67,6 +68,7 @@ class _Check:
             return "not_in_file"
         for state in {before, after}:
             state.verify(self.deployment, ledger)
+            self.states.append(state)
             state.is_confirmed_by(self.venue)
             if self.venue.is_confirmed_by(state):
                 self.doubts.pop(VENUE, None)
@@ -101,7 +103,7 @@ class _Check:
         report: dict[str, Any] = {
             "form": self.form,
             "verdict": next(verdict for verdict, applies in verdicts.items() if applies),
-            "as_of": min(it.time for it in self.latest.values()),
+            "as_of": min(it.time for it in self.states),
             "ledgers": ledgers,
             "assets": assets,
             "claims": sums.claims,

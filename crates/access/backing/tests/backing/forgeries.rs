@@ -110,3 +110,31 @@ fn no_number_that_the_venues_keys_sign_makes_the_verifier_panic() {
         }
     }
 }
+
+#[test]
+fn more_parts_than_there_can_be_ledgers_are_not_read() {
+    // Each takes one byte in a file, and hundreds in memory.
+    let mut statement = busy(Selection::None);
+    statement.homes = vec![None; COLLATERAL_LEDGERS_MAX];
+    assert_eq!(Statement::from_bytes(&statement.to_bytes()).as_ref(), Ok(&statement));
+    statement.homes.push(None);
+    assert!(Statement::from_bytes(&statement.to_bytes()).is_err());
+}
+
+/// A state does not say when its ledger last heard from a peer. `docs/backing.md` states this limit.
+#[test]
+#[should_panic = "a forgery was accepted"]
+fn a_ledger_that_has_been_cut_off_since_a_rotation_does_not_confirm_the_retired_keys() {
+    let mut world: World = World::traded();
+    world.venue.rotate("second");
+    world.relay_to(0, URGENT_LANE);
+    world.pass(Span::seconds(5));
+    let mut statement = world.statement_now(Selection::Owner(trader(9).public()));
+    let certified = &mut statement.venue.certified;
+    certified.lineage.handovers.clear();
+    certified.attestations = attest(&certified.state, |seat| key("link", VENUE, seat));
+    assert!(statement.verify(&deployment()).is_err());
+    statement.homes[0] = None;
+    let verdict = statement.verify(&deployment()).map(|it| it.verdict);
+    assert_ne!(verdict, Ok(Verdict::Backed), "a forgery was accepted");
+}

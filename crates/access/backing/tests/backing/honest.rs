@@ -105,6 +105,65 @@ fn a_frozen_or_missing_ledger_leaves_the_verdict_open_unless_it_is_retired() {
     assert_eq!(without_it(&mut world), Verdict::Backed);
 }
 
+/// Ledger 2 is retired and hears no more, and the venue's keys then come from the other link's repair.
+pub fn with_a_retired_ledger_left_behind() -> World {
+    let mut world: World = World::traded();
+    world.venue.operate(Operation::RetireLedger { ledger: LedgerId(2) });
+    let backup = world.venue.solo.clone();
+    world.venue.restore(&backup);
+    world.repair(0, 5);
+    world.settle();
+    world
+}
+
+#[test]
+fn a_retired_ledger_that_has_the_venues_old_keys_does_not_make_a_statement_a_forgery() {
+    let report = report(&mut with_a_retired_ledger_left_behind());
+    assert_eq!(report.verdict, Verdict::Backed);
+    assert_eq!(doubts(&report), [None, None, Some(Doubt::Frozen)]);
+}
+
+#[test]
+fn half_a_repair_leaves_the_verdict_open() {
+    let mut world: World = World::traded();
+    let half = world.homes[0].solo.plan_repair(VENUE, 5, Usd::ZERO);
+    world.homes[0].operate(half);
+    world.pass(Span::millis(1));
+    let report = report(&mut world);
+    assert_eq!(report.verdict, Verdict::Unproven);
+    assert_eq!(doubts(&report), [None, Some(Doubt::UnderRepair), None]);
+}
+
+#[test]
+fn remembered_keys_outdate_earlier_ones_but_not_those_of_a_link_that_was_added_since() {
+    let (mut world, mut file) = (<World>::traded(), deployment());
+    let founding = world.venue.certify().certified;
+    world.venue.rotate("second");
+    world.settle();
+    let mut info = fixtures::deployment(3).ledgers.remove(3);
+    info.name = "third".into();
+    world.venue.operate(Operation::AddLedger { ledger: LedgerId(3), info: info.clone().into() });
+    file.add_ledgers(&[AddedLedger { info, venue_keys: fixtures::key_set("second", VENUE) }]);
+    let mut second = world.venue.certify().certified;
+    world.venue.rotate("third");
+    world.settle();
+    let third = world.venue.certify().certified;
+    for (home, epoch) in [(0, 5), (1, 6)] {
+        world.repair(home, epoch);
+        world.settle();
+    }
+    let latest = world.venue.certify().certified;
+    assert_eq!(latest.lineage.peer, LedgerId(3));
+    second.lineage = certified::Lineage { handovers: vec![], ..latest.lineage.clone() };
+
+    let [founding, second, third, latest] =
+        [&founding, &second, &third, &latest].map(|it| it.verify(&file, VENUE).unwrap());
+    assert!(!client::SeenKeys::of(&founding).outdate(&latest));
+    assert!(!client::SeenKeys::of(&third).outdate(&latest));
+    assert!(client::SeenKeys::of(&third).outdate(&second));
+    assert!(client::SeenKeys::of(&latest).outdate(&founding));
+}
+
 #[test]
 fn states_in_the_wrong_order_or_far_apart_prove_nothing() {
     let mut world: World = World::traded();
@@ -237,4 +296,48 @@ fn every_bracket_of_a_random_history_verifies_and_its_records_are_the_views() {
         }
     }
     assert_eq!(seen.len(), 6, "{seen:?}");
+}
+
+#[test]
+fn no_choice_of_honest_states_is_called_unbacked_across_repairs_and_rotations() {
+    let mut compared = 0;
+    for seed in 0..3 {
+        let (mut random, mut world) = (ChaCha8Rng::seed_from_u64(seed), World::new());
+        let mut liens = vec![(0, world.lock(0, &trader(0), 5_000, LIFE))];
+        let (mut past, mut backup) = (vec![], world.homes[0].solo.clone());
+        for step in 0..120 {
+            (0..8).for_each(|_| act(&mut world, &mut random, &mut liens, false));
+            match step % 40 {
+                10 => backup = world.homes[0].solo.clone(),
+                20 => {
+                    if seed > 0 {
+                        world.homes[0].restore(&backup);
+                    }
+                    world.repair(0, step / 20 * 5);
+                }
+                35 => world.homes[1].rotate(&format!("step {step}")),
+                _ => {}
+            }
+            let [first, second] = world.homes.each_mut().map(|it| it.try_to_certify());
+            let (Ok(venue), Ok(first), Ok(second)) = (world.venue.try_to_certify(), first, second)
+            else {
+                continue;
+            };
+            past.push((venue, [first, second]));
+            for records in forms() {
+                let mut back =
+                    |most| &past[past.len() - 1 - random.random_range(0..most) % past.len()];
+                let (before, venue, after) = (&back(20).1, &back(6).0, &back(3).1);
+                match world.statement(records, before, venue, after).verify(&deployment()) {
+                    Ok(report) => {
+                        assert!(report.verdict < Verdict::Unbacked, "{seed}, {step}: {report:#?}");
+                        compared += usize::from(report.verdict < Verdict::Unproven);
+                    }
+                    Err(certified::Fault::RetiredKeys { .. }) => {}
+                    Err(fault) => panic!("seed {seed}, step {step}: {fault}"),
+                }
+            }
+        }
+    }
+    assert!(compared > 200, "{compared}");
 }

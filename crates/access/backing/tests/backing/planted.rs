@@ -7,7 +7,7 @@ use venue::Versioned;
 use wire::stream::Selection;
 use wire::*;
 
-use crate::world::{LIFE, World, deployment, forms, trader};
+use crate::world::{LIFE, VENUE, World, attest, deployment, forms, trader};
 
 pub const ONE_UNIT_MORE: u8 = 0;
 const ONE_HEIGHT_LONGER: u8 = 1;
@@ -130,4 +130,30 @@ fn a_false_claim_is_not_excused_by_dropping_it_a_moment_later() {
             .verdict
     };
     assert_eq!([verdict(&before), verdict(&after)], [Verdict::Unbacked, Verdict::Unproven]);
+}
+
+/// The venue's keys sign an old state again with a new date, and the gateway adds old liens to it.
+pub fn with_released_liens(records: Selection) -> tidewater_backing::Statement {
+    let mut world: World = World::new();
+    let lien = world.lock(0, &trader(0), 1_000, LIFE);
+    world.settle();
+    let (before, mut venue) = (world.certify_homes(), world.venue.certify());
+    world.venue.run(&trader(0), Action::Release { lien, amount: None }).unwrap();
+    world.settle();
+    world.pass(Span::seconds(5));
+    let (after, state) = (world.certify_homes(), &mut venue.certified.state);
+    assert_eq!(after[0].certified.state.supplies().unwrap()[0].locked, Amount::ZERO);
+    state.block.stamp = after[0].certified.state.block.stamp;
+    venue.certified.attestations = attest(state, |seat| fixtures::key("link", VENUE, seat));
+    world.statement(records, &before, &venue, &after)
+}
+
+#[test]
+fn liens_that_have_been_released_cannot_be_shown_under_a_later_date() {
+    for statement in forms().map(with_released_liens) {
+        let report = statement.verify(&deployment()).unwrap();
+        let locked_at = statement.homes[0].as_ref().unwrap().before.certified.state.time();
+        assert_eq!(report.assets[0].backed, Amount::whole(1_000));
+        assert!(report.as_of <= locked_at, "{} is after {locked_at}", report.as_of);
+    }
 }

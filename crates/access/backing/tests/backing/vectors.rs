@@ -7,7 +7,8 @@ use tidewater_backing::Statement;
 use wire::stream::Selection;
 use wire::*;
 
-use crate::planted::{ONE_UNIT_MORE, Planted};
+use crate::honest::with_a_retired_ledger_left_behind;
+use crate::planted::{ONE_UNIT_MORE, Planted, with_released_liens};
 use crate::world::{VENUE, World, attest, deployment, forms, trader};
 
 const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/state-vectors.json");
@@ -33,7 +34,7 @@ fn each_published_statement_has_its_published_report() {
         let bytes = hex::decode(vector["bytes"].as_str().unwrap()).unwrap();
         assert_eq!(outcome(&bytes, &deployment), vector["report"], "{}", vector["name"]);
     }
-    assert_eq!(statements.len(), 10);
+    assert_eq!(statements.len(), 12);
 }
 
 #[test]
@@ -80,6 +81,14 @@ fn write_the_vectors() {
         ("one millionth too much", World::<Planted<ONE_UNIT_MORE>>::busy(Selection::All)),
         ("signed with retired keys", retired),
         ("changed after it was signed", unsigned),
+        (
+            "released liens, and a venue's state with a later date",
+            with_released_liens(Selection::All),
+        ),
+        (
+            "a retired ledger that has the venue's old keys",
+            with_a_retired_ledger_left_behind().statement_now(Selection::None),
+        ),
     ];
     let lines = statements.map(|(name, statement)| {
         let bytes = statement.to_bytes();

@@ -22,9 +22,13 @@ pub struct Liar {
 impl Liar {
     pub async fn start(rig: &Rig, lie: fn(&mut Response)) -> Self {
         start_gateway(rig).await;
+        Self::in_front_of(rig.cluster.gateway(0).unwrap().stream, lie).await
+    }
+
+    /// The same for the gateway or replica at this address.
+    pub async fn in_front_of(gateway: String, lie: fn(&mut Response)) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let address = listener.local_addr().unwrap().to_string();
-        let (gateway, commands) = (rig.cluster.gateway(0).unwrap().stream, Arc::default());
+        let (address, commands) = (listener.local_addr().unwrap().to_string(), Arc::default());
         let liar = Self { address, commands: Arc::clone(&commands) };
         tokio::spawn(async move {
             while let Ok((client, _)) = listener.accept().await {

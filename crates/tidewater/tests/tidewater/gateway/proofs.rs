@@ -224,15 +224,18 @@ async fn no_false_balance_absence_old_state_or_retired_key_is_accepted() {
     is_refused(&connect(Span::hours(1)), NOW, forge(), "may have been retired").await;
 }
 
+const NO_PROOFS: Refusal = Refusal::NotActivated { needed: 4, active: 3 };
+
+fn deny(response: &mut Response) {
+    match response {
+        Response::Evidence(_) => *response = Response::Refused(NO_PROOFS),
+        _ => inflate_views(response),
+    }
+}
+
 #[tokio::test]
 async fn a_gateway_cannot_have_its_word_taken_by_saying_that_it_has_no_proofs() {
     let rig = Rig::start().await;
-    let deny = |response: &mut Response| match response {
-        Response::Evidence(_) => {
-            *response = Response::Refused(Refusal::NotActivated { needed: 4, active: 3 })
-        }
-        _ => inflate_views(response),
-    };
     let (liar, alice) = (Liar::start(&rig, deny).await, rig.funded("alice", 7).await.key());
     let read = async |deployment: Deployment, seconds| {
         let (gateway, patience) =
@@ -242,6 +245,69 @@ async fn a_gateway_cannot_have_its_word_taken_by_saying_that_it_has_no_proofs() 
         let holdings = client.ledger(SALTMARSH).unwrap().holdings(alice).await;
         holdings.map(|it| it.value.balances[0].free).map_err(|it| it.code())
     };
-    assert_eq!(read(Deployment::clone(rig.site().deployment()), 60).await, Ok(Amount::whole(7)));
     becomes(Err("unproven"), || read(without_addresses(&rig), 2)).await;
+
+    // Nor a replica's. Any of them may be the one that is read, so each lies about balances.
+    let with_liars = async |deniers: usize| {
+        let mut deployment = Deployment::clone(rig.site().deployment());
+        for (seat, it) in deployment.ledgers[SALTMARSH.index()].replicas.iter_mut().enumerate() {
+            let lie = if seat < deniers { deny } else { inflate_views };
+            it.client_address = Liar::in_front_of(it.client_address.clone(), lie).await.address;
+        }
+        deployment
+    };
+    let (deployment, truth) = (with_liars(0).await, Ok(Amount::whole(7)));
+    becomes(truth, || read(deployment.clone(), 60)).await;
+    assert_ne!(read(with_liars(1).await, 60).await, Ok(Amount::whole(9_999)));
+    // This is what a ledger of version 3 looks like.
+    let deployment = with_liars(KEYS).await;
+    becomes(Ok(Amount::whole(9_999)), || read(deployment.clone(), 60)).await;
+}
+
+#[tokio::test]
+async fn the_replicas_confirm_their_keys_if_no_linked_ledger_runs_version_4() {
+    let rig = Rig::start().await;
+    let deny_the_venues = |response: &mut Response| match response {
+        Response::Evidence(bytes)
+            if decode::<StateProof>(bytes).unwrap().certified.state.ledger == VENUE =>
+        {
+            deny(response)
+        }
+        _ => inflate_views(response),
+    };
+    let liar = Liar::start(&rig, deny_the_venues).await;
+    let alice = rig.funded("alice", 7).await.key();
+    let options =
+        Options { gateway: liar.address.parse().ok(), proves_reads: true, ..Options::default() };
+    let client = Client::with_options(Host::real(), rig.site().deployment().clone(), options);
+    let read = async || client.ledger(SALTMARSH).unwrap().holdings(alice).await;
+    becomes(Ok(Amount::whole(7)), async || read().await.map(|it| it.value.balances[0].free)).await;
+}
+
+#[tokio::test]
+async fn an_old_statement_does_not_pass_for_new_because_stamps_are_ahead_of_the_clocks() {
+    static VENUE_KEYS: Mutex<Vec<SecretKey>> = Mutex::new(vec![]);
+    // It is what a gateway could have kept for an hour, if stamps were an hour ahead.
+    let age = |response: &mut Response| {
+        let Response::Evidence(bytes) = response else { return };
+        let proof = decode::<StateProof>(bytes).ok();
+        let Some(mut proof) = proof.filter(|it| it.certified.state.ledger == VENUE) else { return };
+        proof.certified.state.clock_offset = Span::hours(1);
+        let signed = State::signing_bytes(proof.certified.state.hash());
+        for it in &mut proof.certified.attestations {
+            it.signature = VENUE_KEYS.lock().unwrap()[it.replica.index()].sign(&signed);
+        }
+        *bytes = encode(&proof).into();
+    };
+    let rig = Rig::start().await;
+    let paths = (0..KEYS as u8).map(|it| rig.site().replica_keys(VENUE, ReplicaId(it)).link_path());
+    VENUE_KEYS.lock().unwrap().extend(paths.map(|it| cluster::keys::read(&it).unwrap()));
+    let gateway = Liar::start(&rig, age).await.address.parse().ok();
+    let options = Options { gateway, ..Options::default() };
+    let client = Client::with_options(Host::real(), without_addresses(&rig), options);
+    becomes(true, async || match backing::check(&client, Selection::None).await {
+        Ok(it) => panic!("a statement of {} was accepted", it.report.as_of),
+        Err(why) => why.to_string().contains("old, and the limit is"),
+    })
+    .await;
 }
