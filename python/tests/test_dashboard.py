@@ -599,3 +599,18 @@ def test_a_payout_with_a_cut_shows_as_in_the_statement(tmp_path_factory, page):
             -paid.cut,
             -4,
         )
+
+
+def test_the_backing_panel_shows_the_verdict_and_what_is_wrong(cluster, page):
+    cluster.trader(locked=500)
+    backing = panel(page, "Proof of backing")
+    expect(backing).to_contain_text(re.compile("^Proof of backing.*backed as of"))
+    eventually(lambda: any(number(it["Proven locked"]) for it in rows(page, "Proof of backing")))
+
+    def spoil(report):
+        report.update(verdict="unbacked", problems=["<b>one</b> unit too much"])
+        report["ledgers"][1]["doubt"] = "under_repair"
+
+    page.route("**/v1/backing", alter(spoil))
+    expect(backing).to_contain_text(re.compile("unbacked.*<b>one</b> unit.*compared: under repair"))
+    page.unroute_all(behavior="ignoreErrors")

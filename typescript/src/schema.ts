@@ -1307,7 +1307,7 @@ export interface components {
         };
         BackingReport: {
             account?: components["schemas"]["BackingAccount"] | null;
-            /** @description The time of the venue's state, or of a collateral ledger's latest if that is earlier. */
+            /** @description The time of the oldest state in the statement. */
             as_of: components["schemas"]["Stamp"];
             assets: components["schemas"]["BackingAsset"][];
             /**

@@ -108,7 +108,7 @@ impl<'a> Authentic<'a> {
 
     /// Whether a linked ledger's state confirms its keys. A frozen link's end says nothing either
     /// way, since it may have been frozen for their theft. Nor do the other keys of a witness that this
-    /// ledger has cut off, or that has yet to make its half of a repair. A forger gains no more from
+    /// ledger has cut off, or while only one of them has made a repair. A forger gains no more from
     /// saying so than from leaving that witness out.
     pub fn is_confirmed_by(&self, witness: &Authentic) -> Result<bool, Fault> {
         let (ledger, witness) = (self.state.ledger, witness.state);
@@ -116,7 +116,7 @@ impl<'a> Authentic<'a> {
         match witness.link(ledger).filter(|link| !link.frozen) {
             None => Ok(false),
             Some(link) if self.descends_from(&link.peer_keys) => Ok(true),
-            Some(link) if own.is_some_and(|it| it.frozen || it.lane_epoch > link.lane_epoch) => {
+            Some(link) if own.is_some_and(|it| it.frozen || it.lane_epoch != link.lane_epoch) => {
                 Ok(false)
             }
             Some(_) => Err(Fault::RetiredKeys { ledger, witness: witness.ledger }),

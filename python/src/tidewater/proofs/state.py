@@ -136,8 +136,8 @@ class State:
             return False
         if link.peer_keys in self.keys:
             return True
-        # A witness that has been cut off, or has yet to make its half of a repair, cannot know.
-        if (own := self.link(witness.ledger)) and (own.frozen or own.lane_epoch > link.lane_epoch):
+        # A witness that has been cut off, or is in the middle of a repair, cannot know.
+        if (own := self.link(witness.ledger)) and (own.frozen or own.lane_epoch != link.lane_epoch):
             return False
         raise RetiredKeys(f"ledger {witness.ledger} has other keys for ledger {self.ledger}")
 
