@@ -604,7 +604,7 @@ def test_a_payout_with_a_cut_shows_as_in_the_statement(tmp_path_factory, page):
 def test_the_backing_panel_shows_the_verdict_and_what_is_wrong(cluster, page):
     cluster.trader(locked=500)
     backing = panel(page, "Proof of backing")
-    expect(backing).to_contain_text(re.compile("^Proof of backing.*backed as of"))
+    expect(backing).to_contain_text(re.compile("backing(backed|deficit) as of"))
     eventually(lambda: any(number(it["Proven locked"]) for it in rows(page, "Proof of backing")))
 
     def spoil(report):

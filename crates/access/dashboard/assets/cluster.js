@@ -23,7 +23,7 @@ export const clusterPanels = () => [
   panel("Ledgers", ledgers),
   panel("Links", links),
   panel("Credit against locked collateral", collateral, { wide: true }),
-  panel("Proof of backing", backing),
+  panel("Proof of backing", backing, { wide: true }),
   panel("Markets", markets),
   panel("Supply and outflow", limits),
   panel("Expiries ahead", expiries, { wide: true }),

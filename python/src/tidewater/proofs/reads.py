@@ -133,7 +133,7 @@ class ProvenReads:
         return state, trees
 
     def _recall(self, state: State) -> _Seen | None:
-        """What is remembered, if the state's keys come from it. A repair's or new link's may not."""
+        """What is remembered, if the state's keys come from it, as a new link's need not."""
         if (seen := self._seen.get(state.ledger)) is None or seen.keys in state.keys:
             return seen
         is_later = state.lineage.peer != seen.peer or state.epoch > seen.epoch
