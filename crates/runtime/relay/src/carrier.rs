@@ -27,7 +27,7 @@ const CURSOR_POLL: Duration = Duration::from_secs(1);
 /// cut in the network TCP may not try again for seconds. A slow path gets longer, up to a limit.
 const ANSWER_TIME_MIN: Duration = Duration::from_secs(1);
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(8);
-/// After this many such waits in a row, in which nobody moved the lane, another leader is asked for.
+/// After this many such waits in a row, in which nobody moved the lane, it connects through a follower.
 const STALLS_MAX: u32 = 3;
 /// When other relays are this many messages ahead, it is quicker to skip to where they are.
 const BEHIND_MAX: u64 = 64 * RUN_MESSAGES_MAX as u64;

@@ -8,7 +8,7 @@
 //!
 //! It takes either only after it has [fenced](fencing) any earlier process of its seat.
 //! It then acknowledges entries, but votes for nobody below the floor, and does not stand until its
-//! own log has reached it. `docs/replication.md` gives the trace that breaks each simpler rule.
+//! own log has reached it. `journal/rejoining.md` gives the trace that breaks each simpler rule.
 
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
