@@ -12,6 +12,7 @@ So the audit still checks every event against the state that all earlier ones le
 | What changed | Version 4's check |
 | --- | --- |
 | Takers fill in the order of their markets | Within a market, orders arrive in the order of their commands, unless their account has an earlier instruction in the block. One account's never overtake each other. This now covers orders that only rest, too |
+| A quote that replaces another rests before the block's takers | It may arrive early only if it fills nothing, and its command also asks to remove an order |
 | A close in one market may precede risk that another added without it | If the risk is not covered, the audit undoes the account's latest reducing fills in other markets, one at a time, until it is. Equity, with gains, must still cover initial margin after them all |
 | Or it may follow that risk | Every reducing fill far from the mark must keep the account's ratio, or leave initial margin covered. Before, that was checked only with a price in doubt or in a grace |
 | A market sees only its own fills toward a fee tier | The volume is at least that before the block, plus the latest run of fills in that market |
@@ -42,6 +43,9 @@ Its traders have ample margin, or use all of theirs with one order. That checks 
 
 None of the three in the phases cost the fund anything. The rule for shares and the rounds of the sweep held from the first run.
 
+**They missed one.** The copy ran cancels first, as the design did, and no command both cancelled and quoted. So nothing noticed that a taker could meet a book
+between a maker's old quotes and its new ones. A test of the trading page did. The search now puts such batches among takers.
+
 ## Planted wrong venues
 
 Histories that fail, of the number that each test usually runs:
@@ -56,6 +60,17 @@ Histories that fail, of the number that each test usually runs:
 
 So 3,000 clean histories of each mix had shown less than they seemed to. The supply cap had been sending back the locks of the thin traders in the compared blocks. The other mix ran out of keys
 after a dozen steps, and then took rich accounts for thin ones. It also seldom drew the same kind of fill in every market, which spending twice needs, since an order that adds risk reserves its own loss.
+
+## The long run
+
+On the last rules, 16,000 histories of crashes and 3,000 of each of the six other mixes ran. There was no time for 20,000 of each. Six failed, all among the crashes.
+
+Five were the judge's fault. It left out what the fund repaid in the later blocks of a repayment, and so took the fund's cap to be lower than it was. They pass now.
+
+**Seed 5101 still fails, and the venue is wrong.** A claim lapsed while its price was in doubt, so part of its credit was carried as margin to free. The bound then fell, and the
+claim counted again, but the carry stayed. When the fall in price was confirmed, the venue closed $15,000 of a position for a lapse that no longer stood, and charged $149. The audit reports that as `false_breach`.
+The claim lapsed again one block later, and the fund lost nothing. The lines that keep the carry, in `loss/margin_to_free.rs`, are older than the phases, and version 3 has them too.
+The fix would be to end a carry that rests on a claim which is no longer lapsed. It was found too late to change a money rule safely.
 
 ## Two older faults in the checks
 

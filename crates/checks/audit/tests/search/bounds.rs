@@ -490,7 +490,9 @@ impl Bounds {
 
         // Within the block it may have been worth more, before it repaid, or lost on a position.
         let mut swing = change.sum(|event| match event {
-            Event::Repayment { value, .. } => Some(real(value.0)),
+            Event::Cash { account: Key::FUND, reason: CashReason::Repayment, change, .. } => {
+                Some(-real(change.0))
+            }
             _ => None,
         });
         for position in &before.fund.positions {
