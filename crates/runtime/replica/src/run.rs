@@ -9,7 +9,7 @@ use consensus::{Consensus, Readiness, Vitals};
 use host::Host;
 use ledger::Rules;
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use wire::{LedgerId, ReplicaInfo, Version};
 
@@ -20,7 +20,7 @@ use crate::node::Node;
 use crate::records::Archive;
 use crate::routes::Routes;
 use crate::serve::{Forwarding, Services};
-use crate::{Config, Error, lead, monitor, notices, serve, sign};
+use crate::{Config, Error, lead, limits, monitor, notices, serve, sign};
 
 /// How long a leader that is shutting down tries to hand over.
 const HAND_OVER_TIME_MAX: Duration = Duration::from_secs(1);
@@ -162,6 +162,7 @@ async fn start<R: Rules>(
         feeds: to_feeds,
         archive: archive.clone(),
         exports,
+        seeds: Semaphore::new(limits::SEEDS_MAX),
         notices: Default::default(),
         node: node.clone(),
     };
@@ -185,7 +186,7 @@ async fn start<R: Rules>(
 /// Shows replication how execution and signing go, and whether clients can reach the leader.
 fn show_vitals(
     services: &Services,
-    execution_micros: Arc<AtomicU64>,
+    execution_micros: Arc<[AtomicU64; 2]>,
     backlog: impl Fn() -> u8 + Send + Sync + 'static,
 ) {
     let (node, forwarding, finals) =
@@ -193,12 +194,15 @@ fn show_vitals(
     let (head, status) = (node.head.clone(), node.status.clone());
     node.consensus.watch_over(Duration::from_micros(node.protocol().pace.0), move || {
         let head = head.borrow().clone();
+        let [execution_micros, thread_micros] =
+            execution_micros.each_ref().map(|it| Some(it.load(Relaxed)));
         Vitals {
             executed: head.as_ref().map_or(0, |head| head.position.index),
             certified: head.map_or(0, |head| sign::certified_block(&finals, &head)),
             backlog_percent: backlog(),
             misses_leader: forwarding.misses_leader_of(status.borrow().term),
-            execution_micros: Some(execution_micros.load(Relaxed)),
+            execution_micros,
+            thread_micros,
         }
     });
 }
