@@ -63,7 +63,7 @@ after a dozen steps, and then took rich accounts for thin ones. It also seldom d
 
 ## The long run
 
-At `7bd956cd`, one small change to reviews before the last rules, 16,000 histories of crashes and 3,000 of each of the six other mixes ran. There was no time for 20,000 of each. Six failed, all among the crashes.
+At `7bd956cd`, one small change to reviews before the last rules, 20,000 histories of crashes and 3,000 of each of the six other mixes ran. There was no time for 20,000 of each. Six failed, all among the crashes. After that change, 1,000 of each were clean.
 
 Five were the judge's fault. It left out what the fund repaid in the later blocks of a repayment, and so took the fund's cap to be lower than it was. They pass now.
 
