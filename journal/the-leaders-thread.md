@@ -49,10 +49,33 @@ So turns now begin at 60 ms. They begin at 10 ms only in lasting overload, or ju
 
 Checks ran at niceness 10, and waited for a processor nearly twice as long as they ran. Beside other busy programs a quarter of `cascade` then shed a fifth of its orders. They now run at 3.
 
+## Beside 0.2.0
+
+`cascade` ran as written on the same kind of machine, alternately with 8ab3d3f, each with its own drill and without LTO. `23731905` is the chosen design with the trace on. Every audit was clean, and **no run passed**.
+
+| | 8ab3d3f | `23731905` |
+| --- | --- | --- |
+| Lock p99, ms | 610, 709, 346 | 268, 188, 144 |
+| Lock p50, ms | 123, 125, 102 | 65, 57, 40 |
+| Served, % | 70, 67, 73 | 52, 55, 80 |
+| Order p99, s | Never answered | 21, 21, 2.3 |
+| Slowest seizure, s | 7.6, 5.1, 3.4 | 4.3, 3.3, 2.7 |
+| Cores of replicas and relays | 18.5, 18.0, 18.8 | 17.1, 17.6, 18.8 |
+| The threads' total wait for the host, s | 87, 89, 15 | 90, 151, 1 |
+
+The goals of a fifth of the p99, two thirds of the processor time and 99.9% served are all missed. In the quiet run, nearly all orders ran until 28 s into the scenario.
+
+**The last changes probably made overload worse.** In the slowest 2% of locks, the relay and the proof's check took 41 to 63 ms, where the runs just before had 5 to 17. In the two slow runs the leader's
+thread was full again, it cut 100 to 120 blocks a second, and execution was half idle late in the crash. The likely causes are two long steps on that thread: it may now admit 8,000 commands at a time, and it moves
+60 ms of commands into the fair queues at once. Execution's helper threads also took over a core more. These were not timed apart. Next, do both steps in short pieces, or on another thread than proofs.
+Orders that waited for seconds were closes, of which each signer's first is never shed.
+
+On two cores at three times capacity, order p99 was 2.7 s before those changes, with 99,000 orders expired, and 0.63 s after, with none. That is one run each, on a busy machine.
+
 ## What binds now
 
 **Execution, late in the crash.** From 32 s on, even with no turns, only 28,000 to 58,000 orders a second ran, while blocks took 71 to 80% of the time and copying rows for cuts came on top.
-Liquidation has most of that thread then. 0.2.0 serves those orders by letting them wait for up to 14 s.
+Liquidation probably has most of that thread then. Where 0.2.0 served those orders, they waited for up to 14 s.
 
 **A lock's tail is the queue for that thread, and the drill's own senders.** These are the slowest 2% of locks in the first run of `e7bdb641`, in mean milliseconds:
 
