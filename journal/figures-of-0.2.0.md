@@ -35,3 +35,17 @@ For one process of each role in the three runs of `cascade`. Cores are means ove
 | A drill, with its load and audit | 5.7 | | 2.9 | 8 cores, 8 GiB |
 
 All replicas and relays take 18.8 to 19.6 cores, where `708256d` took 16.6 to 16.8 on a quiet host. The goals of 11 cores, and of 800 MB for a venue replica, are **missed**.
+
+## Beside the first build of version 4
+
+`efc80d86` ran `cascade` alternately with 0.2.0 on a very busy host. Its drill drove both, so 0.2.0 had the new order deadline of 3 s. No run passed.
+
+| | `efc80d86` | 0.2.0 |
+| --- | --- | --- |
+| `lock_to_credit_p99`, ms | 371; 178; 114 | 3,916; 344; 257 |
+| Orders served, % | 15.1; 51.3; 45.9 | 13.7; 21.4; 64.2 |
+| `proof_p99`, ms | 171; 110; 85 | 239; 181; 181 |
+| Cores of all replicas and relays | 10.8; 15.2; 15.4 | 10.4; 12.8; 17.0 |
+| The threads' total wait for the host, s | 1,371; 641; 336 | 1,654; 1,250; 364 |
+
+On a quiet host the same build passed `lagging-relays` twice, with proofs in 1.60 and 1.64 s, and `short-stall` and `mass-breach` once each.
