@@ -5,6 +5,8 @@
 [`worst-day` fills more than one thread](worst-day-traffic.md). The goal was to execute it on six threads in a third of the time that version 3 needs on one, with `cascade`'s small blocks
 no slower on one. Replicas have different machines, so no result, stored row or hash may depend on the number of threads or shards. The rules may hold no `unsafe`.
 
+**Both goals were missed.** Six threads are 1.3 times as fast as version 3 in blocks of 1 ms, and 1.8 times in blocks of 4 ms. On one thread `cascade` is 10 to 13% slower.
+
 ## What was built
 
 **A shard is a run of one phase's work,** sorted by account and cut by its steps. It borrows the rows from its first account to its last, with `split_at_mut`.
@@ -29,12 +31,50 @@ Three rules read a running total.
 So users see one change: the events of a batch of locks, results or ageing claims are in order of account. Releases stay serial, since each may read the fund's value. They are 1.4% of the work.
 
 **The runner** is rayon's pool, with the executing thread as a member. Tasks are dealt out in runs, two for each thread, and a thread that finishes takes the others'.
-A block gets a thread for each 150 µs that recent blocks of its size took. The count is capped by what helpers have lately gained, which finds a full machine with no setting.
+A block gets a thread for each 150 µs that it should take alone, and no helper below 600 µs. Two checks need no setting. The count falls if helpers start late or stall. And every sixteenth
+large block runs alone as a control: unless the others are a fifth faster, helpers rest for 3 s.
 
 ## How it is checked
 
 Every test of the venue runs on three shards, out of order. The five simulated replicas have 1, 2, 3, 7 and 64, and compare their hashes. A seeded test compares events, states and cuts on
 1, 2, 3 and 7 real threads, each with 2, 5 and 64 shards. At full size the benchmark printed the same digest on 1, 2, 4 and 6 threads.
+
+## Results
+
+These are of `62810dc6` with thin LTO, on a virtual EPYC of 32 threads that ran nothing else. The rows ran at the same time, on cores of their own, **once each**.
+The command is `cargo bench -p tidewater-venue -- worst-day threads=N [ms=4] [v3]`. Times are by the clock, for 37.75 million orders, and leave out the ledger's frame.
+Version 3 is the frozen rules on today's tables. It seizes more often, so it gets the same traffic but does not do quite the same work.
+
+| Rules | Threads | Block, ms | Blocks and cuts, s | Speed | Before the breaches, µs an order | In the crash | Helpers' processor time, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Version 3 | 1 | 1 | 114.3 | 1 | 1.86 | 3.03 | |
+| Version 4 | 1 | 1 | 120.9 | 0.95 | 1.95 | 3.15 | |
+| | 2 | 1 | 107.1 | 1.07 | 1.67 | 2.85 | 57 |
+| | 4 | 1 | 91.7 | 1.25 | 1.35 | 2.39 | 250 |
+| | 6 | 1 | 89.3 | **1.28** | 1.25 | 2.30 | 405 |
+| Version 3 | 1 | 4 | 113.9 | 1 | 1.72 | 3.09 | |
+| Version 4 | 6 | 4 | 62.4 | **1.82** | 0.83 | 1.66 | 336 |
+
+The crash allows 2 µs an order. Six threads meet that only in the longer blocks, and before the frame is counted. They take about four times the processor time, much of it spinning.
+
+| Other cases, s | Without | With |
+| --- | --- | --- |
+| Version 4 in `cascade` on one thread, three times in turn | 17.7, 20.3, 18.9 | 19.7, 22.9, 20.8 |
+| Six threads each for five venues on seven cores, at scale 0.2 with `ms=5` | 18.6 to 19.5 | 20.2 to 21.5, and 6 to 26 of helpers |
+
+So a full machine still loses 9%, although its helpers mostly rest. The two groups ran on different cores, which may explain a part. The controls have not been timed on a whole cluster.
+
+## What binds
+
+This is from timers in the runner and profiles of the caller, in a shorter crash on a busy host. A block of 500 orders took 0.90 ms on six threads, and 1.16 on one.
+
+- **Serial work is 0.37 ms of it.** No part is large: joining events, sorting and dividing jobs, finding accounts by key, releases, posting journals, and phases too small to divide. It falls to 0.18 ms for the same traffic in blocks of 4 ms.
+- **Tasks slow each other.** They add up to about 1.9 ms, which is twice what the same work takes on one thread. Requests, events and busy accounts move between cores in every phase. The profile shows that spread over all functions.
+  The host's cores may not share a cache, which I could not see from the virtual machine.
+- **Tasks are uneven.** Admission and matching each take about 1.4 times their tasks' sum divided by six.
+
+The review's prototype reached three times, but it did not time routing or merge events, and its blocks had 1,600 orders. I would next keep events in their shards' lists all the way to the feeds,
+and keep each busy account and market on one thread from block to block.
 
 ## Each step
 
@@ -57,10 +97,12 @@ A phase starts its first helper in 1.3 µs and ends 0.7 µs after its last task.
 - **Letting the pool put helpers to sleep (`5622a8c0`).** They spun for 100 µs after a task, which is less than the longest task or the serial work between phases. So they slept within blocks, and every job that was queued woke one more.
   A fifth of all samples were in the scheduler, and six threads gained nothing. Now each helper runs one job for life, and parks itself.
 - **Judging free cores by the time that helpers waited (`7b4371ba`).** It compared their processor time with the time since they were called. On an idle virtual machine it gave them up for most of the run:
-  146 s on six threads against 153 on one. I did not find whether slow wake-ups or the host's own load set it off. Measuring the gain needs no such theory.
+  146 s on six threads against 153 on one. I did not find whether slow wake-ups or the host's own load set it off.
+- **Judging them by their tasks' times alone, with helpers for every block over 300 µs (`c6060c37`).** Tasks that slow each other add up to more, which looked like a gain. In `cascade`, with all 20 replicas on one machine, helpers took
+  3 cores and the executing threads were hardly relieved. That is why there are controls.
 - **A table of orders that markets borrow row by row,** with a lock in each row, was dropped unbuilt once orders moved into their accounts' rows.
 
-I guessed that the barriers would cost most. They cost under 5% of a block. I also profiled builds without LTO for too long, in which small functions looked dear.
+I guessed that the barriers would cost most. They cost about 5% of a block. I also profiled builds without LTO for too long, in which small functions looked dear.
 
 ## Loading a million accounts
 
