@@ -74,8 +74,11 @@ async fn state_proof(
     Params(Wanted { owner, from }): Params<Wanted>,
 ) -> Result<Bytes, Problem> {
     let records = owner.map_or(Selection::None, Selection::Owner);
-    let asked = Evidence::State { from: from.unwrap_or_default(), records };
-    Ok(gateway.upstream(ledger)?.clone().evidence(asked).await?)
+    let (upstream, from) = (gateway.upstream(ledger)?.clone(), from.unwrap_or_default());
+    if upstream.is_far_ahead(from).await? {
+        return Err(Problem::malformed("`from` is more than a minute after the ledger's time"));
+    }
+    Ok(upstream.evidence(Evidence::State { from, records }).await?)
 }
 
 /// Whether the venue's credit is backed, by a statement that this gateway has verified

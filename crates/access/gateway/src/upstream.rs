@@ -222,6 +222,14 @@ impl Upstream {
         Ok(status.executed.stamp.after(since.elapsed().into()))
     }
 
+    /// Whether `stamp` is over a minute ahead of both the wall clock and the ledger's, which may run
+    /// ahead of that, or stand still while it has no leader.
+    pub async fn is_far_ahead(&self, stamp: Stamp) -> Result<bool, Refusal> {
+        let is_far_after = |now: Stamp| stamp > now.after(Span::seconds(60));
+        let wall_time = Stamp(self.leader.host().clock.wall_micros());
+        Ok(is_far_after(wall_time) && is_far_after(self.now().await?))
+    }
+
     /// What the follower last said of itself. Waits until it has said something.
     pub(crate) async fn status(&self) -> ReplicaStatus {
         self.pulse().await.status
