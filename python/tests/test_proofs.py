@@ -171,3 +171,10 @@ def test_both_verifiers_give_one_report_on_a_live_statement(
         [sys.executable, "-m", "tidewater.proofs", file, deployment], capture_output=True
     )
     assert json.loads(ran.stdout)["as_of"] == json.loads(printed)["as_of"]
+
+
+def test_a_state_from_the_far_future_is_refused_and_not_awaited(cluster):
+    with pytest.raises(urllib.error.HTTPError) as refused:
+        urllib.request.urlopen(f"{cluster.url}/v1/ledgers/0/state?from={2**52}")
+    assert refused.value.code == 400
+    assert "more than a minute" in json.load(refused.value)["error"]["message"]

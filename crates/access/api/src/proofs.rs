@@ -11,11 +11,14 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use wire::stream::{Evidence, Selection};
-use wire::{Key, Refusal, Stamp};
+use wire::{Key, Refusal, Span, Stamp};
 
 use crate::extract::{Params, Path};
 use crate::ledger_path::LedgerPath;
 use crate::problem::{Answer, Fault, Problem};
+
+/// No state that is further ahead than this could come while a request waits.
+const FROM_AHEAD_MAX: Span = Span::seconds(60);
 
 pub fn routes(daily: Option<DailyStatements>) -> OpenApiRouter<Gateway> {
     OpenApiRouter::new()
@@ -74,8 +77,14 @@ async fn state_proof(
     Params(Wanted { owner, from }): Params<Wanted>,
 ) -> Result<Bytes, Problem> {
     let records = owner.map_or(Selection::None, Selection::Owner);
-    let asked = Evidence::State { from: from.unwrap_or_default(), records };
-    Ok(gateway.upstream(ledger)?.clone().evidence(asked).await?)
+    let (upstream, from) = (gateway.upstream(ledger)?.clone(), from.unwrap_or_default());
+    // A ledger's stamps may run ahead of the wall clock, or stand still while it has no leader.
+    let is_far_after = |now: Stamp| from > now.after(FROM_AHEAD_MAX);
+    let wall_time = Stamp(gateway.venue().host().clock.wall_micros());
+    if is_far_after(wall_time) && is_far_after(upstream.now().await?) {
+        return Err(Problem::malformed("`from` is more than a minute after the ledger's time"));
+    }
+    Ok(upstream.evidence(Evidence::State { from, records }).await?)
 }
 
 /// Whether the venue's credit is backed, by a statement that this gateway has verified
