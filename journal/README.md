@@ -81,6 +81,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Where a venue replica's memory goes](memory.md)
 - [The allocator, and huge pages](allocator.md)
 - [Running a block in phases](phases.md)
+- [Shards and threads](threads.md)
 
 ## Clients and gateways
 
