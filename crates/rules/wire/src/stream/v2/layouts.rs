@@ -34,6 +34,7 @@ pub enum Shape {
     List(Box<Shape>),
     /// One for each of a ledger's keys.
     Array(Box<Shape>),
+    Tuple(Vec<Shape>),
 }
 
 impl Layouts {
@@ -67,6 +68,7 @@ impl Layouts {
                 vec![&**inner; count as usize]
             }
             Shape::Array(inner) => vec![&**inner; KEYS],
+            Shape::Tuple(parts) => parts.iter().collect(),
             Shape::Named(name) => match (leaf(name), self.0.get(name)) {
                 (Some(bytes), _) => return out.extend(bytes),
                 (_, Some(Layout::Struct(fields))) => shapes(fields),
@@ -94,6 +96,7 @@ impl Layouts {
             Shape::Option(inner) => vec![&**inner; take(1)?[0].into()],
             Shape::List(inner) => vec![&**inner; length(take(4)?)],
             Shape::Array(inner) => vec![&**inner; KEYS],
+            Shape::Tuple(parts) => parts.iter().collect(),
             Shape::Named(name) if name == "String" => {
                 let count = length(take(4)?);
                 return Ok(take(count).map(drop)?);
@@ -160,7 +163,8 @@ fn shape(declared: &Type) -> Shape {
     let last = match declared {
         Type::Path(it) => it.path.segments.last().unwrap(),
         Type::Array(it) => return Shape::Array(shape(&it.elem).into()),
-        _ => return Shape::Named("a tuple or a reference".into()),
+        Type::Tuple(it) => return Shape::Tuple(it.elems.iter().map(shape).collect()),
+        _ => return Shape::Named("a reference".into()),
     };
     let name = last.ident.to_string();
     let PathArguments::AngleBracketed(given) = &last.arguments else { return Shape::Named(name) };
