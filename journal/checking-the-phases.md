@@ -67,10 +67,10 @@ At `7bd956cd`, one small change to reviews before the last rules, 20,000 histori
 
 Five were the judge's fault. It left out what the fund repaid in the later blocks of a repayment, and so took the fund's cap to be lower than it was. They pass now.
 
-**Seed 5101 still fails, and the venue is wrong.** A claim lapsed while its price was in doubt, so part of its credit was carried as margin to free. The bound then fell, and the
+**At seed 5101 the venue was wrong.** A claim lapsed while its price was in doubt, so part of its credit was carried as margin to free. The bound then fell, and the
 claim counted again, but the carry stayed. When the fall in price was confirmed, the venue closed $15,000 of a position for a lapse that no longer stood, and charged $149. The audit reports that as `false_breach`.
 The claim lapsed again one block later, and the fund lost nothing. The lines that keep the carry, in `loss/margin_to_free.rs`, are older than the phases, and version 3 has them too.
-The fix would be to end a carry that rests on a claim which is no longer lapsed. It was found too late to change a money rule safely.
+Version 4 [now keeps that margin with its claim](bugs/undone-lapse-closes-later.md).
 
 ## Two older faults in the checks
 

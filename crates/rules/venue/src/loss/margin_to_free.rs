@@ -6,17 +6,26 @@
 
 use wire::{Amount, ClaimChange, Stage, Usd};
 
+use crate::math::amount_ceil;
 use crate::scopes::{AccountMut, AccountRef};
 use crate::standing::Standing;
 use crate::state::claims::Place;
 use crate::state::holding::Holding;
-use crate::state::listings::Listings;
+use crate::state::listings::{AssetState, Listings};
 
 /// The units of `holding` that give no credit, so that nothing can come to rest on them.
 fn creditless(holding: &Holding, listings: &Listings) -> Amount {
     match holding.is_pending() || listings[holding.asset].credit(holding.live()) == Usd::ZERO {
         true => holding.live() + holding.lapsed(),
         false => holding.lapsed(),
+    }
+}
+
+/// The fewest of `units` that give `credit`, or all that give any.
+fn units_giving(credit: Usd, asset: &AssetState, units: Amount) -> Amount {
+    match asset.credit(units) {
+        Usd::ZERO => Amount::ZERO,
+        _ => amount_ceil(credit, asset.pricing.price, asset.haircut()).min(units),
     }
 }
 
@@ -113,17 +122,24 @@ impl AccountMut<'_> {
     }
 
     /// Beyond `most`, the account's other claims now stand in for those that lapsed.
+    ///
+    /// What is kept for a claim that the account still holds stays in that claim's used units, and not
+    /// in the carry. So it ends if the lapse does: by a renewal, a bound that falls, or a grace.
     fn limit_margin_to_free(&mut self, most: Usd) {
         if self.read().margin_to_free() <= most {
             return;
         }
+        let mut wanted = most - self.account.lapse_carry.clamp(Usd::ZERO, most);
         for index in 0..self.account.holdings.len() {
             let unexcused = self.read().unexcused_claims(&self.account.holdings[index]);
             let holding = &mut self.account.holdings[index];
+            let asset = &self.shared.listings[holding.asset];
+            let kept = units_giving(wanted, asset, unexcused - unexcused.min(holding.unused));
+            wanted -= asset.credit(kept).min(wanted);
             holding.unused =
-                holding.unused.clamp(unexcused, creditless(holding, &self.shared.listings));
+                holding.unused.clamp(unexcused, creditless(holding, &self.shared.listings)) - kept;
         }
-        self.account.lapse_carry = most;
+        self.account.lapse_carry = most - self.read().lost_credit();
     }
 
     /// Keeps in the margin to free the credit of a used `amount` that leaves a lapsed claim. What is

@@ -139,6 +139,38 @@ fn a_spare_lien_that_lapsed_beside_dust_in_doubt_closes_no_more_than_that_dust_l
     }
 }
 
+/// `A` is long 1,000, and holds a lapsed lien. Dust in doubt leaves $28 of it as margin to free.
+fn long_with_a_lapse_in_doubt() -> (Desk, LienId) {
+    let mut desk = usual();
+    let lien = desk.lock_for('A', USD, "500", minutes(46));
+    let mut desk = desk.with_long(FERRO, "12520", "1000", DAY);
+    desk.cross_in(SOL, 'A', 'B', "0.4");
+    desk.set_status(SOL, MarketStatus::Halted);
+    desk.pass(minutes(17));
+    assert_eq!(desk.account('A').claims[0].stage, Stage::Lapsed);
+    (desk, lien)
+}
+
+#[test]
+fn a_lapse_in_doubt_closes_nothing_once_its_lien_is_renewed() {
+    let (mut desk, lien) = long_with_a_lapse_in_doubt();
+    desk.queue_top_up('A', lien, "0", DAY);
+    desk.report_price(FERRO, "0.9");
+    desk.pass(minutes(1));
+    assert_eq!(desk.position('A'), n("1000"));
+}
+
+#[test]
+fn a_lapse_in_doubt_closes_nothing_while_its_stage_has_gone_back() {
+    let (mut desk, _) = long_with_a_lapse_in_doubt();
+    desk.stalled = minutes(5);
+    desk.report_price(FERRO, "0.9");
+    desk.pass(minutes(1));
+    assert_eq!(desk.position('A'), n("1000"));
+    desk.pass(minutes(5));
+    assert_eq!(desk.position('A'), n("997.2"), "it has lapsed again");
+}
+
 #[test]
 fn a_lapse_closes_nothing_where_the_rest_covers_initial_margin() {
     let mut desk = usual();
