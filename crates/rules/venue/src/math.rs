@@ -104,10 +104,17 @@ pub(crate) fn share_ceil(value: Usd, rate: Rate) -> Usd {
 /// What `amount` is worth at `price` less `discount`.
 #[inline]
 pub(crate) fn worth_floor(amount: Amount, price: Price, discount: Rate) -> Usd {
-    if amount == Amount::ZERO {
-        return Usd::ZERO;
+    #[inline(never)]
+    fn wide(amount: Amount, price: Price, discount: Rate) -> Usd {
+        Usd(mul_div_floor(amount.wide(), price.wide() * (MICRO - discount.wide()), MICRO * MICRO))
     }
-    Usd(mul_div_floor(amount.wide(), price.wide() * (MICRO - discount.wide()), MICRO * MICRO))
+    // 10¹² is 2¹² × 5¹². After the shift, up to $75,000 fits 64 bits, where dividing is a multiplication.
+    let narrow = || {
+        let kept = u64::try_from(Rate::ONE.0 - discount.0).ok()?;
+        let product = u128::from(amount.0) * u128::from(price.0.checked_mul(kept)?);
+        Some(u64::try_from(product >> 12).ok()? / const { 5_u64.pow(12) })
+    };
+    narrow().map_or_else(|| wide(amount, price, discount), |worth| Usd(worth.into()))
 }
 
 /// The least amount that is worth `value` at a positive `price` less `discount`.
@@ -165,6 +172,18 @@ mod tests {
             );
             if a.checked_mul(b).is_some_and(|it| it > i128::MIN) {
                 assert_eq!((scale_floor(a, b).0, scale_ceil(a, b).0), (floor(a), -floor(-a)));
+            }
+        }
+    }
+
+    #[test]
+    fn worth_is_exact_on_both_sides_of_its_narrow_path() {
+        for (price, discount) in [(1_000_000, 0), (999_983, 25_000), (1 << 44, 1), (1 << 45, 7)] {
+            let unit = i128::from(price) * (MICRO - i128::from(discount));
+            let edge = ((1 << 76) / unit) as u64;
+            for amount in [0, 1, 999_999, edge - 1, edge, edge + 1] {
+                let exact = Usd(i128::from(amount) * unit / (MICRO * MICRO));
+                assert_eq!(worth_floor(Amount(amount), Price(price), Rate(discount)), exact);
             }
         }
     }

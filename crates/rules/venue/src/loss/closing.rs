@@ -118,25 +118,27 @@ impl AccountRef<'_> {
         kind: FillKind,
         tried: &mut Option<Rank>,
     ) -> Option<Taker> {
-        let last = *tried;
-        let ranks = self.open_positions().map(|(it, market)| (rank(&it, market), it));
-        let mut untried =
-            SmallVec::<[_; 16]>::from_iter(ranks.filter(|it| last.is_none_or(|last| it.0 < last)));
+        // In a crash most books have nothing, so their positions need no rank.
+        let mut untried = SmallVec::<[_; 16]>::new();
+        for (position, market) in self.open_positions() {
+            if books[position.market].depth.best_price(position.closing_side().opposite()).is_some()
+                && let rank = rank(&position, market)
+                && tried.is_none_or(|last| rank < last)
+            {
+                untried.push((rank, position));
+            }
+        }
         let mut offer = |&(rank, position): &(Rank, NetPosition)| {
             *tried = Some(rank);
             let size = step_size(&position, &self.shared.listings[position.market]);
             self.forced_order(&books[position.market], standing, &position, size, kind)
         };
-        // The largest is often taken, so the other books are read only if it is not.
+        // The largest is often taken, so the others are sorted only if it is not.
         let largest = (0..untried.len()).max_by_key(|place| untried[*place].0)?;
-        if let Some(taker) = offer(&untried.swap_remove(largest)) {
-            return Some(taker);
-        }
-        untried.retain(|(_, it)| {
-            books[it.market].depth.best_price(it.closing_side().opposite()).is_some()
-        });
-        untried.sort_unstable_by_key(|(rank, _)| Reverse(*rank));
-        untried.iter().find_map(offer)
+        offer(&untried.swap_remove(largest)).or_else(|| {
+            untried.sort_unstable_by_key(|(rank, _)| Reverse(*rank));
+            untried.iter().find_map(offer)
+        })
     }
 
     /// The largest position, or a fifth of it.
@@ -271,8 +273,10 @@ fn band_edge(market: &MarketState, book: &Book, side: Side) -> Option<Price> {
     Some(market.worst_price(side, Rate::ONE)).filter(|edge| is_within(side, best, *edge))
 }
 
+#[inline]
 fn rank(position: &NetPosition, market: &MarketState) -> Rank {
-    (position.maintenance(market), Reverse(position.market))
+    let narrow = position.narrow_exposure(market).map(|it| Usd(it.maintenance.into()));
+    (narrow.unwrap_or_else(|| position.maintenance(market)), Reverse(position.market))
 }
 
 fn step_size(position: &NetPosition, market: &MarketState) -> Size {

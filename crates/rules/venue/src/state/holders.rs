@@ -21,7 +21,7 @@ use crate::math::{clamp_unsigned, mul_div_floor};
 /// Entry prices are ranked to this many bits, about 0.1%, so that most fills move nobody.
 const RANK_BITS: u32 = 10;
 /// Enough moves for many to share a rank, and few enough to make in some tens of microseconds.
-const BATCH: usize = 128;
+const BATCH: usize = 512;
 
 /// The shorts and the longs, each under the side that closes them.
 #[derive(Clone, Default)]

@@ -106,6 +106,7 @@ impl MarketState {
         }
     }
 
+    #[inline]
     pub fn mark(&self) -> Price {
         self.pricing.price
     }

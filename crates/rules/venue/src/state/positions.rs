@@ -7,10 +7,10 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{FinePrice, MarketId, Size, Usd};
+use wire::{FinePrice, MICRO, MarketId, Rate, Size, Usd};
 
 use super::collections::{ByMarket, Inline, PerMarket};
-use super::listings::Listings;
+use super::listings::{Listings, MarketState};
 use super::stake::{Exposure, NetPosition, Position};
 
 /// How many sizes fit in the row.
@@ -103,7 +103,15 @@ impl Positions {
     /// Their exposure, given the `funding` that they have accrued.
     pub(super) fn exposure(&self, listings: &Listings, funding: Usd) -> Exposure {
         let mut sum = Exposure { unrealised: -self.cost, funding, ..Exposure::default() };
-        self.nets().for_each(|it| it.add_to(&mut sum, &listings[it.market]));
+        let mut narrow = NarrowExposure::default();
+        for position in self.nets() {
+            let market = &listings[position.market];
+            match position.narrow_exposure(market) {
+                Some(own) => narrow.add(own),
+                None => add_wide(&mut sum, position, market),
+            }
+        }
+        narrow.add_to(&mut sum);
         sum
     }
 
@@ -131,6 +139,58 @@ impl Positions {
             Err(index) => table::prefetch(&self.bases[index..]),
         }
     }
+}
+
+/// What [`NetPosition::add_to`] adds, in 64 bits. Each part of one position is under 2⁴⁵, and an
+/// account has at most 2¹⁶ positions, so no sum can overflow.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct NarrowExposure {
+    value: i64,
+    notional: u64,
+    pub maintenance: u64,
+    initial: u64,
+}
+
+impl NetPosition {
+    /// There is none if the mark is in doubt, or the position is worth over $18 million.
+    #[inline(always)]
+    pub fn narrow_exposure(&self, market: &MarketState) -> Option<NarrowExposure> {
+        const UNIT: u64 = MICRO as u64;
+        let scale_ceil = |product: u64| Some(product.checked_add(UNIT - 1)? / UNIT);
+        let product = self.size.0.unsigned_abs().checked_mul(market.mark().0)?;
+        let notional = scale_ceil(product).filter(|_| !market.pricing.in_doubt())?;
+        let share = |rate: Rate| scale_ceil(notional.checked_mul(rate.0.try_into().ok()?)?);
+        Some(NarrowExposure {
+            value: if self.size.0 < 0 { -(notional as i64) } else { (product / UNIT) as i64 },
+            notional,
+            maintenance: share(market.terms.maintenance_margin)?,
+            initial: share(market.terms.initial_margin)?,
+        })
+    }
+}
+
+impl NarrowExposure {
+    #[inline(always)]
+    fn add(&mut self, other: Self) {
+        self.value += other.value;
+        self.notional += other.notional;
+        self.maintenance += other.maintenance;
+        self.initial += other.initial;
+    }
+
+    #[inline(always)]
+    fn add_to(self, sum: &mut Exposure) {
+        sum.unrealised += Usd(self.value.into());
+        sum.notional += Usd(self.notional.into());
+        sum.maintenance += Usd(self.maintenance.into());
+        sum.initial += Usd(self.initial.into());
+    }
+}
+
+#[cold]
+#[inline(never)]
+fn add_wide(sum: &mut Exposure, position: NetPosition, market: &MarketState) {
+    position.add_to(sum, market);
 }
 
 impl FromIterator<Position> for Positions {
@@ -167,6 +227,25 @@ mod tests {
     use rand::{RngExt, SeedableRng};
 
     use super::*;
+
+    #[test]
+    fn their_exposure_is_the_same_in_64_bits_on_both_sides_of_each_edge() {
+        let mut listings = Listings::new(&[wire::Market::standard(MarketId(0), "M")], &[]);
+        let mut widths = std::collections::BTreeSet::new();
+        for mark in [1, 999_999, 1_000_001, 97_531_000, wire::Price::MAX.0] {
+            listings.markets[0].pricing = super::super::pricing::Pricing::sure(wire::Price(mark));
+            let edge = (u64::MAX / mark).min(Size::MAX.0 as u64) as i64;
+            for size in [1, 333_333, edge - 1, edge, edge + 1].into_iter().flat_map(|it| [it, -it])
+            {
+                let position = Position { size: Size(size), cost: Usd(7), ..Position::default() };
+                let market = &listings.markets[0];
+                widths.insert(position.net().narrow_exposure(market).is_some());
+                let exposure = Positions::from_iter([position]).exposure(&listings, Usd::ZERO);
+                assert_eq!(exposure, position.exposure(market));
+            }
+        }
+        assert_eq!(widths.len(), 2);
+    }
 
     #[test]
     fn they_act_as_one_list_in_the_row_and_out_of_it() {

@@ -57,6 +57,11 @@ impl Pricing {
         }
     }
 
+    #[cfg(test)]
+    pub fn sure(price: Price) -> Self {
+        Self { doubt: None, ..Self::at(price) }
+    }
+
     pub fn known_price(&self) -> Option<Price> {
         (self.price > Price::ZERO).then_some(self.price)
     }
