@@ -12,9 +12,12 @@ use crate::Venue;
 use crate::notes::{Notes, Queued};
 use crate::parts::{AccountTotals, Queues, Shared, Traders};
 use crate::scopes::{AccountMut, AccountRef};
-use crate::state::WARM_BATCH;
 use crate::state::account::{Account, AccountId};
 use crate::state::claim_rows::ClaimRows;
+use crate::warm::ahead;
+
+/// Judging this many accounts takes about as long as fetching a row from memory.
+pub(crate) const ACCOUNTS_AHEAD: usize = 3;
 
 /// A piece of work for one account.
 pub(crate) trait ForAccount: Send {
@@ -173,25 +176,22 @@ impl Shard<'_, '_> {
         AccountMut { shared, id, account, claims: *claims, queues, totals }
     }
 
-    /// Does `work` once for each account that `items` name, after it has had a batch of them `warm`ed.
+    /// Does `work` once for each account that `items` name. Meanwhile `warm` fetches the next few, in two stages.
     pub fn each_account<T: ForAccount>(
         &mut self,
-        mut items: &mut [T],
-        warm: impl Fn(&Self, &[AccountId]),
+        items: &mut [T],
+        warm: impl Fn(&Self, usize, AccountId),
         mut work: impl FnMut(&mut AccountMut, &mut [T]),
     ) {
-        while !items.is_empty() {
-            let (mut ids, mut lengths, mut count) =
-                ([AccountId(0); WARM_BATCH], [0; WARM_BATCH], 0);
-            for own in items.chunk_by(|one, next| one.account() == next.account()).take(WARM_BATCH)
-            {
-                (ids[count], lengths[count]) = (own[0].account(), own.len());
-                count += 1;
-            }
-            warm(self, &ids[..count]);
-            for (id, length) in ids.into_iter().zip(lengths).take(count) {
-                let own = items.split_off_mut(..length).expect("they were just counted");
-                work(&mut self.account_mut(id), own);
+        let mut start = 0;
+        for place in 0..items.len() {
+            ahead(place, items.len(), 2, ACCOUNTS_AHEAD, |stage, it| {
+                warm(self, stage, items[it].account())
+            });
+            let id = items[place].account();
+            if items.get(place + 1).is_none_or(|next| next.account() != id) {
+                work(&mut self.account_mut(id), &mut items[start..=place]);
+                start = place + 1;
             }
         }
     }
@@ -201,17 +201,21 @@ impl Shard<'_, '_> {
         self.accounts.warm(id.0);
     }
 
-    /// Starts fetching what judging some accounts and changing their claims will read.
-    pub fn warm_with_claims(&self, ids: &[AccountId]) {
-        ids.iter().for_each(|id| self.warm_row(*id));
-        self.claims.warm(ids);
-        ids.iter().for_each(|id| self.accounts[id.0].warm_standing(&self.shared.listings));
+    /// One stage of fetching what judging an account and changing its claims will read.
+    #[inline]
+    pub fn warm_with_claims(&self, stage: usize, id: AccountId) {
+        self.warm(stage, id);
+        self.claims.warm_stage(stage, id);
     }
 
-    /// Starts fetching what judging some accounts will read.
-    pub fn warm(&self, ids: &[AccountId]) {
-        ids.iter().for_each(|id| self.queues.watch.warm(*id));
-        ids.iter().for_each(|id| self.warm_row(*id));
-        ids.iter().for_each(|id| self.accounts[id.0].warm_standing(&self.shared.listings));
+    /// One stage of fetching what judging an account will read.
+    #[inline]
+    pub fn warm(&self, stage: usize, id: AccountId) {
+        if stage == 0 {
+            self.queues.watch.warm(id);
+            self.warm_row(id);
+        } else {
+            self.accounts[id.0].warm_standing(&self.shared.listings);
+        }
     }
 }

@@ -73,12 +73,22 @@ impl Rare {
 impl dyn ClaimRows + '_ {
     /// Starts fetching the rows of some accounts, and then the lists that those point to.
     pub fn warm(&self, accounts: &[AccountId]) {
-        let claimed = accounts.iter().filter_map(|id| self.claimed(*id));
-        let seized = accounts.iter().filter_map(|id| self.seized(*id));
-        claimed.clone().for_each(table::prefetch);
-        seized.clone().for_each(table::prefetch);
-        claimed.for_each(Stripe::warm);
-        seized.for_each(Stripe::warm);
+        for stage in 0..2 {
+            accounts.iter().for_each(|id| self.warm_stage(stage, *id));
+        }
+    }
+
+    /// One of those two stages, for one account.
+    #[inline]
+    pub fn warm_stage(&self, stage: usize, id: AccountId) {
+        let (claimed, seized) = (self.claimed(id).into_iter(), self.seized(id).into_iter());
+        if stage == 0 {
+            claimed.for_each(table::prefetch);
+            seized.for_each(table::prefetch);
+        } else {
+            claimed.for_each(Stripe::warm);
+            seized.for_each(Stripe::warm);
+        }
     }
 
     pub fn get(&self, place: &Place) -> Option<Claimed> {
