@@ -11,6 +11,8 @@ use wire::{FinePrice, MICRO, MarketId, Rate, Size, Usd};
 
 use super::collections::{ByMarket, Inline, PerMarket};
 use super::listings::{Listings, MarketState};
+#[cfg(test)]
+use super::pricing::Pricing;
 use super::stake::{Exposure, NetPosition, Position};
 
 /// How many sizes fit in the row.
@@ -233,7 +235,7 @@ mod tests {
         let mut listings = Listings::new(&[wire::Market::standard(MarketId(0), "M")], &[]);
         let mut widths = std::collections::BTreeSet::new();
         for mark in [1, 999_999, 1_000_001, 97_531_000, wire::Price::MAX.0] {
-            listings.markets[0].pricing = super::super::pricing::Pricing::sure(wire::Price(mark));
+            listings.markets[0].pricing = Pricing::sure(wire::Price(mark));
             let edge = (u64::MAX / mark).min(Size::MAX.0 as u64) as i64;
             for size in [1, 333_333, edge - 1, edge, edge + 1].into_iter().flat_map(|it| [it, -it])
             {
