@@ -42,7 +42,7 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** Whether every ledger answers a linearizable read */
+        /** Whether the venue answers a linearizable read */
         get: operations["ready"];
         put?: never;
         post?: never;
@@ -4618,7 +4618,7 @@ export interface operations {
         };
         requestBody?: never;
         responses: {
-            /** @description Whether every ledger answers a linearizable read */
+            /** @description Whether the venue answers a linearizable read */
             200: {
                 headers: {
                     [name: string]: unknown;

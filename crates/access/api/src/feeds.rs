@@ -143,6 +143,7 @@ impl Socket {
         let mut heard = Instant::now();
         let mut pings = interval_at(heard + PING_EVERY, PING_EVERY);
         let mut commands = SocketCommands::default();
+        let mut draining = std::pin::pin!(self.permit.draining());
         loop {
             tokio::select! {
                 message = async {
@@ -157,6 +158,7 @@ impl Socket {
                 Some(first) = self.subscriptions.next() => {
                     commands.during(self.publish_ready(first)).await?;
                 }
+                () = &mut draining => return Box::pin(self.drain(commands)).await,
                 _ = pings.tick() => {
                     if heard.elapsed() >= IDLE_TIME_MAX {
                         return commands.during(self.socket.close(None)).await;
@@ -165,6 +167,16 @@ impl Socket {
                 }
             }
         }
+    }
+
+    /// Answers the commands that it has read, and closes. Any that come later are never started.
+    async fn drain(&mut self, mut commands: SocketCommands) -> Result<(), Error> {
+        self.subscriptions.clear();
+        while !commands.is_empty() {
+            let answers = commands.next().await;
+            commands.during(self.answer(answers)).await?;
+        }
+        websocket::go_away(&mut self.socket).await
     }
 
     async fn answer(&mut self, answers: Vec<CommandAnswer>) -> Result<(), Error> {

@@ -61,7 +61,7 @@ async fn health() -> &'static str {
     "ok\n"
 }
 
-/// Whether every ledger answers a linearizable read
+/// Whether the venue answers a linearizable read
 #[utoipa::path(get, path = "/ready", responses((status = OK, body = str)))]
 async fn ready(State(gateway): State<Gateway>) -> Result<&'static str, Problem> {
     gateway.ready().await?;

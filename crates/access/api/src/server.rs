@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
 
 use axum::Router;
@@ -56,13 +57,13 @@ pub(crate) fn cryptography() -> crypto::CryptoProvider {
     crypto::ring::default_provider()
 }
 
-/// Serves `router` on `listener` for ever. Its connections count toward `gateway`'s limit.
+/// Serves `router` on `listener` until `gateway` drains. Connections count toward its limit.
 pub async fn serve(
     gateway: Gateway,
     router: Router,
     listener: Box<dyn Listener>,
     tls: Option<Tls>,
-) -> ! {
+) {
     gateway
         .accept(listener, |stream, permit| converse(router.clone(), stream, tls.clone(), permit))
         .await
@@ -77,14 +78,16 @@ async fn converse(
     let mut stream = Box::pin(TimeoutWriter::new(stream));
     stream.as_mut().set_timeout_pinned(Some(IDLE_TIME_MAX));
     let stream: Stream = match tls {
-        Some(Tls(tls)) => {
-            Box::new(Box::pin(timeout(GREETING_TIME_MAX, tls.accept(stream))).await??)
-        }
+        Some(Tls(tls)) => tokio::select! {
+            secured = Box::pin(timeout(GREETING_TIME_MAX, tls.accept(stream))) => Box::new(secured??),
+            () = permit.draining() => return Ok(()),
+        },
         None => Box::new(stream),
     };
     let router = TowerToHyperService::new(router);
     let (couriers, answers) = (Couriers::default(), Answers::default());
     let stream = HalfClosable::new(stream, answers.clone());
+    let draining = permit.draining();
     let service = service_fn(move |mut request| {
         // A WebSocket outlives this task, and takes the permit with it.
         request.extensions_mut().insert(permit.clone());
@@ -93,8 +96,10 @@ async fn converse(
     });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIME_MAX).max_buf_size(HEAD_BYTES_MAX);
-    http.serve_connection(TokioIo::new(stream), service)
-        .with_upgrades()
-        .await
-        .map_err(io::Error::other)
+    let mut serving = pin!(http.serve_connection(TokioIo::new(stream), service).with_upgrades());
+    tokio::select! {
+        served = &mut serving => return served.map_err(io::Error::other),
+        () = draining => serving.as_mut().graceful_shutdown(),
+    }
+    serving.await.map_err(io::Error::other)
 }

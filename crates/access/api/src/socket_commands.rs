@@ -23,6 +23,11 @@ impl SocketCommands {
         self.by_ledger.values().all(|it| it.has_room())
     }
 
+    /// Whether every command's answer has been taken.
+    pub fn is_empty(&self) -> bool {
+        self.answers.is_empty() && self.by_ledger.values().all(|it| it.is_empty())
+    }
+
     /// Takes a command that took `bytes` to send. It gets exactly one answer.
     pub fn add(&mut self, gateway: &Gateway, id: u64, bytes: usize, signed: Signed) {
         let ledger = signed.command.ledger;

@@ -3,8 +3,8 @@
 use axum::body::{Body, Bytes};
 use axum::extract::Request;
 use axum::response::Response;
-use futures::SinkExt;
-use gateway::limits::UNSENT_BYTES_PAUSE;
+use futures::{SinkExt, StreamExt};
+use gateway::limits::{LINGER_TIME_MAX, UNSENT_BYTES_PAUSE};
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use tokio_tungstenite::WebSocketStream;
@@ -59,6 +59,15 @@ pub async fn feed_text(socket: &mut WebSocket, start: String, rest: &str) -> Res
         }
         kind = Data::Continue;
     }
+}
+
+/// Closes because the gateway is stopping, and discards what comes until the client has closed too.
+pub async fn go_away(socket: &mut WebSocket) -> Result<(), Error> {
+    let reason = "this gateway is stopping".into();
+    socket.close(Some(CloseFrame { code: CloseCode::Away, reason })).await?;
+    let discarding = async { while let Some(Ok(_)) = socket.next().await {} };
+    _ = tokio::time::timeout(LINGER_TIME_MAX, discarding).await;
+    Ok(())
 }
 
 /// Closes with the code that RFC 6455 gives for the client's `mistake`.

@@ -31,6 +31,7 @@ pub struct Permit {
     unsent: Unsent,
     unfinished: Unsent,
     cut_off: CancellationToken,
+    draining: CancellationToken,
 }
 
 impl Permit {
@@ -77,6 +78,11 @@ impl Permit {
         frame
     }
 
+    /// Ends when the gateway begins to stop. The connection should then finish its calls, and close.
+    pub fn draining(&self) -> impl Future<Output = ()> + use<> {
+        self.draining.clone().cancelled_owned()
+    }
+
     /// Runs `serving`, unless the connection is first cut off to make room for others.
     pub async fn serve<T>(self, serving: impl Future<Output = T>) -> Option<T> {
         self.cut_off.run_until_cancelled(serving).await
@@ -84,17 +90,16 @@ impl Permit {
 }
 
 impl Gateway {
-    /// Gives each connection to `serve` in a task of its own, for ever.
+    /// Gives each connection to `serve` in a task of its own, until the gateway drains.
     pub async fn accept<F>(
         &self,
         mut listener: Box<dyn Listener>,
         serve: impl Fn(Stream, Permit) -> F,
-    ) -> !
-    where
+    ) where
         F: Future<Output = io::Result<()>> + Send + 'static,
     {
-        loop {
-            match listener.accept().await {
+        while let Some(accepted) = self.0.draining.run_until_cancelled(listener.accept()).await {
+            match accepted {
                 Ok((stream, from)) => {
                     let Some(place) = self.0.places.take(&from) else {
                         tracing::debug!(from, "a connection was closed for want of room");
@@ -107,6 +112,7 @@ impl Gateway {
                         unsent: self.0.unsent.clone(),
                         unfinished: self.0.unfinished.clone(),
                         cut_off: CancellationToken::new(),
+                        draining: self.0.draining.child_token(),
                     };
                     let serving = permit.clone().serve(Box::pin(serve(stream, permit)));
                     tokio::spawn(async move {

@@ -49,6 +49,10 @@ impl Backlog {
         self.bytes -= bytes;
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.bytes == 0
+    }
+
     /// Whether it holds so little that it is no cause of any overload.
     pub fn is_quiet(&self) -> bool {
         self.bytes < COMMAND_BYTES_ASSURED

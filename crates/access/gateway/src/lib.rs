@@ -11,6 +11,7 @@ pub mod archive;
 mod backlog;
 mod checks;
 mod daily;
+mod drain;
 mod feed;
 mod findings;
 pub mod limits;
@@ -31,10 +32,10 @@ mod upstream;
 use std::sync::Arc;
 
 use client::{Client, LaneSurvey, Route, Survey, Whereabouts};
-use futures::future::try_join_all;
 use host::{Host, Throttle};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
 use wire::{Deployment, Key, LedgerId, Refusal};
 
 pub use accept::Permit;
@@ -68,6 +69,7 @@ struct Inner {
     lanes: Recent<(), Arc<[LaneSurvey]>>,
     findings: Recent<(), Arc<Vec<doctor::Finding>>>,
     places: Arc<Places>,
+    draining: CancellationToken,
     /// Every connection's is a sibling of this one.
     throttle: Throttle,
     unsent: Unsent,
@@ -109,6 +111,7 @@ impl Gateway {
             lanes: Recent::new(SURVEY_KEPT),
             findings: Recent::new(SURVEY_KEPT),
             places,
+            draining: CancellationToken::new(),
             unsent,
             unfinished,
             whereabouts_turns: Arc::new(Semaphore::new(QUERIES_MAX)),
@@ -160,10 +163,13 @@ impl Gateway {
         self.0.lanes.get((), survey).await
     }
 
-    /// Succeeds if every ledger answers a linearizable read, but for any that are retired.
+    /// Succeeds if it is not draining, and the venue answers a linearizable read. Collateral ledgers
+    /// do not count: one that stalls does so for every gateway, and trading goes on without it.
     pub async fn ready(&self) -> Result<(), Refusal> {
-        let needed = self.needed().await?;
-        try_join_all(needed.into_iter().map(|upstream| upstream.overview())).await.map(drop)
+        match self.0.draining.run_until_cancelled(self.venue().overview()).await {
+            Some(read) => read.map(drop),
+            None => Err(Refusal::unavailable("this gateway is stopping")),
+        }
     }
 
     /// Whether it has lately heard from every ledger, but for any that are retired.

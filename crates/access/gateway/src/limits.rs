@@ -27,6 +27,12 @@ pub const LARGE_ANSWER_GRACE: Duration = Duration::from_secs(5);
 
 /// How long a call keeps trying through a failover before the client is told to resend.
 pub const PATIENCE: Duration = Duration::from_secs(10);
+/// How long a drained connection waits for its client to close too. Closing with unread input
+/// resets a connection, which can destroy answers that the client has yet to read.
+pub const LINGER_TIME_MAX: Duration = Duration::from_secs(1);
+/// How long a stop waits for connections: a call's patience, the linger, and a second to spare.
+pub const DRAIN_TIME_MAX: Duration =
+    Duration::from_secs(PATIENCE.as_secs() + LINGER_TIME_MAX.as_secs() + 1);
 /// A ledger counts as silent once it has gone unheard for its `stale_after` and this long besides,
 /// which leaves time for an election and for finding another follower.
 pub const SILENCE_GRACE: Duration = Duration::from_secs(3);

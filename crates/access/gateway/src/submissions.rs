@@ -44,6 +44,11 @@ impl Submissions {
         self.checks.has_room() && self.waits_until().is_none()
     }
 
+    /// Whether every command has had its answer.
+    pub fn is_empty(&self) -> bool {
+        self.backlog.is_empty()
+    }
+
     /// When a full connection must be read again, even if no answer has come by then.
     pub fn waits_until(&self) -> Option<Instant> {
         self.backlog.waits_until()

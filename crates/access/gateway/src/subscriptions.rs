@@ -82,6 +82,13 @@ impl<T: 'static> Subscriptions<T> {
         }
     }
 
+    /// Ends them all.
+    pub fn clear(&mut self) {
+        self.streams.clear();
+        self.handles.clear();
+        self.progress.clear();
+    }
+
     /// The next item of any stream, or `None` while there are none. Cancel-safe.
     pub async fn next(&mut self) -> Option<(u64, Result<T, Refusal>)> {
         let (id, item) = self.streams.next().await?;

@@ -4,6 +4,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use cluster::keys;
+use futures::FutureExt;
 use gateway::archive::Upkeep;
 use history::Sealing;
 use host::Host;
@@ -14,7 +15,7 @@ use wire::stream::is_loopback;
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 use crate::served;
-use crate::service::{open_files_max, stop_requested};
+use crate::service::{open_files_max, stop_requested, until_stopped};
 use crate::target::DeploymentFile;
 
 /// Serve the JSON API, feeds and the binary stream. It does not vote, and any number may run
@@ -96,6 +97,12 @@ impl Gateway {
             let router = api::router(gateway.clone(), history, risk, sites);
             tokio::spawn(api::serve(gateway.clone(), router, listener, tls));
         }
+        let draining = gateway.clone();
+        let stop = async move {
+            stop.await;
+            // A second signal cuts this short.
+            _ = until_stopped(draining.drain().map(Ok)).await;
+        };
         match writer.zip(self.data) {
             Some((writer, folder)) => {
                 let upkeep = Upkeep {

@@ -18,8 +18,8 @@ use crate::limits::GREETING_TIME_MAX;
 use crate::{Gateway, Permit, Submissions, Upstream};
 use session::Session;
 
-/// Serves `listener` for ever, over TLS if there is an `identity` to prove.
-pub async fn serve(gateway: Gateway, listener: Box<dyn Listener>, identity: Option<Identity>) -> ! {
+/// Serves `listener` until the gateway drains, over TLS if there is an `identity` to prove.
+pub async fn serve(gateway: Gateway, listener: Box<dyn Listener>, identity: Option<Identity>) {
     gateway
         .accept(listener, |stream, permit| {
             converse(gateway.clone(), stream, identity.clone(), permit)
@@ -34,7 +34,10 @@ async fn converse(
     permit: Permit,
 ) -> io::Result<()> {
     let greeting = Box::pin(timeout(GREETING_TIME_MAX, greet(&gateway, stream, identity, &permit)));
-    let (upstream, dialect, reader, writer) = greeting.await??;
+    let (upstream, dialect, reader, writer) = tokio::select! {
+        greeted = greeting => greeted??,
+        () = permit.draining() => return Ok(()),
+    };
     let submissions = Submissions::new(gateway.0.host.clone(), upstream.clone());
     Session::new(upstream, submissions, dialect, reader, writer, permit).run().await
 }

@@ -15,7 +15,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use host::frame::{FrameReader, FrameWriter};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use wire::stream::{Call, Dialect, Request, Response, Resume};
 use wire::{Refusal, SignedOutcome, Topic, View, decode};
 
@@ -25,7 +25,7 @@ use crate::limits::*;
 use crate::proofs::Courier;
 use crate::unsent::Room;
 use crate::upstream::turn;
-use crate::{Permit, Submissions, Upstream};
+use crate::{CommandAnswer, Permit, Submissions, Upstream};
 
 /// What has come back for a call.
 enum Answered {
@@ -88,7 +88,7 @@ impl Session {
     pub async fn run(&mut self) -> io::Result<()> {
         let mut idle = std::pin::pin!(sleep(IDLE_TIME_MAX));
         let (mut active, mut unflushed) = (Instant::now(), false);
-        let mut arriving = None;
+        let (mut arriving, mut draining) = (None, std::pin::pin!(self.permit.draining()));
         loop {
             unflushed |= self.writer.queued_bytes() > 0;
             let waits_until = self.submissions.waits_until();
@@ -113,13 +113,12 @@ impl Session {
                     self.read_ready(frame)?;
                 }
                 answers = poll_fn(|context| self.submissions.poll_progress(context)) => {
-                    for (id, receipt) in answers {
-                        self.answer_or_refuse(id, receipt.map(Response::Receipt));
-                    }
+                    self.answer_commands(answers);
                 }
                 Some(answer) = self.calls.next() => self.answer_ready(answer),
                 Some(item) = self.streams.next(), if may_write => self.publish_ready(item),
                 () = async { sleep_until(waits_until.unwrap_or(active)).await }, if waits_until.is_some() => {}
+                () = &mut draining => return Box::pin(self.drain()).await,
                 () = &mut idle => {
                     if self.writer.queued_bytes() < unsent {
                         active = Instant::now();
@@ -129,6 +128,32 @@ impl Session {
                     idle.as_mut().reset(active + IDLE_TIME_MAX);
                 }
             }
+        }
+    }
+
+    /// Answers the calls that it has read, and closes. Any that come later are never started.
+    async fn drain(&mut self) -> io::Result<()> {
+        self.streams.clear();
+        while !(self.submissions.is_empty() && self.calls.is_empty()) {
+            let is_unflushed = self.writer.queued_bytes() > 0;
+            tokio::select! {
+                flushed = self.writer.flush(), if is_unflushed => flushed?,
+                answers = poll_fn(|context| self.submissions.poll_progress(context)) => {
+                    self.answer_commands(answers);
+                }
+                Some(answer) = self.calls.next() => self.answer_ready(answer),
+            }
+        }
+        self.writer.close().await?;
+        let discarding = async {
+            while let Ok(Some(_)) = self.permit.receive(&mut self.reader, &mut None).await {}
+        };
+        Ok(timeout(LINGER_TIME_MAX, discarding).await?)
+    }
+
+    fn answer_commands(&mut self, answers: Vec<CommandAnswer>) {
+        for (id, receipt) in answers {
+            self.answer_or_refuse(id, receipt.map(Response::Receipt));
         }
     }
 

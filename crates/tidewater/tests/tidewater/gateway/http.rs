@@ -206,8 +206,6 @@ async fn what_is_in_flight_stale_or_unreachable_is_shown_as_such() {
         json!([shown["lien"], shown["in_flight"], shown["claim"]["amount"]]),
         json!([null, null, "1000"])
     );
-    let (status, problem) = web.json("GET", "/ready", "").await;
-    assert_eq!((status, problem["retry"].as_str()), (503, Some("resend")));
     assert_eq!(web.send("GET", "/health", "").await.0, 200);
     let holdings = format!("/v1/ledgers/1/holdings/{}?consistency=committed", alice.key());
     assert_eq!(each(&web.get(&holdings).await["value"]["liens"], "/id"), json!([lien]));

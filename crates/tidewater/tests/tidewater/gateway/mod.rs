@@ -12,6 +12,7 @@ mod relaying;
 mod released;
 pub mod silence;
 mod socket_commands;
+mod stopping;
 mod stream;
 mod tls;
 mod treasury;

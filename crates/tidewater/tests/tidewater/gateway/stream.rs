@@ -10,10 +10,14 @@ use super::*;
 
 /// A greeted connection to the venue, with nothing in between that retries or reads ahead.
 async fn raw(rig: &Rig) -> (FrameReader, FrameWriter) {
+    raw_to(rig, VENUE).await
+}
+
+pub async fn raw_to(rig: &Rig, ledger: LedgerId) -> (FrameReader, FrameWriter) {
     let socket = tokio::net::TcpStream::connect(rig.cluster.gateway(0).unwrap().stream).await;
     let (mut reader, mut writer) = frame::split(Box::new(socket.unwrap()), ANSWER_BYTES_MAX);
     let request =
-        Request::Hello { version: VERSION, deployment: rig.site().deployment().id, ledger: VENUE };
+        Request::Hello { version: VERSION, deployment: rig.site().deployment().id, ledger };
     writer.send(&encode(&Call { id: 0, request })).await.unwrap();
     assert!(matches!(read(&mut reader).await.response, Response::Welcome { .. }));
     (reader, writer)
