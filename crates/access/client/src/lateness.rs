@@ -155,11 +155,13 @@ impl Lead {
 }
 
 /// Waits for a follower that is steadily earlier than the connection `in_use` to `seat`, and that is
-/// worth moving to. Gives its seat, and the moves with this one.
+/// worth moving to. Gives its seat, and the moves with this one. Of several, it passes over the
+/// seat that has the `other_copy` of its feeds.
 pub(crate) async fn earlier_follower(
     finder: &Finder,
     (seat, moves): (usize, Moves),
     in_use: impl Fn() -> Option<Connection>,
+    other_copy: impl Fn() -> Option<usize>,
 ) -> (usize, Moves) {
     let (mut leads, mut last_own) = ([Lead::default(); KEYS], None);
     let move_cost = || MoveCost::of(in_use()?.activity());
@@ -189,12 +191,13 @@ pub(crate) async fn earlier_follower(
             let lag = backlog.map_or(0, |own| own.lateness() - rival.lateness());
             rival.mark.replayable_after <= move_cost.resume_from || lag > move_cost.lag_max.0.into()
         };
-        let earlier: Vec<_> = (0..KEYS)
-            .filter(|rival| {
-                leads[*rival].pays_for(move_cost) && sightings[*rival].is_some_and(may_take_over)
-            })
-            .collect();
-        if !earlier.is_empty() {
+        let able = |rival: usize| {
+            sightings[rival].filter(|it| leads[rival].comparisons > 0 && may_take_over(*it))
+        };
+        if (0..KEYS).any(|rival| leads[rival].pays_for(move_cost) && able(rival).is_some()) {
+            let lateness = std::array::from_fn(|rival| able(rival).map(|it| it.lateness()));
+            let own = last_own.expect("a rival has done better").lateness();
+            let earlier = destinations(own, lateness, other_copy());
             let (to, moves) =
                 moves.choose(seat, arrived.elapsed(), &earlier, &finder.host().random);
             tracing::debug!(from = seat, to, "moving to an earlier follower");
@@ -206,6 +209,23 @@ pub(crate) async fn earlier_follower(
             finder.survey();
         }
     }
+}
+
+/// The rivals that gain at least half as much as the best, so that one which lags almost as badly
+/// is no stop on the way. Joining the `other_copy` comes last, since that must then move too.
+fn destinations(
+    own: i128,
+    lateness: [Option<i128>; KEYS],
+    other_copy: Option<usize>,
+) -> Vec<usize> {
+    let gains = lateness.map(|it| Some(own - it?));
+    let best = gains.into_iter().flatten().max().unwrap_or_default();
+    let is_good = |seat: &usize| gains[*seat].is_some_and(|gain| 2 * gain >= best);
+    let mut seats = Vec::from_iter((0..KEYS).filter(is_good));
+    if seats.len() > 1 {
+        seats.retain(|seat| Some(*seat) != other_copy);
+    }
+    seats
 }
 
 /// How far `connection` has got, if a mark is overdue on it and the delay is not this process's own.
@@ -255,6 +275,14 @@ mod tests {
             lead = lead.extended(Some(1_000 * gain_ms), COMPARISON_GAP);
             lead.pays_for(MoveCost::of(Activity { feeds, ..Activity::default() }).unwrap())
         })
+    }
+
+    #[test]
+    fn feeds_pass_over_another_slow_follower_and_if_they_can_their_other_copy() {
+        let lateness = [None, None, Some(600), Some(10), Some(90)];
+        assert_eq!(destinations(700, lateness, None), [3, 4]);
+        assert_eq!(destinations(700, lateness, Some(3)), [4]);
+        assert_eq!(destinations(130, [None, None, None, Some(10), Some(90)], Some(3)), [3]);
     }
 
     #[test]

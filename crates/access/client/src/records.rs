@@ -291,7 +291,8 @@ impl Records {
     fn watch_for_rival(&self, in_use: Connection) -> Option<AbortOnDropHandle<(usize, Moves)>> {
         let Access::Replicas(finder, _) = self.ledger.redialer().access() else { return None };
         let (finder, own) = (finder.clone(), (self.seat(), self.moves));
-        let watch = async move { earlier_follower(&finder, own, || Some(in_use.clone())).await };
+        let watch =
+            async move { earlier_follower(&finder, own, || Some(in_use.clone()), || None).await };
         Some(AbortOnDropHandle::new(tokio::spawn(watch)))
     }
 

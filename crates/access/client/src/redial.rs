@@ -74,6 +74,8 @@ struct State {
     seat: watch::Sender<Option<usize>>,
     /// That of the main connection, if this is a spare.
     avoided: OnceLock<watch::Receiver<Option<usize>>>,
+    /// That of the spare, if this is a main connection that has one.
+    spare_seat: OnceLock<watch::Receiver<Option<usize>>>,
 }
 
 impl Redialer {
@@ -86,6 +88,7 @@ impl Redialer {
             gateway_trouble: Mutex::default(),
             seat: watch::Sender::new(None),
             avoided: OnceLock::new(),
+            spare_seat: OnceLock::new(),
         };
         Self { state: Arc::new(state), keeper: OnceLock::new(), spare: OnceLock::new() }
     }
@@ -95,6 +98,7 @@ impl Redialer {
         matches!(self.access(), Access::Replicas(_, Wanted::Follower)).then_some(())?;
         let spare = self.spare.get_or_init(follower);
         spare.redialer().state.avoided.get_or_init(|| self.state.seat.subscribe());
+        self.state.spare_seat.get_or_init(|| spare.redialer().state.seat.subscribe());
         Some(spare.clone())
     }
 
@@ -215,7 +219,8 @@ impl State {
             }
         };
         let activity = || self.current().map(|it| it.activity()).unwrap_or_default();
-        let mut moves = Moves::NONE;
+        let other_copy = || *self.avoided.get().or(self.spare_seat.get())?.borrow();
+        let (in_use, mut moves) = (|| self.current(), Moves::NONE);
         loop {
             let endpoint = finder.endpoints().swap_remove(seat);
             self.seat.send_replace(Some(seat));
@@ -223,7 +228,7 @@ impl State {
                 () = self.crowded_out(seat) => return,
                 () = self.stay_with(&endpoint, finder) => return finder.doubt(seat),
                 () = outpaced(finder, seat, activity) => return,
-                earlier = earlier_follower(finder, (seat, moves), || self.current()) => earlier,
+                earlier = earlier_follower(finder, (seat, moves), in_use, other_copy) => earlier,
             };
             self.hang_up();
         }

@@ -167,8 +167,8 @@ impl Ledger {
         self.redialer().connection().await
     }
 
-    /// Asks for another leader for a `time`, because this one answers small calls and no others.
-    /// Through a gateway it does nothing.
+    /// Reaches the leader through a follower for a `time`, because the direct path carries only small
+    /// calls. Through a gateway it does nothing.
     pub fn miss_leader(&self, time: Duration) {
         if let Access::Replicas(finder, _) = self.redialer().access() {
             finder.miss_leader(time);

@@ -11,7 +11,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::JoinSet;
@@ -20,7 +20,7 @@ use wire::stream::{FeedMark, Response, Resume};
 use wire::{Query, Refusal, Stamp, Topic};
 
 use super::Reply;
-use super::catch_up::{self, CaughtUp};
+use super::catch_up::{self, CaughtUp, EVENTS_PER_TURN};
 use super::reads::Reads;
 use super::recent::Recent;
 use super::subscribers::{FeedId, Subscriber, Subscribers, id_of};
@@ -35,6 +35,10 @@ use crate::records::Archive;
 const SILENT_TICKS_MAX: u32 = 4;
 /// Replaying for resumed feeds takes at most one part in this many of the task's time.
 const REPLAY_ONE_IN: u64 = 5;
+/// Each feed's first microseconds are not counted, since any other way to open it takes as long.
+const OPENING_TIME: u64 = 2;
+/// Resumed feeds wait while this many long replays are on the pool, and then share the next.
+const REPLAYS_MAX: usize = 2;
 /// This many resumed feeds wait for no more to share their replay.
 const REPLAY_BATCH: usize = 1 << 16;
 /// A connection's feeds all resume from one block, and may miss the first replay. For this many
@@ -83,6 +87,8 @@ struct Feeds {
     /// Those that wait for the next replay. They hold no turn, so a connection's feeds share one
     /// replay however many they are. In batches, each would have more to catch up on than the last.
     resuming: Vec<(Topic, Subscriber)>,
+    /// Those whose replay is on the pool, with how many events it has.
+    replaying: JoinSet<(Vec<(Topic, Subscriber)>, usize)>,
     /// Those that resume from past this replica's last block.
     ahead: Vec<Opening>,
     /// The same, until it has caught up with the leader.
@@ -114,6 +120,7 @@ pub async fn run(
         starting: BTreeMap::new(),
         live: Subscribers::default(),
         resuming: vec![],
+        replaying: JoinSet::new(),
         ahead: vec![],
         confirming: JoinSet::new(),
         behind: vec![],
@@ -128,6 +135,9 @@ pub async fn run(
             Some(news) = news.recv() => feeds.learn(news),
             Some(Ok((openings, passed))) = feeds.confirming.join_next() => {
                 feeds.confirmed(openings, passed);
+            }
+            Some(Ok((subscribers, events))) = feeds.replaying.join_next() => {
+                feeds.join(subscribers, Some(events));
             }
             Some(Ok(caught_up)) = feeds.catching_up.join_next() => feeds.caught_up(caught_up),
             _ = ticks.tick() => feeds.tick(),
@@ -152,7 +162,7 @@ impl Feeds {
                 Ok(()) => self.resume_or_restart(opening),
                 Err(refusal) => opening.reply.refuse(refusal),
             },
-            FeedNews::Started(subscribers) => self.join(subscribers),
+            FeedNews::Started(subscribers) => self.join(subscribers, None),
             FeedNews::Refused(reply, refusal) => self.end(id_of(&reply), Some(&refusal)),
             FeedNews::Leave(reply, _turn) => self.end(id_of(&reply), None),
             FeedNews::Mark(reply, _turn) => reply.answer(self.mark(reply.connection.id)),
@@ -200,7 +210,8 @@ impl Feeds {
             self.live.send(at, &block.effects.events);
             self.node.metrics.time(Stage::Feed, block.head.executed_at, self.node.now());
         }
-        let is_held = self.node.now() < self.held_until;
+        let is_held = self.node.now() < self.held_until
+            || self.resuming.len() + self.replaying.len() + self.catching_up.len() > 0;
         self.recent.push(at, block.effects.clone(), self.node.protocol(), is_held);
     }
 
@@ -235,7 +246,7 @@ impl Feeds {
     /// Resumes every feed that waits for it, in one pass over the recent blocks.
     fn resume(&mut self) {
         let began = self.node.now();
-        if began < self.next_replay_at {
+        if began < self.next_replay_at || self.replaying.len() >= REPLAYS_MAX {
             return;
         }
         if !self.ahead.is_empty() {
@@ -243,11 +254,13 @@ impl Feeds {
             self.confirming.spawn(async move { (ahead, node.barrier().await) });
         }
         let resuming = std::mem::take(&mut self.resuming);
+        let opening_time = OPENING_TIME * resuming.len() as u64;
         if !resuming.is_empty() {
-            self.join(resuming);
+            self.join(resuming, None);
             self.held_until = self.node.now() + REPLAY_HOLD;
         }
-        self.next_replay_at = began + (self.node.now() - began) * REPLAY_ONE_IN;
+        let replay_time = (self.node.now() - began).saturating_sub(opening_time);
+        self.next_replay_at = began + replay_time * REPLAY_ONE_IN;
     }
 
     fn is_ahead(&self, opening: &Opening) -> bool {
@@ -284,13 +297,16 @@ impl Feeds {
         self.node.head.borrow().as_ref().map(of).unwrap_or_default()
     }
 
-    /// Sends subscribers the blocks that they have missed, and adds them to the live ones.
-    fn join(&mut self, subscribers: Vec<(Topic, Subscriber)>) {
+    /// Sends subscribers the blocks that they have missed, and adds them to the live ones. They may have
+    /// just been `replayed` that many events on the pool.
+    fn join(&mut self, subscribers: Vec<(Topic, Subscriber)>, replayed: Option<usize>) {
         let (mut joining, mut oldest) = (Subscribers::default(), u64::MAX);
+        // A feed that was closed and opened again may be listed twice.
+        let mut listed = HashSet::default();
         for (topic, subscriber) in subscribers {
             let id = id_of(&subscriber.reply);
             let is_open = self.open.get(&id).is_some_and(|feed| feed.topic == topic);
-            if !is_open || !self.starting.contains_key(&id) {
+            if !is_open || !self.starting.contains_key(&id) || !listed.insert(id) {
                 continue;
             }
             if subscriber.seen < self.recent.replayable_after {
@@ -298,17 +314,35 @@ impl Feeds {
             } else if subscriber.seen < self.recent.in_memory_after {
                 self.behind.push((topic, subscriber));
             } else {
-                self.starting.remove(&id);
                 oldest = oldest.min(subscriber.seen);
                 joining.add(topic, subscriber);
             }
         }
-        self.recent.after(oldest).for_each(|(at, effects)| joining.send(*at, &effects.events));
-        joining.into_list().into_iter().for_each(|(topic, joined)| self.live.add(topic, joined));
+        self.replay(joining, oldest, replayed);
         if !self.behind.is_empty() && self.catching_up.is_empty() {
             let (host, archive) = (self.node.host.clone(), self.archive.clone());
             let (behind, through) = (std::mem::take(&mut self.behind), self.recent.newest().number);
-            self.catching_up.spawn(catch_up::run(host, archive, behind, through));
+            self.catching_up.spawn(catch_up::from_records(host, archive, behind, through));
+        }
+    }
+
+    /// A long replay runs on the pool, and then again for the blocks that came meanwhile. Once that
+    /// no longer halves what is left, the rest is replayed here, where new blocks wait for it.
+    fn replay(&mut self, mut joining: Subscribers, after: u64, replayed: Option<usize>) {
+        let events: usize = self.recent.after(after).map(|(_, it)| it.events.len()).sum();
+        if events > EVENTS_PER_TURN
+            && self.replaying.len() < REPLAYS_MAX
+            && replayed.is_none_or(|before| 2 * events <= before)
+        {
+            let blocks = self.recent.after(after).cloned().collect();
+            let replay = catch_up::from_memory(self.node.host.clone(), joining, blocks);
+            self.replaying.spawn(async move { (replay.await, events) });
+            return;
+        }
+        self.recent.after(after).for_each(|(at, effects)| joining.send(*at, &effects.events));
+        for (topic, joined) in joining.into_list() {
+            self.starting.remove(&id_of(&joined.reply));
+            self.live.add(topic, joined);
         }
     }
 
@@ -318,7 +352,7 @@ impl Feeds {
             self.recent.forget_evicted();
         }
         subscribers.append(&mut self.behind);
-        self.join(subscribers);
+        self.join(subscribers, None);
     }
 
     fn end(&mut self, id: FeedId, refusal: Option<&Refusal>) {
@@ -337,7 +371,7 @@ impl Feeds {
 
     fn end_all(&mut self, refusal: &Refusal) {
         (self.resuming, self.ahead, self.confirming) = Default::default();
-        (self.behind, self.catching_up) = Default::default();
+        (self.replaying, self.behind, self.catching_up) = Default::default();
         while let Some(id) = self.open.keys().next().copied() {
             self.end(id, Some(refusal));
         }

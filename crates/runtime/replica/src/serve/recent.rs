@@ -12,8 +12,9 @@ use crate::limits::{REPLAY_EVENTS_MAX, REPLAY_PACES_MIN, REPLAY_TIME_MAX};
 
 /// This many times the usual events are kept while feeds are resuming, batch by batch, from one block.
 const HOLD_FACTOR: usize = 4;
-/// Blocks this young are kept to that larger limit too, so that feeds can move at a peak.
-const HOLD_TIME: Span = Span::seconds(1);
+/// Blocks this young are kept to that larger limit too, so that feeds can move at a peak. Many
+/// feeds leave a follower that is 0.7 s behind, and may take as long again to arrive.
+const HOLD_TIME: Span = Span::millis(1_500);
 
 #[derive(Default)]
 pub struct Recent {

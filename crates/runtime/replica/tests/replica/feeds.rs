@@ -108,6 +108,17 @@ async fn a_feed_resumes_across_more_events_than_memory_keeps() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_feed_resumes_across_so_many_events_that_the_pool_replays_them() {
+    resumes_without_a_snapshot(async |group| {
+        for _ in 0..20 {
+            let others = (0..500).map(async |_| group.run(&alice(), add(Key::FUND, 1)).await);
+            futures::future::join_all(others).await;
+        }
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_feed_from_past_the_ledgers_last_block_gets_a_snapshot() {
     let (group, me) = (Group::home().await, alice().public());
     let block = group.run(&alice(), add(me, 1)).await.block + 2_000;
