@@ -47,3 +47,24 @@ one run each, without LTO:
 | After | 0.5 s | 578 ms |
 
 The second build also had other work in it, on the allocator and the snapshots.
+
+## When both followers lag
+
+On separate machines, credits in `worst-day` twice waited 2 to 5 s for their feeds. To reproduce that, the two followers with the most feeds were allowed to run for 3 ms in every 30.
+There were 120,000 traders on three senders, at 80,000 orders a second. Every connection left in about a second, **and the wait went on growing afterwards.**
+
+The code showed two causes. A replica replayed moved feeds on the thread that serves the live ones, and then rested for four times as long. Each connection that followed had more to replay, and so caused a longer rest.
+Meanwhile the blocks that it needed were held in memory for only 250 ms, and then had to be read from the records.
+
+- A long replay now runs on the pool, two at a time, with no rest. Only its last few blocks are replayed beside the live feeds.
+- Blocks stay in memory for 1.5 s, not 1, and for as long as any feed is resuming. The limit on their events is unchanged.
+- A connection passes over a follower that lags almost as much as its own. If it can, it also passes over the one with its other copy, which would have to move in turn.
+
+Old and new ran at the same time, on a machine that other work kept full. The changes were measured only together.
+
+| | The worst second's credit p99, s | Lock to credit p99, s |
+| --- | --- | --- |
+| Before (`374d443b`) | 3.49, 2.34, 0.95 | 3.29, 1.96, 0.54 |
+| After | 1.23, 0.98, 0.86 | 0.75, 0.59, 0.43 |
+
+Most of what is left is the 0.7 s for which 40,000 feeds sit out a lag before they move. It was not run again on separate machines, so that this was their cause is an inference.

@@ -108,14 +108,39 @@ async fn a_feed_resumes_across_more_events_than_memory_keeps() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_feed_resumes_across_so_many_events_that_the_pool_replays_them() {
-    resumes_without_a_snapshot(async |group| {
-        for _ in 0..20 {
-            let others = (0..500).map(async |_| group.run(&alice(), add(Key::FUND, 1)).await);
-            futures::future::join_all(others).await;
+async fn feeds_that_resume_from_far_back_amid_traffic_get_every_event_once() {
+    // More than is replayed beside the live feeds, and for more feeds than the pool takes at once.
+    const MISSED: u64 = 9_000;
+    const LIVE: u64 = 20;
+    let (group, me) = (Group::home().await, alice().public());
+    let [_, follower, ..] = group.ranks().await;
+    let add_one = async || group.run(&alice(), add(me, 1)).await.block;
+    let seen = FeedPosition { sequence: 0, block: add_one().await };
+    for _ in 0..MISSED / 500 {
+        futures::future::join_all((0..500).map(|_| add_one())).await;
+    }
+    pass(100).await;
+    group.seats[follower]
+        .machine
+        .set_job_delay(Duration::from_millis(9)..Duration::from_millis(10));
+    let traffic = async {
+        for _ in 0..LIVE {
+            add_one().await;
         }
-    })
-    .await;
+    };
+    let read = async |delay| {
+        pass(delay).await;
+        let (mut feed, mut last, mut total) = (follow(&group, follower, Some(seen)).await, 0, 1);
+        while total < 1 + MISSED + LIVE {
+            let (FeedPosition { sequence, .. }, events) = update(&mut feed).await;
+            assert_eq!(std::mem::replace(&mut last, sequence) + 1, sequence);
+            for event in events {
+                total += 1;
+                assert_eq!(event, counted(me, total));
+            }
+        }
+    };
+    tokio::join!(traffic, futures::future::join_all([0, 3, 6, 9].map(read)));
 }
 
 #[tokio::test(start_paused = true)]
