@@ -137,6 +137,7 @@ impl Describer {
             CashReason::WriteDown => Line::of_kind("write_down"),
             CashReason::Repayment => Line::of_kind("repayment"),
             CashReason::Rounding => Line::of_kind("rounding"),
+            CashReason::Transfer { .. } => Line::of_kind("transfer"),
             CashReason::BadDebt => Line::of_kind("bad_debt"),
         }
     }

@@ -9,6 +9,7 @@ mod bounds;
 mod chain;
 mod collateral;
 mod commands;
+mod family;
 mod follow;
 mod lanes;
 mod map;

@@ -6,6 +6,7 @@ use wire::{
     LedgerId, Lien, LienChange, LienId, Message, Operation, Outcome, Refusal, Span, Usd, Version,
 };
 
+use crate::sub_accounts::Destination;
 use crate::{Collateral, LIENS_PER_OWNER_MAX, funds};
 
 impl Collateral {
@@ -42,13 +43,14 @@ impl Collateral {
     }
 
     fn act(&mut self, context: &mut Context, command: &Command) -> Outcome {
-        let signer = command.signer;
+        let (signer, by_deadline) = (command.signer, command.deadline.since(context.block.stamp));
         match command.action {
             Action::Lock { asset, amount, life } => {
-                return self.lock(context, signer, asset, amount, life);
+                return self.lock(context, signer, signer, asset, amount, life);
             }
             Action::TopUp { lien, amount, life } => {
-                return self.top_up(context, self.lien_of(context, signer, lien)?, amount, life);
+                let lien = self.lien_of(context, signer, lien)?;
+                return self.top_up(context, signer, lien, amount, life);
             }
             Action::Extend { lien, life } => {
                 return self.extend(context, self.lien_of(context, signer, lien)?, life);
@@ -58,10 +60,23 @@ impl Collateral {
                 self.approve_keeper(context, signer, asset, terms)?;
             }
             Action::Release { lien, amount } => {
-                self.ask_release(context, command, lien, amount, None, None)?;
+                self.ask_release(context, signer, lien, amount, None, by_deadline)?;
             }
             Action::ReleaseWithLimits { lien, amount, seize_max, within } => {
-                self.ask_release(context, command, lien, amount, seize_max, within)?;
+                let within = within.unwrap_or(by_deadline);
+                self.ask_release(context, signer, lien, amount, seize_max, within)?;
+            }
+            Action::ActFor { account, ref action } => {
+                signer.require_parent_of(&account)?;
+                let action = Action::clone(action);
+                return self.run(context, &Command { signer: account, action, ..*command });
+            }
+            Action::FundSubAccount { account, upkeep } => {
+                return self.fund_sub_account(context, command, account, upkeep);
+            }
+            Action::MoveCollateral { lien, to, amount, life, seize_max } => {
+                let destination = Destination { to, life };
+                self.begin_move(context, command, lien, (amount, seize_max), destination)?;
             }
             Action::Mint { asset, ref grants } => {
                 if self.funds.supply(asset)?.asset.issuer != signer {
@@ -118,22 +133,75 @@ impl Collateral {
         self.funds.transfer(context, from, to, asset, amount)
     }
 
-    fn lock(
+    /// `payer` is the owner, or its parent.
+    pub(crate) fn lock(
         &mut self,
         context: &mut Context,
+        payer: Key,
         owner: Key,
         asset: AssetId,
         amount: Amount,
         life: Span,
     ) -> Outcome {
+        let expiry = self.check_new_lien(context, owner, life)?;
+        self.check_payer(context, payer, owner, asset, amount)?;
+        self.draw_on(context, payer, owner, asset, amount)?;
+        self.open_lien(context, owner, asset, amount, expiry)
+    }
+
+    fn check_payer(
+        &self,
+        context: &Context,
+        payer: Key,
+        owner: Key,
+        asset: AssetId,
+        amount: Amount,
+    ) -> Result<(), Refusal> {
+        self.funds.require_free(payer, asset, amount)?;
+        if payer != owner {
+            self.funds.holders.check_command(payer, asset, context.block.stamp)?;
+            self.funds.holders.check_transfer(payer, owner, asset, amount)?;
+        }
+        Ok(())
+    }
+
+    fn draw_on(
+        &mut self,
+        context: &mut Context,
+        payer: Key,
+        owner: Key,
+        asset: AssetId,
+        amount: Amount,
+    ) -> Result<(), Refusal> {
+        if payer != owner {
+            self.transfer(context, payer, owner, asset, amount)?;
+            self.drop_keeper_if_empty(payer, asset);
+        }
+        Ok(())
+    }
+
+    /// Returns the expiry that it would have.
+    pub(crate) fn check_new_lien(
+        &self,
+        context: &Context,
+        owner: Key,
+        life: Span,
+    ) -> Result<Height, Refusal> {
         self.require_room(context)?;
-        Refusal::unless_within(
-            "liens",
-            self.liens.count_owned_by(&owner) + 1,
-            LIENS_PER_OWNER_MAX,
-        )?;
+        let count = self.liens.count_owned_by(&owner) + 1;
+        Refusal::unless_within("liens", count, LIENS_PER_OWNER_MAX)?;
         let expiry = self.expiry_after(context, life)?;
-        self.require_seizable(context, expiry)?;
+        self.require_seizable(context, expiry).map(|()| expiry)
+    }
+
+    pub(crate) fn open_lien(
+        &mut self,
+        context: &mut Context,
+        owner: Key,
+        asset: AssetId,
+        amount: Amount,
+        expiry: Height,
+    ) -> Outcome {
         self.funds.lock(context, owner, asset, amount)?;
         let [locked, remaining, seized, dropped] = [Amount::ZERO; 4];
         let id = self.liens.next_id(self.id);
@@ -141,9 +209,10 @@ impl Collateral {
         Ok(self.add_to(context, lien, amount, LienChange::Locked))
     }
 
-    fn top_up(
+    pub(crate) fn top_up(
         &mut self,
         context: &mut Context,
+        payer: Key,
         lien: Lien,
         amount: Amount,
         life: Option<Span>,
@@ -153,8 +222,9 @@ impl Collateral {
         self.require_seizable(context, expiry)?;
         // The same units can be released and topped up again, so this total outgrows the supply.
         lien.locked.0.checked_add(amount.0).ok_or_else(|| Refusal::out_of_range("lien's total"))?;
-        self.funds.require_free(lien.owner, lien.asset, amount)?;
+        self.check_payer(context, payer, lien.owner, lien.asset, amount)?;
         self.admit_change(context, &lien, amount, expiry)?;
+        self.draw_on(context, payer, lien.owner, lien.asset, amount)?;
         self.funds.lock(context, lien.owner, lien.asset, amount)?;
         self.totals.top_ups.count(context, &lien, amount);
         Ok(self.add_to(context, Lien { expiry, ..lien }, amount, LienChange::ToppedUp))
@@ -199,29 +269,27 @@ impl Collateral {
         Done::Lien { lien }
     }
 
-    /// Passes the request on. Nothing is freed until the venue's `Drop` is proven here.
-    fn ask_release(
+    /// Passes the request on, and returns its deadline. Nothing is freed until the venue's `Drop` is proven here.
+    pub(crate) fn ask_release(
         &mut self,
         context: &mut Context,
-        command: &Command,
+        owner: Key,
         id: LienId,
         amount: Option<Amount>,
         seize_max: Option<Usd>,
-        within: Option<Span>,
-    ) -> Result<(), Refusal> {
-        let (owner, now) = (command.signer, context.block);
+        within: Span,
+    ) -> Result<Height, Refusal> {
         let lien = self.lien_of(context, owner, id)?;
         self.require_room(context)?;
         funds::require(amount.unwrap_or(lien.remaining), lien.remaining)?;
         Refusal::unless(seize_max.is_none_or(|it| it >= Usd::ZERO), "seize_max is negative")?;
-        let within = within.unwrap_or(command.deadline.since(now.stamp));
-        let deadline = now.height.plus(self.protocol.heights_ceil(within));
+        let deadline = context.block.height.plus(self.protocol.heights_ceil(within));
         let request = match context.version {
             Version::V1 => Message::ReleaseAsked { lien: id, owner, amount },
             _ => Message::ReleaseRequested { lien: id, owner, amount, deadline, seize_max },
         };
         context.send(LedgerId::VENUE, request);
-        Ok(())
+        Ok(deadline)
     }
 
     fn set_asset(

@@ -7,8 +7,11 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use imbl::OrdMap;
 use table::{Listed, Unordered};
-use wire::{Amount, AssetId, Key, MINIMUM_BALANCE_USUAL, Refusal, Span, Stamp};
+use wire::{
+    Amount, AssetId, Key, MINIMUM_BALANCE_USUAL, Refusal, SUB_ACCOUNTS_PER_PAGE, Span, Stamp,
+};
 
 /// Transfers leave at most this many owners with less than an asset's minimum balance.
 pub const SMALL_HOLDERS_MAX: u64 = 1_000;
@@ -25,6 +28,9 @@ pub(crate) struct Holders {
     small: BTreeMap<AssetId, u64>,
     /// The defaults that the venue has lowered. They apply where operators have set no minimum.
     lowered: BTreeMap<AssetId, Amount>,
+    /// How many assets each sub-account holds. No count here is zero.
+    #[borsh(skip)]
+    sub_accounts: OrdMap<Key, u32>,
 }
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -60,7 +66,17 @@ impl Holders {
     }
 
     pub fn reindex(&mut self) -> std::io::Result<()> {
-        self.holders.reindex()
+        self.holders.reindex()?;
+        self.sub_accounts.clear();
+        for ((owner, _), _) in self.holders.unordered().filter(|(it, _)| it.0.is_sub_account()) {
+            *self.sub_accounts.entry(*owner).or_default() += 1;
+        }
+        Ok(())
+    }
+
+    pub fn sub_accounts_page(&self, parent: &Key, after: Option<Key>) -> Vec<Key> {
+        let holders = self.sub_accounts.range(parent.sub_accounts_after(after));
+        holders.map(|(key, _)| *key).take(SUB_ACCOUNTS_PER_PAGE).collect()
     }
 
     pub fn set_minimum(&mut self, asset: AssetId, amount: Amount) {
@@ -189,6 +205,11 @@ impl Holders {
             Amount::ZERO => self.holders.remove(&(owner, asset)),
             _ => self.holders.insert((owner, asset), new),
         };
+        let [had, has] = [old.held, held].map(|it| u32::from(it > Amount::ZERO));
+        if had != has && owner.is_sub_account() {
+            let count = self.sub_accounts.remove(&owner).unwrap_or(0) + has - had;
+            self.sub_accounts.extend((count > 0).then_some((owner, count)));
+        }
         if is_small != old.is_small {
             let count = self.small.remove(&asset).unwrap_or(0) + u64::from(is_small);
             let count = count - u64::from(old.is_small);

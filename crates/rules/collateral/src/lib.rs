@@ -14,6 +14,7 @@ mod liens;
 mod messages;
 mod records;
 mod statement;
+mod sub_accounts;
 mod top_ups;
 
 use std::{io, thread};
@@ -31,6 +32,8 @@ pub use crate::holders::{COMMANDS_PER_MINIMUM, SMALL_HOLDERS_MAX};
 use crate::keepers::Keepers;
 use crate::liens::Liens;
 use crate::statement::Totals;
+pub use crate::sub_accounts::MOVES_MAX;
+use crate::sub_accounts::Moves;
 
 /// The most live liens that one owner may have on one ledger.
 pub const LIENS_PER_OWNER_MAX: usize = 50_000;
@@ -78,6 +81,8 @@ impl Rules for Collateral {
             self.backlog.clear();
         }
         if !context.repairs.is_empty() {
+            // Their requests or answers may be lost.
+            self.totals.moves = Moves::default();
             self.send_statement(context);
         }
         inbox.iter().for_each(|(_, message)| self.receive(context, message));
@@ -96,6 +101,9 @@ impl Rules for Collateral {
                 keepers: self.keepers_of(&context, *owner),
             })),
             Query::Liens { from } => Ok(View::Liens(self.liens.page(*from))),
+            Query::SubAccounts { parent, after } => {
+                Ok(View::SubAccounts(self.funds.holders.sub_accounts_page(parent, *after)))
+            }
             Query::Supply => Ok(View::Supply(self.funds.supplies().cloned().collect())),
             &Query::MinimumBalance { asset } => self
                 .funds
@@ -201,6 +209,9 @@ impl Collateral {
                 true => holders.charge_first_half(lien.owner, lien.asset, now),
                 false => holders.charge_command(lien.owner, lien.asset, now),
             }
+        }
+        if lien.remaining == Amount::ZERO {
+            self.totals.moves.end(lien.id);
         }
         self.liens.put(lien);
         context.emit(Event::Lien { lien, change: why, amount });

@@ -14,7 +14,12 @@ impl Collateral {
             }
             Message::Drop { lien, amount } => {
                 if let Some(lien) = self.liens.get(lien, context.block.height) {
-                    self.take_from(context, lien, amount.min(lien.remaining), LienChange::Released);
+                    let (amount, moving) =
+                        (amount.min(lien.remaining), self.totals.moves.end(lien.id));
+                    self.take_from(context, lien, amount, LienChange::Released);
+                    if let Some(moving) = moving {
+                        self.finish_move(context, lien, amount, moving);
+                    }
                 }
             }
             Message::Payout { payout, to, asset, amount } => {
@@ -25,6 +30,7 @@ impl Collateral {
                 }
             }
             Message::ReleaseRefused { lien, owner, ref refusal } => {
+                self.totals.moves.end(lien);
                 context.emit(Event::ReleaseRefused { owner, lien, refusal: refusal.clone() });
             }
             Message::LowerMinimum { asset, amount } => {

@@ -8,6 +8,7 @@ use ledger::{Context, TotalsByOwner};
 use wire::{Amount, AssetId, Key, LedgerId, Lien, Message, Version};
 
 use crate::Collateral;
+use crate::sub_accounts::Moves;
 use crate::top_ups::{TopUps, Unacknowledged};
 
 /// This ledger's count of what the venue has seized and paid, since both ran version 2.
@@ -17,6 +18,7 @@ pub(crate) struct Totals {
     /// Whether payouts may still arrive that the venue issued under version 1, and did not count.
     pub skips_payouts: bool,
     pub top_ups: TopUps,
+    pub moves: Moves,
 }
 
 /// Precedes what version 4 added. It stands where earlier versions have a flag, which is never this.
@@ -26,8 +28,8 @@ impl BorshSerialize for Totals {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let TopUps { unstated, unacknowledged } = &self.top_ups;
         self.by_owner.serialize(writer)?;
-        if *unacknowledged != Unacknowledged::default() {
-            (ADDED_IN_V4, unacknowledged).serialize(writer)?;
+        if *unacknowledged != Unacknowledged::default() || self.moves != Moves::default() {
+            (ADDED_IN_V4, unacknowledged, &self.moves).serialize(writer)?;
         }
         write_flag_and(self.skips_payouts, &Vec::from_iter(unstated), writer)
     }
@@ -36,14 +38,14 @@ impl BorshSerialize for Totals {
 impl BorshDeserialize for Totals {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let by_owner = TotalsByOwner::deserialize_reader(reader)?;
-        let (unacknowledged, flag) = match u8::deserialize_reader(reader)? {
+        let (unacknowledged, moves, flag) = match u8::deserialize_reader(reader)? {
             ADDED_IN_V4 => BorshDeserialize::deserialize_reader(reader)?,
-            flag => (Unacknowledged::default(), flag),
+            flag => (Unacknowledged::default(), Moves::default(), flag),
         };
         let (skips_payouts, unstated): (_, Vec<(u64, Amount)>) =
             read_flag_and(&mut [flag].chain(reader))?;
         let top_ups = TopUps { unstated: unstated.into_iter().collect(), unacknowledged };
-        Ok(Self { by_owner, skips_payouts, top_ups })
+        Ok(Self { by_owner, skips_payouts, top_ups, moves })
     }
 }
 

@@ -36,12 +36,14 @@ mod settlement;
 mod shards;
 mod standing;
 mod state;
+mod sub_accounts;
 mod trading;
 mod venue;
 mod versioned;
 mod views;
 mod warm;
 
+pub use sub_accounts::TRANSFERS_PER_HOUR;
 pub use venue::Venue;
 pub use versioned::Versioned;
 

@@ -1,17 +1,12 @@
 //! Previews. The action really runs and is then undone, so it cannot differ from the real thing.
 
 use ledger::{Context, Reading, Rules};
-use wire::Action::{self, PayDebt, Payout, Release, ReleaseWithLimits, Trade};
+use wire::Action::{self, PayDebt, Payout, Release, ReleaseWithLimits, Trade, TransferCash};
 use wire::{Key, Outcome, Preview, Refusal, View};
 
 use crate::state::account::AccountId;
 use crate::trading::rounds::Pending;
 use crate::{PREVIEW_STEPS_MAX, Venue};
-
-/// The account that a preview of `key`'s action shows.
-pub(crate) fn shown<'a>(key: &'a Key, action: &'a Action) -> &'a Key {
-    if let Trade { account: Some(owner), .. } = action { owner } else { key }
-}
 
 fn view(before: wire::Account, after: wire::Account, outcome: Outcome) -> View {
     let (done, refusal) = (outcome.clone().ok(), outcome.err());
@@ -25,7 +20,7 @@ impl Venue {
         key: &Key,
         action: &Action,
     ) -> Result<View, Refusal> {
-        let shown = shown(key, action);
+        let shown = action.account(key);
         let (outcome, after) =
             self.try_out(context, key, action, |venue| venue.account_view(shown))?;
         Ok(view(self.account_view(shown), after, outcome))
@@ -55,12 +50,13 @@ impl Venue {
     ) -> Result<(Outcome, T), Refusal> {
         Refusal::unless(
             matches!(
-                action,
+                action.inner(),
                 Trade { .. }
                     | Release { .. }
                     | ReleaseWithLimits { .. }
                     | Payout { .. }
                     | PayDebt { .. }
+                    | TransferCash { .. }
             ) && *key != Key::FUND,
             "only a trader's orders, releases, payments and payouts can be previewed",
         )?;

@@ -4,7 +4,6 @@ use ledger::{Context, Reading, Rules};
 use wire::{Key, Query, View};
 
 use crate::Venue;
-use crate::preview::shown;
 use crate::state::account::AccountId;
 use crate::views::{book_view, list_orders};
 
@@ -32,7 +31,7 @@ impl Venue {
                 self.treasury.repairs.read_totals(peer, after).within(|it| &mut it.treasury.repairs)
             }
             Query::Preview { ref account, ref action } => {
-                match self.find_large(shown(account, action)) {
+                match self.find_large(action.account(account)) {
                     Some(id) => self
                         .read_large_preview(context, id, account, action)
                         .unwrap_or_else(|refusal| Reading::now(Err(refusal))),

@@ -383,6 +383,14 @@ impl Venue {
             Action::ApproveAgent { agent, life } => {
                 self.traders.approve_agent(&self.shared, signer, *agent, *life)
             }
+            Action::ActFor { account, action } => {
+                signer.require_parent_of(account)?;
+                self.act(context, account, action)
+            }
+            &Action::TransferCash { from, to, value } => {
+                signer.require_owner_of_both(&from, &to)?;
+                self.custody().transfer_cash(context, from, to, value)
+            }
             Action::Trade { .. }
             | Action::Report { .. }
             | Action::TimedReport { .. }
@@ -395,6 +403,8 @@ impl Venue {
             | Action::Extend { .. }
             | Action::ApproveKeeper { .. }
             | Action::Keep { .. }
+            | Action::FundSubAccount { .. }
+            | Action::MoveCollateral { .. }
             | Action::FundPool { .. } => Err(Refusal::WrongLedger),
         }
     }

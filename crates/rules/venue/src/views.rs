@@ -57,6 +57,9 @@ impl Venue {
             Query::HeldSeizures { after } => {
                 View::HeldSeizures(self.treasury.held_seizures_after(*after))
             }
+            Query::SubAccounts { parent, after } => {
+                View::SubAccounts(self.sub_accounts_page(parent, *after))
+            }
             Query::Listings => View::Listings(self.listings_view()),
             Query::Risk => View::Risk(Box::new(self.risk_view())),
             Query::Preview { account, action } => self.clone().preview(context, account, action)?,

@@ -63,7 +63,11 @@ impl Action {
             Self::Trade { instructions, .. } => {
                 instructions.iter().map(Instruction::since).fold(ALWAYS, Version::max)
             }
-            Self::TimedReport { .. } => Version::V4,
+            Self::TimedReport { .. }
+            | Self::FundSubAccount { .. }
+            | Self::MoveCollateral { .. }
+            | Self::TransferCash { .. } => Version::V4,
+            Self::ActFor { action, .. } => action.since().max(Version::V4),
             Self::Mint { .. }
             | Self::Transfer { .. }
             | Self::Lock { .. }

@@ -5,7 +5,7 @@ use std::fmt;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use hex::FromHex;
 
-use crate::{Action, Hash, KeeperTerms, Key, Operation, ParseError, Refusal};
+use crate::{Action, Hash, KeeperTerms, Key, Operation, ParseError, Refusal, Upkeep};
 
 const PREFIX: &str = "tw";
 /// Receipts of transfers store this wording.
@@ -57,7 +57,9 @@ impl Action {
         match (self, self.operation()) {
             // A mint may have thousands of grants, and its issuer can repeat one that went astray.
             (Self::Mint { grants, .. }, _) => grants.iter().try_for_each(|it| it.to.check_usable()),
-            (Self::Transfer { to: key, .. }, _)
+            (Self::ActFor { action, .. }, _) => action.check_recipients(),
+            (Self::Transfer { to: key, .. } | Self::MoveCollateral { to: key, .. }, _)
+            | (Self::FundSubAccount { account: key, upkeep: Upkeep::Lock { .. } }, _)
             | (Self::ApproveAgent { agent: key, life: Some(_) }, _)
             | (Self::ApproveKeeper { terms: Some(KeeperTerms { key, .. }), .. }, _)
             | (_, Some(Operation::DrawFund { to: key, .. })) => key.check_genuine(),

@@ -81,6 +81,27 @@ pub enum Action {
     /// At the venue from version 4, signed by a reporter: current prices. Their age counts from `echo`,
     /// a block that the reporter saw first. `clock` is its wall clock, read after that block.
     TimedReport { markets: Vec<MarketPrice>, assets: Vec<AssetPrice>, echo: Echo, clock: Stamp },
+    /// On either ledger from version 4, signed by the parent of the sub-account `account`: do what its
+    /// own key would. A trade or a dead-man's switch names the account instead, as an agent's does.
+    ActFor {
+        account: Key,
+        #[borsh(deserialize_with = "Action::read_inner")]
+        #[schema(no_recursion)]
+        action: Box<Action>,
+    },
+    /// On a collateral ledger from version 4: lock or top up for a sub-account, from its parent's free funds.
+    FundSubAccount { account: Key, upkeep: Upkeep },
+    /// On a collateral ledger from version 4: release from a lien of the signer or a sub-account, and pass
+    /// what the venue drops `to` another of them. It is locked there for `life`, or else left free.
+    MoveCollateral {
+        lien: LienId,
+        to: Key,
+        amount: Option<Amount>,
+        life: Option<Span>,
+        seize_max: Option<Usd>,
+    },
+    /// At the venue from version 4: move cash between open accounts of the signer and its sub-accounts.
+    TransferCash { from: Key, to: Key, value: Usd },
 }
 
 /// One recipient of newly minted units.
@@ -188,7 +209,9 @@ impl Action {
             | Action::Lock { .. }
             | Action::TopUp { .. }
             | Action::Extend { .. }
-            | Action::Keep { .. } => true,
+            | Action::Keep { .. }
+            | Action::FundSubAccount { .. } => true,
+            Action::ActFor { action, .. } => action.reduces_risk(),
             _ => false,
         }
     }
@@ -208,6 +231,7 @@ impl Action {
             Action::Report { markets, assets } | Action::TimedReport { markets, assets, .. } => {
                 ("prices", markets.len() + assets.len(), MARKETS_MAX + ASSETS_MAX)
             }
+            Action::ActFor { action, .. } => return action.check_inner(),
             _ => return Ok(()),
         };
         if count == 0 {

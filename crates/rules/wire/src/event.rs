@@ -250,6 +250,10 @@ pub enum CashReason {
     Repayment,
     /// The fractions of micro-dollars that funding payments left over, which go to the fund.
     Rounding,
+    /// Cash sent to another account of the same parent, or received from it.
+    Transfer {
+        with: Key,
+    },
 }
 
 /// Something to subscribe to.

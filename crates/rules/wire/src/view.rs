@@ -58,6 +58,8 @@ pub enum Query {
     HeldSeizures { after: Option<SeizureId> },
     /// Either ledger: the version of the rules that it runs, and the newest that the replica could.
     Versions,
+    /// Either ledger: a page of the keys of `parent`'s sub-accounts that hold or owe anything here, in order.
+    SubAccounts { parent: Key, after: Option<Key> },
 }
 
 /// The answer to a [`Query`].
@@ -91,6 +93,7 @@ pub enum View {
     Mandates(Vec<Signed>),
     HeldSeizures(Vec<HeldSeizure>),
     Versions(Versions),
+    SubAccounts(Vec<Key>),
 }
 
 /// Roughly how many liens or claims are on a page. Reading one holds up other queries for about 1 ms.

@@ -3,6 +3,7 @@
 
 mod compare;
 mod keepers;
+mod moves;
 mod repair;
 mod top_ups;
 
@@ -15,7 +16,7 @@ use crate::money::Executed;
 use crate::report::{Findings, require};
 use crate::totals::Tally;
 use crate::wide::{Wide, ZERO, wide};
-use crate::{Check, Map};
+use crate::{Check, Map, family};
 
 /// An expired lien must be returned within this many heights of the last one that was.
 const RETURN_HEIGHTS_MAX: u64 = 10;
@@ -38,6 +39,8 @@ pub struct Collateral {
     counts_payouts: bool,
     #[borsh(skip)]
     top_ups: top_ups::TopUps,
+    #[borsh(skip)]
+    moves: moves::Moves,
     #[borsh(skip)]
     changed: Changed,
 }
@@ -84,6 +87,7 @@ impl Collateral {
             totals: Tally::default(),
             counts_payouts: true,
             top_ups: top_ups::TopUps::founded(),
+            moves: moves::Moves::founded(),
             changed: Changed::default(),
         }
     }
@@ -91,7 +95,7 @@ impl Collateral {
     pub fn read_v1(bytes: &mut &[u8]) -> std::io::Result<Self> {
         let (id, protocol, block, height, assets, free, liens, by_expiry, newest_lien, last_return) =
             BorshDeserialize::deserialize(bytes)?;
-        let (keepers, totals, counts_payouts, top_ups, changed) = Default::default();
+        let (keepers, totals, counts_payouts, top_ups, moves, changed) = Default::default();
         Ok(Self {
             id,
             protocol,
@@ -107,6 +111,7 @@ impl Collateral {
             totals,
             counts_payouts,
             top_ups,
+            moves,
             changed,
         })
     }
@@ -143,6 +148,7 @@ impl Collateral {
             self.check_statement(repair::statement_in(&block.record.effects.sent), out);
         }
         self.top_ups.follow(block.record);
+        self.moves.begin_block(block);
         for (_, message) in &block.arrived {
             self.apply_message(message, out);
         }
@@ -150,6 +156,8 @@ impl Collateral {
             self.apply_command(&signed.command, done, out);
         }
         let changed = std::mem::take(&mut self.changed);
+        let ended = changed.liens.values().filter(|it| it.remaining == Amount::ZERO);
+        ended.for_each(|lien| self.moves.end(lien.id));
         self.compare_events(&changed, events, out);
         changed.due
     }
@@ -218,10 +226,13 @@ impl Collateral {
             }
             Message::Drop { lien, amount } => {
                 if let Some(lien) = self.take_from(lien, amount, out) {
-                    self.store(Lien { dropped: plus(lien.dropped, amount), ..lien });
+                    let lien = Lien { dropped: plus(lien.dropped, amount), ..lien };
+                    self.store(lien);
                     self.add_free(lien.owner, lien.asset, wide(amount), out);
+                    self.finish_move(lien, amount, out);
                 }
             }
+            Message::ReleaseRefused { lien, .. } => self.moves.end(lien),
             Message::Payout { to, asset, amount, .. } => {
                 self.add_to_pool(asset, -wide(amount), out);
                 self.add_free(to, asset, wide(amount), out);
@@ -248,14 +259,7 @@ impl Collateral {
                 self.send(Message::PoolFunded { asset, amount });
             }
             (&Action::Lock { asset, amount, life }, Done::Lien { lien: told }) => {
-                let id = told.id;
-                let new = id.ledger == self.id && Some(id) > self.newest_lien;
-                require!(out, new, WrongLien, "the lien id {id} is not new");
-                self.newest_lien = self.newest_lien.max(Some(id));
-                let [locked, remaining, seized, dropped] = [Amount::ZERO; 4];
-                let expiry = self.height;
-                let empty = Lien { id, owner, asset, expiry, locked, remaining, seized, dropped };
-                self.lock(empty, amount, Some(life), told, out);
+                self.open_lien(owner, asset, (amount, life), told, out)
             }
             (&Action::TopUp { lien, amount, life }, Done::Lien { lien: told }) => {
                 if let Some(lien) = self.owned(lien, owner, out) {
@@ -275,6 +279,22 @@ impl Collateral {
                 let as_owner = Command { signer: owner, action: upkeep.into(), ..*command };
                 self.apply_command(&as_owner, done, out);
             }
+            (Action::ActFor { account, action }, _) => {
+                let own = family::as_own(command, *account, Action::clone(action), out);
+                self.apply_command(&own, done, out);
+            }
+            (&Action::FundSubAccount { account, upkeep }, Done::Lien { lien: told }) => {
+                if let Upkeep::Lock { amount, .. } | Upkeep::TopUp { amount, .. } = upkeep {
+                    self.add_free(owner, told.asset, -wide(amount), out);
+                    self.add_free(account, told.asset, wide(amount), out);
+                }
+                self.apply_command(
+                    &family::as_own(command, account, upkeep.into(), out),
+                    done,
+                    out,
+                );
+            }
+            (Action::MoveCollateral { .. }, _) => self.begin_move(command, out),
             (&Action::Release { lien, amount }, _) if self.changed.is_v1 => {
                 self.owned(lien, owner, out);
                 self.send(Message::ReleaseAsked { lien, owner, amount });
@@ -319,6 +339,24 @@ impl Collateral {
         for grant in grants {
             self.add_free(grant.to, asset, wide(grant.amount), out);
         }
+    }
+
+    fn open_lien(
+        &mut self,
+        owner: Key,
+        asset: AssetId,
+        (amount, life): (Amount, Span),
+        told: &Lien,
+        out: &mut Findings,
+    ) {
+        let id = told.id;
+        let new = id.ledger == self.id && Some(id) > self.newest_lien;
+        require!(out, new, WrongLien, "the lien id {id} is not new");
+        self.newest_lien = self.newest_lien.max(Some(id));
+        let [locked, remaining, seized, dropped] = [Amount::ZERO; 4];
+        let expiry = self.height;
+        let empty = Lien { id, owner, asset, expiry, locked, remaining, seized, dropped };
+        self.lock(empty, amount, Some(life), told, out);
     }
 
     /// Adds to a lien and to its life, and checks what its owner was `told`.

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
-use crate::Map;
 use crate::report::{Findings, require};
+use crate::{Map, family};
 
 /// For each owner, its agents and when their approval ends.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -24,7 +24,7 @@ impl Agents {
     }
 
     pub fn check(&self, signer: Key, account: Option<Key>, now: Stamp, out: &mut Findings) {
-        let Some(owner) = account.filter(|owner| *owner != signer) else { return };
+        let Some(owner) = account.filter(|owner| !family::owns(signer, *owner)) else { return };
         let mut agents = self.0.get(&owner).into_iter().flatten();
         let approved = agents.any(|agent| agent.key == signer && now < agent.until);
         require!(out, approved, Unauthorised, "{signer} acted for {owner}, and is not its agent");

@@ -45,6 +45,7 @@ impl Venue {
         let is_trader = account != Key::FUND;
         match reason {
             CashReason::Funding { market } => self.settle_funding(account, market, change, out),
+            CashReason::Transfer { with } => self.transfer_cash(account, with, change, out),
             CashReason::Rounding => {
                 let allowed = !is_trader && (ZERO..=self.funding_dust).contains(&change);
                 require!(out, allowed, NotConserved, "{account} got ${change} for rounding");

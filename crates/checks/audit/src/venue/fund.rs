@@ -89,6 +89,13 @@ impl Venue {
         }
     }
 
+    /// Values it at its worst, and puts off the next sample.
+    pub(super) fn sample_fund(&mut self) -> Valuation {
+        let pause = Span(MICROS_PER_ACCOUNT * self.accounts.len() as u64);
+        self.next_valuation = self.now.stamp.after(pause);
+        self.value_fund_at_worst()
+    }
+
     /// The venue may overstate a deficit while a link is stale.
     pub(super) fn is_deficit_exact(&self) -> bool {
         self.world.scene.bounds.iter().skip(1).all(|bound| bound.fresh)
@@ -112,9 +119,7 @@ impl Venue {
         }
         let repaid = !is_draw || self.write_downs.given.is_empty();
         require!(out, repaid, UnbackedPayout, "draw {id} came before a write-down was repaid");
-        let pause = Span(MICROS_PER_ACCOUNT * self.accounts.len() as u64);
-        self.next_valuation = self.now.stamp.after(pause);
-        let fund = self.value_fund_at_worst();
+        let fund = self.sample_fund();
         let most = if is_draw { fund.value + fund.rounding } else { fund.share(whole, 1) };
         require!(
             out,

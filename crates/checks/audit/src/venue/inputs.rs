@@ -7,10 +7,10 @@ use super::cash::Asked;
 use super::prices::priced;
 use super::requests::Request;
 use super::{Premiums, Venue, Verdict};
-use crate::Check;
 use crate::money::Executed;
 use crate::report::{Findings, require};
 use crate::wide::wide;
+use crate::{Check, family};
 
 /// A block whose allowance of background work is below this may do none for an account that waits.
 const ALLOWANCE_MIN: u32 = 64;
@@ -187,6 +187,14 @@ impl Venue {
             }
             &Action::ApproveAgent { agent, life } => {
                 self.agents.approve(signer, agent, life, self.now.stamp)
+            }
+            Action::ActFor { account, action } => {
+                let own = family::as_own(command, *account, Action::clone(action), out);
+                self.expect_command(&own, done, out);
+            }
+            &Action::TransferCash { from, to, value } => {
+                [from, to].into_iter().for_each(|it| family::require_owner(signer, it, out));
+                self.block.transfers.push((from, to, wide(value)));
             }
             other => {
                 out.violate(Check::MalformedRecord, format_args!("the venue accepted {other:?}"))

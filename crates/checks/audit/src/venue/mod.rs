@@ -38,6 +38,7 @@ mod stops;
 mod sums;
 mod sweep;
 mod trading;
+mod transfers;
 mod unused;
 mod views;
 mod write_down;
@@ -165,6 +166,8 @@ struct Open {
     /// The liens that owners chose to pay from, in order, and the most that each was to pay.
     payments: Vec<(Key, LienId, Option<Usd>)>,
     payouts: Vec<Asked>,
+    /// The cash that one account is to send to another.
+    transfers: Vec<(Key, Key, Wide)>,
     /// The held units that must be sent back to their owners.
     returns: Vec<(Key, AssetId, Amount)>,
     /// A seizure whose claim has not been cut yet.
@@ -491,6 +494,12 @@ impl Venue {
         require!(out, open.fills.is_empty(), NotConserved, "a trade lacks a fill");
         for (account, due) in open.cash_due {
             require!(out, due == ZERO, NotConserved, "{account}'s cash had to move by ${due} more");
+        }
+        for (from, to, value) in open.transfers {
+            out.violate(
+                crate::Check::NotConserved,
+                format_args!("{from} was to send ${value} to {to}"),
+            );
         }
         let made = open.transferred;
         require!(out, made == ZERO, NotConserved, "transfers of cash changed the total by ${made}");

@@ -199,11 +199,12 @@ impl Venue {
         let mut short = None;
         for (signed, receipt) in record.block.commands.iter().zip(&record.effects.receipts) {
             let Err(Refusal::PoolShort { available }) = receipt.outcome else { continue };
-            let (asset, value) = match (&signed.command.action, signed.command.action.operation()) {
-                (&Action::Payout { asset, value, .. }, _)
-                | (_, Some(&Operation::DrawFund { asset, value, .. })) => (asset, value),
-                _ => continue,
-            };
+            let (asset, value) =
+                match (signed.command.action.inner(), signed.command.action.operation()) {
+                    (&Action::Payout { asset, value, .. }, _)
+                    | (_, Some(&Operation::DrawFund { asset, value, .. })) => (asset, value),
+                    _ => continue,
+                };
             let units = self.units_for(asset, value);
             let wanted = self.wanted.entry(asset).or_default();
             *wanted = units.max(*wanted);

@@ -2,8 +2,8 @@
 
 use ledger::Context;
 use wire::{
-    Amount, AssetId, CashReason, Done, Event, Key, Message, Outcome, Payout, PayoutId, Rate,
-    Refusal, Span, Usd,
+    Amount, AssetId, CashReason, Done, Event, Key, LedgerId, Message, Outcome, Payout, PayoutId,
+    Rate, Refusal, Span, Usd, Version,
 };
 
 use super::release::check_backlog;
@@ -13,7 +13,7 @@ use crate::loss::fund::Reckoned;
 use crate::margin::Staged;
 use crate::math::amount_floor;
 use crate::parts::{Shared, Treasury};
-use crate::scopes::Custody;
+use crate::scopes::{AccountMut, Custody};
 use crate::state::account::{AccountId, FUND};
 
 impl Treasury {
@@ -47,6 +47,9 @@ impl Custody<'_> {
             return Err(Refusal::out_of_range("largest cut"));
         }
         let fund = self.check_payable(context, asset, value)?;
+        if owner.is_sub_account() {
+            require_sub_accounts_on(context, self.shared.listings[asset].terms.ledger)?;
+        }
         let no_cash = Refusal::CashShort { needed: value, available: Usd::ZERO };
         let id = self.traders.accounts.find(owner).filter(|id| *id != FUND).ok_or(no_cash)?;
         self.traders
@@ -68,10 +71,7 @@ impl Custody<'_> {
         }
         let paid = share.of(value);
         let payout = self.plan_payout(*owner, asset, paid)?;
-        for position in Vec::from_iter(self.traders.accounts[id].positions().nets()) {
-            self.account_mut(id).pay_funding(context, position.market);
-        }
-        self.account_mut(id).use_credit();
+        self.account_mut(id).prepare_to_withdraw(context);
         Ok(self.issue_payout(context, id, Payout { cut: value - paid, ..payout }))
     }
 
@@ -122,11 +122,7 @@ impl Custody<'_> {
         if !self.shared.links[ledger].is_fresh() {
             return Err(Refusal::LinkStale { ledger });
         }
-        if self.awaiting_write_off() > fund.drawable()
-            || self.treasury.has_held_units_to_settle(self.shared)
-        {
-            return Err(Refusal::Backlogged);
-        }
+        self.require_losses_known(&fund)?;
         // Nobody is cut by a deficit that is only the worst case.
         if fund.deficit() > Usd::ZERO {
             self.shared.permits().require_none_awaited()?;
@@ -136,6 +132,13 @@ impl Custody<'_> {
             Some(ledger) if guessed => Err(Refusal::LinkStale { ledger }),
             _ => Ok(fund),
         }
+    }
+
+    /// Refuses while work that is queued could yet show a deficit.
+    pub(crate) fn require_losses_known(&self, fund: &Reckoned) -> Result<(), Refusal> {
+        let is_behind = self.awaiting_write_off() > fund.drawable()
+            || self.treasury.has_held_units_to_settle(self.shared);
+        if is_behind { Err(Refusal::Backlogged) } else { Ok(()) }
     }
 
     /// As much of `asset` as `value` buys. If the pool is short, debts are called in early.
@@ -202,8 +205,26 @@ impl Custody<'_> {
     }
 }
 
+/// A parent cannot reach its sub-account's funds on a ledger that runs an earlier version.
+fn require_sub_accounts_on(context: &Context, ledger: LedgerId) -> Result<(), Refusal> {
+    Refusal::unless(
+        context.peer(ledger).is_some_and(|it| it.version >= Version::V4),
+        "a sub-account can be paid only on a ledger that is known to run version 4",
+    )
+}
+
+impl AccountMut<'_> {
+    /// Must come before its owner takes cash out.
+    pub(crate) fn prepare_to_withdraw(&mut self, context: &mut Context) {
+        for position in Vec::from_iter(self.account.positions().nets()) {
+            self.pay_funding(context, position.market);
+        }
+        self.use_credit();
+    }
+}
+
 impl Staged<'_> {
-    fn check_withdrawal(&self, treasury: &Treasury, value: Usd) -> Result<(), Refusal> {
+    pub(crate) fn check_withdrawal(&self, treasury: &Treasury, value: Usd) -> Result<(), Refusal> {
         let standing = self.last_standing();
         let (cash, engaged) =
             (standing.exposure.net_cash(self.account.cash), self.account.is_engaged());

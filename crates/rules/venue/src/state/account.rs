@@ -3,7 +3,7 @@
 
 use std::hash::Hash;
 use std::io;
-use std::ops::{Index, IndexMut};
+use std::ops::{Index, IndexMut, RangeBounds};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use table::{Listed, Lookup, Table};
@@ -12,6 +12,7 @@ use wire::{Agent, AssetId, Key, MarketId, OrderChange, OrderRef, Size, Stamp, Us
 use super::breaches::Breaches;
 use super::collections::{ByMarket, PerMarket, Sorted};
 use super::holding::{Holding, Holdings};
+use super::hourly::HourlyCount;
 use super::listings::Listings;
 use super::lookup::InHalves;
 use super::open_orders::{OpenOrders, Slot};
@@ -56,6 +57,8 @@ pub(crate) struct Account {
     /// Its margin to free, less the credit of the lapsed claims that it still holds.
     pub lapse_carry: Usd,
     pub volume: Volume,
+    /// The transfers of cash that it has sent.
+    pub transfers: HourlyCount,
     /// The exposure, and the epoch of the listings that it holds for. Its funding holds until the
     /// next is charged.
     #[borsh(skip)]
@@ -105,6 +108,7 @@ impl Account {
             bad_debt: BadDebt::default(),
             lapse_carry: Usd::ZERO,
             volume: Volume::default(),
+            transfers: HourlyCount::default(),
             memo: Default::default(),
         }
     }
@@ -429,6 +433,9 @@ pub(crate) struct Accounts {
     /// The places of closed accounts. Each holds a blank, which has the fund's key.
     #[borsh(skip)]
     vacant: Sorted<AccountId>,
+    /// In order of key, which keeps those of one parent together.
+    #[borsh(skip)]
+    sub_accounts: Sorted<Key, AccountId>,
 }
 
 impl Accounts {
@@ -445,6 +452,7 @@ impl Accounts {
         let places = || self.list.iter().map(|account| account.key).zip((0..).map(AccountId));
         let is_vacant = |(key, id): &(Key, AccountId)| *key == Key::FUND && *id != FUND;
         self.vacant = places().filter(is_vacant).map(|(_, id)| (id, ())).collect();
+        self.sub_accounts = places().filter(|(key, _)| key.is_sub_account()).collect();
         let open = places().filter(|it| !is_vacant(it)).map(|(_, id)| id);
         self.ids = Lookup::of(open, |id| self[id].key)?;
         Ok(())
@@ -474,6 +482,28 @@ impl Accounts {
 
     pub fn find(&self, key: &Key) -> Option<AccountId> {
         self.ids.get(key, |id| self[id].key)
+    }
+
+    /// The open sub-accounts with these `keys`, in order.
+    pub fn sub_accounts(
+        &self,
+        keys: impl RangeBounds<Key>,
+    ) -> impl Iterator<Item = (Key, AccountId)> {
+        self.sub_accounts.range(keys).map(|(key, id)| (*key, *id))
+    }
+
+    fn add_key(&mut self, key: Key, id: AccountId) {
+        self.ids.insert(&key, id);
+        if key.is_sub_account() {
+            self.sub_accounts.insert(key, id);
+        }
+    }
+
+    fn remove_key(&mut self, key: &Key, id: AccountId) {
+        self.ids.remove(key, id);
+        if key.is_sub_account() && self.sub_accounts.get(key) == Some(&id) {
+            self.sub_accounts.remove(key);
+        }
     }
 
     /// Nearly always what [`find`](Self::find) would give, without reading the account.
@@ -515,7 +545,7 @@ impl Accounts {
                 .unwrap_or_else(|| AccountId(self.list.push(Account::default())));
             self.vacant.remove(&id);
             self[id] = Account::new(key);
-            self.ids.insert(&key, id);
+            self.add_key(key, id);
             id
         })
     }
@@ -530,19 +560,19 @@ impl Accounts {
         if key == old.key && key != Key::FUND {
             return old;
         }
-        self.ids.remove(&old.key, id);
+        self.remove_key(&old.key, id);
         if key == Key::FUND && id != FUND {
             self.vacant.add(id);
         } else {
             self.vacant.remove(&id);
-            self.ids.insert(&key, id);
+            self.add_key(key, id);
         }
         old
     }
 
     pub fn close(&mut self, id: AccountId) {
         let key = std::mem::take(&mut self[id]).key;
-        self.ids.remove(&key, id);
+        self.remove_key(&key, id);
         self.vacant.add(id);
     }
 }

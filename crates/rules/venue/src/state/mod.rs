@@ -45,6 +45,7 @@ mod guard;
 pub(crate) mod held;
 pub(crate) mod holders;
 pub(crate) mod holding;
+pub(crate) mod hourly;
 mod ladder;
 pub(crate) mod lent_claims;
 pub(crate) mod level;

@@ -15,9 +15,9 @@ pub(super) fn no_account() -> Refusal {
 impl AccountRef<'_> {
     /// Whether `signer` may trade for it.
     #[inline]
-    pub(super) fn allows(&self, signer: &Key) -> bool {
+    pub(crate) fn allows(&self, signer: &Key) -> bool {
         let is_agent = |it: &Agent| it.key == *signer && self.shared.now < it.until;
-        self.account.key == *signer || self.account.agents.iter().any(is_agent)
+        signer.owns(&self.account.key) || self.account.agents.iter().any(is_agent)
     }
 }
 

@@ -138,6 +138,11 @@ impl Rules for Versioned {
     }
 
     fn trader(&self, signer: &Key, account: Option<&Key>) -> Option<Trader> {
+        if let Self::V4(venue) = self
+            && let Some(family) = venue.family_trader(signer, account.unwrap_or(signer))
+        {
+            return Some(family);
+        }
         with_parts!(self, (shared, traders) => {
             let id = traders.accounts.find(account.unwrap_or(signer))?;
             let account = &traders.accounts[id];

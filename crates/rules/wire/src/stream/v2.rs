@@ -89,6 +89,10 @@ fn event(event: &mut Event) -> bool {
         Event::Seizure { seizure: it, .. } | Event::SeizureSettled { seizure: it, .. } => {
             seizure(it)
         }
+        // No real payout has this id.
+        Event::Cash { reason: reason @ CashReason::Transfer { .. }, .. } => {
+            *reason = CashReason::Payout { payout: PayoutId(0) }
+        }
         // A payout shows whatever goes back.
         Event::HeldSettled { .. } => return false,
         _ => {}
