@@ -226,6 +226,11 @@ impl Trader {
         self.execute(Action::DeadMansSwitch { account: self.principal, after }).await.map(drop)
     }
 
+    /// Chooses the account's leverage in a market, its margin call, or the asset that is seized first.
+    pub async fn prefer(&self, preference: wire::Preference) -> Result<()> {
+        self.execute(Action::Prefer { account: self.principal, preference }).await.map(drop)
+    }
+
     /// Lets `agent` trade for `life`, or with `None` stops it at once.
     pub async fn approve_agent(&self, agent: Key, life: Option<Span>) -> Result<()> {
         self.execute_as_owner(Action::ApproveAgent { agent, life }).await.map(drop)

@@ -59,6 +59,14 @@ impl Money {
         self.venue.held_seizures()
     }
 
+    pub fn all_preferences(&self) -> Vec<(Key, Preferences)> {
+        self.venue.all_preferences()
+    }
+
+    pub fn import_preferences(&mut self, (account, preferences): (Key, Preferences)) {
+        self.venue.import_preferences(account, preferences);
+    }
+
     pub fn hold(&mut self, seizure: HeldSeizure) {
         self.venue.hold(seizure);
     }

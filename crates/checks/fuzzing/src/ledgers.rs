@@ -82,6 +82,7 @@ pub(crate) fn venue_actions() -> Vec<Action> {
         Instruction::Cancel { order: OrderRef::Id(OrderId(1)) },
         Instruction::CancelAll { market: Some(MARKET) },
     ];
+    let prefer = |preference| Action::Prefer { account: None, preference };
     let mut actions = vec![
         trade(Side::Sell, 10),
         Action::Trade { account: None, instructions },
@@ -89,6 +90,9 @@ pub(crate) fn venue_actions() -> Vec<Action> {
         Action::PayDebt { lien: LIEN, value: Some(Usd::whole(1)) },
         Action::Payout { asset: ASSET, value: Usd::whole(1), cut_max: Rate(1_000) },
         Action::DeadMansSwitch { account: None, after: Some(Span::seconds(10)) },
+        prefer(Preference::InitialMargin { market: MarketId(0), rate: Some(Rate(500_000)) }),
+        prefer(Preference::MarginCall { level: Some(Rate::whole(100)) }),
+        prefer(Preference::SeizeFirst { asset: Some(ASSET) }),
         Action::ApproveAgent { agent: other, life: Some(Span::hours(1)) },
     ];
     actions

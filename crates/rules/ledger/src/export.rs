@@ -58,6 +58,10 @@ fn next_page(query: &Query, view: &View) -> Option<Query> {
             (count > 0).then_some(Query::Statement { ledger, skip: skip + count })
         }
         (_, View::HeldSeizures(page)) => Some(Query::HeldSeizures { after: Some(page.last()?.id) }),
+        // An account's stored layout has no room for these.
+        (&Query::Account { account }, View::Account(view)) => {
+            (view.preferences != wire::Preferences::NONE).then_some(Query::Preferences { account })
+        }
         _ => None,
     }
 }

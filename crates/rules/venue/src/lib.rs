@@ -27,6 +27,7 @@ mod operators;
 mod oracle;
 mod parts;
 mod pause;
+mod preferences;
 mod preview;
 mod reading;
 mod records;

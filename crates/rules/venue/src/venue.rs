@@ -214,7 +214,10 @@ impl Venue {
         reported: Vec<Outcome>,
         rechecked: bool,
     ) -> Vec<Outcome> {
-        self.run_task(Task::Revisits, |it, budget| it.traders.revisit_watched(&it.shared, budget));
+        self.run_task(Task::Revisits, |it, budget| {
+            it.traders.revisit_watched(&it.shared, budget);
+            it.traders.renew_margin_calls(&it.shared, budget);
+        });
         self.review_touched(context);
         self.custody().reckon();
 
@@ -390,6 +393,9 @@ impl Venue {
             &Action::TransferCash { from, to, value } => {
                 signer.require_owner_of_both(&from, &to)?;
                 self.custody().transfer_cash(context, from, to, value)
+            }
+            Action::Prefer { account, preference } => {
+                self.custody().prefer(context, signer, account.as_ref(), *preference)
             }
             Action::Trade { .. }
             | Action::Report { .. }

@@ -60,6 +60,11 @@ impl Venue {
             Query::SubAccounts { parent, after } => {
                 View::SubAccounts(self.sub_accounts_page(parent, *after))
             }
+            Query::Preferences { account } => {
+                let found =
+                    self.traders.accounts.find(account).map(|id| &self.traders.accounts[id]);
+                View::Preferences(found.map(|it| it.preferences().clone()).unwrap_or_default())
+            }
             Query::Listings => View::Listings(self.listings_view()),
             Query::Risk => View::Risk(Box::new(self.risk_view())),
             Query::Preview { account, action } => self.clone().preview(context, account, action)?,
@@ -120,6 +125,7 @@ impl Venue {
                 .copied()
                 .collect(),
             cancel_at: account.cancel_at,
+            preferences: account.preferences().clone(),
             volume: account.volume.at(self.shared.now),
             fee_tier: self.account(id).fee_tier().copied(),
             written_down: self.treasury.write_downs.owed_to(id),

@@ -63,7 +63,8 @@ impl Action {
             Self::Trade { instructions, .. } => {
                 instructions.iter().map(Instruction::since).fold(ALWAYS, Version::max)
             }
-            Self::TimedReport { .. }
+            Self::Prefer { .. }
+            | Self::TimedReport { .. }
             | Self::FundSubAccount { .. }
             | Self::MoveCollateral { .. }
             | Self::TransferCash { .. } => Version::V4,

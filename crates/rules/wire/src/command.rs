@@ -102,6 +102,9 @@ pub enum Action {
     },
     /// At the venue from version 4: move cash between open accounts of the signer and its sub-accounts.
     TransferCash { from: Key, to: Key, value: Usd },
+    /// At the venue, from version 4: make a choice about the account. An agent names the `account` it
+    /// acts for, and may choose only initial margins.
+    Prefer { account: Option<Key>, preference: Preference },
 }
 
 /// One recipient of newly minted units.

@@ -108,6 +108,11 @@ pub enum Event {
     /// Venue: the price of a held seizure's units is now known. A `Payout` with no value follows for
     /// any that are `returned`.
     HeldSettled { account: Key, seizure: SeizureId, asset: AssetId, kept: Amount, returned: Amount },
+    /// Venue: the account made this choice. Each is set back to its default when the account empties.
+    Preferred { account: Key, preference: Preference },
+    /// Venue: the account's `equity` is under its chosen `level` times its `maintenance` margin. This
+    /// comes at most once a minute, unless the level is set again.
+    MarginCall { account: Key, level: Rate, equity: Usd, maintenance: Usd },
 }
 
 /// Why the venue did not keep all of a lock.
@@ -310,7 +315,7 @@ impl Event {
             Balance { .. } | Pool { .. } | SupplyCap { .. } | OutflowLimit { .. } => false,
             Funding { .. } | HeldSettled { .. } => true,
             Prices { markets, .. } => !markets.is_empty(),
-            Doubt { .. } | Paused { .. } => false,
+            Doubt { .. } | Paused { .. } | Preferred { .. } | MarginCall { .. } => false,
             Bound { .. } | Grace { .. } | Frozen { .. } | Restated { .. } | Restored { .. } => {
                 false
             }
@@ -332,6 +337,8 @@ impl Event {
             | Claim { account, .. }
             | Cash { account, .. }
             | Breach { account, .. }
+            | Preferred { account, .. }
+            | MarginCall { account, .. }
             | LockReturned { account, .. }
             | Bankruptcy { account, .. }
             | Seizure { account, .. }

@@ -135,9 +135,9 @@ impl Action {
     #[inline]
     pub fn account<'a>(&'a self, signer: &'a Key) -> &'a Key {
         match self {
-            Self::Trade { account, .. } | Self::DeadMansSwitch { account, .. } => {
-                account.as_ref().unwrap_or(signer)
-            }
+            Self::Trade { account, .. }
+            | Self::DeadMansSwitch { account, .. }
+            | Self::Prefer { account, .. } => account.as_ref().unwrap_or(signer),
             Self::ActFor { account, .. } | Self::TransferCash { from: account, .. }
                 if signer.owns(account) =>
             {
@@ -153,6 +153,7 @@ impl Action {
             self,
             Self::Trade { .. }
                 | Self::DeadMansSwitch { .. }
+                | Self::Prefer { .. }
                 | Self::Keep { .. }
                 | Self::ActFor { .. }
                 | Self::FundSubAccount { .. }

@@ -60,6 +60,8 @@ pub enum Query {
     Versions,
     /// Either ledger: a page of the keys of `parent`'s sub-accounts that hold or owe anything here, in order.
     SubAccounts { parent: Key, after: Option<Key> },
+    /// Venue, from version 4: only the account's choices.
+    Preferences { account: Key },
 }
 
 /// The answer to a [`Query`].
@@ -94,6 +96,7 @@ pub enum View {
     HeldSeizures(Vec<HeldSeizure>),
     Versions(Versions),
     SubAccounts(Vec<Key>),
+    Preferences(Preferences),
 }
 
 /// Roughly how many liens or claims are on a page. Reading one holds up other queries for about 1 ms.
@@ -284,6 +287,9 @@ pub struct Account {
     #[borsh(skip)]
     #[serde(default)]
     pub held: Vec<HeldUnits>,
+    #[borsh(skip)]
+    #[serde(default)]
+    pub preferences: Preferences,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -27,6 +27,7 @@ pub(super) fn is_harmful_twice(action: &Action) -> bool {
         | Action::Extend { .. }
         | Action::Keep { upkeep: Upkeep::Extend { .. }, .. }
         | Action::DeadMansSwitch { .. }
+        | Action::Prefer { .. }
         | Action::ApproveAgent { .. } => false,
         _ => true,
     }

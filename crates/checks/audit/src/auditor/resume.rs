@@ -21,6 +21,7 @@ impl Model {
         let (ledgers, mut money): (_, Money) = BorshDeserialize::deserialize(bytes)?;
         if !bytes.is_empty() {
             Vec::deserialize(bytes)?.into_iter().for_each(|it| money.hold(it));
+            Vec::deserialize(bytes)?.into_iter().for_each(|it| money.import_preferences(it));
         }
         Ok(Self(ledgers, money))
     }
@@ -57,7 +58,7 @@ impl Auditor {
             && self.report().partial.is_empty()
             && self.ledgers.iter().all(|ledger| ledger.importing.is_none());
         let money = self.money.as_ref().filter(|_| is_sound)?;
-        Some((&self.ledgers, money, money.held_seizures()))
+        Some((&self.ledgers, money, money.held_seizures(), money.all_preferences()))
     }
 
     /// `deployment` may list ledgers that were added since the model was saved.

@@ -189,7 +189,9 @@ impl Venue {
             self.require_fresh_marks(account, what, out);
         }
         out.count().margin_checks += 1;
-        let needed = |it: &Standing| it.initial_with_orders.max(it.notional.times(share));
+        let chosen = self.chosen_margin(account, self.book(account), |it| it.exposure());
+        let needed =
+            |it: &Standing| (it.initial_with_orders + chosen).max(it.notional.times(share));
         if let Some(lack) = self.lack(account, self.book(account), needed) {
             lack.report(account, what, check, out);
         }

@@ -64,7 +64,10 @@ impl Venue {
         out: &mut Findings,
     ) {
         out.count().margin_checks += 1;
-        let lack = |book: &Book| self.lack(account, book, |it| it.initial);
+        let lack = |book: &Book| {
+            let chosen = self.chosen_margin(account, book, |it| wide(it.size).abs());
+            self.lack(account, book, |it| it.initial + chosen)
+        };
         let Some(found) = lack(self.book(account)) else { return };
         let is_covered = |book: &Book| lack(book).is_none();
         if !(self.has_equity(account)

@@ -54,6 +54,9 @@ impl Venue {
             (_, View::Listings(listings)) => self.import_listings(listings),
             (_, View::Risk(risk)) => self.import_risk(&risk),
             (_, View::HeldSeizures(page)) => page.into_iter().for_each(|it| self.hold(it)),
+            (Query::Preferences { account }, View::Preferences(chosen)) => {
+                self.import_preferences(account, chosen)
+            }
             (_, View::Totals(page)) => page.into_iter().for_each(|it| self.repairs.totals.set(it)),
             (Query::Statement { ledger, .. }, View::Statement(page)) => {
                 let booked = page

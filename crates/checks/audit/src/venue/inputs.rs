@@ -185,6 +185,18 @@ impl Venue {
             &Action::DeadMansSwitch { account, .. } => {
                 self.agents.check(signer, account, self.now.stamp, out)
             }
+            &Action::Prefer { account, preference } => {
+                let owner = account.unwrap_or(signer);
+                self.agents.check(signer, account, self.now.stamp, out);
+                let is_allowed = family::owns(signer, owner) || preference.is_for_agents();
+                require!(
+                    out,
+                    is_allowed,
+                    Unauthorised,
+                    "{signer} chose {preference:?} for {owner}"
+                );
+                self.block.preferences.push((owner, preference));
+            }
             &Action::ApproveAgent { agent, life } => {
                 self.agents.approve(signer, agent, life, self.now.stamp)
             }

@@ -28,6 +28,7 @@ mod matching;
 mod orders;
 mod outlook;
 mod patrol;
+mod preferences;
 mod prices;
 mod queue;
 mod repair;
@@ -136,6 +137,8 @@ pub struct Venue {
     #[borsh(skip)]
     held: HeldSeizures,
     #[borsh(skip)]
+    preferences: Map<Key, Preferences>,
+    #[borsh(skip)]
     patrol: Patrol,
     #[borsh(skip)]
     block: Open,
@@ -166,6 +169,8 @@ struct Open {
     /// The liens that owners chose to pay from, in order, and the most that each was to pay.
     payments: Vec<(Key, LienId, Option<Usd>)>,
     payouts: Vec<Asked>,
+    /// Choices that were accepted, and whose events have not come yet.
+    preferences: Vec<(Key, Preference)>,
     /// The cash that one account is to send to another.
     transfers: Vec<(Key, Key, Wide)>,
     /// The held units that must be sent back to their owners.
@@ -259,6 +264,7 @@ impl Venue {
             falls: Falls::default(),
             breaches: Breaches::founded(),
             held: HeldSeizures::default(),
+            preferences: Map::default(),
             patrol: Patrol::default(),
             block: Open::default(),
         }
@@ -446,6 +452,8 @@ impl Venue {
                 self.breaches.note_breach(account, self.now.stamp);
                 self.check_breach(account, out)
             }
+            Event::Preferred { account, preference } => self.prefer(account, preference, out),
+            Event::MarginCall { account, level, .. } => self.check_margin_call(account, level, out),
             Event::Payout { account, ref payout } => self.pay_out(account, payout, out),
             _ => {}
         }
@@ -489,6 +497,12 @@ impl Venue {
             out.violate(
                 Check::WrongRepair,
                 format_args!("{owner}'s claim on {lien} was not cut to {amount}"),
+            );
+        }
+        for (account, preference) in open.preferences {
+            out.violate(
+                Check::Unauthorised,
+                format_args!("{account}'s {preference:?} was ignored"),
             );
         }
         require!(out, open.fills.is_empty(), NotConserved, "a trade lacks a fill");

@@ -269,6 +269,7 @@ impl Venue {
                 in_doubt,
                 self.is_v3() && self.is_dark(it.lien.ledger, lean),
                 left == 0 && !self.is_v1(),
+                self.waits_for_preferred(account, it),
                 left,
             )
         };

@@ -63,7 +63,10 @@ impl Venue {
             return self.forget_if_empty(account);
         }
         out.count().margin_checks += 1;
-        let lack = |book: &Book| self.lack(account, book, |it| it.initial_with_orders);
+        let lack = |book: &Book| {
+            let chosen = self.chosen_margin(account, book, Holding::exposure);
+            self.lack(account, book, |it| it.initial_with_orders + chosen)
+        };
         let Some(found) = lack(self.book(account)) else { return };
         // It was admitted before any market matched.
         let was_admitted = |book: &Book| {

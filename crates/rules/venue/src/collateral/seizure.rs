@@ -1,6 +1,6 @@
 //! Seizure takes what is owed, from the claims that it is surest to reach, earliest expiry first.
-//! The claim falls and cash rises at once, and a
-//! late result takes exactly that cash back.
+//! An owner may put one asset ahead of the claims that still back new risk.
+//! The claim falls and cash rises at once, and a late result takes exactly that cash back.
 
 use ledger::Context;
 use wire::{
@@ -56,6 +56,8 @@ struct Priority {
     price_in_doubt: bool,
     link_is_dark: bool,
     may_have_expired: bool,
+    /// Whether it is far enough from expiry to wait behind the asset that its owner wants seized first.
+    waits: bool,
     /// Heights of different ledgers compare only as the time that is left.
     life: i128,
 }
@@ -123,7 +125,9 @@ impl AccountRef<'_> {
         let life = i128::from(place.expiry.0) - i128::from(upper.0);
         let price_in_doubt = self.shared.listings[place.asset].pricing.in_doubt();
         let link_is_dark = self.shared.links[place.ledger].is_dark();
-        Priority { price_in_doubt, link_is_dark, may_have_expired: life <= 0, life }
+        let waits = self.account.preferences().seize_first.is_some_and(|it| it != place.asset)
+            && self.shared.links.stage(place.ledger, place.expiry) == wire::Stage::Backing;
+        Priority { price_in_doubt, link_is_dark, may_have_expired: life <= 0, waits, life }
     }
 
     /// Whether a holding has units that may pay.

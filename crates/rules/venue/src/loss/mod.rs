@@ -12,6 +12,7 @@ pub(crate) mod fund;
 mod lapses;
 mod last_seizure;
 pub(crate) mod liquidation;
+mod margin_calls;
 mod margin_to_free;
 pub(crate) mod review;
 mod rounds;

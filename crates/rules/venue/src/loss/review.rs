@@ -11,6 +11,7 @@ use ledger::Context;
 use wire::{Event, Stamp, Usd};
 
 use super::liquidation::Need;
+use super::margin_calls::{call_level, times};
 use super::watch::{GROUP, Threshold, Watch};
 use crate::Venue;
 use crate::budget::Budget;
@@ -19,6 +20,7 @@ use crate::scopes::AccountMut;
 use crate::standing::Standing;
 use crate::state::WARM_BATCH;
 use crate::state::account::{Account, AccountId, FUND};
+use crate::state::collections::Sorted;
 use crate::state::queue::Queue;
 
 /// More than rounding can move the slack of one position or holding by, in micro-dollars.
@@ -52,6 +54,8 @@ pub(crate) struct Trouble {
     /// Where the round has got to, and how many accounts it has not seen since prices moved.
     next: u32,
     unseen: u32,
+    /// The accounts that have had a margin call and may not yet have another, oldest first.
+    pub(super) called: Sorted<(Stamp, AccountId)>,
 }
 
 impl Trouble {
@@ -281,6 +285,7 @@ impl AccountMut<'_> {
         let standing = self.current_standing();
         self.count_bad_debt(&standing);
         self.enforce_deposits(context, &standing);
+        self.call_for_margin(context, &standing);
         let (breached, bankrupt) = (standing.in_breach(), standing.shortfall() > Usd::ZERO);
         if breached && !self.account.breached {
             self.totals.breaches += 1;
@@ -303,6 +308,7 @@ impl AccountMut<'_> {
         (self.account.breached, self.account.waiting, self.account.bankrupt) =
             (breached, waiting, bankrupt);
         if self.account.is_empty() {
+            self.reset_preferences(context);
             self.note(|queues, id| queues.emptied.push(id));
         }
         if self.review_lapses(&standing) || in_trouble || standing.has_lapsed {
@@ -321,8 +327,10 @@ impl AccountMut<'_> {
 
 fn arm(watch: &Watch, id: AccountId, account: &Account, standing: &Standing) {
     let parts = (account.positions().len() + account.holdings.len()) as i128;
-    let rounding = Usd(parts * ROUNDING_ALLOWANCE);
-    let gross = standing.exposure.notional + standing.exposure.maintenance + standing.fetch;
+    let at_level = |value| call_level(account).map_or(value, |level| times(value, level));
+    let rounding = at_level(Usd(parts * ROUNDING_ALLOWANCE));
+    let gross =
+        standing.exposure.notional + at_level(standing.exposure.maintenance) + standing.fetch;
     for line in [Threshold::Breach, Threshold::Bankruptcy] {
         // A price that turns old takes all of that, and so may the first report of a small fall.
         let slack =
@@ -341,7 +349,10 @@ fn slack(id: AccountId, account: &Account, standing: &Standing, line: Threshold)
         _ if account.positions().is_empty() && standing.balance >= standing.overdue => None,
         Threshold::Bankruptcy => Some(standing.solvency()),
         Threshold::Breach if account.breached => None,
-        Threshold::Breach => Some(standing.equity() - standing.exposure.maintenance),
+        Threshold::Breach => {
+            let needed = standing.exposure.maintenance;
+            Some(standing.equity() - call_level(account).map_or(needed, |it| times(needed, it)))
+        }
     }
 }
 

@@ -7,7 +7,9 @@ use std::ops::{Index, IndexMut, RangeBounds};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use table::{Listed, Lookup, Table};
-use wire::{Agent, AssetId, Key, MarketId, OrderChange, OrderRef, Size, Stamp, Usd};
+use wire::{
+    Agent, AssetId, Key, MarketId, OrderChange, OrderRef, Preference, Preferences, Size, Stamp, Usd,
+};
 
 use super::breaches::Breaches;
 use super::collections::{ByMarket, PerMarket, Sorted};
@@ -41,6 +43,8 @@ pub(crate) struct Account {
     exits: Vec<Quote>,
     orders: OpenOrders,
     pub holdings: Holdings,
+    /// Most accounts have made none.
+    pub choices: Option<Box<Choices>>,
     /// Void orders are not among them, though they stay in their quote until they are removed.
     pub open_orders: u32,
     pub claims: u32,
@@ -63,6 +67,13 @@ pub(crate) struct Account {
     /// next is charged.
     #[borsh(skip)]
     memo: (u64, Exposure),
+}
+
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Choices {
+    pub preferences: Preferences,
+    /// When it had a margin call, until it may have another.
+    pub called_at: Option<Stamp>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -97,6 +108,7 @@ impl Account {
             exits: vec![],
             orders: OpenOrders::default(),
             holdings: Holdings::default(),
+            choices: None,
             open_orders: 0,
             claims: 0,
             agents: vec![],
@@ -225,7 +237,24 @@ impl Account {
             Purpose::Trade => self.quotes.get(market),
             _ => self.find_exit(market, purpose).ok().map(|place| &self.exits[place]),
         };
-        found.copied().unwrap_or(Quote::empty(market, purpose))
+        found.copied().unwrap_or_else(|| {
+            Quote::empty(market, purpose)
+                .with_chosen_margin(self.preferences().initial_margin(market))
+        })
+    }
+
+    #[inline]
+    pub fn preferences(&self) -> &Preferences {
+        static NONE: Preferences = Preferences::NONE;
+        self.choices.as_ref().map_or(&NONE, |it| &it.preferences)
+    }
+
+    pub fn prefer(&mut self, preference: Preference, listings: &Listings) {
+        if let Preference::InitialMargin { market, rate } = preference {
+            self.set_quote(self.quote(market).with_chosen_margin(rate), listings);
+        }
+        self.choices.get_or_insert_default().preferences.set(preference);
+        self.choices.take_if(|it| **it == Choices::default());
     }
 
     /// The quote that one of its orders belongs in.
@@ -376,8 +405,7 @@ impl Account {
     /// How much more margin its orders would reserve with `quote` in place of its own.
     pub fn extra_reserve(&self, quote: &Quote, listings: &Listings) -> Usd {
         let (market, position) = (&listings[quote.market], self.net(quote.market).size);
-        let own = self.quotes.get(quote.market);
-        quote.reserved(position, market) - own.map_or(Usd::ZERO, |it| it.reserved(position, market))
+        quote.reserved(position, market) - self.quote(quote.market).reserved(position, market)
     }
 
     /// The exposure of its positions. `reserved` may be left out.
@@ -419,7 +447,9 @@ impl Account {
 
     fn add_up(&self, listings: &Listings) -> Exposure {
         let reserved = |it: &Quote| it.reserved(self.net(it.market).size, &listings[it.market]);
-        let reserved = self.quotes.iter().map(reserved).sum();
+        let chosen = self.preferences().initial_margins.iter().map(|it| self.quote(it.market));
+        let unquoted: Usd = chosen.filter(Quote::is_empty).map(|it| reserved(&it)).sum();
+        let reserved = unquoted + self.quotes.iter().map(reserved).sum();
         Exposure { reserved, ..self.add_up_positions(listings) }
     }
 }

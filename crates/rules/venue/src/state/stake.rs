@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::ops::{Add, Sub};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{FinePrice, MarketId, OrderChange, Price, Side, Size, Usd};
+use wire::{FinePrice, MarketId, OrderChange, Price, Rate, Side, Size, Usd};
 
 use super::collections::PerMarket;
 use super::listings::MarketState;
@@ -48,6 +48,8 @@ pub(crate) struct Quote {
     sizes: [Size; 2],
     notionals: [Usd; 2],
     pub purpose: Purpose,
+    /// The initial margin that its owner has chosen for this market, in millionths, or zero.
+    chosen_margin: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -66,7 +68,7 @@ pub(crate) struct Exposure {
     pub maintenance: Usd,
     /// The initial margin of positions alone.
     pub initial: Usd,
-    /// What resting orders need on top of that.
+    /// What resting orders and a chosen initial margin need on top of that.
     pub reserved: Usd,
     /// The part of `notional` whose mark is in doubt.
     pub unpriced: Usd,
@@ -192,10 +194,21 @@ impl Quote {
         Self { market, purpose, ..Self::default() }
     }
 
+    pub fn with_chosen_margin(self, rate: Option<Rate>) -> Self {
+        Self { chosen_margin: rate.map_or(0, |rate| rate.0 as u32), ..self }
+    }
+
+    /// The initial margin that its owner's new risk needs.
+    #[inline]
+    pub fn initial_margin(&self, market: &MarketState) -> Rate {
+        market.terms.initial_margin.max(Rate(self.chosen_margin.into()))
+    }
+
     /// Voids its orders that arrived `before` a number. The `later` ones must reserve no margin.
     pub fn void(&mut self, before: u64, later: u32, change: OrderChange) {
         let (void_before, void_change) = (before, Some(change));
-        let empty = Self::empty(self.market, self.purpose);
+        let empty =
+            Self { chosen_margin: self.chosen_margin, ..Self::empty(self.market, self.purpose) };
         *self = Self { orders: self.orders, open: later, void_before, void_change, ..empty };
     }
 
@@ -236,10 +249,10 @@ impl Quote {
         }
     }
 
-    /// What `position` would need beyond its own initial margin if all bids, or all asks, filled.
+    /// What `position` would need beyond the market's initial margin if all bids, or all asks, filled.
     #[inline]
     pub fn reserved(&self, position: Size, market: &MarketState) -> Usd {
-        if self.sizes == [Size::ZERO; 2] {
+        if self.sizes == [Size::ZERO; 2] && self.chosen_margin == 0 {
             return Usd::ZERO;
         }
         self.reserved_by_orders(position, market)
@@ -247,9 +260,10 @@ impl Quote {
 
     fn reserved_by_orders(&self, position: Size, market: &MarketState) -> Usd {
         let (mark, terms) = (market.mark(), &market.terms);
-        let initial = |size| share_ceil(value_ceil(magnitude(size), mark), terms.initial_margin);
-        let held = initial(position);
-        let mut worst = held;
+        let (rate, notional) = (self.initial_margin(market), |it| value_ceil(magnitude(it), mark));
+        let initial = |size| share_ceil(notional(size), rate);
+        let held = share_ceil(notional(position), terms.initial_margin);
+        let mut worst = if self.chosen_margin == 0 { held } else { initial(position) };
         for side in [Side::Buy, Side::Sell] {
             let (size, notional) = (self.size(side), self.notionals[side as usize]);
             if size > Size::ZERO {

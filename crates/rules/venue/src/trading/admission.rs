@@ -374,7 +374,8 @@ impl<'a, 'b> Admission<'a, 'b> {
             let arrival = self.arrival(is_early);
             self.owner.account.add_order(Order::new(ticket, arrival, None), &shared.listings);
         } else {
-            claim = margin_bound(order, limit, replaced, market);
+            let rate = self.owner.account.quote(order.market).initial_margin(market);
+            claim = margin_bound(order, limit, replaced, (market, rate));
         }
         if may_fill || !is_recorded {
             let old_size = replaced.map_or(Size::ZERO, |old| old.terms.size);
@@ -499,13 +500,13 @@ fn margin_bound(
     order: &NewOrder,
     limit: Price,
     replaced: Option<&Order>,
-    market: &MarketState,
+    (market, initial_margin): (&MarketState, wire::Rate),
 ) -> Usd {
     let old = replaced.and_then(|old| Some((old.terms.size, old.resting_price()?)));
     let (old_size, old_price) = old.unwrap_or((Size::ZERO, limit));
     let (added, terms) = ((order.size - old_size).max(Size::ZERO), &market.terms);
     let moved = value_ceil(order.size, gap(limit, old_price));
-    let rate = terms.initial_margin + terms.taker_fee.max(terms.maker_fee);
+    let rate = initial_margin + terms.taker_fee.max(terms.maker_fee);
     share_ceil(value_ceil(added, limit.max(market.mark())) + moved, rate)
         + value_ceil(added, gap(limit, market.mark()))
         + moved

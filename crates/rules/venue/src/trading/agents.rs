@@ -8,7 +8,7 @@ use crate::scopes::AccountRef;
 use crate::state::account::AccountId;
 use crate::{AGENT_LIFE_MAX, AGENTS_MAX};
 
-pub(super) fn no_account() -> Refusal {
+pub(crate) fn no_account() -> Refusal {
     Refusal::invalid("the account has no collateral here; lock some and wait for its credit")
 }
 

@@ -8,7 +8,7 @@ use crate::scopes::AccountMut;
 use crate::standing::Standing;
 use crate::{ACCOUNT_ORDERS_MAX, VENUE_ORDERS_MAX};
 
-/// For each order or agent. Filling the venue with orders then takes $1.5 million.
+/// For each order, agent or chosen leverage. Filling the venue with orders then takes $1.5 million.
 const DEPOSIT: Usd = Usd(150_000);
 /// Up to this many orders hold no release or payout back, so a forgotten stop keeps nobody here.
 const FEW_ORDERS: u32 = 64;
@@ -31,7 +31,7 @@ pub(super) fn check_room(open: usize, in_all: usize) -> Result<(), Refusal> {
 
 /// Refuses unless an account that is `worth` so much has the deposit for `count` orders, or agents.
 #[inline]
-pub(super) fn check_deposit(count: usize, worth: Usd) -> Result<(), Refusal> {
+pub(crate) fn check_deposit(count: usize, worth: Usd) -> Result<(), Refusal> {
     let needed = deposit(count);
     if worth < needed { Err(Refusal::MarginShort { needed, available: worth }) } else { Ok(()) }
 }

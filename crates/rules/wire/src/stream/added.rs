@@ -16,13 +16,20 @@ impl Extended for Response {
     fn added_fields(&mut self, visit: &mut dyn FnMut(&mut dyn Field)) {
         let (Response::View { view, .. } | Response::Snapshot { view, .. }) = self else { return };
         match view {
-            View::Account(account) => visit(&mut account.held),
+            View::Account(account) => account.added_fields(visit),
             View::Preview(preview) => {
-                visit(&mut preview.before.held);
-                visit(&mut preview.after.held);
+                preview.before.added_fields(visit);
+                preview.after.added_fields(visit);
             }
             _ => {}
         }
+    }
+}
+
+impl Extended for Account {
+    fn added_fields(&mut self, visit: &mut dyn FnMut(&mut dyn Field)) {
+        visit(&mut self.held);
+        visit(&mut self.preferences);
     }
 }
 

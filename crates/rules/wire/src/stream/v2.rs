@@ -95,6 +95,7 @@ fn event(event: &mut Event) -> bool {
         }
         // A payout shows whatever goes back.
         Event::HeldSettled { .. } => return false,
+        Event::Preferred { .. } | Event::MarginCall { .. } => return false,
         _ => {}
     }
     true

@@ -1,0 +1,74 @@
+//! Owners' choices: each was asked for, and is kept to by margin checks, margin calls and seizures.
+
+use wire::*;
+
+use super::account::{Book, Held, Holding};
+use super::margin::Counting;
+use super::{Venue, take_first};
+use crate::report::{Findings, require};
+use crate::wide::{ONE, Wide, ZERO, wide};
+
+impl Venue {
+    pub fn all_preferences(&self) -> Vec<(Key, Preferences)> {
+        let mut all = Vec::from_iter(self.preferences.iter().map(|(key, it)| (*key, it.clone())));
+        all.sort_unstable_by_key(|(key, _)| *key);
+        all
+    }
+
+    pub fn import_preferences(&mut self, account: Key, preferences: Preferences) {
+        self.preferences.insert(account, preferences);
+    }
+
+    /// A choice follows a command, or restores a default because the account is empty.
+    pub(super) fn prefer(&mut self, account: Key, preference: Preference, out: &mut Findings) {
+        let is_empty = self.book(account).is_empty();
+        let chosen = self.preferences.entry(account).or_default();
+        let is_due = take_first(&mut self.block.preferences, |it| *it == (account, preference))
+            .is_some()
+            || is_empty && chosen.resets().contains(&preference);
+        require!(out, is_due, Unauthorised, "{account} did not ask for {preference:?}");
+        chosen.set(preference);
+        if *chosen == Preferences::NONE {
+            self.preferences.remove(&account);
+        }
+    }
+
+    /// What its chosen rates need beyond the markets' own, for the `size` of each holding.
+    pub(super) fn chosen_margin(
+        &self,
+        account: Key,
+        book: &Book,
+        size: impl Fn(&Holding) -> Wide,
+    ) -> Wide {
+        let Some(chosen) = self.preferences.get(&account) else { return ZERO };
+        let extra = |&ChosenMargin { market, rate }| {
+            let own = self.world.market(market).map_or(rate, |it| it.initial_margin);
+            let value = size(&book.holding(market)) * wide(self.world.scene.mark(market));
+            value * (wide(rate) - wide(own)).max(ZERO)
+        };
+        chosen.initial_margins.iter().map(extra).sum::<Wide>() / (ONE * ONE)
+    }
+
+    /// Whether `claim` waits behind the asset that its owner wants seized first.
+    pub(super) fn waits_for_preferred(&self, account: Key, claim: &Held) -> bool {
+        let first = self.preferences.get(&account).and_then(|it| it.seize_first);
+        first.is_some_and(|first| first != claim.asset)
+            && self.world.now().stage(claim.lien, claim.expiry) == Stage::Backing
+    }
+
+    pub(super) fn check_margin_call(&self, account: Key, level: Rate, out: &mut Findings) {
+        let chosen = self.preferences.get(&account).and_then(|it| it.margin_call);
+        let (book, now) = (self.book(account), self.world.now());
+        let standing = now.standing(book);
+        let needed = (standing.maintenance + book.rounding()).times(level)
+            + book.rounding()
+            + self.fallen_credit(book);
+        let equity = now.cover(book, standing.balance(), needed, Counting::Credit);
+        require!(
+            out,
+            chosen == Some(level) && (equity < needed || book.is_uncertain()),
+            FalseBreach,
+            "{account} had a margin call at {level}, with ${equity} of equity and a level of {chosen:?}"
+        );
+    }
+}
