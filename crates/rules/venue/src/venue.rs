@@ -214,7 +214,10 @@ impl Venue {
         reported: Vec<Outcome>,
         rechecked: bool,
     ) -> Vec<Outcome> {
-        self.run_task(Task::Revisits, |it, budget| it.traders.revisit_watched(&it.shared, budget));
+        self.run_task(Task::Revisits, |it, budget| {
+            it.traders.revisit_watched(&it.shared, budget);
+            it.traders.renew_margin_calls(&it.shared, budget);
+        });
         self.review_touched(context);
         self.custody().reckon();
 
@@ -383,6 +386,17 @@ impl Venue {
             Action::ApproveAgent { agent, life } => {
                 self.traders.approve_agent(&self.shared, signer, *agent, *life)
             }
+            Action::ActFor { account, action } => {
+                signer.require_parent_of(account)?;
+                self.act(context, account, action)
+            }
+            &Action::TransferCash { from, to, value } => {
+                signer.require_owner_of_both(&from, &to)?;
+                self.custody().transfer_cash(context, from, to, value)
+            }
+            Action::Prefer { account, preference } => {
+                self.custody().prefer(context, signer, account.as_ref(), *preference)
+            }
             Action::Trade { .. }
             | Action::Report { .. }
             | Action::TimedReport { .. }
@@ -395,6 +409,8 @@ impl Venue {
             | Action::Extend { .. }
             | Action::ApproveKeeper { .. }
             | Action::Keep { .. }
+            | Action::FundSubAccount { .. }
+            | Action::MoveCollateral { .. }
             | Action::FundPool { .. } => Err(Refusal::WrongLedger),
         }
     }

@@ -28,6 +28,7 @@ mod matching;
 mod orders;
 mod outlook;
 mod patrol;
+mod preferences;
 mod prices;
 mod queue;
 mod repair;
@@ -38,6 +39,7 @@ mod stops;
 mod sums;
 mod sweep;
 mod trading;
+mod transfers;
 mod unused;
 mod views;
 mod write_down;
@@ -135,6 +137,8 @@ pub struct Venue {
     #[borsh(skip)]
     held: HeldSeizures,
     #[borsh(skip)]
+    preferences: Map<Key, Preferences>,
+    #[borsh(skip)]
     patrol: Patrol,
     #[borsh(skip)]
     block: Open,
@@ -165,6 +169,10 @@ struct Open {
     /// The liens that owners chose to pay from, in order, and the most that each was to pay.
     payments: Vec<(Key, LienId, Option<Usd>)>,
     payouts: Vec<Asked>,
+    /// Choices that were accepted, and whose events have not come yet.
+    preferences: Vec<(Key, Preference)>,
+    /// The cash that one account is to send to another.
+    transfers: Vec<(Key, Key, Wide)>,
     /// The held units that must be sent back to their owners.
     returns: Vec<(Key, AssetId, Amount)>,
     /// A seizure whose claim has not been cut yet.
@@ -256,6 +264,7 @@ impl Venue {
             falls: Falls::default(),
             breaches: Breaches::founded(),
             held: HeldSeizures::default(),
+            preferences: Map::default(),
             patrol: Patrol::default(),
             block: Open::default(),
         }
@@ -443,6 +452,8 @@ impl Venue {
                 self.breaches.note_breach(account, self.now.stamp);
                 self.check_breach(account, out)
             }
+            Event::Preferred { account, preference } => self.prefer(account, preference, out),
+            Event::MarginCall { account, level, .. } => self.check_margin_call(account, level, out),
             Event::Payout { account, ref payout } => self.pay_out(account, payout, out),
             _ => {}
         }
@@ -488,9 +499,21 @@ impl Venue {
                 format_args!("{owner}'s claim on {lien} was not cut to {amount}"),
             );
         }
+        for (account, preference) in open.preferences {
+            out.violate(
+                Check::Unauthorised,
+                format_args!("{account}'s {preference:?} was ignored"),
+            );
+        }
         require!(out, open.fills.is_empty(), NotConserved, "a trade lacks a fill");
         for (account, due) in open.cash_due {
             require!(out, due == ZERO, NotConserved, "{account}'s cash had to move by ${due} more");
+        }
+        for (from, to, value) in open.transfers {
+            out.violate(
+                crate::Check::NotConserved,
+                format_args!("{from} was to send ${value} to {to}"),
+            );
         }
         let made = open.transferred;
         require!(out, made == ZERO, NotConserved, "transfers of cash changed the total by ${made}");

@@ -8,16 +8,16 @@ use crate::scopes::AccountRef;
 use crate::state::account::AccountId;
 use crate::{AGENT_LIFE_MAX, AGENTS_MAX};
 
-pub(super) fn no_account() -> Refusal {
+pub(crate) fn no_account() -> Refusal {
     Refusal::invalid("the account has no collateral here; lock some and wait for its credit")
 }
 
 impl AccountRef<'_> {
     /// Whether `signer` may trade for it.
     #[inline]
-    pub(super) fn allows(&self, signer: &Key) -> bool {
+    pub(crate) fn allows(&self, signer: &Key) -> bool {
         let is_agent = |it: &Agent| it.key == *signer && self.shared.now < it.until;
-        self.account.key == *signer || self.account.agents.iter().any(is_agent)
+        signer.owns(&self.account.key) || self.account.agents.iter().any(is_agent)
     }
 }
 
