@@ -232,6 +232,7 @@ impl<R: Rules> Ledger<R> {
         self.backlog.follow(&self.links);
         let (changes, contents) = Changes::begin(self.tables(), part);
         let (ending, mut shell) = (self.shell_ending(), table::shell(self, Self::tables));
+        shell.rules.drop_indexes();
         let read_shell = Box::new(move || {
             let certifiable = shell.is_certified().then(|| shell.describe());
             empty_lanes(&mut shell.links);

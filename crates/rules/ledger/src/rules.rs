@@ -90,6 +90,10 @@ pub trait Rules: Clone + Send + Sync + BorshSerialize + BorshDeserialize + 'stat
     /// Does ahead of time the work that the first block after a load would. It changes no result.
     fn prepare(&mut self) {}
 
+    /// Called on a cut's shell, to drop what neither its encoding nor its [totals](Self::totals) read. The
+    /// live state must copy whatever it still shares with the shell, before it next writes to that.
+    fn drop_indexes(&mut self) {}
+
     /// Begins to convert the state ahead of the first block of version `to`, if that has another layout.
     fn begin_conversion(&self, _to: Version) -> Option<Box<dyn Conversion<Self>>> {
         None

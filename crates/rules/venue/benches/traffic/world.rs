@@ -288,7 +288,11 @@ impl World {
     /// Makes a cut while so many `blocks` run. As on a replica, rows are copied for a quarter of each
     /// block's time, and a block that writes to a row which is still owed copies that itself.
     fn cut_beside(&mut self, blocks: usize, mut block: impl FnMut(&mut Self) -> Duration) {
-        let (shell, cloning) = timed(|| table::shell(&mut self.venue, Versioned::tables));
+        let (shell, cloning) = timed(|| {
+            let mut shell = table::shell(&mut self.venue, Versioned::tables);
+            shell.drop_indexes();
+            shell
+        });
         let part = Part { number: self.blocks / 1_000 % CUTS_KEPT, of: CUTS_KEPT };
         let ((mut changes, _), mut copying) = timed(|| Changes::begin(self.venue.tables(), part));
         let mut batches = vec![];

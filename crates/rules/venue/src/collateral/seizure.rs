@@ -2,7 +2,10 @@
 //! An owner may put one asset ahead of the claims that still back new risk.
 //! The claim falls and cash rises at once, and a late result takes exactly that cash back.
 
+use std::ops::RangeInclusive;
+
 use ledger::Context;
+use smallvec::SmallVec;
 use wire::{
     Amount, CashReason, ClaimChange, Event, Height, HeldSeizure, LedgerId, Message, Priced, Rate,
     Refusal, Seizure, SeizureId, SeizureReason, Usd,
@@ -81,27 +84,35 @@ impl AccountRef<'_> {
         if plan.is_complete() {
             return plan;
         }
-        let mut queues: Vec<_> = (self.account.holdings.iter())
-            .filter(|holding| self.may_pay(holding))
-            .filter_map(|holding| self.seizable(holding))
-            .flatten()
-            .map(Iterator::peekable)
-            .collect();
+        // The first claim that is left in each span, and the span's last expiry.
+        let mut heads = SmallVec::<[_; 4]>::new();
+        for holding in self.account.holdings.iter().filter(|holding| self.may_pay(holding)) {
+            for span in self.seizable(holding).into_iter().flatten() {
+                let end = *span.end();
+                heads.extend(
+                    self.claims.of(self.id, holding.asset, span).next().map(|it| (it, end)),
+                );
+            }
+        }
         while !plan.is_complete() && (!budget.is_spent() || plan.seizures.is_empty()) {
-            let heads = queues.iter_mut().filter_map(|it| Some((self.priority(it.peek()?.0), it)));
-            let first = heads.min_by(|(one, _), (other, _)| one.cmp(other));
-            let Some((place, claimed)) = first.and_then(|(_, queue)| queue.next()) else { break };
+            let first = (0..heads.len()).min_by_key(|it| self.priority(heads[*it].0.0));
+            let Some(first) = first else { break };
+            let ((place, claimed), end) = heads[first];
             if self.add_to_plan(&mut plan, place, claimed) == Amount::ZERO {
                 break;
             }
             budget.spend(1);
+            match (!plan.is_complete()).then(|| self.claims.after(place, end)).flatten() {
+                Some(next) => heads[first].0 = next,
+                None => _ = heads.remove(first),
+            }
         }
         plan.ends_a_breach = reason == SeizureReason::Breach && plan.is_complete();
         plan
     }
 
-    /// A holding's claims that surely have time left, and those that may have, each earliest first.
-    fn seizable(&self, holding: &Holding) -> Option<[impl Iterator<Item = (Place, Amount)>; 2]> {
+    /// The expiries of a holding's claims that surely have time left, and of those that may have.
+    fn seizable(&self, holding: &Holding) -> Option<[RangeInclusive<Height>; 2]> {
         let asset = self.asset(holding);
         let ledger = asset.terms.ledger;
         let (upper, _) = self.shared.links.estimate(ledger).zip(asset.pricing.known_price())?;
@@ -116,8 +127,7 @@ impl AccountRef<'_> {
             true => Height(unlapsed.0 - 1),
         };
         let unexpired = self.shared.links.seen(ledger).plus(1);
-        let spans = [sure.max(unexpired)..=end, unexpired..=Height(sure.0 - 1)];
-        Some(spans.map(|expiries| self.claims.of(self.id, holding.asset, expiries)))
+        Some([sure.max(unexpired)..=end, unexpired..=Height(sure.0 - 1)])
     }
 
     fn priority(&self, place: Place) -> Priority {

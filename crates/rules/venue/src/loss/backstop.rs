@@ -25,6 +25,7 @@ use crate::state::stake::NetPosition;
 use crate::trading::fills::{Deal, Party};
 use crate::trading::matcher::Matcher;
 use crate::trading::pass::Job;
+use crate::warm::ahead;
 
 /// A position, or part of one, that is being closed off the book.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -219,7 +220,12 @@ impl Exchange<'_> {
             &mut markets,
             |(places, _)| 2 + places.len(),
             |_, markets| {
-                for (places, pairing) in markets {
+                for market in 0..markets.len() {
+                    ahead(market, markets.len(), 1, 1, |_, it| {
+                        markets[it].1.warm(markets[it].0.len())
+                    });
+                    let (places, pairing) = &mut markets[market];
+                    pairing.reserve(places.len());
                     places
                         .iter()
                         .for_each(|it| pairing.close(*it, &closings[*it], taken_over[*it]));

@@ -139,6 +139,21 @@ impl<'a> Pairing<'a> {
         }
     }
 
+    /// Starts fetching the holders that so many `closings` are likely to need, if an earlier round ranked them.
+    pub fn warm(&self, closings: usize) {
+        for id in self.payers.sides.iter().flat_map(|it| it.ranked.iter().rev().take(closings + 1))
+        {
+            self.traders.accounts.warm_row(*id);
+            self.traders.queues.swept.realised.warm(*id);
+        }
+    }
+
+    /// Makes room for so many `closings`, most of which have one or two takers.
+    pub fn reserve(&mut self, closings: usize) {
+        self.takings.reserve(2 * closings);
+        self.taken.reserve(closings + 1);
+    }
+
     /// Finds takers for the closing at `place`, of which the fund has been allotted `taken_over`.
     pub fn close(&mut self, place: usize, closing: &Closing, taken_over: Size) {
         let (side, each) = (closing.side.opposite(), closing.cost_each(self.market));
@@ -223,6 +238,7 @@ impl<'a> Pairing<'a> {
         let accounts = &self.traders.accounts;
         accounts.warm(&ids, &self.shared.listings);
         ids.iter().for_each(|id| accounts[*id].warm_position(market));
+        ids.iter().for_each(|id| self.traders.queues.swept.realised.warm(*id));
         let score = |id| (self.traders.account(self.shared, id).score(market), id);
         let mut ranked = Candidates::from_iter(ids.into_iter().map(score));
         ranked.sort_by_key(|(score, _)| -score);

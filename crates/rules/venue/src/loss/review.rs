@@ -17,11 +17,13 @@ use crate::Venue;
 use crate::budget::Budget;
 use crate::parts::{Queues, Shared, Traders};
 use crate::scopes::AccountMut;
+use crate::shards::ACCOUNTS_AHEAD;
 use crate::standing::Standing;
 use crate::state::WARM_BATCH;
 use crate::state::account::{Account, AccountId, FUND};
 use crate::state::collections::Sorted;
 use crate::state::queue::Queue;
+use crate::warm::ahead;
 
 /// More than rounding can move the slack of one position or holding by, in micro-dollars.
 const ROUNDING_ALLOWANCE: i128 = 8;
@@ -33,6 +35,9 @@ const ROUND_FIRST_STEPS: u32 = 4_096 / ROUND_STRIDE + 512;
 
 /// A search takes about a microsecond for this many accounts, with the few that it must judge.
 const SEARCHED_PER_STEP: usize = 64;
+/// A search lists about this many suspects at a time, so that their alarms stay in the cache.
+const SUSPECTS_MAX: usize = 512;
+
 /// The threads that arm a loaded state, and the fewest accounts that are worth starting one for.
 const ARMING_THREADS: u32 = 6;
 const ARMED_PER_THREAD_MIN: u32 = 4_096;
@@ -174,19 +179,34 @@ impl Traders {
         let length = (among.len().div_ceil(shards) + GROUP).next_multiple_of(GROUP) as u32;
         let starts = (among.start - among.start % GROUP as u32..among.end).step_by(length as usize);
         let parts = starts.map(|start| start.max(among.start)..among.end.min(start + length));
-        let mut found = runner::concat(context.runner.run(parts.collect(), |part| {
+        let mut found = runner::concat(context.runner.run(parts.collect(), |part: Range<u32>| {
             let mut found = vec![];
-            for batch in self.queues.watch.suspects(line, part).chunks(WARM_BATCH) {
-                if found.len() < most {
-                    batch.iter().for_each(|id| self.queues.watch.warm(*id));
-                    self.accounts.warm(batch, &shared.listings);
-                    found.extend(batch.iter().filter(|id| self.is_past(shared, **id, line)));
+            // No more are listed than could be needed, so a search that is cut short wastes little.
+            let (mut suspects, mut part) = (vec![], part);
+            while found.len() < most && !part.is_empty() {
+                let wanted = (most - found.len()).clamp(WARM_BATCH, SUSPECTS_MAX);
+                self.queues.watch.next_suspects(line, &mut part, wanted, &mut suspects);
+                for (place, &id) in suspects.iter().enumerate() {
+                    ahead(place, suspects.len(), 2, ACCOUNTS_AHEAD, |stage, it| {
+                        self.warm_suspect(shared, stage, suspects[it]);
+                    });
+                    found.extend(self.is_past(shared, id, line).then_some(id));
                 }
             }
             found
         }));
         found.truncate(most);
         found
+    }
+
+    #[inline]
+    fn warm_suspect(&self, shared: &Shared, stage: usize, id: AccountId) {
+        if stage == 0 {
+            self.queues.watch.warm(id);
+            self.accounts.warm_row(id);
+        } else {
+            self.accounts[id].warm_standing(&shared.listings);
+        }
     }
 
     fn is_past(&self, shared: &Shared, id: AccountId, line: Threshold) -> bool {
@@ -363,7 +383,9 @@ fn the_first_block_after_a_load_need_not_value_every_account() {
     (1..=100).for_each(|byte| _ = venue.traders.accounts.open(wire::Key([byte; 32])));
     let suspects = |venue: &mut Venue| {
         venue.traders.queues.watch.cover(101);
-        venue.traders.queues.watch.suspects(Threshold::Bankruptcy, 1..101).len()
+        let (watch, mut found) = (&venue.traders.queues.watch, vec![]);
+        watch.next_suspects(Threshold::Bankruptcy, &mut (1..101), usize::MAX, &mut found);
+        found.len()
     };
     assert_eq!(suspects(&mut venue), 100);
     venue.prepare();

@@ -108,21 +108,36 @@ impl Alarms {
         }
     }
 
-    fn due(&self, reading: u64, among: Range<u32>) -> Vec<AccountId> {
-        let (start, end) = (among.start as usize, among.end as usize);
-        let mut due = vec![];
-        for group in start / GROUP..end.div_ceil(GROUP) {
+    /// Takes groups off the start of `among`, until `due` has as many as are `wanted`.
+    fn list_due(
+        &self,
+        reading: u64,
+        among: &mut Range<u32>,
+        wanted: usize,
+        due: &mut Vec<AccountId>,
+    ) {
+        while due.len() < wanted && among.start < among.end {
+            let group = among.start as usize / GROUP;
+            let first = (group * GROUP) as u32;
             if self.soonest[group].load(Relaxed) <= reading {
-                let alarms = self.each[group * GROUP..][..GROUP].iter().map(|it| it.load(Relaxed));
-                let mut soonest = u64::MAX;
-                for (alarm, id) in alarms.zip((group * GROUP) as u32..) {
+                // In a crash no branch could predict which are due, so they are gathered as bits.
+                let (mut soonest, mut bits) = (u64::MAX, 0_u64);
+                for (place, alarm) in self.each[group * GROUP..][..GROUP].iter().enumerate() {
+                    let alarm = alarm.load(Relaxed);
                     soonest = soonest.min(alarm);
-                    due.extend((alarm <= reading && among.contains(&id)).then_some(AccountId(id)));
+                    bits |= u64::from(alarm <= reading) << place;
                 }
                 self.soonest[group].store(soonest, Relaxed);
+                while bits != 0 {
+                    let id = first + bits.trailing_zeros();
+                    if among.contains(&id) {
+                        due.push(AccountId(id));
+                    }
+                    bits &= bits - 1;
+                }
             }
+            among.start = first + GROUP as u32;
         }
-        due
     }
 }
 
@@ -174,10 +189,17 @@ impl Watch {
         self.alarms = Default::default();
     }
 
-    /// Those `among` some accounts whose slack above `line` may be used up, in order. It must
-    /// [cover](Self::cover) them.
-    pub fn suspects(&self, line: Threshold, among: Range<u32>) -> Vec<AccountId> {
-        self.alarms[line as usize].due(self.odometer, among)
+    /// Makes `suspects` the first of the accounts `among` whose slack above `line` may be used up, and
+    /// leaves `among` the rest. It may list a few more than are `wanted`. It must [cover](Self::cover) them.
+    pub fn next_suspects(
+        &self,
+        line: Threshold,
+        among: &mut Range<u32>,
+        wanted: usize,
+        suspects: &mut Vec<AccountId>,
+    ) {
+        suspects.clear();
+        self.alarms[line as usize].list_due(self.odometer, among, wanted, suspects);
     }
 
     /// Starts fetching what [`arm`](Self::arm) will write.
@@ -203,9 +225,11 @@ fn exactly_the_accounts_that_are_due_are_found_in_and_across_groups() {
     watch.cover(102);
     let alarms = &watch.alarms[0];
     (0..100).for_each(|id| alarms.set(AccountId(id), 10));
-    let due_after = |changes: &[(u32, u64)], reading, among| {
+    let due_after = |changes: &[(u32, u64)], reading, mut among| {
         changes.iter().for_each(|(id, alarm)| alarms.set(AccountId(*id), *alarm));
-        Vec::from_iter(alarms.due(reading, among).iter().map(|id| id.0))
+        let mut due = vec![];
+        (1..=102).for_each(|wanted| alarms.list_due(reading, &mut among, wanted, &mut due));
+        Vec::from_iter(due.iter().map(|id| id.0))
     };
     assert_eq!(due_after(&[], 9, 0..102), [100, 101]);
     assert_eq!(due_after(&[(0, 5), (31, 5), (32, 6), (70, 7)], 6, 1..100), [31, 32]);

@@ -46,6 +46,14 @@ impl Books {
         }
     }
 
+    /// Forgets what [`index`](Self::index) lists.
+    pub fn drop_indexes(&mut self) {
+        let depth = Depth::default();
+        for book in &mut self.markets {
+            (book.depth, book.holders) = (depth.clone(), Holders::default());
+        }
+    }
+
     /// Lists the holders and the resting orders of each market afresh.
     pub fn index(&mut self, accounts: &Accounts) -> std::io::Result<()> {
         let (count, share) = (self.markets.len(), accounts.len().div_ceil(INDEXING_THREADS));

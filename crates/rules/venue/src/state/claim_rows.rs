@@ -111,6 +111,13 @@ impl dyn ClaimRows + '_ {
             .map(|(place, claimed)| (place, claimed.amount))
     }
 
+    /// The claim that follows the one at `place` in its account and asset, if that expires `by` a height.
+    pub fn after(&self, place: Place, by: Height) -> Option<(Place, Amount)> {
+        let (_, last) = Place::span(place.account, place.asset, ..=by);
+        let mut claims = Stripe::range(self.claimed(place.account), place..=last);
+        claims.find(|it| it.0 > place).map(|(place, claimed)| (place, claimed.amount))
+    }
+
     pub fn seizures_of(
         &self,
         account: AccountId,

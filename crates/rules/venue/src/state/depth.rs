@@ -116,6 +116,9 @@ impl Depth {
 
     #[inline]
     pub fn warm_level(&self, side: Side, price: Price) {
+        if self.best_price(side) != Some(price) {
+            self.ladder(side).warm();
+        }
         self.ladder(side).get_near(rank(side, price.0)).inspect(|level| table::prefetch(*level));
     }
 

@@ -7,6 +7,8 @@ use super::collections::Sorted;
 
 /// Enough for the levels of a busy book, and little enough to move in a fraction of a microsecond.
 const NEAR_MAX: usize = 256;
+/// Most searches end among this many of the least keys, which fill eight lines of memory.
+const LEAST: usize = 64;
 
 #[derive(Clone)]
 pub(crate) struct Ladder<V> {
@@ -54,11 +56,22 @@ impl<V: Clone + Default> Ladder<V> {
         self.search(key).ok().map(|place| &self.values[place])
     }
 
+    /// Starts fetching the least keys together. A search would wait for each line in turn.
+    #[inline]
+    pub fn warm(&self) {
+        table::prefetch(&self.near[self.near.len().saturating_sub(LEAST)..]);
+    }
+
     #[inline]
     fn search(&self, key: u64) -> Result<usize, usize> {
         match self.near.last() {
             Some(least) if *least == key => Ok(self.near.len() - 1),
-            _ => self.near.binary_search_by(|held| key.cmp(held)),
+            _ => {
+                let start = self.near.len().checked_sub(LEAST).filter(|it| key <= self.near[*it]);
+                let start = start.unwrap_or(0);
+                let found = self.near[start..].binary_search_by(|held| key.cmp(held));
+                found.map(|place| start + place).map_err(|place| start + place)
+            }
         }
     }
 

@@ -21,6 +21,13 @@ impl<V: Copy> PerAccount<V> {
     }
 
     #[inline]
+    pub fn warm(&self, id: AccountId) {
+        if let Some(Some(page)) = self.0.get(id.0 as usize / PAGE) {
+            table::prefetch(&page[id.0 as usize % PAGE]);
+        }
+    }
+
+    #[inline]
     pub fn entry(&mut self, id: AccountId) -> &mut Option<V> {
         let page = id.0 as usize / PAGE;
         if page >= self.0.len() {

@@ -185,6 +185,12 @@ impl Rules for Versioned {
         with_venue!(self, it => it.prepare(), _ => ())
     }
 
+    fn drop_indexes(&mut self) {
+        if let Self::V4(venue) = self {
+            venue.books.drop_indexes();
+        }
+    }
+
     fn begin_conversion(&self, to: Version) -> Option<Box<dyn Conversion<Self>>> {
         let is_needed = matches!(self, Self::V3(_)) && to > Version::V3;
         is_needed.then(|| Box::new(Rounds::default()) as _)
