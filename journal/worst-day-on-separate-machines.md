@@ -28,6 +28,15 @@ Each row is one run, in order. Every audit was clean. Times are p99, and an orde
 | `cascade` | 99.4 | 163 | 660 | 152 | 1.1 | Nothing |
 | `worst-day --scale 0.2` | 100 | 70 | 90 | 86 | 0.8 | Nothing |
 | `worst-day`, with three executing threads in place of six | 32.1 | 3,703 | 132 | 134 | 1.9 | Those three, and `lock_to_credit_p99` |
+| `worst-day`, in a first trial of pinning the executing threads to cores | 30.8 | 247 | 158 | 189 | 2.4 | The first three, `order_p99` and `seizure_max` |
+| `cascade` on `8ab3d3f`, with its own drill | 100 | 187 | | | | Nothing |
+| `worst-day`, in a second trial of pinning | 33.1 | 133 | 196 | 201 | 1.7 | The first three, and `order_p99` |
+| `cascade` | 99.1 | 148 | 664 | 152 | 1.1 | Nothing |
+| `worst-day --scale 0.3` | 100 | 84 | 86 | 78 | 0.9 | Nothing |
+| `worst-day --scale 0.4` | 93.1 | 877 | 647 | 557 | 1.3 | `lock_to_credit_p99`, `order_p99`, `cancel_p99`, `served_min` |
+
+The largest scale that passed is 0.3, which is 300,000 accounts and 150,000 orders a second. Pinning gained nothing clear. In the fourth run and the last, the slowest locks waited 5 and 2 s
+for their feeds. [Moving feeds](moving-feeds.md) has a cause that gives such waits.
 
 **`worst-day` is missed.** The venue carries the calm 150,000 orders a second. Of the crash's 500,000, it serves 184,000 before the liquidations and 70,000 during them, and refuses the rest as `overloaded`.
 Every cancel was answered. **The goal of 40 ms in `cascade` is missed too.** Its slowest locks spent 139 ms at their own ledger, where one leader had lost 0.8 of its 2 threads to the host.
