@@ -31,6 +31,7 @@ mod risk_desk;
 mod server;
 mod socket_commands;
 mod statement;
+mod webhook;
 mod websocket;
 
 use std::sync::Arc;
@@ -48,6 +49,7 @@ pub use json::{parse, parse_exactly};
 pub use remote::{Remote, RemoteError, RemoteStatement};
 pub use risk_desk::RiskDesk;
 pub use server::{Tls, serve};
+pub use webhook::Webhook;
 
 use crate::archive::Archive;
 use crate::guards::Parameters;

@@ -95,35 +95,39 @@ struct Cause {
     message: String,
 }
 
+/// Whether nobody on the way can read what is sent to `origin`.
+pub(crate) fn is_private(origin: &str) -> bool {
+    origin.starts_with("https://")
+        || origin.strip_prefix("http://").is_some_and(wire::stream::is_loopback)
+}
+
+pub(crate) fn agent(authority: Option<&Path>) -> Result<Agent, RemoteError> {
+    let roots = authority.map_or(Ok(RootCerts::WebPki), read_roots)?;
+    let tls = TlsConfig::builder()
+        .root_certs(roots)
+        .unversioned_rustls_crypto_provider(Arc::new(crate::server::cryptography()));
+    let config = Agent::config_builder()
+        .tls_config(tls.build())
+        .proxy(None)
+        .max_redirects(0)
+        .http_status_as_error(false)
+        .timeout_resolve(Some(CONNECT_TIME_MAX))
+        .timeout_connect(Some(CONNECT_TIME_MAX))
+        .timeout_per_read(Some(ANSWER_TIME_MAX))
+        .timeout_recv_response(Some(ANSWER_TIME_MAX));
+    Ok(config.build().into())
+}
+
 impl Remote {
     /// Trusts the certificates in `authority`, or else the usual public authorities.
     pub fn new(url: &str, authority: Option<&Path>) -> Result<Self, RemoteError> {
         let url = url.trim_end_matches('/');
-        if !url.starts_with("https://")
-            && !url.strip_prefix("http://").is_some_and(wire::stream::is_loopback)
-        {
+        if !is_private(url) {
             return Err(RemoteError::BadOption(format!(
                 "{url} must be https://…, or http:// with a loopback address and a port"
             )));
         }
-        let roots = authority.map_or(Ok(RootCerts::WebPki), read_roots)?;
-        let tls = TlsConfig::builder()
-            .root_certs(roots)
-            .unversioned_rustls_crypto_provider(Arc::new(crate::server::cryptography()));
-        let config = Agent::config_builder()
-            .tls_config(tls.build())
-            .proxy(None)
-            .max_redirects(0)
-            .http_status_as_error(false)
-            .timeout_resolve(Some(CONNECT_TIME_MAX))
-            .timeout_connect(Some(CONNECT_TIME_MAX))
-            .timeout_per_read(Some(ANSWER_TIME_MAX))
-            .timeout_recv_response(Some(ANSWER_TIME_MAX));
-        Ok(Self {
-            agent: config.build().into(),
-            url: url.to_owned(),
-            was_stored_only: false.into(),
-        })
+        Ok(Self { agent: agent(authority)?, url: url.to_owned(), was_stored_only: false.into() })
     }
 
     pub fn json<T: DeserializeOwned>(&self, route: &str) -> Result<T, RemoteError> {

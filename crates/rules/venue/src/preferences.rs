@@ -85,6 +85,10 @@ impl AccountMut<'_> {
 
     /// For an account that is about to be closed.
     pub(crate) fn reset_preferences(&mut self, context: &mut Context) {
-        self.account.preferences().resets().into_iter().for_each(|it| self.choose(context, it));
+        self.account
+            .preferences()
+            .clone()
+            .choices()
+            .for_each(|it| self.choose(context, it.reset()));
     }
 }

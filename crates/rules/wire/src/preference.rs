@@ -41,6 +41,15 @@ pub struct ChosenMargin {
 }
 
 impl Preference {
+    /// The choice that restores the default in its place.
+    pub fn reset(self) -> Self {
+        match self {
+            Self::InitialMargin { market, .. } => Self::InitialMargin { market, rate: None },
+            Self::MarginCall { .. } => Self::MarginCall { level: None },
+            Self::SeizeFirst { .. } => Self::SeizeFirst { asset: None },
+        }
+    }
+
     /// Whether an agent may choose it for the owner.
     pub fn is_for_agents(&self) -> bool {
         matches!(self, Self::InitialMargin { .. })
@@ -65,13 +74,12 @@ impl Preferences {
         }
     }
 
-    /// The choices that would restore every default.
-    pub fn resets(&self) -> Vec<Preference> {
+    /// Those that are not the default.
+    pub fn choices(&self) -> impl Iterator<Item = Preference> {
         let margins = self.initial_margins.iter();
-        (margins.map(|it| Preference::InitialMargin { market: it.market, rate: None }))
-            .chain(self.margin_call.map(|_| Preference::MarginCall { level: None }))
-            .chain(self.seize_first.map(|_| Preference::SeizeFirst { asset: None }))
-            .collect()
+        (margins.map(|it| Preference::InitialMargin { market: it.market, rate: Some(it.rate) }))
+            .chain(self.margin_call.map(|it| Preference::MarginCall { level: Some(it) }))
+            .chain(self.seize_first.map(|it| Preference::SeizeFirst { asset: Some(it) }))
     }
 
     fn place_of(&self, market: MarketId) -> Result<usize, usize> {

@@ -62,6 +62,7 @@ commands! {
     Amend(trader::orders::Amend),
     Cancel(trader::orders::Cancel),
     DeadMansSwitch(trader::orders::DeadMansSwitch),
+    Prefer(trader::preferences::Prefer),
     Account(trader::account::Account),
     Collateral(trader::account::Collateral),
     Markets(trader::markets::Markets),

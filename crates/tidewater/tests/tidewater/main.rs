@@ -14,6 +14,7 @@ mod operating;
 mod oracle;
 mod overnight;
 mod planted;
+mod preferences;
 mod promises;
 mod proof_vectors;
 mod relay_operators;

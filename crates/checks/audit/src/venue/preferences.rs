@@ -25,7 +25,7 @@ impl Venue {
         let chosen = self.preferences.entry(account).or_default();
         let is_due = take_first(&mut self.block.preferences, |it| *it == (account, preference))
             .is_some()
-            || is_empty && chosen.resets().contains(&preference);
+            || is_empty && preference == preference.reset();
         require!(out, is_due, Unauthorised, "{account} did not ask for {preference:?}");
         chosen.set(preference);
         if *chosen == Preferences::NONE {

@@ -10,6 +10,7 @@ mod honest;
 mod membership;
 mod minimums;
 mod phases;
+mod preferences;
 mod proposals;
 mod random;
 mod repairs;

@@ -12,6 +12,7 @@ use crate::Counts;
 use crate::books::real;
 use crate::world::{PACE, World};
 
+mod choices;
 mod collapses;
 mod crashes;
 mod crowds;
@@ -166,6 +167,19 @@ pub const CROWDS: Mix = Mix {
         ("close_together fail_together hit_every_quote", "silence halt link lapse"),
         ("collapse silence lapse", ""),
     ],
+    diligence: [0.2, 0.5, 0.8],
+    opening: History::begin_crowd,
+};
+
+/// Owners' choices, among crowds, losses and faults.
+pub const CHOICES: Mix = Mix {
+    name: "no_choice",
+    kinds: steps![
+        prefer 14, open 6, open_briefly 3, hedge 2, quote 3, stop 1, amend 1, leave 2, withdraw 6,
+        jump 5, drift 4, top_up 6, lapse 2, age 2, collapse 1, link 2, outage 1, silence 1, terms 2,
+        spend_twice 2, melee 3, hit_every_quote 1, allowance 1
+    ],
+    themes: &[("", ""), ("", "link outage silence collapse allowance")],
     diligence: [0.2, 0.5, 0.8],
     opening: History::begin_crowd,
 };

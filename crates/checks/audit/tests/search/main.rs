@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use history::{
-    ATTACKS, COLLAPSES, CRASHES, CROWDS, FAULTS, History, Mix, POWER_CUTS, QUEUES, STEPS,
+    ATTACKS, CHOICES, COLLAPSES, CRASHES, CROWDS, FAULTS, History, Mix, POWER_CUTS, QUEUES, STEPS,
 };
 
 const THREADS_MAX: usize = 8;
@@ -101,6 +101,11 @@ fn no_crowd_spends_its_margin_twice() {
         "amendments",
     ];
     search(&CROWDS, 80, &wanted);
+}
+
+#[test]
+fn no_choice_of_an_owner_takes_a_loss_past_the_bounds() {
+    search(&CHOICES, 24, &["margin_short", "lapse closes", "bankruptcies"]);
 }
 
 #[test]

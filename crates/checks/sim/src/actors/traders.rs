@@ -108,6 +108,17 @@ impl Trader {
                 (LedgerId::VENUE, Action::Trade { account: None, instructions: self.bracket() })
             }
             (62, _) => return self.burst().await,
+            (97.., _) => {
+                let market = random.pick(&self.user.stage.deployment.markets).id;
+                let rate = Some(Rate(random.range(100_000..200_000) as i64));
+                let level = Some(Rate(random.range(1_000_000..9_000_000) as i64));
+                let preference = *random.pick(&[
+                    wire::Preference::InitialMargin { market, rate },
+                    wire::Preference::MarginCall { level },
+                    wire::Preference::SeizeFirst { asset: Some(asset.id) },
+                ]);
+                (LedgerId::VENUE, Action::Prefer { account: None, preference })
+            }
             _ => {
                 let instructions = (0..random.range(1..6)).map(|_| self.instruction()).collect();
                 (LedgerId::VENUE, Action::Trade { account: None, instructions })

@@ -32,6 +32,7 @@ mod outages;
 mod payouts;
 mod phantoms;
 mod phases;
+mod preferences;
 mod prices;
 mod releases;
 mod reports;

@@ -14,6 +14,7 @@ pub mod markets;
 mod names;
 pub mod orders;
 pub mod past;
+pub mod preferences;
 mod preview;
 mod show;
 mod stuck;

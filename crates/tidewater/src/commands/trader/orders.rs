@@ -12,7 +12,7 @@ use crate::output::Output;
 
 /// A signer that may be another account's agent.
 #[derive(clap::Args)]
-struct Dealer {
+pub(super) struct Dealer {
     /// Act as this account's agent
     #[arg(long, value_name = "KEY", display_order = 701)]
     account: Option<Key>,
@@ -21,7 +21,7 @@ struct Dealer {
 }
 
 impl Dealer {
-    fn trader(&self) -> Outcome<Trader> {
+    pub(super) fn trader(&self) -> Outcome<Trader> {
         Ok(self.account.into_iter().fold(self.signer.trader()?.starting_now(), Trader::as_agent_of))
     }
 }

@@ -45,6 +45,7 @@ pub fn account(account: &Account, labels: &Labels) -> String {
     sections.extend(
         account.cancel_at.map(|at| format!("All orders will be cancelled at {}.", time(at))),
     );
+    sections.extend(super::preferences::lines(&account.preferences, labels));
     if let Some(FeeTier { taker_fee, maker_fee, .. }) = account.fee_tier {
         let volume = account.volume.this_period.max(account.volume.last_period);
         let (taker, maker) = (percent(taker_fee), percent(maker_fee));

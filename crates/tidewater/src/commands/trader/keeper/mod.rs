@@ -1,5 +1,6 @@
 //! `tidewater keeper`: an owner approves a key, which then keeps the account's liens.
 
+mod alerts;
 mod plan;
 mod run;
 

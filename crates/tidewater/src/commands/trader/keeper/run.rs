@@ -4,10 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use client::{LienWhereabouts, Trader, Whereabouts};
-use serde_json::json;
+use futures::future::OptionFuture;
+use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 use wire::{Amount, AssetId, Keeper, Key, LienId, LinkView, Protocol, Span, Usd};
 
+use super::alerts::Alerts;
 use super::plan::{Cover, Situation, TopUp, notice};
 use crate::commands::trader::arrival::Watch;
 use crate::commands::trader::{Labels, READ_WAIT, Signer, show};
@@ -36,6 +38,9 @@ pub struct Run {
     /// Look once and exit. If anything needs the owner's attention the status is 1, or 4 after it has acted
     #[arg(long)]
     pub once: bool,
+    /// Post margin calls, expiry warnings and the keeper's own warnings here, as JSON
+    #[arg(long, value_name = "URL", env = "TIDEWATER_WEBHOOK", hide_env_values = true)]
+    webhook: Option<String>,
     #[command(flatten)]
     signer: Signer,
 }
@@ -59,7 +64,9 @@ impl Run {
         if self.cover.to < self.cover.below {
             return Err(Failure::bad_input("invalid", "--to must be at least --below"));
         }
+        let alerts = self.webhook.map(|url| Alerts::start(&url, self.owner)).transpose()?;
         let trader = self.signer.trader()?;
+        let client = trader.client().clone();
         let (key, trader, cover) = (trader.key(), trader.as_agent_of(self.owner), self.cover);
         let (returned, troubles, next_look) = (BTreeMap::new(), vec![], Instant::now());
         let printer = Printer::for_notes(output);
@@ -74,9 +81,15 @@ impl Run {
             has_acted: false,
         };
         if !self.once {
-            return until_stopped(keeping.keep()).await;
+            let following = OptionFuture::from(alerts.as_ref().map(|it| it.follow(&client)));
+            let both = futures::future::join(keeping.keep(alerts.as_ref()), following);
+            return until_stopped(async { both.await.0 }).await;
         }
         keeping.look().await;
+        if let Some(alerts) = alerts {
+            keeping.troubles.iter().for_each(|it| alerts.send(it.code, &it.message, Value::Null));
+            keeping.troubles.extend(alerts.finish().await.err());
+        }
         let unprinted = keeping.printer.finish().await.err();
         Failure::require_none(keeping.troubles.into_iter().chain(unprinted))
             .map_err(|it| it.after(keeping.has_acted))
@@ -84,7 +97,7 @@ impl Run {
 }
 
 impl Keeping {
-    async fn keep(&mut self) -> Outcome {
+    async fn keep(&mut self, alerts: Option<&Alerts>) -> Outcome {
         let mut warned = BTreeMap::<&str, Instant>::new();
         loop {
             if Instant::now() >= self.next_look || self.is_margin_thin().await {
@@ -93,6 +106,7 @@ impl Keeping {
                 self.troubles.retain(|it| !warned.contains_key(it.code));
                 for Failure { code, message, .. } in self.troubles.drain(..) {
                     tracing::warn!(code, "{message}");
+                    alerts.inspect(|it| it.send(code, &message, Value::Null));
                     warned.insert(code, Instant::now());
                 }
             }

@@ -1,0 +1,63 @@
+//! The audit follows owners' choices, and catches a venue that invents or ignores one.
+
+use wire::*;
+
+use crate::world::*;
+
+const HALF: Preference = Preference::InitialMargin { market: MARKET, rate: Some(Rate(500_000)) };
+const CALL: Preference = Preference::MarginCall { level: Some(Rate::whole(11)) };
+
+/// "long" has made both choices, and holds 10 contracts from 100 on $600.
+fn chosen() -> World {
+    let mut world = World::found_with(Version::V4, |_| {});
+    world.lock(&trader("long"), DOLLARS, 600, Span::hours(1));
+    world.lock(&trader("short"), DOLLARS, 50_000, Span::hours(1));
+    world.pass(2);
+    for preference in [HALF, CALL] {
+        world.run(VENUE, &trader("long"), Action::Prefer { account: None, preference }).unwrap();
+    }
+    world.trade(&trader("long"), &trader("short"), 10);
+    world
+}
+
+/// What the audit finds if the venue says that it took `new` in place of `old`.
+fn found_with(old: Preference, new: Preference) -> Vec<audit::Check> {
+    let mut world = chosen();
+    world.marks[0] = Price::whole(80);
+    world.pass(3);
+    assert_eq!(world.tape.audit().violations, []);
+    for event in world.tape.of(VENUE).flat_map(|it| &mut it.effects.events) {
+        if let Event::Preferred { preference, .. } = event
+            && *preference == old
+        {
+            *preference = new;
+        }
+    }
+    world.tape.audit().violations.iter().map(|it| it.check).collect()
+}
+
+#[test]
+fn a_fill_past_the_chosen_leverage_is_caught() {
+    let whole = Preference::InitialMargin { market: MARKET, rate: Some(Rate::ONE) };
+    let found = found_with(HALF, whole);
+    assert!(found.contains(&audit::Check::Unauthorised), "{found:?}");
+    assert!(found.contains(&audit::Check::UncoveredRisk), "{found:?}");
+}
+
+#[test]
+fn a_margin_call_that_nobody_asked_for_is_caught() {
+    let found = found_with(CALL, Preference::MarginCall { level: None });
+    assert!(found.contains(&audit::Check::FalseBreach), "{found:?}");
+}
+
+#[test]
+fn an_audit_that_starts_from_an_export_knows_the_choices() {
+    let mut world = chosen();
+    let state = world.export(VENUE);
+    world.marks[0] = Price::whole(80);
+    world.pass(3);
+    let mut events = world.tape.of(VENUE).flat_map(|it| &it.effects.events);
+    assert!(events.any(|it| matches!(it, Event::MarginCall { .. })));
+    drop(events);
+    assert_eq!(world.tape.audit_from(&state).violations, []);
+}
