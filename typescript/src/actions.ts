@@ -6,7 +6,8 @@ import { millionths } from "./values.js";
 const HARMLESS_TWICE = ["report", "timed_report", "extend", "dead_mans_switch", "approve_agent"];
 
 function typeOf(action: Action): Action["type"] {
-  return action.type === "keep" ? action.upkeep.type : action.type;
+  if (action.type === "act_for") return typeOf(action.action);
+  return "upkeep" in action ? action.upkeep.type : action.type;
 }
 
 /** Whether a second such command would add to what the first did. */

@@ -7,13 +7,14 @@ import { Gateways, body } from "./gateways.js";
 import { type SecretKey, publicKey } from "./keys.js";
 import type * as api from "./schema.js";
 import { Sockets } from "./sockets.js";
+import { isParent, onBehalfOf } from "./sub-accounts.js";
 import { milliseconds } from "./time.js";
 import { fromHex } from "./values.js";
 
 export interface Options extends Timing {
   /** Signs commands. A reader needs none. */
   key?: SecretKey;
-  /** The key or address that an agent's or a keeper's `key` acts for. */
+  /** The key or address that an agent's or a keeper's `key` acts for, or a `subAccountKey`. */
   account?: string;
   /**
    * From `tidewater init fingerprint`. With it no id that is signed comes from a gateway, and a
@@ -44,6 +45,8 @@ export class Client {
   readonly #owner: api.Key | undefined;
   /** The account that the key acts for, unless that is its own. */
   readonly #principal: api.Key | undefined;
+  /** The same, if it is the key's sub-account. */
+  readonly #child: api.Key | undefined;
 
   private constructor(
     private readonly gateways: Gateways,
@@ -57,6 +60,7 @@ export class Client {
     this.#commands = new Commands(gateways, this.#sockets, directory, key, options);
     this.#owner = account ?? key?.publicKey;
     this.#principal = account === key?.publicKey ? undefined : account;
+    this.#child = key && account && isParent(key.publicKey, account) ? account : undefined;
   }
 
   /** Connects through the first of `urls` that answers. */
@@ -128,16 +132,40 @@ export class Client {
     return this.#keep(lienParts(lien).ledger, { type: "extend", lien, life });
   }
 
+  /**
+   * Releases from a lien, and passes that `to` the parent or another sub-account. It is locked there
+   * for `life`, or with `null` left free. The feed of the lien's ledger gives the venue's answer.
+   */
+  async moveCollateral(
+    lien: api.LienId,
+    to: api.Key,
+    terms: { life: api.Span | null; amount?: api.Amount; seize_max?: api.Usd },
+  ): Promise<void> {
+    await this.execute(lienParts(lien).ledger, { type: "move_collateral", lien, to, ...terms });
+  }
+
+  /** Sends cash at the venue `to` the parent or another sub-account, which must be open. */
+  async transferCash(to: api.Key, value: api.Usd): Promise<void> {
+    const from = this.#ofOwner().params.path.account;
+    await this.execute(VENUE, { type: "transfer_cash", from, to, value });
+  }
+
+  /** Up to 1,000 of the sub-accounts that hold or owe anything on a ledger, in order of key. */
+  async subAccounts(ledger = VENUE, after?: api.Key): Promise<api.Key[]> {
+    const path = { ledger: String(ledger), parent: this.#ofOwner().params.path.account };
+    const params = { path, query: { after } };
+    return (await body(this.api.GET("/v1/ledgers/{ledger}/sub-accounts/{parent}", { params })))
+      .value;
+  }
+
   /** Signs and sends any action, and returns what was done. */
   async execute(ledger: api.LedgerId, action: api.Action): Promise<api.Done> {
-    this.#requireAccountNamed(action);
-    return this.#commands.execute(ledger, action);
+    return this.#commands.execute(ledger, this.#addressed(action));
   }
 
   /** Makes a new command. Save the result first to be able to `resend` it after a crash. */
   async sign(ledger: api.LedgerId, action: api.Action): Promise<api.Signed> {
-    this.#requireAccountNamed(action);
-    return this.#commands.sign(ledger, action);
+    return this.#commands.sign(ledger, this.#addressed(action));
   }
 
   /** Sends a signed command until it has a result. However often, it runs at most once. */
@@ -178,20 +206,26 @@ export class Client {
     return () => feed.close();
   }
 
-  /** For another's account, a lock, top-up or extension is sent as its keeper. */
+  /** For another's account, a lock, top-up or extension is sent as its parent or keeper. */
   async #keep(ledger: api.LedgerId, upkeep: api.Upkeep): Promise<api.Lien> {
-    const owner = this.#principal;
-    const done = await this.execute(ledger, owner ? { type: "keep", owner, upkeep } : upkeep);
+    const [owner, account] = [this.#principal, this.#child];
+    const kept: api.Action = owner ? { type: "keep", owner, upkeep } : upkeep;
+    const done = await this.execute(
+      ledger,
+      account ? { type: "fund_sub_account", account, upkeep } : kept,
+    );
     return (done as DoneOf<"lien">).lien;
   }
 
   /** An action that names no account acts on its signer's, which is not the one meant. */
-  #requireAccountNamed(action: api.Action): void {
+  #addressed(action: api.Action): api.Action {
+    if (this.#child) return onBehalfOf(this.#child, action);
     const isNamed = action.type === "keep" || ("account" in action && action.account);
     if (this.#principal && !isNamed && !FOR_NO_ACCOUNT.includes(action.type)) {
       const message = `this client acts for ${this.#principal}, and only the owner can sign that`;
       throw new Refused({ code: "not_allowed", message });
     }
+    return action;
   }
 
   #ofOwner(): { params: { path: { account: api.Key } } } {

@@ -89,7 +89,7 @@ const prices = {
 };
 
 /** Operators sign with the `tidewater` command, so theirs are refused like any unknown action. */
-const action = choice<Exclude<api.Action, { type: "operate" | "propose" }>>({
+const action: Encoder<api.Action> = choice<Exclude<api.Action, { type: "operate" | "propose" }>>({
   mint: [0, { asset: u16, grants: list(record<api.Grant>({ to: key, amount })) }],
   transfer: [1, { asset: u16, to: key, amount }],
   lock: [2, lock],
@@ -110,6 +110,13 @@ const action = choice<Exclude<api.Action, { type: "operate" | "propose" }>>({
   approve_keeper: [16, { asset: u16, terms: optional(terms) }],
   keep: [17, { owner: key, upkeep }],
   timed_report: [18, { ...prices, echo: record<api.Echo>({ term: u64, stamp: u64 }), clock: u64 }],
+  act_for: [19, { account: key, action: (inner, out) => action(inner, out) }],
+  fund_sub_account: [20, { account: key, upkeep }],
+  move_collateral: [
+    21,
+    { lien, to: key, amount: optional(amount), life: optional(span), seize_max: optional(usd) },
+  ],
+  transfer_cash: [22, { from: key, to: key, value: usd }],
 }) as Encoder<api.Action>;
 
 const command = record<api.Command>({

@@ -5,4 +5,5 @@ export type { FeedListener } from "./feeds.js";
 export { SecretKey, addressOf, publicKey } from "./keys.js";
 export * as orders from "./orders.js";
 export type * from "./schema.js";
+export { subAccountKey } from "./sub-accounts.js";
 export { decimal, microseconds, millionths } from "./values.js";

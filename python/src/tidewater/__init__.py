@@ -15,6 +15,7 @@ from .errors import (
 )
 from .feeds import Snapshot, Update
 from .keys import SecretKey
+from .sub_accounts import sub_account_key
 
 __all__ = [
     "AsyncClient",
@@ -35,5 +36,6 @@ __all__ = [
     "orders",
     "proofs",
     "risk",
+    "sub_account_key",
     "treasury",
 ]

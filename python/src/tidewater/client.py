@@ -13,7 +13,7 @@ from urllib.parse import quote, urlencode
 
 import aiohttp
 
-from . import feeds, models, proofs, risk, treasury
+from . import feeds, models, proofs, risk, sub_accounts, treasury
 from .calls import VENUE, Call
 from .clocks import Clocks
 from .commands import Commands
@@ -59,7 +59,8 @@ class AsyncClient:
     `key` signs commands. An agent or a keeper passes its own key and the `account` that it acts
     for, and a reader needs no key. A command must run within `deadline`, and an order that may add
     to a position within `order_deadline` too. A call keeps trying for `patience` seconds. Commands
-    for one ledger run in the order that their calls began.
+    for one ledger run in the order that their calls began. With an `account` from
+    `sub_account_key`, the key acts as that sub-account's owner, and locks from its own free funds.
 
     With the path of the `deployment` file, or its fingerprint, no id that is signed comes from a
     gateway, and a payment or an order counts as refused only if a replica signs that. With either,
@@ -181,7 +182,7 @@ class AsyncClient:
     ) -> treasury.Outcomes[models.Released]:
         """Frees all that margin can spare, and seizes at most `seize_max` dollars in all."""
         called = time.monotonic()
-        if self._commands.principal:
+        if self._commands.principal and not self._commands.child:
             raise ValueError("only the owner's own key can release its liens")
         wanted = None if asset is None else (await self.asset(asset)).id
         collateral, called = await self._survey(called)
@@ -248,6 +249,45 @@ class AsyncClient:
                 return it.claim
             await asyncio.sleep(next(waits))
         raise Unreachable(f"lien {lien.id} is locked, but the venue has no proof of it yet")
+
+    # Sub-accounts
+
+    async def sub_accounts(self, account: str | None = None) -> list[str]:
+        """The keys of the sub-accounts that hold or owe anything, on any ledger that answers."""
+        parent, found = self._owner(account), set[str]()
+        readings = (await self.collateral(parent)).ledgers
+        for ledger in (id for id, reading in enumerate(readings) if reading.at):
+            path = f"/v1/ledgers/{ledger}/sub-accounts/{quote(parent, safe='')}"
+            found.update(page := await self._read(path))
+            while len(page) == sub_accounts.PAGE_MAX:
+                after = page[-1]
+                page = [key for key in await self._read(f"{path}?after={after}") if key > after]
+                found.update(page)
+        return sorted(found)
+
+    async def move_collateral(
+        self,
+        lien: str,
+        to: str,
+        amount: Number | None = None,
+        *,
+        life: Duration | None,
+        seize_max: Number | None = None,
+    ) -> None:
+        """Releases from a lien, and passes that `to` the parent or another sub-account.
+
+        It is locked there for `life`, or with `None` left free. This returns once the lien's ledger
+        has asked the venue, and that ledger's feed gives the answer.
+        """
+        fields = {"to": usable_key(to, "recipient"), "amount": _optional(decimal_text, amount)}
+        fields["life"] = _optional(duration_text, life)
+        fields["seize_max"] = _optional(decimal_text, seize_max)
+        await self.execute(lien_parts(lien)[0], {"type": "move_collateral", "lien": lien, **fields})
+
+    async def transfer_cash(self, to: str, dollars: Number) -> None:
+        """Sends cash at the venue `to` the parent or another sub-account, which must be open."""
+        ends = {"from": self._account(), "to": usable_key(to, "recipient")}
+        await self.execute(VENUE, {"type": "transfer_cash", **ends, "value": decimal_text(dollars)})
 
     # Trading
 
@@ -627,6 +667,8 @@ class AsyncClient:
 
     def _kept(self, upkeep: Json) -> Json:
         """For another's account, a lock, top-up or extension is sent as its keeper."""
+        if child := self._commands.child:
+            return {"type": "fund_sub_account", "account": child, "upkeep": upkeep}
         owner = self._commands.principal
         return upkeep if owner is None else {"type": "keep", "owner": owner, "upkeep": upkeep}
 

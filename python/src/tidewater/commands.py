@@ -23,6 +23,7 @@ from .outcomes import Outcomes, agree, is_harmful_twice, is_inadmissible, leaves
 from .reports import REPORT_TYPES, Reports, warn_of_skipped
 from .results import require_readable
 from .sockets import Sockets
+from .sub_accounts import is_parent, on_behalf_of
 from .transport import ATTEMPT_SECONDS, NO_ANSWER, Transport, Unsettled, read_json
 from .values import Json, microseconds
 
@@ -58,11 +59,16 @@ class Commands:
         is_own = account is None or (key is not None and account.lower() == key.public)
         self.principal = None if is_own else account
         """The account that the key acts for, unless that is its own."""
+        self.child = account if key and account and is_parent(key.public, account) else None
+        """The same, if it is the key's sub-account."""
 
     async def sign(self, ledger: int, action: Json, called: float) -> Json:
         if self._key is None:
             raise ValueError("this client has no key, so it can only read")
-        self._check_account(action)
+        if self.child:
+            action = on_behalf_of(self.child, action)
+        else:
+            self._check_account(action)
         if is_plain_report := action.get("type") == "report":
             action = await self.reports.checked(ledger, action)
         await self._directory.check_action(ledger, action)

@@ -118,7 +118,7 @@ PRICE_ITEMS = {
 }
 _prices = {f"{kind}s": _list(item) for kind, item in PRICE_ITEMS.items()}
 _echo = _record(term=_u64, stamp=_u64)
-_action = _choice(
+_action: Encoder = _choice(
     mint=_record(asset=_u16, grants=_list(_record(to=_key, amount=_amount))),
     transfer=_record(asset=_u16, to=_key, amount=_amount),
     **_upkeep,
@@ -141,6 +141,16 @@ _action = _choice(
     ),
     keep=_record(owner=_key, upkeep=_choice(**_upkeep)),
     timed_report=_record(**_prices, echo=_echo, clock=_u64),
+    act_for=_record(account=_key, action=lambda inner: _action(inner)),
+    fund_sub_account=_record(account=_key, upkeep=_choice(**_upkeep)),
+    move_collateral=_record(
+        lien=_lien,
+        to=_key,
+        amount=_optional(_amount),
+        life=_optional(_span),
+        seize_max=_optional(_usd),
+    ),
+    transfer_cash=_record(**{"from": _key}, to=_key, value=_usd),
 )
 _command = _record(
     deployment=_id, ledger=_u16, signer=_key, request=_id, deadline=_u64, action=_action

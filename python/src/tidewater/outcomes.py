@@ -19,6 +19,7 @@ from nacl.signing import VerifyKey
 from .directory import Directory
 from .encoding import outcome_bytes, signing_bytes
 from .errors import Refused, Unreachable
+from .sub_accounts import inner_type
 from .transport import NO_ANSWER, Transport, parse_object, pauses, read_json
 from .values import Json, millionths
 
@@ -31,7 +32,7 @@ def is_harmful_twice(action: Json) -> bool:
     """Whether a second such command would add to what the first did."""
     if action["type"] == "trade":
         return any(it["type"] == "place" for it in action["instructions"])
-    return action.get("upkeep", action)["type"] not in HARMLESS_TWICE
+    return inner_type(action) not in HARMLESS_TWICE
 
 
 def opens_risk(action: Json) -> bool:

@@ -8,6 +8,7 @@ from decimal import Decimal
 from .errors import Unreachable
 from .models import Lien, Payout, Result, seizures_in
 from .reports import skipped_in
+from .sub_accounts import inner_type
 from .treasury import DebtPaid
 from .values import Json, millionths
 
@@ -23,7 +24,7 @@ def _read(command: Json, done: Json) -> None:
     if not isinstance(done, dict):
         raise TypeError("it is not an object")
     action = command["action"]
-    match action.get("upkeep", action)["type"]:
+    match inner_type(action):
         case "trade":
             for _, result in zip(action["instructions"], done["results"], strict=True):
                 _read_result(result)

@@ -39,6 +39,7 @@ pub fn routes() -> OpenApiRouter<Gateway> {
         .routes(routes!(risk))
         .routes(routes!(ledger))
         .routes(routes!(versions))
+        .routes(routes!(sub_accounts))
         .routes(routes!(holdings))
         .routes(routes!(supply))
         .routes(routes!(minimum_balance))
@@ -84,6 +85,18 @@ struct Skip {
     /// How many differences to leave out. An answer holds at most 10,000.
     skip: Option<u64>,
 }
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct AfterKey {
+    /// The last key of the page before. A page holds at most 1,000.
+    after: Option<Key>,
+}
+
+/// In ascending order.
+#[derive(ToSchema)]
+#[expect(dead_code, reason = "it only names a schema")]
+struct SubAccountKeys(Vec<Key>);
 
 /// Reads as freshly as the request asked.
 pub struct Reader {
@@ -220,6 +233,19 @@ async fn ledger(reader: Reader, LedgerPath(ledger): LedgerPath) -> Rendered {
     responses((status = OK, body = Read<Versions>)))]
 async fn versions(reader: Reader, LedgerPath(ledger): LedgerPath) -> Rendered {
     reader.ask(ledger, Query::Versions).await
+}
+
+/// A key's sub-accounts that hold or owe anything on a ledger
+#[utoipa::path(get, path = "/v1/ledgers/{ledger}/sub-accounts/{parent}",
+    params(("ledger" = String, Path, description = "Its id or its name"), ("parent" = Key, Path), AfterKey, Freshness),
+    responses((status = OK, body = Read<SubAccountKeys>)))]
+async fn sub_accounts(
+    reader: Reader,
+    LedgerPath(ledger): LedgerPath,
+    Path((_, parent)): Path<(String, Key)>,
+    Params(AfterKey { after }): Params<AfterKey>,
+) -> Rendered {
+    reader.ask(ledger, Query::SubAccounts { parent, after }).await
 }
 
 /// An owner's balances and live liens on a collateral ledger

@@ -46,6 +46,7 @@ mod replicas;
 mod resumable;
 mod roster;
 mod stages;
+mod sub_accounts;
 mod survey;
 mod totals;
 mod trader;

@@ -82,6 +82,8 @@ impl Ledger {
         statement(ledger: LedgerId, skip: u64): Statement -> Statement(StatementPage);
         /// Either ledger: the locks and payouts of `owner` that `peer` is not known to have applied.
         unacknowledged(peer: LedgerId, owner: Key): Unacknowledged -> Unacknowledged(Vec<Queued>);
+        /// Either ledger: a page of `parent`'s sub-accounts that hold or owe anything here.
+        sub_accounts(parent: Key, after: Option<Key>): SubAccounts -> SubAccounts(Vec<Key>);
         /// Collateral ledger: one owner's balances and live liens.
         holdings(owner: Key): Holdings -> Holdings(Holdings);
         /// Collateral ledger: where each asset's supply is.

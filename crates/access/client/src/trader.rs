@@ -41,6 +41,7 @@ impl Trader {
 
     /// Acts for `account`: trades as its agent, and locks, tops up and extends as its keeper.
     /// What only an owner can do is then refused, so that it never touches this key's own funds.
+    /// If `account` is this key's sub-account, it acts as its owner.
     pub fn as_agent_of(self, account: Key) -> Self {
         Self { principal: Some(account), ..self }
     }
@@ -55,6 +56,10 @@ impl Trader {
         self.principal.unwrap_or(self.key.public())
     }
 
+    pub fn signer(&self) -> Key {
+        self.key.public()
+    }
+
     pub fn client(&self) -> &Client {
         &self.client
     }
@@ -62,24 +67,39 @@ impl Trader {
     /// Runs any action on its ledger. A release is asked for at the venue, which answers at once.
     pub async fn execute(&self, action: Action) -> Result<Done> {
         let called = self.called.unwrap_or_else(Instant::now);
-        let ledger = match action {
+        let ledger = match *action.inner() {
             Action::Mint { asset, .. }
             | Action::Transfer { asset, .. }
             | Action::Lock { asset, .. }
             | Action::FundPool { asset, .. }
             | Action::ApproveKeeper { asset, .. }
+            | Action::FundSubAccount { upkeep: Upkeep::Lock { asset, .. }, .. }
             | Action::Keep { upkeep: Upkeep::Lock { asset, .. }, .. } => {
                 self.client.home_of(asset).await?
             }
             Action::TopUp { lien, .. }
             | Action::Extend { lien, .. }
+            | Action::MoveCollateral { lien, .. }
+            | Action::FundSubAccount {
+                upkeep: Upkeep::TopUp { lien, .. } | Upkeep::Extend { lien, .. },
+                ..
+            }
             | Action::Keep {
                 upkeep: Upkeep::TopUp { lien, .. } | Upkeep::Extend { lien, .. },
                 ..
             } => self.client.ledger(lien.ledger)?,
             _ => self.client.venue(),
         };
-        ledger.execute_as_of(called, &self.key, action).await
+        ledger.execute_as_of(called, &self.key, self.addressed(action)).await
+    }
+
+    /// The sub-account that this key acts for as its parent.
+    fn child(&self) -> Option<Key> {
+        self.principal.filter(|it| self.key.public().is_parent_of(it))
+    }
+
+    fn addressed(&self, action: Action) -> Action {
+        self.child().into_iter().fold(action, Action::on_behalf_of)
     }
 
     /// Refuses what would act on this key's own account, when it stands for another.
@@ -87,7 +107,7 @@ impl Trader {
         let account = self.key();
         let cause =
             format_args!("this key acts for {account}, and only that account's own may do this");
-        Ok(Refusal::unless(account == self.key.public(), cause)?)
+        Ok(Refusal::unless(self.key.public().owns(&account), cause)?)
     }
 
     async fn execute_as_owner(&self, action: Action) -> Result<Done> {
@@ -150,7 +170,7 @@ impl Trader {
     ) -> Result<()> {
         self.require_owner()?;
         let action = Action::ReleaseWithLimits { lien, amount, seize_max, within };
-        self.client.ledger(lien.ledger)?.execute(&self.key, action).await.map(drop)
+        self.client.ledger(lien.ledger)?.execute(&self.key, self.addressed(action)).await.map(drop)
     }
 
     /// Pays what the account owes, or at most `value` of it, from `lien`. Returns the seizure, and
@@ -253,7 +273,8 @@ impl Trader {
 
     /// What `action` would do to the account, without doing it.
     pub async fn preview(&self, action: Action) -> Result<Preview> {
-        Ok(*self.client.venue().preview(self.key(), action).await?.value)
+        let signer = if self.child().is_some() { self.key.public() } else { self.key() };
+        Ok(*self.client.venue().preview(signer, self.addressed(action)).await?.value)
     }
 
     pub fn follow(&self) -> AccountFollower {
@@ -261,7 +282,11 @@ impl Trader {
     }
 
     async fn change_lien(&self, upkeep: Upkeep) -> Result<Lien> {
-        let action = self.principal.map_or(upkeep.into(), |owner| Action::Keep { owner, upkeep });
+        let action = match (self.child(), self.principal) {
+            (Some(account), _) => Action::FundSubAccount { account, upkeep },
+            (None, Some(owner)) => Action::Keep { owner, upkeep },
+            (None, None) => upkeep.into(),
+        };
         match self.execute(action).await? {
             Done::Lien { lien } => Ok(lien),
             _ => Err(UNEXPECTED),

@@ -131,6 +131,20 @@ impl Action {
         if let Self::ActFor { action, .. } = self { action } else { self }
     }
 
+    /// What its parent signs to have the sub-account `account` do this.
+    pub fn on_behalf_of(mut self, account: Key) -> Self {
+        if let Self::Trade { account: named, .. } | Self::DeadMansSwitch { account: named, .. } =
+            &mut self
+        {
+            named.get_or_insert(account);
+            return self;
+        }
+        match self.check_inner() {
+            Ok(()) => Self::ActFor { account, action: Box::new(self) },
+            Err(_) => self,
+        }
+    }
+
     /// The account at the venue that it is for. `signer` may still lack the right to trade for that.
     #[inline]
     pub fn account<'a>(&'a self, signer: &'a Key) -> &'a Key {

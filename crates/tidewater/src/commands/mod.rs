@@ -75,6 +75,7 @@ commands! {
     Payout(trader::funds::Payout),
     Transfer(trader::funds::Transfer),
     Agent(trader::keys::Agent),
+    SubAccount(trader::sub_accounts::SubAccount),
     Statement(trader::history::Statement),
     Explain(trader::explain::Explain),
     Proof(trader::history::Proof),

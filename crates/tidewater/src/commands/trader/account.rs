@@ -29,7 +29,7 @@ pub struct Account {
 
 impl Account {
     pub async fn run(self, output: Output) -> Outcome {
-        let key = self.signer.key.account_or_own(self.account)?;
+        let key = self.signer.account_or_own(self.account)?;
         let client = self.signer.target.connect()?;
         let (labels, read) = tokio::join!(Labels::read(&client), client.venue().account(key));
         let client::At { at, value: account } = read?;
@@ -73,7 +73,7 @@ pub struct Collateral {
 
 impl Collateral {
     pub async fn run(self, output: Output) -> Outcome {
-        let key = self.signer.key.account_or_own(self.account)?;
+        let key = self.signer.account_or_own(self.account)?;
         let client = self.signer.target.connect()?;
         let all = client::whereabouts(&client, key, READ_WAIT);
         let (labels, all, lanes) = tokio::join!(Labels::read(&client), all, stuck::survey(&client));

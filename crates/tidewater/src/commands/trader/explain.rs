@@ -4,7 +4,7 @@ use history::Explanation;
 use wire::Key;
 
 use super::history::Api;
-use super::{KeyFile, show};
+use super::{Owner, show};
 use crate::failure::Outcome;
 use crate::output::{Output, table};
 
@@ -21,14 +21,14 @@ pub struct Explain {
     #[arg(long, value_name = "KEY")]
     account: Option<Key>,
     #[command(flatten)]
-    key: KeyFile,
+    key: Owner,
     #[command(flatten)]
     api: Api,
 }
 
 impl Explain {
     pub async fn run(self, output: Output) -> Outcome {
-        let account = self.key.account_or_own(self.account)?;
+        let account = self.key.account_or_own(self.account, &self.api.deployment)?;
         let query = match (self.seizure, self.breach) {
             (Some(seizure), _) => format!("?seizure={seizure}"),
             (_, Some(block)) => format!("?breach={block}"),

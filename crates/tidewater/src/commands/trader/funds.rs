@@ -33,7 +33,7 @@ pub struct Faucet {
 impl Faucet {
     pub async fn run(self, output: Output) -> Outcome {
         let Signer { key, target } = &self.signer;
-        let (to, client) = (key.account_or_own(self.to)?, target.connect()?);
+        let (to, client) = (key.account_or_own(self.to, &target.deployment)?, target.connect()?);
         let asset = &names::held_asset(&client, &self.funds.asset).await?;
         let issuer = target.deployment.local_secret(|site| Ok(site.issuer(&asset.name)))?;
         let issuer = issuer.map_err(|error| {

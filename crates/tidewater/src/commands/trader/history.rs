@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 use wire::{Amount, AssetName, Event, KEYS, Key, KeySet, LienId, Message, Stamp};
 
-use super::KeyFile;
+use super::Owner;
 use crate::api_address::ApiAddress;
 use crate::failure::{Failure, Outcome};
 use crate::output::{Output, print, table};
@@ -31,7 +31,7 @@ pub(super) struct Api {
     #[command(flatten)]
     address: ApiAddress,
     #[command(flatten)]
-    deployment: DeploymentFile,
+    pub(super) deployment: DeploymentFile,
 }
 
 /// Print fills, fees, funding, seizures and payouts as CSV that adds up to the balance
@@ -52,7 +52,7 @@ pub struct Statement {
     #[arg(long, value_name = "TIME")]
     to: Option<Stamp>,
     #[command(flatten)]
-    key: KeyFile,
+    key: Owner,
     #[command(flatten)]
     api: Api,
 }
@@ -80,7 +80,7 @@ enum Step {
         #[arg(long, value_name = "KEY", conflicts_with = "liens")]
         account: Option<Key>,
         #[command(flatten)]
-        key: KeyFile,
+        key: Owner,
         #[command(flatten)]
         api: Api,
     },
@@ -110,7 +110,7 @@ struct Verify {
     #[arg(long, value_name = "N", requires = "link_keys")]
     epoch: Option<u32>,
     #[command(flatten)]
-    deployment: DeploymentFile,
+    pub(super) deployment: DeploymentFile,
 }
 
 impl Api {
@@ -121,7 +121,7 @@ impl Api {
 
 impl Statement {
     pub async fn run(self, output: Output) -> Outcome {
-        let account = self.key.account_or_own(self.account)?;
+        let account = self.key.account_or_own(self.account, &self.api.deployment)?;
         let (name, silent, end) = match self.collateral {
             true => (
                 "collateral-statement",
@@ -169,7 +169,7 @@ impl Proof {
             Step::List { mut liens, account, key, api } => {
                 let remote = api.connect()?;
                 if liens.is_empty() {
-                    liens = liens_of(&remote, key.account_or_own(account)?)?;
+                    liens = liens_of(&remote, key.account_or_own(account, &api.deployment)?)?;
                 }
                 let receipts = receipts_of(&remote, &liens)?;
                 let assets = api.deployment.read().map(|it| it.names().assets).unwrap_or_default();

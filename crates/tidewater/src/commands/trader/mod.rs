@@ -11,6 +11,7 @@ pub mod keeper;
 pub mod keys;
 pub mod liens;
 pub mod markets;
+mod member;
 mod names;
 pub mod orders;
 pub mod past;
@@ -18,6 +19,7 @@ pub mod preferences;
 mod preview;
 mod show;
 mod stuck;
+pub mod sub_accounts;
 mod triggers;
 
 use std::path::PathBuf;
@@ -27,7 +29,8 @@ use client::Trader;
 use wire::{Key, SecretKey};
 
 use crate::failure::{Failure, Outcome};
-use crate::target::Target;
+use crate::target::{DeploymentFile, Target};
+use member::Member;
 use names::Labels;
 
 /// How long a command that reads several ledgers waits for a silent one.
@@ -41,11 +44,21 @@ pub struct KeyFile {
     path: PathBuf,
 }
 
+/// A key, and which of its accounts is meant.
+#[derive(clap::Args)]
+pub struct Owner {
+    #[command(flatten)]
+    file: KeyFile,
+    /// Use a sub-account: a number, or for an isolated one MARKET or MARKET:NUMBER
+    #[arg(long, value_name = "NAME", display_order = 702)]
+    sub: Option<Member>,
+}
+
 /// Who signs, and for which deployment.
 #[derive(clap::Args)]
 pub struct Signer {
     #[command(flatten)]
-    key: KeyFile,
+    key: Owner,
     #[command(flatten)]
     target: Target,
 }
@@ -61,15 +74,45 @@ impl KeyFile {
         Ok(cluster::keys::read(&self.path)?)
     }
 
-    /// `account` if it was given, since reading needs no secret; and otherwise this key's own.
-    fn account_or_own(&self, account: Option<Key>) -> Outcome<Key> {
-        account.map_or_else(|| Ok(self.read()?.public()), Ok)
+    fn public(&self) -> Outcome<Key> {
+        Ok(self.read()?.public())
+    }
+}
+
+impl Owner {
+    /// `account` if it was given, since reading needs no secret; and otherwise this key's own. With
+    /// `--sub`, it is that one's sub-account.
+    fn account_or_own(&self, account: Option<Key>, deployment: &DeploymentFile) -> Outcome<Key> {
+        let parent = account.map_or_else(|| self.file.public(), Ok)?;
+        self.sub.as_ref().unwrap_or(&Member::Main).key(parent, |name| {
+            let markets = deployment.read()?.names().markets;
+            let found = markets.iter().find(|it| it.name.eq_ignore_ascii_case(name));
+            found.map(|it| it.id).ok_or_else(|| {
+                let why = format!(
+                    "the deployment file has no market {name:?}. If it was listed later, give --sub \
+                     the key that `tidewater sub-account key` prints"
+                );
+                Failure::bad_input("unknown_market", why)
+            })
+        })
     }
 }
 
 impl Signer {
+    fn account_or_own(&self, account: Option<Key>) -> Outcome<Key> {
+        self.key.account_or_own(account, &self.target.deployment)
+    }
+
     fn trader(&self) -> Outcome<Trader> {
-        let key = self.key.read()?;
-        Ok(self.target.connect()?.trader(key))
+        self.trader_for(None)
+    }
+
+    /// With an `account`, it is the agent or keeper of that one, or of its sub-account.
+    fn trader_for(&self, account: Option<Key>) -> Outcome<Trader> {
+        let key = self.key.file.read()?;
+        let principal = self.account_or_own(account.or(Some(key.public())))?;
+        let trader = self.target.connect()?.trader(key);
+        let is_own = account.is_none() && principal == trader.key();
+        Ok(if is_own { trader } else { trader.as_agent_of(principal) })
     }
 }

@@ -22,7 +22,7 @@ pub(super) struct Dealer {
 
 impl Dealer {
     pub(super) fn trader(&self) -> Outcome<Trader> {
-        Ok(self.account.into_iter().fold(self.signer.trader()?.starting_now(), Trader::as_agent_of))
+        Ok(self.signer.trader_for(self.account)?.starting_now())
     }
 }
 

@@ -9,7 +9,7 @@ use wire::*;
 
 use super::history::read_list;
 use super::show::{order_cells, percent, time, word};
-use super::{KeyFile, Labels};
+use super::{Labels, Owner};
 use crate::api_address::ApiAddress;
 use crate::failure::Outcome;
 use crate::output::{Output, or_dash, table};
@@ -43,7 +43,7 @@ struct Whose {
     #[arg(long, value_name = "KEY")]
     account: Option<Key>,
     #[command(flatten)]
-    key: KeyFile,
+    key: Owner,
 }
 
 /// Show what became of one order, or list open and finished ones
@@ -130,7 +130,8 @@ impl Selection {
 impl Whose {
     /// The account's route, the query that selects the market, and the markets' names.
     async fn resolve(&self, target: &Target) -> Outcome<(String, Vec<String>, Labels)> {
-        let (account, client) = (self.key.account_or_own(self.account)?, target.connect()?);
+        let (account, client) =
+            (self.key.account_or_own(self.account, &target.deployment)?, target.connect()?);
         let query = match &self.market {
             Some(name) => vec![format!("market={}", Labels::market(&client, name).await?)],
             None => vec![],
