@@ -1,5 +1,6 @@
 //! The audit follows owners' choices, and catches a venue that invents or ignores one.
 
+use tidewater_audit::Check;
 use wire::*;
 
 use crate::world::*;
@@ -21,7 +22,7 @@ fn chosen() -> World {
 }
 
 /// What the audit finds if the venue says that it took `new` in place of `old`.
-fn found_with(old: Preference, new: Preference) -> Vec<audit::Check> {
+fn found_with(old: Preference, new: Preference) -> Vec<Check> {
     let mut world = chosen();
     world.marks[0] = Price::whole(80);
     world.pass(3);
@@ -40,14 +41,14 @@ fn found_with(old: Preference, new: Preference) -> Vec<audit::Check> {
 fn a_fill_past_the_chosen_leverage_is_caught() {
     let whole = Preference::InitialMargin { market: MARKET, rate: Some(Rate::ONE) };
     let found = found_with(HALF, whole);
-    assert!(found.contains(&audit::Check::Unauthorised), "{found:?}");
-    assert!(found.contains(&audit::Check::UncoveredRisk), "{found:?}");
+    assert!(found.contains(&Check::Unauthorised), "{found:?}");
+    assert!(found.contains(&Check::UncoveredRisk), "{found:?}");
 }
 
 #[test]
 fn a_margin_call_that_nobody_asked_for_is_caught() {
     let found = found_with(CALL, Preference::MarginCall { level: None });
-    assert!(found.contains(&audit::Check::FalseBreach), "{found:?}");
+    assert!(found.contains(&Check::FalseBreach), "{found:?}");
 }
 
 #[test]
