@@ -64,10 +64,11 @@ async fn choices_bind_the_account_and_a_margin_call_reaches_the_webhook() {
     let _keeper = shell.command(&format!("{run} {url}")).kill_on_drop(true).spawn().unwrap();
     assert_eq!(alerts.recv().await.unwrap()["code"], "not_allowed");
     rig.move_price(Price::whole(90)).await;
+    let alerts = std::cell::RefCell::new(alerts);
     // The keeper's feed may start after the first call, and setting the level makes another.
     let called = async || {
         shell.text("prefer margin-call 11").await;
-        let alert = alerts.try_recv().unwrap_or_default();
+        let alert = alerts.borrow_mut().try_recv().unwrap_or_default();
         json!([alert["code"], alert["account"], alert["details"]["maintenance"]])
     };
     becomes(json!(["margin_call", owner.key(), "45"]), called).await;
