@@ -99,6 +99,7 @@ fn for_each_number(action: &Action, mut visit: impl FnMut(Number)) {
         Action::Trade { instructions, .. } => {
             for instruction in instructions {
                 if let Instruction::Place { order: NewOrder { market, .. } }
+                | Instruction::PlaceWith { order: NewOrder { market, .. }, .. }
                 | Instruction::CancelAll { market: Some(market) } = instruction
                 {
                     visit(Number::Market(*market));

@@ -57,7 +57,7 @@ pub(crate) struct Place<'a> {
 
 /// Whether it reduces risk and places no order, so that it may run late.
 fn is_cancel(action: &Action) -> bool {
-    let places = |it: &Instruction| matches!(it, Instruction::Place { .. });
+    let places = |it: &Instruction| it.new_order().is_some();
     action.reduces_risk()
         && !matches!(action, Action::Trade { instructions, .. } if instructions.iter().any(places))
 }

@@ -85,6 +85,7 @@ impl Custody<'_> {
             let is_done = account.is_empty() && self.treasury.write_downs.owed_to(id) == Usd::ZERO;
             if is_done && account.key != Key::FUND && !account.has_orders() {
                 self.account_mut(id).move_switch(None);
+                self.account_mut(id).clear_alarms();
                 self.traders.accounts.close(id);
             }
         }

@@ -62,6 +62,10 @@ pub const PREVIEW_STEPS_MAX: u32 = 256;
 pub const ACCOUNT_CLAIMS_MAX: u32 = 1_000_000;
 /// The least that a new claim, a partial release or a partial payout may be worth.
 pub const CLAIM_VALUE_MIN: wire::Usd = wire::Usd(10_000);
+/// The most groups of orders that one account has in use.
+pub const GROUPS_MAX: usize = 32;
+/// The most trailing stops in one account. Each may need work whenever its mark moves.
+pub const TRAILING_STOPS_MAX: usize = 1_000;
 /// The most agents in one account.
 pub const AGENTS_MAX: usize = 32;
 /// The longest that an agent may be approved for.

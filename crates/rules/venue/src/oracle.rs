@@ -113,6 +113,7 @@ impl Venue {
             return;
         }
         self.traders.queues.watch.charge(&moves, &mut self.books);
+        self.traders.queues.trails.note_new_marks();
         self.begin_sweep();
         self.shared.listings.epoch += 1;
         context.emit(Event::Prices { markets, assets });

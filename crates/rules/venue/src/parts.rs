@@ -31,7 +31,9 @@ use crate::state::orders::OrderCounts;
 use crate::state::permits::Permits;
 use crate::state::queue::Queue;
 use crate::state::totals::AssetTotals;
+use crate::trading::alarms::Alarms;
 use crate::trading::switches::Switches;
+use crate::trading::trailing::Trails;
 
 /// What every account is judged by. Only a rule of the whole [`Venue`](crate::Venue) can change it.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -65,7 +67,9 @@ pub(crate) struct Queues {
     pub swept: Swept,
     pub ageing: Ageing,
     pub switches: Switches,
-    /// Those that may have void orders to remove.
+    pub alarms: Alarms,
+    pub trails: Trails,
+    /// Those that may have void orders, or those of a cancelled group, to remove.
     pub voiding: Queue,
     #[borsh(skip)]
     pub watch: Watch,

@@ -200,6 +200,8 @@ impl Rules for Venue {
             || queues.ageing.is_behind()
             || !queues.voiding.is_empty()
             || queues.switches.due(shared.now).is_some()
+            || queues.alarms.due(shared.now).is_some()
+            || queues.trails.is_behind()
             || treasury.settlement.unsampled > 0
             || treasury.fund.survey.is_blind()
     }
@@ -220,7 +222,8 @@ impl Venue {
 
         // Then losses, before any order can fill.
         self.run_task(Task::Switches, |it, budget| {
-            it.traders.fire_switches(context, &it.shared, budget)
+            it.traders.fire_switches(context, &it.shared, budget);
+            it.exchange().serve_alarms(context, budget);
         });
         self.run_task(Task::Bankruptcies, |it, budget| {
             it.sweep_bankrupt(context, budget);
@@ -236,7 +239,11 @@ impl Venue {
         self.custody().run_home_releases(context, inbox, rechecked);
         let outcomes = self.run_commands(context, commands, reported);
         self.run_task(Task::Cancels, |it, budget| {
-            it.exchange().remove_void_orders(context, budget)
+            // Neither can starve the other.
+            let half = budget.left().div_ceil(2) as u32;
+            budget.lend(half, |half| it.exchange().move_trailing_stops(context, half));
+            it.exchange().remove_void_orders(context, budget);
+            it.exchange().move_trailing_stops(context, budget);
         });
         self.review_touched(context);
         self.custody().close_empty_accounts();

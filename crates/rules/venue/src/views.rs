@@ -120,6 +120,7 @@ impl Venue {
                 .copied()
                 .collect(),
             cancel_at: account.cancel_at,
+            groups: account.groups_view(self.shared.now),
             volume: account.volume.at(self.shared.now),
             fee_tier: self.account(id).fee_tier().copied(),
             written_down: self.treasury.write_downs.owed_to(id),
@@ -272,6 +273,7 @@ pub(crate) fn list_orders(view: &mut wire::Account, account: &Account) {
     open.sort_by_key(|order| (order.terms.market, order.arrival));
     for order in open {
         view.orders.push(order.view());
+        view.order_options.extend(account.options_view(order));
         view.fired.extend(order.retry_at.map(|_| order.id));
     }
 }

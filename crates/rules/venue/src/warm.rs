@@ -65,7 +65,7 @@ impl Shard<'_, '_> {
         for (instruction, _) in instructions {
             is_judged |= !matches!(instruction, Instruction::Cancel { .. });
             is_searched |= match instruction {
-                Instruction::Place { order } => {
+                Instruction::Place { order } | Instruction::PlaceWith { order, .. } => {
                     books
                         .markets
                         .get(order.market.index())
@@ -89,12 +89,14 @@ impl Account {
     fn warm_instruction(&self, stage: usize, instruction: &Instruction, id: OrderId) {
         let orders = self.orders();
         match (stage, instruction, instruction.order()) {
-            (2, Instruction::Place { order }, _) => {
+            (2, Instruction::Place { order } | Instruction::PlaceWith { order, .. }, _) => {
                 self.warm_quote(order.market);
                 order.client_id.inspect(|it| orders.warm_index(OrderRef::ClientId(*it)));
                 limit_of(order.kind).inspect(|_| orders.warm_index(OrderRef::Id(id)));
             }
-            (3, Instruction::Place { order }, _) if limit_of(order.kind).is_some() => {
+            (3, Instruction::Place { order } | Instruction::PlaceWith { order, .. }, _)
+                if limit_of(order.kind).is_some() =>
+            {
                 self.warm_addition(order.market);
             }
             (2, _, Some(name)) => orders.warm_index(name),

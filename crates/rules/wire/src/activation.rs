@@ -92,6 +92,10 @@ impl Instruction {
     pub fn since(&self) -> Version {
         match self {
             Self::Place { order } => order.kind.since(),
+            Self::PlaceWith { .. }
+            | Self::CancelGroup { .. }
+            | Self::GroupSwitch { .. }
+            | Self::ProtectGroup { .. } => Version::V4,
             Self::Amend { .. }
             | Self::Modify { .. }
             | Self::Cancel { .. }

@@ -201,9 +201,16 @@ impl Action {
     pub fn reduces_risk(&self) -> bool {
         match self {
             Action::Trade { instructions, .. } => instructions.iter().all(|it| match it {
-                Instruction::Cancel { .. } | Instruction::CancelAll { .. } => true,
-                Instruction::Place { order } => order.reduce_only,
-                Instruction::Amend { .. } | Instruction::Modify { .. } => false,
+                Instruction::Cancel { .. }
+                | Instruction::CancelAll { .. }
+                | Instruction::CancelGroup { .. }
+                | Instruction::GroupSwitch { .. } => true,
+                Instruction::Place { order } | Instruction::PlaceWith { order, .. } => {
+                    order.reduce_only
+                }
+                Instruction::Amend { .. }
+                | Instruction::Modify { .. }
+                | Instruction::ProtectGroup { .. } => false,
             }),
             Action::DeadMansSwitch { .. }
             | Action::Lock { .. }

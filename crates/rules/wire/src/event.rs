@@ -108,6 +108,12 @@ pub enum Event {
     /// Venue: the price of a held seizure's units is now known. A `Payout` with no value follows for
     /// any that are `returned`.
     HeldSettled { account: Key, seizure: SeizureId, asset: AssetId, kept: Amount, returned: Amount },
+    /// Venue: `order`, which the next event opens, closes what the fills of `entry` open.
+    BracketLeg { account: Key, order: OrderId, entry: OrderId },
+    /// Venue: the group's orders can no longer fill. Each stays open until its own `Order` event.
+    GroupCancelled { account: Key, group: GroupId, change: OrderChange },
+    /// Venue: the group now has this protection, counts afresh, and is not frozen.
+    GroupProtected { account: Key, group: GroupId, protection: Option<Protection> },
 }
 
 /// Why the venue did not keep all of a lock.
@@ -307,6 +313,7 @@ impl Event {
             Seizure { .. } | SeizureSettled { .. } | Difference { .. } | Operated { .. } => true,
             Payout { .. } | PayoutResent { .. } | Paid { .. } | Transfer { .. } => true,
             Order { .. } | OrdersVoided { .. } | Level { .. } | Trade { .. } => false,
+            BracketLeg { .. } | GroupCancelled { .. } | GroupProtected { .. } => false,
             Balance { .. } | Pool { .. } | SupplyCap { .. } | OutflowLimit { .. } => false,
             Funding { .. } | HeldSettled { .. } => true,
             Prices { markets, .. } => !markets.is_empty(),
@@ -340,9 +347,12 @@ impl Event {
             | Payout { account, .. } => {
                 [Some(Topic::Account { account }), Some(Topic::Collateral { account })]
             }
-            Order { account, .. } | OrdersVoided { account, .. } | Fill { account, .. } => {
-                [Some(Topic::Account { account }), None]
-            }
+            Order { account, .. }
+            | OrdersVoided { account, .. }
+            | BracketLeg { account, .. }
+            | GroupCancelled { account, .. }
+            | GroupProtected { account, .. }
+            | Fill { account, .. } => [Some(Topic::Account { account }), None],
             Level { market, .. } => [Some(Topic::Book { market }), None],
             Trade { market, .. } => [Some(Topic::Trades { market }), None],
             WriteDown { .. } | Repayment { .. } => [None, None],

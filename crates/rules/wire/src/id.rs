@@ -50,6 +50,10 @@ numbered! {
     OrderId(u64)
 }
 numbered! {
+    /// A trader's own number for a group of its orders, from 0 to 255.
+    GroupId(u8)
+}
+numbered! {
     /// The venue's number for a trade, never reused. Both of its fills carry it.
     TradeId(u64)
 }

@@ -33,6 +33,25 @@ pub enum Instruction {
         total: Option<Size>,
         trigger: Option<Price>,
     },
+    /// From version 4: places an order with a bracket, a trail, an expiry time or a group.
+    PlaceWith {
+        order: NewOrder,
+        options: OrderOptions,
+    },
+    /// From version 4: cancels every order of one group.
+    CancelGroup {
+        group: GroupId,
+    },
+    /// From version 4: cancels the group's orders unless this is sent again within `after`. `None` disarms.
+    GroupSwitch {
+        group: GroupId,
+        after: Option<Span>,
+    },
+    /// From version 4: replaces the group's protection, or with `None` removes it. Either ends a freeze.
+    ProtectGroup {
+        group: GroupId,
+        protection: Option<Protection>,
+    },
 }
 
 /// An order to place.
@@ -147,17 +166,42 @@ pub enum OrderChange {
     MatchLimit,
     WouldCross,
     Delisted,
+    Expired,
+    Protection,
+    OtherLegFilled,
 }
 
 impl Instruction {
+    /// Places an order. Without options it takes the form that every version accepts.
+    pub fn place(order: NewOrder, options: OrderOptions) -> Self {
+        match options == OrderOptions::default() {
+            true => Self::Place { order },
+            false => Self::PlaceWith { order, options },
+        }
+    }
+
+    /// The order that it places, if it places one.
+    #[inline]
+    pub fn new_order(&self) -> Option<&NewOrder> {
+        match self {
+            Self::Place { order } | Self::PlaceWith { order, .. } => Some(order),
+            _ => None,
+        }
+    }
+
     /// The order that it names, if it names one.
     pub fn order(&self) -> Option<OrderRef> {
         match *self {
-            Self::Place { order } => order.client_id.map(OrderRef::ClientId),
+            Self::Place { order } | Self::PlaceWith { order, .. } => {
+                order.client_id.map(OrderRef::ClientId)
+            }
             Self::Amend { order, .. } | Self::Modify { order, .. } | Self::Cancel { order } => {
                 Some(order)
             }
-            Self::CancelAll { .. } => None,
+            Self::CancelAll { .. }
+            | Self::CancelGroup { .. }
+            | Self::GroupSwitch { .. }
+            | Self::ProtectGroup { .. } => None,
         }
     }
 }

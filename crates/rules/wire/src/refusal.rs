@@ -143,6 +143,8 @@ pub enum Refusal {
         "this needs version {needed} of the rules, and the ledger runs version {active} until its operators activate the next"
     )]
     NotActivated { needed: u16, active: u16 },
+    #[error("group {group} is frozen, since its protection tripped; wait, or protect it again")]
+    GroupFrozen { group: GroupId },
 }
 
 /// Why a light client would not take a proof.

@@ -284,6 +284,14 @@ pub struct Account {
     #[borsh(skip)]
     #[serde(default)]
     pub held: Vec<HeldUnits>,
+    /// The options of those `orders` that have any, or that are legs of a bracket.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub order_options: Vec<OpenOptions>,
+    /// The groups that have orders, a switch or protection.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub groups: Vec<OrderGroup>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

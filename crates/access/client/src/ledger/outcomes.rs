@@ -20,7 +20,7 @@ use crate::{Error, Result};
 pub(super) fn is_harmful_twice(action: &Action) -> bool {
     match action {
         Action::Trade { instructions, .. } => {
-            instructions.iter().any(|it| matches!(it, Instruction::Place { .. }))
+            instructions.iter().any(|it| it.new_order().is_some())
         }
         Action::Report { .. }
         | Action::TimedReport { .. }
@@ -36,14 +36,15 @@ pub(super) fn is_harmful_twice(action: &Action) -> bool {
 pub(super) fn leaves_undone(action: &Action, outcome: &Outcome) -> bool {
     let Action::Trade { instructions, .. } = action else { return outcome.is_err() };
     let Ok(Done::Traded { results }) = outcome else { return true };
-    instructions.iter().enumerate().any(|(place, it)| match (it, results.get(place)) {
-        (Instruction::Place { order }, Some(InstructionResult::Placed { filled, open, .. })) => {
+    instructions.iter().enumerate().any(|(place, it)| match (it.new_order(), results.get(place)) {
+        (Some(order), Some(InstructionResult::Placed { filled, open, .. })) => {
             let may_wait = order.trigger.is_some()
+                || matches!(it, Instruction::PlaceWith { options, .. } if options.trail.is_some())
                 || matches!(order.kind, OrderKind::Limit { .. } | OrderKind::PostOnly { .. });
             filled.0.checked_add(open.0) != Some(order.size.0)
                 || (!may_wait && *filled != order.size)
         }
-        (instruction, _) => matches!(instruction, Instruction::Place { .. }),
+        (order, _) => order.is_some(),
     })
 }
 

@@ -85,8 +85,10 @@ impl<'a> Tracker<'a> {
         let last_amendments = HashMap::from_iter(last_amendments(record));
         // In a whole record, an event with the order's terms follows its fill. A summary has none.
         let (mut strays, (block, stamp)) = (vec![], self.now);
+        let mut leg = None;
         for event in &record.effects.events {
             match *event {
+                Event::BracketLeg { order, .. } => leg = Some(order),
                 Event::Fill { account, fill: ref fill @ Fill { order: Some(id), .. } } => {
                     match self.touch(account, id) {
                         Some(order) => order.count(fill, 1),
@@ -94,7 +96,10 @@ impl<'a> Tracker<'a> {
                     }
                 }
                 Event::Order { account, order, change } => {
-                    if self.touch(account, order.id).is_none() {
+                    // No command places a bracket's leg, so its first event is its placing.
+                    if leg.take() == Some(order.id) {
+                        self.follow(account, OrderReport::new(order, block, stamp));
+                    } else if self.touch(account, order.id).is_none() {
                         self.adopt(account, order, &mut strays);
                     }
                     self.change(account, order, change, last_amendments.get(&order.id));
@@ -187,7 +192,7 @@ fn placements(record: &Record) -> impl Iterator<Item = (Key, OpenOrder, Size)> {
     instructions(record).filter_map(|it| match it {
         (
             account,
-            &Instruction::Place { order },
+            &(Instruction::Place { order } | Instruction::PlaceWith { order, .. }),
             &InstructionResult::Placed { order: id, open, .. },
         ) => Some((account, OpenOrder { id, order }, open)),
         _ => None,

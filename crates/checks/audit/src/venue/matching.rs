@@ -22,6 +22,7 @@ impl Venue {
         let arrivals = self.block.arrivals.number(account, instructions.len());
         for ((&instruction, result), mut arrival) in instructions.iter().zip(results).zip(arrivals)
         {
+            self.options.expect(account, &instruction, result, self.now.stamp);
             let &InstructionResult::Placed { order: id, filled, notional, open, .. } = result
             else {
                 continue;
@@ -30,7 +31,9 @@ impl Venue {
                 self.block.incoming.insert(id);
             }
             let most = match instruction {
-                Instruction::Place { order } => Some(order.size),
+                Instruction::Place { order } | Instruction::PlaceWith { order, .. } => {
+                    Some(order.size)
+                }
                 Instruction::Amend { size, .. } => Some(size),
                 Instruction::Modify { total, .. } => total,
                 _ => Some(Size::ZERO),
@@ -47,7 +50,7 @@ impl Venue {
                 let taking = Taking { arrival, account, instruction, size, notional };
                 self.block.arrivals.expect_taker(id, taking, self.version < Version::V4);
             }
-            if let Instruction::Place { order } = instruction
+            if let Some(order) = instruction.new_order()
                 && self.is_v4()
                 && open > Size::ZERO
             {
@@ -140,7 +143,9 @@ impl Venue {
                 told.size -= size;
                 told.notional -= wide(fill.notional).abs();
                 let asked = match told.instruction {
-                    Instruction::Place { order } => Some(order),
+                    Instruction::Place { order } | Instruction::PlaceWith { order, .. } => {
+                        Some(order)
+                    }
                     Instruction::Amend { price, .. }
                     | Instruction::Modify { price: Some(price), .. } => open.map(|it| NewOrder {
                         reduce_only: it.reduce_only,
@@ -270,7 +275,10 @@ impl Venue {
 /// Whether an instruction may ask to take some of an order off the book of `market`.
 fn may_remove(instruction: &Instruction, market: MarketId) -> bool {
     match instruction {
-        Instruction::Place { .. } => false,
+        Instruction::Place { .. }
+        | Instruction::PlaceWith { .. }
+        | Instruction::GroupSwitch { .. }
+        | Instruction::ProtectGroup { .. } => false,
         Instruction::CancelAll { market: Some(named) } => *named == market,
         _ => true,
     }

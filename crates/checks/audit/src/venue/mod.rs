@@ -25,6 +25,7 @@ mod links;
 mod liquidation;
 mod margin;
 mod matching;
+mod order_options;
 mod orders;
 mod outlook;
 mod patrol;
@@ -67,6 +68,7 @@ use self::limits::Limits;
 use self::links::Interruptions;
 use self::liquidation::Takeovers;
 use self::margin::World;
+use self::order_options::Options;
 use self::orders::Orders;
 use self::patrol::Patrol;
 use self::prices::Reports;
@@ -94,6 +96,8 @@ pub struct Venue {
     past: Past,
     accounts: Map<Key, Book>,
     orders: Orders,
+    #[borsh(skip)]
+    options: Options,
     fees: Fees,
     premiums: Premiums,
     takeovers: Takeovers,
@@ -232,6 +236,7 @@ impl Venue {
             past: Past::default(),
             accounts: Map::default(),
             orders: Orders::default(),
+            options: Options::default(),
             fees: Fees::default(),
             premiums: Premiums::founded(deployment.markets.len()),
             takeovers: Takeovers::default(),
@@ -375,6 +380,7 @@ impl Venue {
             Event::Claim { account, ref claim, change, amount } => {
                 if self.book(account).claims.is_empty() {
                     self.fees.allow_reset(account);
+                    self.options.forget_groups(account);
                 }
                 self.change_claim(account, claim, change, amount, out)
             }
@@ -416,6 +422,13 @@ impl Venue {
             Event::OrdersVoided { account, market, change } => {
                 self.void_orders(account, market, change)
             }
+            Event::BracketLeg { order, entry, .. } => self.options.add_leg(order, entry),
+            Event::GroupCancelled { account, group, change } => {
+                self.options.cancel_group(account, group, change, self.now.stamp, out)
+            }
+            Event::GroupProtected { account, group, protection } => {
+                self.options.protect(account, group, protection, self.now.stamp)
+            }
             Event::Doubt { of, doubt } => {
                 self.note_doubt_for_falls(of, doubt);
                 self.declare_doubt(of, doubt)
@@ -454,6 +467,7 @@ impl Venue {
     /// Checks that nothing that the block began, or was told, is left undone.
     fn close(&mut self, out: &mut Findings) -> (Vec<(LedgerId, Message)>, Vec<SeizureCause>) {
         self.check_all_filled(out);
+        self.close_options(out);
         let open = std::mem::take(&mut self.block);
         for lock in open.locks.values().flatten().filter(|lock| self.must_be_credited(lock)) {
             out.violate(Check::WrongClaim, format_args!("{lock:?} changed no claim"));

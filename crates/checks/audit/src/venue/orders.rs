@@ -315,7 +315,9 @@ impl Orders {
         };
         // Only a smaller size at the same price keeps its place.
         let spot = |it: &Open| (it.market, it.side, it.resting_at());
-        if let Some(old) = old.filter(|old| spot(old) == spot(&new) && size <= old.size) {
+        // A bracket's leg that grows still fires for a level that the mark has left.
+        let keeps_turn = |old: &Open| size <= old.size || reduce_only && trigger.is_some();
+        if let Some(old) = old.filter(|old| spot(old) == spot(&new) && keeps_turn(old)) {
             (new.turn, new.void) = (old.turn, old.void);
         }
         new.void |= reduce_only && old.is_some_and(|old| old.void);

@@ -29,7 +29,7 @@ impl Venue {
         {
             require!(
                 out,
-                old.void || !old.is_protective(),
+                old.void || !old.is_protective() || self.options.may_be_in_a_group(id),
                 WrongMatch,
                 "a dead-man's switch cancelled order {id}, which protects a position"
             );

@@ -37,6 +37,7 @@ impl Venue {
     ) {
         self.check_order(open, out);
         self.check_stop(open, change, out);
+        self.check_options_of_order(account, open, change, out);
         let is_any_dark = || self.world.scene.ledgers().any(|it| self.is_dark(it, Lean::Maybe));
         if change == OrderChange::LinkStale
             && self.orders.get(open.id).is_some()
@@ -171,6 +172,7 @@ impl Venue {
             }
         }
         self.check_fee(account, fill, is_taker, out);
+        self.check_options_of_fill(account, fill, out);
         let is_chosen = fill.kind == FillKind::Order || self.is_v4() && fill.order.is_some();
         if is_chosen && account != Key::FUND && reduces(fill) {
             self.check_loss(account, fill, earlier, out);

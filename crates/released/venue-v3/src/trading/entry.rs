@@ -54,6 +54,7 @@ impl Venue {
             }
             (Instruction::Cancel { order }, Some(id)) => self.cancel(context, id, order),
             (_, None) => Err(Refusal::UnknownOrder),
+            _ => Err(Refusal::NotAllowed),
         };
         answer.unwrap_or_else(|refusal| InstructionResult::Refused { refusal })
     }

@@ -16,6 +16,7 @@ use super::hourly::HourlyCount;
 use super::listings::Listings;
 use super::lookup::InHalves;
 use super::open_orders::{OpenOrders, Slot};
+use super::order_options::Options;
 use super::orders::{Order, Purpose};
 use super::positions::Positions;
 use super::stake::{Exposure, NetPosition, Position, Quote, Stake};
@@ -40,6 +41,7 @@ pub(crate) struct Account {
     /// Its reduce-only orders, by market and purpose.
     exits: Vec<Quote>,
     orders: OpenOrders,
+    pub options: Option<Box<Options>>,
     pub holdings: Holdings,
     /// Void orders are not among them, though they stay in their quote until they are removed.
     pub open_orders: u32,
@@ -96,6 +98,7 @@ impl Account {
             quotes: ByMarket::default(),
             exits: vec![],
             orders: OpenOrders::default(),
+            options: None,
             holdings: Holdings::default(),
             open_orders: 0,
             claims: 0,

@@ -53,6 +53,7 @@ pub(crate) mod links;
 pub(crate) mod listings;
 mod lookup;
 pub(crate) mod open_orders;
+pub(crate) mod order_options;
 pub(crate) mod orders;
 pub(crate) mod outflow;
 pub(crate) mod per_account;

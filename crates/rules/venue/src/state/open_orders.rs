@@ -400,7 +400,15 @@ mod tests {
         let order = NewOrder::new(MarketId(0), Side::Buy, Size(1), kind);
         let order = NewOrder { client_id: Some(client_id(arrival)), ..order };
         let (id, filled) = (OrderId(arrival), Size::ZERO);
-        Order { id, arrival, terms: order, filled, retry_at: None, is_set_aside: false }
+        Order {
+            id,
+            arrival,
+            terms: order,
+            filled,
+            retry_at: None,
+            is_set_aside: false,
+            tags: Default::default(),
+        }
     }
 
     #[test]

@@ -3,6 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{NewOrder, OpenOrder, OrderId, OrderKind, Price, Side, Size, Stamp};
 
+use super::order_options::Tags;
+
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Order {
     pub id: OrderId,
@@ -16,7 +18,11 @@ pub(crate) struct Order {
     pub retry_at: Option<Stamp>,
     /// Whether it is void, and has left the book ahead of its removal.
     pub is_set_aside: bool,
+    pub tags: Tags,
 }
+
+// Ten million may be open, so whatever few of them need belongs with their options.
+const _: () = assert!(size_of::<Order>() <= 112);
 
 /// What an order is for, which decides what voids it.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,6 +43,7 @@ pub(crate) struct Ticket {
     pub order: NewOrder,
     pub filled: Size,
     pub fired: bool,
+    pub tags: Tags,
 }
 
 /// What is counted over all accounts' orders.
@@ -74,8 +81,8 @@ impl Ticket {
 
 impl Order {
     pub fn new(ticket: Ticket, arrival: u64, retry_at: Option<Stamp>) -> Self {
-        let Ticket { id, order: terms, filled, .. } = ticket;
-        Self { id, arrival, terms, filled, retry_at, is_set_aside: false }
+        let Ticket { id, order: terms, filled, tags, .. } = ticket;
+        Self { id, arrival, terms, filled, retry_at, is_set_aside: false, tags }
     }
 
     pub fn ticket(&self) -> Ticket {
@@ -84,6 +91,7 @@ impl Order {
             order: self.terms,
             filled: self.filled,
             fired: self.retry_at.is_some(),
+            tags: self.tags,
         }
     }
 

@@ -6,16 +6,18 @@
 use ledger::Context;
 use smallvec::SmallVec;
 use wire::{
-    Action, Done, Event, Instruction, InstructionResult, MarketId, NewOrder, OrderChange, OrderId,
-    OrderRef, Outcome, Price, Refusal, Side, Size, Stamp, Usd,
+    Action, Done, Event, GroupId, Instruction, InstructionResult, MarketId, NewOrder, OrderChange,
+    OrderId, OrderRef, Outcome, Price, Refusal, Side, Size, Stamp, Usd,
 };
 
+use super::agents::no_account;
 use super::amendment::{Changes, Resize};
 use super::clearing::Grant;
 use super::deposits::{check_deposit, check_room};
 use super::form::{can_rest, check_form, check_value, limit_for, needs_margin};
 use super::incoming::placed;
 use super::matching::Taken;
+use super::options::Sequel;
 use super::replacing::Markets;
 use super::requests::{Edit, Incoming, Requests, Source};
 use super::rounds::Backlog;
@@ -25,9 +27,11 @@ use crate::budget::Budget;
 use crate::math::{gap, share_ceil, value_ceil};
 use crate::parts::{Shared, Treasury};
 use crate::scopes::AccountMut;
+use crate::state::account::AccountId;
 use crate::state::books::Books;
 use crate::state::listings::{MarketState, is_within};
 use crate::state::open_orders::Slot;
+use crate::state::order_options::Tags;
 use crate::state::orders::{Order, Purpose, Ticket, limit_of};
 use crate::state::stake::Exposure;
 use crate::state::stops::Held;
@@ -54,6 +58,8 @@ pub(super) struct Admitted {
     pub removals: Vec<(u32, u32)>,
     /// In order of account.
     pub grants: Vec<Grant>,
+    /// One for each order with options that cannot rest, and so may never be recorded.
+    pub sequels: Vec<(AccountId, Sequel)>,
     pub added_orders: i64,
 }
 
@@ -86,6 +92,7 @@ pub(super) struct Sent {
     pub side: Side,
     /// A held order has none.
     pub price: Option<Price>,
+    pub group: Option<GroupId>,
     pub is_early: bool,
     /// Whether it is likely to change a position or a reserve.
     pub is_unsettled: bool,
@@ -113,6 +120,10 @@ impl InFlight {
     pub fn has_any_in(&self, market: Option<MarketId>) -> bool {
         self.sent.iter().any(|it| market.is_none_or(|market| market == it.market))
     }
+
+    pub fn has_any_of(&self, group: GroupId) -> bool {
+        self.sent.iter().any(|it| it.group == Some(group))
+    }
 }
 
 impl Round {
@@ -134,7 +145,7 @@ impl From<Refusal> for NotNow {
 }
 
 impl Admitted {
-    /// Keeps its room. Its outcomes and grants must have been taken.
+    /// Keeps its room. Its outcomes, grants and sequels must have been taken.
     pub fn emptied(mut self) -> Self {
         if self.requests.list.capacity() > KEPT_MAX {
             return Self::default();
@@ -153,7 +164,9 @@ pub(super) fn answer_stranger(shared: &Shared, instruction: &Instruction) -> Ins
             market.map(|market| shared.listings.market(market)).transpose()?;
             Ok(InstructionResult::Cancelled { orders: 0 })
         }
-        Instruction::Place { order } => {
+        Instruction::CancelGroup { .. } => Ok(InstructionResult::Cancelled { orders: 0 }),
+        Instruction::GroupSwitch { .. } | Instruction::ProtectGroup { .. } => Err(no_account()),
+        Instruction::Place { order } | Instruction::PlaceWith { order, .. } => {
             let market = shared.listings.market(order.market)?;
             check_form(&order, market)?;
             let notional = value_ceil(order.size, limit_of(order.kind).unwrap_or(market.mark()));
@@ -211,7 +224,7 @@ impl<'a, 'b> Admission<'a, 'b> {
             for (instruction, index) in instructions.iter().zip(0..).skip(backlog.done) {
                 self.source = Source { command: next.command, instruction: index };
                 self.out.requests.place = next.place + index;
-                results.push(match self.instruct(instruction) {
+                results.push(match self.instruct(instruction, instructions) {
                     Ok(result) => result,
                     Err(NotNow::Refused(refusal)) => InstructionResult::Refused { refusal },
                     Err(NotNow::Waits) => break,
@@ -245,10 +258,16 @@ impl<'a, 'b> Admission<'a, 'b> {
         self.round.arrival_at(if is_early { 1 } else { 2 }, self.out.requests.place)
     }
 
-    fn instruct(&mut self, instruction: &Instruction) -> Answer {
+    fn instruct(&mut self, instruction: &Instruction, command: &[Instruction]) -> Answer {
         self.owner.fire_switch_if_due(self.context);
         match *instruction {
-            Instruction::Place { order } => self.place(order),
+            Instruction::Place { order } => self.place(order, Tags::default()),
+            Instruction::PlaceWith { order, ref options } => self.place_with(order, options),
+            Instruction::CancelGroup { group } => self.cancel_group(group, command),
+            Instruction::GroupSwitch { group, after } => self.set_group_switch(group, after),
+            Instruction::ProtectGroup { group, protection } => {
+                self.protect_group(group, protection)
+            }
             Instruction::Cancel { order } => {
                 let slot = self.find_open(order)?.ok_or(Refusal::UnknownOrder)?;
                 self.cancel(slot, OrderChange::Cancelled);
@@ -262,7 +281,7 @@ impl<'a, 'b> Admission<'a, 'b> {
         }
     }
 
-    /// The account's open order of that name. A void one is removed, so that its client id is free.
+    /// The account's open order of that name. One that cannot fill is removed, so that its client id is free.
     #[inline]
     pub fn find_open(&mut self, name: OrderRef) -> Result<Option<Slot>, NotNow> {
         let Some(slot) = self.owner.account.orders().find(name) else { return Ok(None) };
@@ -270,7 +289,9 @@ impl<'a, 'b> Admission<'a, 'b> {
         if self.must_wait_for(order) {
             return Err(NotNow::Waits);
         }
-        let Some(change) = self.owner.account.why_void(order) else { return Ok(Some(slot)) };
+        let (account, now) = (&self.owner.account, self.owner.shared.now);
+        let why = account.why_void(order).or_else(|| account.why_ended(order, now));
+        let Some(change) = why else { return Ok(Some(slot)) };
         self.cancel(slot, change);
         Ok(None)
     }
@@ -309,13 +330,18 @@ impl<'a, 'b> Admission<'a, 'b> {
         let (mut budget, change) = (Budget::new(MAKERS_ASSURED), OrderChange::Cancelled);
         let requests = &mut self.out.requests;
         let orders = self.owner.void_orders(self.context, requests, market, change, &mut budget);
-        self.out.removals.push((self.source.command, budget.spent()));
+        self.count_removals(&budget);
         Ok(InstructionResult::Cancelled { orders })
     }
 
-    fn place(&mut self, order: NewOrder) -> Answer {
+    pub fn count_removals(&mut self, budget: &Budget) {
+        self.out.removals.push((self.source.command, budget.spent()));
+    }
+
+    pub fn place(&mut self, order: NewOrder, tags: Tags) -> Answer {
         let market = self.owner.shared.listings.market(order.market)?;
         check_form(&order, market)?;
+        self.owner.account.key.require_market(order.market)?;
         if let Some(client_id) = order.client_id
             && let Some(slot) = self.find_open(OrderRef::ClientId(client_id))?
         {
@@ -324,7 +350,7 @@ impl<'a, 'b> Admission<'a, 'b> {
         }
         self.owner.make_room(self.context, &mut self.out.requests);
         let id = self.round.id_at(self.out.requests.place);
-        let ticket = Ticket { id, order, filled: Size::ZERO, fired: false };
+        let ticket = Ticket { id, order, filled: Size::ZERO, fired: false, tags };
         if order.trigger.is_some() {
             self.check_value(&ticket)?;
             self.check_room()?;
@@ -409,7 +435,11 @@ impl<'a, 'b> Admission<'a, 'b> {
     ) {
         let (NewOrder { market, side, .. }, is_unsettled) =
             (ticket.order, may_fill || amends.is_some());
-        self.in_flight.sent.push(Sent { market, side, price, is_early, is_unsettled });
+        let group = ticket.tags.group;
+        self.in_flight.sent.push(Sent { market, side, price, group, is_early, is_unsettled });
+        if ticket.tags.any() && !can_rest(&ticket.order) {
+            self.out.sequels.push((self.owner.id, Sequel::Left(ticket)));
+        }
         self.in_flight.granted += grant;
         let incoming = Incoming {
             account: self.owner.id,

@@ -20,9 +20,13 @@ impl Matcher<'_> {
     pub(super) fn end_exits(&mut self, deal: &Deal, places: [usize; 2]) -> usize {
         let mut removed = 0;
         for (place, (party, side)) in places.into_iter().zip(deal.legs()) {
-            let participant = &mut self.sheet.participants[place];
+            let participant = &self.sheet.participants[place];
             let past_zero = side.signed(participant.stake.position.size);
+            if participant.has_attachments {
+                self.note_bracket_fill(party, side, deal.size, past_zero);
+            }
             if (Size::ZERO..deal.size).contains(&past_zero) {
+                let participant = &mut self.sheet.participants[place];
                 let since =
                     std::mem::replace(&mut participant.exits_ended[side as usize], self.arrival);
                 if self.was_protected(party.id, side, since) {

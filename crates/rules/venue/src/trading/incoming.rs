@@ -72,6 +72,7 @@ impl Matcher<'_> {
                 && incoming.progress.is_none()
                 && !self.crosses(&ticket.order, limit)
                 && self.check_level(&ticket.order, limit).is_ok()
+                && self.require_unfrozen(account, ticket.tags.group).is_ok()
         {
             // Its account has recorded it, and given its result.
             self.list_order(account, &Order::new(ticket, arrival, None));
@@ -180,6 +181,7 @@ impl Matcher<'_> {
         budget: &mut Budget,
     ) -> Result<Running, Halt> {
         let is_post_only = matches!(ticket.order.kind, OrderKind::PostOnly { .. });
+        self.require_unfrozen(account, ticket.tags.group)?;
         self.check_level(&ticket.order, limit)?;
         if !is_post_only && self.crosses(&ticket.order, limit) {
             self.shared.require_running()?;

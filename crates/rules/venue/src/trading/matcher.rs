@@ -9,7 +9,9 @@ use foldhash::HashMap;
 use wire::{Event, MarketId, OrderId, Usd};
 
 use super::clearing::{Grant, Start};
+use super::options::Sequel;
 use super::participant::Participant;
+use super::protection::Tallies;
 use super::requests::{Edit, Reply};
 use super::scratch::KEPT_MAX;
 use crate::budget::{Allowance, Budget};
@@ -77,10 +79,12 @@ pub(super) struct Sheet {
     pub single_steps: u32,
     pub charges: Vec<(AccountId, Budget)>,
     pub replies: Vec<Reply>,
+    pub sequels: Vec<(AccountId, Sequel)>,
+    pub tallies: Tallies,
 }
 
 impl Sheet {
-    /// Empties all but its events, and keeps its room. Its replies must have been taken.
+    /// Empties all but its events, and keeps its room. Its replies and sequels must have been taken.
     pub fn clear(&mut self) {
         if self.participants.capacity().max(self.by_order.capacity()) > KEPT_MAX {
             *self = Self { events: std::mem::take(&mut self.events), ..Self::default() };
@@ -93,6 +97,7 @@ impl Sheet {
         self.funding_dust.clear();
         self.holding.clear();
         self.charges.clear();
+        self.tallies.clear();
         (self.fees, self.single_steps) = (Usd::ZERO, 0);
     }
 }
@@ -195,6 +200,9 @@ impl<'a> Matcher<'a> {
     /// Notes that an account's order, which was `old` if it had it, is now `new`. The book is not told.
     #[inline]
     pub(super) fn put_order(&mut self, account: AccountId, old: Option<&Order>, new: Order) {
+        if new.tags.any() && new.terms.size.0 == 0 {
+            self.sheet.sequels.push((account, Sequel::Left(new.ticket())));
+        }
         let place = self.join(account);
         let Participant { stake, orders, .. } = &mut self.sheet.participants[place];
         old.inspect(|old| stake.quote.discount(old));

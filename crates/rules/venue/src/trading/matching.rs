@@ -124,6 +124,9 @@ impl Matcher<'_> {
         let change =
             if left == Size::ZERO { OrderChange::Filled } else { OrderChange::PartlyFilled };
         self.announce_order(deal.maker.id, after.view(), change);
+        if let Some(group) = order.tags.group {
+            self.count_fill(deal, group);
+        }
         self.end_exits(deal, places)
     }
 
@@ -205,7 +208,10 @@ impl Matcher<'_> {
         if let Some(change) = self.why_void(owner, order) {
             return Err(change);
         }
-        if owner == taker.id {
+        let key = |id| &self.traders.accounts[id].key;
+        if owner == taker.id
+            || taker.kind == FillKind::Order && key(owner).is_related_to(key(taker.id))
+        {
             return Err(OrderChange::SelfTrade);
         }
         if self.market.is_past_band(side, price) {
@@ -237,10 +243,11 @@ impl Matcher<'_> {
         let cleared =
             self.clear(&deal, &deal.maker, side, is_reserved).map_err(|it| change_for(&it))?;
         let must_reduce = cleared.only_reduces || self.market.status == MarketStatus::ReduceOnly;
+        let may_trip = order.tags.group.is_some_and(|it| self.may_trip_with_others(&deal, it));
         Ok(Offer {
             deal,
             only_reduces: !is_reserved || must_reduce,
-            is_contested: cleared.is_contested,
+            is_contested: cleared.is_contested || may_trip,
         })
     }
 

@@ -7,11 +7,14 @@
 //! 3. Accounts take that over (`settling`).
 //!
 //! `triggers` fires the orders that are held as stops, `voiding` cancels many at once, and `exits`
-//! ends reduce-only orders with their position.
+//! ends reduce-only orders with their position. An order's `options` give it `brackets`, a `trailing`
+//! trigger, an expiry among the `alarms`, or one of the `groups`, which may have `protection`.
 
 mod admission;
 pub(crate) mod agents;
+pub(crate) mod alarms;
 mod amendment;
+mod brackets;
 pub(crate) mod clearing;
 pub(crate) mod deposits;
 mod exits;
@@ -19,12 +22,15 @@ pub(crate) mod fees;
 mod fillable;
 pub(crate) mod fills;
 mod form;
+mod groups;
 mod incoming;
 pub(crate) mod matcher;
 pub(crate) mod matching;
+mod options;
 mod own_orders;
 mod participant;
 pub(crate) mod pass;
+mod protection;
 mod replacing;
 mod requests;
 mod resting;
@@ -32,5 +38,6 @@ pub(crate) mod rounds;
 pub(crate) mod scratch;
 mod settling;
 pub(crate) mod switches;
+pub(crate) mod trailing;
 mod triggers;
 mod voiding;

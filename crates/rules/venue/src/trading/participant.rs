@@ -18,6 +18,8 @@ pub(super) struct Participant {
     /// What counts toward its volume.
     pub traded: Usd,
     pub has_added_risk: bool,
+    /// Whether any of its orders may be part of a bracket.
+    pub has_attachments: bool,
     /// The orders that have changed, as they now are. One that is gone has no size.
     pub orders: SmallVec<[Order; 1]>,
     /// For each side, the arrival before which its reduce-only orders have ended with their position.
@@ -39,6 +41,7 @@ impl Participant {
             cash_events: SmallVec::new(),
             traded: Usd::ZERO,
             has_added_risk: false,
+            has_attachments: account.options.as_ref().is_some_and(|it| !it.attached.is_empty()),
             orders: SmallVec::new(),
             exits_ended: [0; 2],
             granted: Usd::ZERO,

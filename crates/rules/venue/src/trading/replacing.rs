@@ -23,7 +23,7 @@ impl Admission<'_, '_> {
         let account = &self.owner.account;
         for instruction in command {
             let price = match *instruction {
-                Instruction::Place { order } => {
+                Instruction::Place { order } | Instruction::PlaceWith { order, .. } => {
                     quoted.extend(
                         (can_rest(&order) && order.trigger.is_none()).then_some(order.market),
                     );
@@ -36,6 +36,16 @@ impl Admission<'_, '_> {
                     removed.extend(covered.filter(|it| it.open > 0).map(|it| it.market));
                     continue;
                 }
+                Instruction::CancelGroup { group } => {
+                    may_stop |= self.in_flight.has_any_of(group);
+                    // Finding the group's own markets would take a look at each of its orders.
+                    if account.group(group).is_some_and(|it| it.has_open_orders()) {
+                        removed
+                            .extend(account.quotes().filter(|it| it.open > 0).map(|it| it.market));
+                    }
+                    continue;
+                }
+                Instruction::GroupSwitch { .. } | Instruction::ProtectGroup { .. } => continue,
                 Instruction::Cancel { .. } => None,
                 Instruction::Amend { price, .. } => Some(price),
                 Instruction::Modify { price, .. } => price,

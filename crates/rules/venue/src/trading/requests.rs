@@ -200,13 +200,16 @@ impl AccountMut<'_> {
         slot: Slot,
         change: OrderChange,
     ) {
-        let order = self.shrink_order(requests, slot, Size::ZERO).view();
-        context.emit(Event::Order { account: self.account.key, order, change });
+        let order = self.shrink_order(requests, slot, Size::ZERO);
+        if order.tags.any() {
+            self.detach(&order.ticket());
+        }
+        context.emit(Event::Order { account: self.account.key, order: order.view(), change });
     }
 }
 
 impl Exchange<'_> {
-    /// Lets `work` remove an account's orders outside a round.
+    /// Lets `work` remove or hold an account's orders outside a round.
     pub(super) fn edit_orders<T>(
         &mut self,
         context: &mut Context,
@@ -219,8 +222,11 @@ impl Exchange<'_> {
         let added = i64::from(owner.account.orders().len()) - before;
         self.traders.orders.add(added);
         for request in requests.list {
-            let Request::Edit(market, edit) = request else { unreachable!("it only removes") };
+            let Request::Edit(market, edit) = request else { unreachable!("it sends no order") };
             edit.make(self.shared, market, &mut self.books[market], &mut context.events);
+            if let Edit::Hold(..) = edit {
+                self.books.note_stops(market);
+            }
         }
         result
     }

@@ -62,12 +62,7 @@ impl<'a> Pending<'a> {
 
     /// The key of the account that it is for.
     fn owner(&self) -> &'a Key {
-        match self.action {
-            Action::Trade { account, .. } | Action::DeadMansSwitch { account, .. } => {
-                account.as_ref().unwrap_or(self.signer)
-            }
-            _ => self.signer,
-        }
+        self.action.account(self.signer)
     }
 
     fn results(&mut self) -> &mut Vec<InstructionResult> {
@@ -85,6 +80,7 @@ fn instruction_count(action: &Action) -> u32 {
 impl Venue {
     /// Gives an outcome to each of the traders' `commands` that has none.
     pub(crate) fn run_in_rounds(&mut self, context: &mut Context, commands: &mut [Pending]) {
+        self.exchange().follow_up(context);
         let (queued, places) = self.queue(context, commands);
         let has_others = queued.iter().any(|it| !matches!(it.action, Action::Trade { .. }));
         let mut backlogs =
@@ -240,6 +236,7 @@ impl Exchange<'_> {
                 Request::Incoming(order) => matcher.receive(order),
             });
         self.scratch.keep_admitted(shards);
+        self.follow_up(context);
         for Reply { source: Source { command, instruction }, result, steps } in replies {
             let command = &mut commands[command as usize];
             command.results()[instruction as usize] = result;

@@ -6,16 +6,20 @@ use std::sync::Mutex;
 
 use super::admission::Admitted;
 use super::matcher::Sheet;
+use super::options::Sequel;
+use crate::state::account::AccountId;
 
 /// A list that has grown beyond this many entries is given back. An ordinary block has far fewer.
 pub(super) const KEPT_MAX: usize = 1 << 12;
 
-/// All that it holds is empty, so it is no part of the state, and a clone starts with nothing.
+/// All that it holds is empty between blocks, so it is no part of the state, and a clone starts with nothing.
 #[derive(Default)]
 pub(crate) struct Scratch {
     /// The last is for a pass's first shard, so each shard tends to get the one that it had before.
     pub(super) sheets: Vec<Sheet>,
     pub(super) admitted: Mutex<Vec<Admitted>>,
+    /// Those that have yet to be followed up.
+    pub(super) sequels: Vec<(AccountId, Sequel)>,
 }
 
 impl Clone for Scratch {
@@ -35,7 +39,8 @@ impl Scratch {
         self.admitted.lock().ok().and_then(|mut all| all.pop()).unwrap_or_default()
     }
 
-    pub(super) fn keep_admitted(&mut self, shards: Vec<Admitted>) {
+    pub(super) fn keep_admitted(&mut self, mut shards: Vec<Admitted>) {
+        shards.iter_mut().for_each(|shard| self.sequels.append(&mut shard.sequels));
         let kept = self.admitted.get_mut().expect("a panic stops the process");
         kept.extend(shards.into_iter().map(Admitted::emptied));
     }

@@ -43,7 +43,8 @@ impl ForAccount for Settlement<'_> {
 impl Exchange<'_> {
     /// Ends a pass. The first of its `sheets` has the block's earlier events. An account that has changed
     /// is left touched, unless `reviews` are due.
-    pub(super) fn settle(&mut self, context: &mut Context, sheets: Vec<Sheet>, reviews: bool) {
+    pub(super) fn settle(&mut self, context: &mut Context, mut sheets: Vec<Sheet>, reviews: bool) {
+        sheets.iter_mut().for_each(|sheet| self.scratch.sequels.append(&mut sheet.sequels));
         let corrections = self.settle_accounts(context, &sheets, reviews);
         let mut books = &mut self.books.markets[sheets[0].markets.start..];
         let (trades, now) = (&mut self.traders.orders.trades, self.shared.now);
@@ -126,6 +127,9 @@ impl Exchange<'_> {
         }
         for (market, dust) in &sheet.funding_dust {
             self.traders.totals.funding_dust[market.index()] += dust;
+        }
+        for (&(_, id, group), &(fills, has_tripped)) in &sheet.tallies {
+            self.account_mut(id).add_to_tally(group, fills, has_tripped);
         }
         sheet.holding.iter().for_each(|market| self.books.note_stops(*market));
         self.allowance.count_matching(sheet.single_steps);

@@ -22,6 +22,13 @@ impl Switches {
     }
 }
 
+pub(super) fn check_delay(after: Option<Span>) -> Result<(), Refusal> {
+    Refusal::unless(
+        after.is_none_or(|after| (SWITCH_DELAY_MIN..=SWITCH_DELAY_MAX).contains(&after)),
+        "a dead-man's switch must be from 5 seconds to 366 days ahead; for never, turn it off",
+    )
+}
+
 impl Traders {
     pub(crate) fn set_switch(
         &mut self,
@@ -30,10 +37,7 @@ impl Traders {
         id: Option<AccountId>,
         after: Option<Span>,
     ) -> Outcome {
-        Refusal::unless(
-            after.is_none_or(|after| (SWITCH_DELAY_MIN..=SWITCH_DELAY_MAX).contains(&after)),
-            "a dead-man's switch must be from 5 seconds to 366 days ahead; for never, turn it off",
-        )?;
+        check_delay(after)?;
         let mut account = self.account_mut(shared, id.ok_or_else(no_account)?);
         account.fire_switch_if_due(context);
         account.move_switch(after.map(|after| shared.now.after(after)));
@@ -53,6 +57,7 @@ impl Traders {
     }
 
     pub(crate) fn run_out_switches_until(&mut self, shared: &Shared, latest: Stamp) {
+        self.run_out_group_switches(shared, latest);
         let armed =
             self.queues.switches.0.keys().filter(|(at, _)| shared.now < *at && *at <= latest);
         for id in Vec::from_iter(armed.map(|(_, id)| *id)) {

@@ -41,6 +41,7 @@ impl Books {
 impl Exchange<'_> {
     /// Markets take turns, and so do the accounts in each.
     pub(crate) fn fire_triggers(&mut self, context: &mut Context, budget: &mut Budget) {
+        self.follow_up(context);
         let mut markets = VecDeque::new();
         for market in &self.shared.listings.markets {
             if self.books.may_have_turns(market.terms.id, Due::at(market.mark(), self.shared.now)) {
@@ -56,6 +57,7 @@ impl Exchange<'_> {
         {
             self.books.next_to_fire = market.0 + 1;
             self.in_market(context, market, |matcher| matcher.serve_turn(budget));
+            self.follow_up(context);
             self.books.note_stops(market);
             if self.books.has_turns(&self.shared.listings[market], self.shared.now) {
                 markets.push_back(market);
@@ -163,7 +165,7 @@ impl Matcher<'_> {
 }
 
 /// The worst price for `side` within `slippage` of `level`.
-fn slipped(level: Price, side: Side, slippage: Rate) -> Price {
+pub(super) fn slipped(level: Price, side: Side, slippage: Rate) -> Price {
     let room = share_floor(Usd(level.wide()), slippage).0;
     let price = if side == Side::Buy { level.wide() + room } else { level.wide() - room };
     Price(clamp_unsigned(price)).clamp(Price(1), Price::MAX)

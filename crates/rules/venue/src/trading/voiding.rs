@@ -19,7 +19,7 @@ use crate::state::orders::Order;
 use crate::state::stake::Quote;
 
 /// How many orders an account has removed in one turn. Its pages are warm after the first.
-const REMOVALS_PER_TURN: u32 = 16;
+pub(super) const REMOVALS_PER_TURN: u32 = 16;
 /// How many void orders leave the book with each maker that an incoming order removes.
 const SET_ASIDE_MAX: usize = 127;
 
@@ -120,7 +120,10 @@ impl Exchange<'_> {
         {
             let left = budget.left();
             let is_done = self.edit_orders(context, id, |owner, context, requests| {
-                budget.lend(REMOVALS_PER_TURN, |turn| owner.remove_void(context, requests, turn))
+                budget.lend(REMOVALS_PER_TURN, |turn| {
+                    owner.remove_void(context, requests, turn)
+                        && owner.remove_cancelled_groups(context, requests, turn)
+                })
             });
             if !is_done {
                 self.traders.queues.voiding.add(id);
@@ -153,10 +156,12 @@ impl Matcher<'_> {
     pub(super) fn why_void(&self, id: AccountId, order: &Order) -> Option<OrderChange> {
         let is_due = self.traders.accounts[id].cancel_at.is_some_and(|at| at <= self.shared.now)
             && !order.purpose().is_protective();
-        self.why_voided(id, order).or(is_due.then_some(OrderChange::DeadMansSwitch))
+        let why = self.why_voided(id, order).or(is_due.then_some(OrderChange::DeadMansSwitch));
+        why.or_else(|| self.traders.accounts[id].why_ended(order, self.shared.now))
+            .or_else(|| self.has_tripped(id, order.tags.group).then_some(OrderChange::Protection))
     }
 
-    /// The same, but for a switch that has yet to fire.
+    /// The same, but for a switch that has yet to fire, and for the order's options.
     #[inline]
     fn why_voided(&self, id: AccountId, order: &Order) -> Option<OrderChange> {
         let has_ended = || {

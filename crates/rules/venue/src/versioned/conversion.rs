@@ -27,6 +27,7 @@ use crate::state::holding::Holding;
 use crate::state::links::Links;
 use crate::state::listings::{AssetState, Listings, MarketState};
 use crate::state::open_orders::OpenOrders;
+use crate::state::order_options::{Options, Tags};
 use crate::state::orders::{Order, OrderCounts};
 use crate::state::outflow::Outflow;
 use crate::state::pricing::Pricing;
@@ -260,7 +261,7 @@ pub(super) fn account(old: &v3::account::Account, orders: &v3::orders::Orders) -
         old.cash,
         &old.positions,
         [Vec::<Quote>::new(), vec![]],
-        OpenOrders::default(),
+        (OpenOrders::default(), None::<Options>),
         Vec::from_iter(old.holdings.iter().map(holding)),
         0_u32,
         old.claims,
@@ -303,7 +304,15 @@ pub(super) fn claimed(old: v3::claims::Claimed) -> Claimed {
 
 fn order(orders: &v3::orders::Orders, slot: v3::orders::Slot) -> Order {
     let v3::orders::Order { id, arrival, terms, filled, retry_at, .. } = orders[slot];
-    Order { id, arrival, terms, filled, retry_at, is_set_aside: orders.is_set_aside(slot) }
+    Order {
+        id,
+        arrival,
+        terms,
+        filled,
+        retry_at,
+        is_set_aside: orders.is_set_aside(slot),
+        tags: Tags::default(),
+    }
 }
 
 fn repairs(old: &venue_v3::collateral::statement::Repairs) -> Repairs {

@@ -16,14 +16,20 @@ impl Extended for Response {
     fn added_fields(&mut self, visit: &mut dyn FnMut(&mut dyn Field)) {
         let (Response::View { view, .. } | Response::Snapshot { view, .. }) = self else { return };
         match view {
-            View::Account(account) => visit(&mut account.held),
+            View::Account(account) => added_to_account(account, visit),
             View::Preview(preview) => {
-                visit(&mut preview.before.held);
-                visit(&mut preview.after.held);
+                added_to_account(&mut preview.before, visit);
+                added_to_account(&mut preview.after, visit);
             }
             _ => {}
         }
     }
+}
+
+fn added_to_account(account: &mut Account, visit: &mut dyn FnMut(&mut dyn Field)) {
+    visit(&mut account.held);
+    visit(&mut account.order_options);
+    visit(&mut account.groups);
 }
 
 pub(super) trait Extended: BorshSerialize + BorshDeserialize {

@@ -18,6 +18,7 @@ use crate::*;
 const RESPONSES: u8 = 17;
 const VIEWS: u8 = 23;
 const REFUSALS: u8 = 59;
+const ORDER_CHANGES: u8 = 18;
 
 pub(super) fn response(response: &mut Response) {
     let is_known = match response {
@@ -95,6 +96,17 @@ fn event(event: &mut Event) -> bool {
         }
         // A payout shows whatever goes back.
         Event::HeldSettled { .. } => return false,
+        // Each order that these concern has events of its own.
+        Event::BracketLeg { .. } | Event::GroupCancelled { .. } | Event::GroupProtected { .. } => {
+            return false;
+        }
+        Event::Order { order, change, .. } if number_of(change) >= ORDER_CHANGES => {
+            let is_gone = order.order.size == Size::ZERO;
+            *change = if is_gone { OrderChange::Cancelled } else { OrderChange::Amended };
+        }
+        Event::OrdersVoided { change, .. } if number_of(change) >= ORDER_CHANGES => {
+            *change = OrderChange::Cancelled;
+        }
         _ => {}
     }
     true

@@ -1,0 +1,311 @@
+//! Brackets, trailing stops, expiry times and groups, as their commands asked for them.
+//!
+//! None of this is saved. An audit that resumes checks the orders that are placed from then on.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use wire::*;
+
+use super::Venue;
+use super::orders::Open;
+use crate::report::{Findings, require};
+use crate::wide::{Wide, ZERO, wide};
+use crate::{Check, Map};
+
+#[derive(Default)]
+pub struct Options {
+    asked: Map<OrderId, Asked>,
+    groups: Map<Key, BTreeMap<GroupId, Group>>,
+    /// Each leg's entry, and each entry with its legs.
+    entries: Map<OrderId, OrderId>,
+    legs: BTreeSet<(OrderId, OrderId)>,
+    /// How many orders have opened in a group.
+    turns: u64,
+    /// Earlier orders may have options that the audit has not seen.
+    first_seen: Option<OrderId>,
+    /// The orders with options that this block's commands placed, and those that they amended.
+    placed: Vec<OrderId>,
+    amended: BTreeSet<OrderId>,
+    /// For each position: how much its legs must yet grow in this block, by entry and whether it is the stop.
+    owed: BTreeMap<(Key, MarketId, Side), BTreeMap<(OrderId, bool), Wide>>,
+}
+
+struct Asked {
+    options: OrderOptions,
+    trigger: Option<Trigger>,
+    /// Its turn in its group, once it has opened.
+    joined: Option<u64>,
+}
+
+#[derive(Default)]
+struct Group {
+    /// The turn up to which its orders are cancelled.
+    cancelled: u64,
+    cancel_at: Option<Stamp>,
+    protection: Option<Protection>,
+    /// When its window ends, and the value that it has bought and sold in it.
+    window: (Stamp, Wide, Wide),
+    /// Whether a fill has reached its limit, and the venue has yet to say so.
+    has_tripped: bool,
+}
+
+fn is_stop(trigger: Option<Trigger>) -> bool {
+    matches!(trigger, Some(Trigger::Stop { .. }))
+}
+
+impl Options {
+    /// Takes an instruction, unless it was refused.
+    pub fn expect(
+        &mut self,
+        account: Key,
+        asked: &Instruction,
+        result: &InstructionResult,
+        now: Stamp,
+    ) {
+        match (asked, result) {
+            (&Instruction::GroupSwitch { group, after }, InstructionResult::Cancelled { .. }) => {
+                self.group(account, group, now).cancel_at = after.map(|after| now.after(after));
+            }
+            (Instruction::Place { .. }, &InstructionResult::Placed { order: id, .. }) => {
+                self.first_seen.get_or_insert(id);
+            }
+            (
+                &Instruction::PlaceWith { order, options },
+                &InstructionResult::Placed { order: id, .. },
+            ) => {
+                self.first_seen.get_or_insert(id);
+                options.group.inspect(|group| _ = self.group(account, *group, now));
+                self.asked.insert(id, Asked { options, trigger: order.trigger, joined: None });
+                self.placed.push(id);
+            }
+            (_, InstructionResult::Placed { order, .. })
+                if self.asked.contains_key(order) || self.entries.contains_key(order) =>
+            {
+                self.amended.insert(*order);
+            }
+            _ => {}
+        }
+    }
+
+    /// A group, with its switch fired if that is due.
+    fn group(&mut self, account: Key, group: GroupId, now: Stamp) -> &mut Group {
+        let group = self.groups.entry(account).or_default().entry(group).or_default();
+        if group.cancel_at.take_if(|at| *at <= now).is_some() {
+            group.cancelled = self.turns;
+        }
+        group
+    }
+
+    pub fn may_be_in_a_group(&self, id: OrderId) -> bool {
+        self.asked
+            .get(&id)
+            .map_or(self.first_seen.is_none_or(|first| id < first), |it| it.options.group.is_some())
+    }
+
+    /// The venue may have closed the account, and that has no event.
+    pub fn forget_groups(&mut self, account: Key) {
+        self.groups.remove(&account);
+    }
+
+    pub fn add_leg(&mut self, leg: OrderId, entry: OrderId) {
+        if self.first_seen.is_some_and(|first| first <= entry) {
+            self.entries.insert(leg, entry);
+            self.legs.insert((entry, leg));
+        }
+    }
+
+    pub fn protect(
+        &mut self,
+        account: Key,
+        id: GroupId,
+        protection: Option<Protection>,
+        now: Stamp,
+    ) {
+        let group = self.group(account, id, now);
+        (group.protection, group.window) = (protection, Default::default());
+    }
+
+    pub fn cancel_group(
+        &mut self,
+        account: Key,
+        id: GroupId,
+        change: OrderChange,
+        now: Stamp,
+        out: &mut Findings,
+    ) {
+        let (turns, group) = (self.turns, self.group(account, id, now));
+        group.cancelled = turns;
+        let has_cause = std::mem::take(&mut group.has_tripped) || group.protection.is_none();
+        require!(
+            out,
+            has_cause || change != OrderChange::Protection,
+            WrongMatch,
+            "group {id} of {account} tripped under its limits"
+        );
+    }
+
+    fn count_fill(&mut self, account: Key, id: GroupId, fill: &Fill, now: Stamp) {
+        let (turns, group) = (self.turns, self.group(account, id, now));
+        let Some(limits) = group.protection else { return };
+        if group.window.0 <= now {
+            group.window = (now.after(limits.window), ZERO, ZERO);
+        }
+        let (_, bought, sold) = &mut group.window;
+        *(if fill.size > Size::ZERO { &mut *bought } else { &mut *sold }) +=
+            wide(fill.notional).abs();
+        if *bought + *sold >= wide(limits.gross_max)
+            || limits.net_max.is_some_and(|most| (*bought - *sold).abs() >= wide(most))
+        {
+            (group.cancelled, group.has_tripped, group.window) = (turns, true, Default::default());
+        }
+    }
+
+    fn owe(&mut self, position: (Key, MarketId, Side), leg: (OrderId, bool), size: Wide) {
+        *self.owed.entry(position).or_default().entry(leg).or_default() += size;
+    }
+}
+
+impl Venue {
+    /// Checks a fill, before the model takes it.
+    pub(super) fn check_options_of_fill(&mut self, account: Key, fill: &Fill, out: &mut Findings) {
+        let side = if fill.size > Size::ZERO { Side::Buy } else { Side::Sell };
+        let size = wide(fill.size).abs();
+        let held = if side == Side::Buy { wide(fill.position) } else { -wide(fill.position) };
+        if let Some(id) = fill.order {
+            self.check_not_ended(account, id, fill, out);
+            let bracket = self.options.asked.get(&id).and_then(|it| it.options.bracket);
+            for trigger in bracket.iter().flat_map(Bracket::triggers) {
+                let (position, opened) = ((account, fill.market, side.opposite()), size.min(held));
+                self.options.owe(position, (id, is_stop(Some(trigger))), opened.max(ZERO));
+            }
+            for (entry, other) in self.other_legs(id) {
+                let (leg, less) = ((entry, is_stop(other.trigger)), size.min(wide(other.size)));
+                self.options.owe((account, fill.market, side), leg, -less);
+            }
+        }
+        if ZERO <= held && held < size {
+            self.options.owed.remove(&(account, fill.market, side));
+        }
+    }
+
+    /// If an order is a leg: its entry's other open legs, each with that entry.
+    fn other_legs(&self, id: OrderId) -> Vec<(OrderId, Open)> {
+        let Some(&entry) = self.options.entries.get(&id) else { return vec![] };
+        let legs = self.options.legs.range((entry, OrderId(0))..=(entry, OrderId(u64::MAX)));
+        let others = legs.filter(|it| it.1 != id).filter_map(|it| self.orders.get(it.1));
+        others.filter(|it| !it.void).map(|it| (entry, it)).collect()
+    }
+
+    fn check_not_ended(&mut self, account: Key, id: OrderId, fill: &Fill, out: &mut Findings) {
+        let (model, now) = (&mut self.options, self.now.stamp);
+        let Some(&Asked { options, joined, .. }) = model.asked.get(&id) else {
+            if fill.maker && model.first_seen.is_none_or(|first| id < first) {
+                model.forget_groups(account);
+            }
+            return;
+        };
+        let is_in_time = options.expires_at.is_none_or(|at| now < at);
+        require!(out, is_in_time, WrongMatch, "order {id} filled after it had expired");
+        let Some(group) = options.group else { return };
+        // An order that is taking goes on, even if its group trips in another market meanwhile.
+        if fill.maker || self.orders.get(id).is_some_and(|it| it.trigger.is_some()) {
+            let cancelled = model.group(account, group, now).cancelled;
+            let is_open = joined.is_none_or(|turn| cancelled < turn);
+            require!(out, is_open, WrongMatch, "order {id} filled after the end of its group");
+        }
+        if fill.maker {
+            model.count_fill(account, group, fill, now);
+        }
+    }
+
+    /// Checks an order's event, before the model takes it.
+    pub(super) fn check_options_of_order(
+        &mut self,
+        account: Key,
+        &OpenOrder { id, order }: &OpenOrder,
+        change: OrderChange,
+        out: &mut Findings,
+    ) {
+        let (model, old) = (&mut self.options, || self.orders.get(id));
+        let is_venues = |model: &Options| match change {
+            OrderChange::Amended => {
+                !model.amended.contains(&id) && old().is_some_and(|it| !it.fired)
+            }
+            _ => change == OrderChange::Opened,
+        };
+        if let Some(&entry) = model.entries.get(&id) {
+            let (position, leg) =
+                ((account, order.market, order.side), (entry, is_stop(order.trigger)));
+            let owed = model.owed.get(&position).and_then(|it| it.get(&leg));
+            let grows = change == OrderChange::Amended && owed > Some(&ZERO);
+            if grows || is_venues(model) || change == OrderChange::OtherLegFilled {
+                let grown = wide(order.size) - old().map_or(ZERO, |it| wide(it.size));
+                // No order grows past the largest size.
+                let paid = owed.filter(|_| order.size == Size::MAX).map_or(grown, |all| *all);
+                model.owe(position, leg, -paid);
+            }
+            if order.size == Size::ZERO {
+                model.entries.remove(&id);
+                model.legs.remove(&(entry, id));
+            }
+        }
+        if change == OrderChange::Expired && model.first_seen.is_some_and(|first| first <= id) {
+            let expiry = model.asked.get(&id).and_then(|it| it.options.expires_at);
+            let is_due = expiry.is_some_and(|at| at <= self.now.stamp);
+            require!(out, is_due, WrongMatch, "order {id} expired before its time");
+        }
+        let Some(asked) = model.asked.get(&id) else { return };
+        if let Some(trail) = asked.options.trail.filter(|_| is_venues(model)) {
+            let mark = wide(self.world.scene.mark(order.market));
+            let before = old().map_or(asked.trigger, |it| it.trigger);
+            let is_right = trails(order.side, mark, trail, before, order.trigger);
+            require!(
+                out,
+                is_right,
+                WrongMatch,
+                "order {id} trails {mark} with {:?}",
+                order.trigger
+            );
+        }
+        if order.size == Size::ZERO {
+            model.asked.remove(&id);
+        } else if change == OrderChange::Opened {
+            model.turns += 1;
+            model.asked.entry(id).and_modify(|it| it.joined = Some(model.turns));
+        }
+    }
+
+    /// Checks that every leg has followed the block's fills.
+    pub(super) fn close_options(&mut self, out: &mut Findings) {
+        let model = &mut self.options;
+        for id in model.placed.drain(..).filter(|id| self.orders.get(*id).is_none()) {
+            model.asked.remove(&id);
+        }
+        model.amended.clear();
+        let owed = std::mem::take(&mut model.owed).into_values().flatten();
+        for ((entry, _), size) in owed.filter(|(_, size)| *size != ZERO) {
+            out.violate(
+                Check::WrongMatch,
+                format_args!("a leg of order {entry} is {size} too small"),
+            );
+        }
+    }
+}
+
+/// Whether a stop has moved to `trail` behind the mark, or has stayed where it was if that is nearer.
+fn trails(
+    side: Side,
+    mark: Wide,
+    trail: Rate,
+    before: Option<Trigger>,
+    after: Option<Trigger>,
+) -> bool {
+    let behind = |trigger| match (trigger, side) {
+        (Some(Trigger::Stop { mark: level }), Side::Sell) => Some(mark - wide(level)),
+        (Some(Trigger::Stop { mark: level }), Side::Buy) => Some(wide(level) - mark),
+        _ => None,
+    };
+    let room = if side == Side::Buy { wide(Price::MAX) - mark } else { mark };
+    let due = mark.times(trail).min(behind(before).unwrap_or(room));
+    behind(after).is_some_and(|it| it.is_near(due, 1))
+}

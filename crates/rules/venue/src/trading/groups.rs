@@ -1,0 +1,133 @@
+//! Groups of an account's orders, which are cancelled together: on request, by their own dead-man's
+//! switch, or by their [`protection`](super::protection).
+//!
+//! Cancelling a group takes constant time, and none of its orders can fill after that. But margin is
+//! reserved by market and not by group, so each order keeps its reserve until it is removed.
+
+use ledger::Context;
+use wire::{
+    Event, GroupId, INSTRUCTIONS_MAX, Instruction, InstructionResult, NewOrder, OrderChange,
+    OrderRef, Refusal, Span,
+};
+
+use super::admission::{Admission, Answer, NotNow};
+use super::requests::Requests;
+use super::switches::check_delay;
+use crate::budget::Budget;
+use crate::scopes::AccountMut;
+use crate::state::account::Account;
+use crate::state::order_options::Group;
+use crate::{GROUPS_MAX, MAKERS_ASSURED};
+
+/// The result of an instruction that only changes a group's settings.
+pub(super) const NOTHING_CANCELLED: InstructionResult = InstructionResult::Cancelled { orders: 0 };
+
+impl Account {
+    pub(super) fn group(&self, id: GroupId) -> Option<&Group> {
+        self.options.as_ref()?.group(id)
+    }
+}
+
+impl Admission<'_, '_> {
+    pub(super) fn check_joining(
+        &mut self,
+        group: GroupId,
+        order: &NewOrder,
+    ) -> Result<(), Refusal> {
+        Refusal::unless(
+            !(order.reduce_only && order.trigger.is_some()),
+            "a reduce-only stop or take-profit must outlive any group, so it cannot be in one",
+        )?;
+        self.use_group(group)?;
+        match self.owner.account.group(group) {
+            Some(it) if self.owner.shared.now < it.frozen_until => {
+                Err(Refusal::GroupFrozen { group })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Must come before a group is added to or set. Its switch may be due, and behind many others.
+    pub(super) fn use_group(&mut self, group: GroupId) -> Result<(), Refusal> {
+        self.owner.fire_group_switch_if_due(self.context, group);
+        let groups = self.owner.account.options.iter().flat_map(|it| &it.groups);
+        Refusal::unless_within("groups", groups.filter(|it| it.id != group).count() + 1, GROUPS_MAX)
+    }
+
+    /// A `command` removes at once about as many orders as it could place, shared among its groups.
+    pub(super) fn cancel_group(&mut self, group: GroupId, command: &[Instruction]) -> Answer {
+        if self.in_flight.has_any_of(group) {
+            return Err(NotNow::Waits);
+        }
+        let sharing = command.iter().filter(|it| matches!(it, Instruction::CancelGroup { .. }));
+        let mut budget =
+            Budget::new(MAKERS_ASSURED.max((INSTRUCTIONS_MAX / sharing.count()) as u32));
+        let orders = self.owner.cancel_group(self.context, group, OrderChange::Cancelled);
+        if !self.owner.remove_members(self.context, &mut self.out.requests, group, &mut budget) {
+            self.owner.note(|queues, id| queues.voiding.add(id));
+        }
+        self.count_removals(&budget);
+        Ok(InstructionResult::Cancelled { orders })
+    }
+
+    pub(super) fn set_group_switch(&mut self, group: GroupId, after: Option<Span>) -> Answer {
+        check_delay(after)?;
+        self.use_group(group)?;
+        self.owner.move_alarm(Some(group), after.map(|after| self.owner.shared.now.after(after)));
+        Ok(NOTHING_CANCELLED)
+    }
+}
+
+impl AccountMut<'_> {
+    /// Returns how many orders that ended. The caller must have them removed.
+    fn cancel_group(&mut self, context: &mut Context, group: GroupId, change: OrderChange) -> u32 {
+        if !self.account.group(group).is_some_and(Group::has_open_orders) {
+            return 0;
+        }
+        context.emit(Event::GroupCancelled { account: self.account.key, group, change });
+        self.options().group_mut(group).cancel(change)
+    }
+
+    pub(super) fn fire_group_switch_if_due(&mut self, context: &mut Context, group: GroupId) {
+        let cancel_at = self.account.group(group).and_then(|it| it.cancel_at);
+        if cancel_at.is_some_and(|at| at <= self.shared.now) {
+            self.move_alarm(Some(group), None);
+            if self.cancel_group(context, group, OrderChange::DeadMansSwitch) > 0 {
+                self.note(|queues, id| queues.voiding.add(id));
+            }
+        }
+    }
+
+    /// Removes the orders of its cancelled groups, and returns whether the last of them is gone.
+    pub(super) fn remove_cancelled_groups(
+        &mut self,
+        context: &mut Context,
+        requests: &mut Requests,
+        budget: &mut Budget,
+    ) -> bool {
+        let groups = self.account.options.iter().flat_map(|it| &it.groups);
+        let cancelled = groups.filter(|it| it.first_cancelled().is_some()).map(|it| it.id);
+        Vec::from_iter(cancelled)
+            .into_iter()
+            .all(|group| self.remove_members(context, requests, group, budget))
+    }
+
+    /// The same for one group.
+    fn remove_members(
+        &mut self,
+        context: &mut Context,
+        requests: &mut Requests,
+        group: GroupId,
+        budget: &mut Budget,
+    ) -> bool {
+        while let Some((id, change)) = self.account.group(group).and_then(Group::first_cancelled) {
+            if !budget.step() {
+                return false;
+            }
+            let slot = self.account.orders().find(OrderRef::Id(id)).expect("it has each member");
+            let void = self.account.why_void(&self.account.orders()[slot]);
+            self.cancel_order(context, requests, slot, void.unwrap_or(change));
+        }
+        true
+    }
+}
