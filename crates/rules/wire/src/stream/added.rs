@@ -16,21 +16,21 @@ impl Extended for Response {
     fn added_fields(&mut self, visit: &mut dyn FnMut(&mut dyn Field)) {
         let (Response::View { view, .. } | Response::Snapshot { view, .. }) = self else { return };
         match view {
-            View::Account(account) => account.added_fields(visit),
+            View::Account(account) => added_to_account(account, visit),
             View::Preview(preview) => {
-                preview.before.added_fields(visit);
-                preview.after.added_fields(visit);
+                added_to_account(&mut preview.before, visit);
+                added_to_account(&mut preview.after, visit);
             }
             _ => {}
         }
     }
 }
 
-impl Extended for Account {
-    fn added_fields(&mut self, visit: &mut dyn FnMut(&mut dyn Field)) {
-        visit(&mut self.held);
-        visit(&mut self.preferences);
-    }
+fn added_to_account(account: &mut Account, visit: &mut dyn FnMut(&mut dyn Field)) {
+    visit(&mut account.held);
+    visit(&mut account.order_options);
+    visit(&mut account.groups);
+    visit(&mut account.preferences);
 }
 
 pub(super) trait Extended: BorshSerialize + BorshDeserialize {
