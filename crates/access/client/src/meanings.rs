@@ -88,13 +88,14 @@ pub(crate) fn named_in(view: &View) -> Named {
 /// Operators' commands are left out, since a ledger refuses those from before a restore. So is
 /// the revocation of a keeper, which must never be held up.
 fn for_each_number(action: &Action, mut visit: impl FnMut(Number)) {
-    match action {
+    match action.inner() {
         Action::Mint { asset, .. }
         | Action::Transfer { asset, .. }
         | Action::Lock { asset, .. }
         | Action::FundPool { asset, .. }
         | Action::Payout { asset, .. }
         | Action::ApproveKeeper { asset, terms: Some(_) }
+        | Action::FundSubAccount { upkeep: Upkeep::Lock { asset, .. }, .. }
         | Action::Keep { upkeep: Upkeep::Lock { asset, .. }, .. } => visit(Number::Asset(*asset)),
         Action::Trade { instructions, .. } => {
             for instruction in instructions {

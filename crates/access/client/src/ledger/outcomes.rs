@@ -18,13 +18,14 @@ use crate::{Error, Result};
 
 /// Whether a second such command would add to what the first did.
 pub(super) fn is_harmful_twice(action: &Action) -> bool {
-    match action {
+    match action.inner() {
         Action::Trade { instructions, .. } => {
             instructions.iter().any(|it| it.new_order().is_some())
         }
         Action::Report { .. }
         | Action::TimedReport { .. }
         | Action::Extend { .. }
+        | Action::FundSubAccount { upkeep: Upkeep::Extend { .. }, .. }
         | Action::Keep { upkeep: Upkeep::Extend { .. }, .. }
         | Action::DeadMansSwitch { .. }
         | Action::Prefer { .. }

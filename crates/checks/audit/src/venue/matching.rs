@@ -30,6 +30,15 @@ impl Venue {
             if self.awaits_a_link(Lean::Surely) {
                 self.block.incoming.insert(id);
             }
+            if let Instruction::Place { order: NewOrder { market, .. }, .. } = instruction {
+                let is_allowed = crate::family::isolated_in(account).is_none_or(|it| it == market);
+                require!(
+                    out,
+                    is_allowed,
+                    Unauthorised,
+                    "{account} is isolated, and placed an order in market {market}"
+                );
+            }
             let most = match instruction {
                 Instruction::Place { order } | Instruction::PlaceWith { order, .. } => {
                     Some(order.size)

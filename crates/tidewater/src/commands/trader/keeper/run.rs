@@ -31,8 +31,9 @@ const APPROVAL_NOTICE: Span = Span::hours(24);
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tidewater keeper run OWNER --key keeper.key --below 2 --to 3")]
 pub struct Run {
-    /// The account that approved this key
-    owner: Key,
+    /// The accounts that approved this key, such as a parent and its sub-accounts
+    #[arg(value_name = "OWNER", required = true)]
+    owners: Vec<Key>,
     #[command(flatten)]
     cover: Cover,
     /// Look once and exit. If anything needs the owner's attention the status is 1, or 4 after it has acted
@@ -64,10 +65,33 @@ impl Run {
         if self.cover.to < self.cover.below {
             return Err(Failure::bad_input("invalid", "--to must be at least --below"));
         }
-        let alerts = self.webhook.map(|url| Alerts::start(&url, self.owner)).transpose()?;
-        let trader = self.signer.trader()?;
-        let client = trader.client().clone();
-        let (key, trader, cover) = (trader.key(), trader.as_agent_of(self.owner), self.cover);
+        let mut accounts = BTreeMap::new();
+        for owner in &self.owners {
+            let owner = self.signer.account_or_own(Some(*owner))?;
+            let alerts = self.webhook.as_ref().map(|url| Alerts::start(url, owner)).transpose()?;
+            accounts.insert(owner, alerts);
+        }
+        let keeper = self.signer.trader()?;
+        let each = accounts
+            .into_iter()
+            .map(|(owner, alerts)| self.serve(keeper.clone().as_agent_of(owner), alerts, output));
+        let all = async {
+            let outcomes = futures::future::join_all(each).await;
+            let has_acted = outcomes.iter().any(|(has_acted, _)| *has_acted);
+            Failure::require_none(outcomes.into_iter().flat_map(|(_, troubles)| troubles))
+                .map_err(|it| it.after(has_acted))
+        };
+        if self.once { all.await } else { until_stopped(all).await }
+    }
+
+    /// Keeps one account. Returns whether it acted, and what it could not put right.
+    async fn serve(
+        &self,
+        trader: Trader,
+        alerts: Option<Alerts>,
+        output: Output,
+    ) -> (bool, Vec<Failure>) {
+        let (client, key, cover) = (trader.client().clone(), trader.signer(), self.cover);
         let (returned, troubles, next_look) = (BTreeMap::new(), vec![], Instant::now());
         let printer = Printer::for_notes(output);
         let mut keeping = Keeping {
@@ -83,7 +107,8 @@ impl Run {
         if !self.once {
             let following = OptionFuture::from(alerts.as_ref().map(|it| it.follow(&client)));
             let both = futures::future::join(keeping.keep(alerts.as_ref()), following);
-            return until_stopped(async { both.await.0 }).await;
+            let failure = both.await.0.err();
+            return (keeping.has_acted, Vec::from_iter(failure));
         }
         keeping.look().await;
         if let Some(alerts) = alerts {
@@ -91,8 +116,7 @@ impl Run {
             keeping.troubles.extend(alerts.finish().await.err());
         }
         let unprinted = keeping.printer.finish().await.err();
-        Failure::require_none(keeping.troubles.into_iter().chain(unprinted))
-            .map_err(|it| it.after(keeping.has_acted))
+        (keeping.has_acted, keeping.troubles.into_iter().chain(unprinted).collect())
     }
 }
 
