@@ -102,7 +102,7 @@ def test_orders_are_edited_triggered_listed_and_refused_as_ccxt_expects(trader):
         (ccxt.InvalidOrder, (ETH, "limit", "buy", 1, 200)),
         (ccxt.BadSymbol, ("DOGE/USD:USD", "limit", "buy", 1, 97)),
         (ccxt.NotSupported, (ETH, "limit", "buy", 1, 97, {"timeInForce": "FOK"})),
-        (ccxt.NotSupported, (ETH, "limit", "buy", 1, 97, {"stopLoss": {"triggerPrice": 90}})),
+        (ccxt.NotSupported, (ETH, "limit", "buy", 1, 97, {"trailingAmount": 5})),
         (ccxt.BadRequest, (ETH, "limit", "buy", 1, 97, {"clientOrderId": "mine"})),
     ]:
         with pytest.raises(error):

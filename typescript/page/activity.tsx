@@ -1,7 +1,13 @@
 /** The account's positions, open orders and latest fills. */
 
 import { useState } from "preact/hooks";
-import { type MarketId, type OpenOrder, type Position, orders } from "../src/index.js";
+import {
+  type MarketId,
+  type OpenOptions,
+  type OpenOrder,
+  type Position,
+  orders,
+} from "../src/index.js";
 import { Amendment } from "./amendment.js";
 import { useDesk } from "./desk.js";
 import * as format from "./format.js";
@@ -99,15 +105,28 @@ function Positions() {
   );
 }
 
+function optionWords({ entry, options: { bracket, trail, expires_at, group } }: OpenOptions) {
+  return [
+    entry != null && "bracket",
+    bracket?.take_profit && `take-profit ${format.amount(bracket.take_profit)}`,
+    bracket?.stop_loss && `stop-loss ${format.amount(bracket.stop_loss)}`,
+    trail && `trails by ${format.percent(trail)}`,
+    expires_at && `until ${format.dateTime(expires_at)}`,
+    group != null && `group ${group}`,
+  ];
+}
+
 function Orders() {
   const { session, account, marketOf, approvedUntil } = useDesk();
   const [amended, setAmended] = useState<OpenOrder>();
   const cancel = async (id?: number) =>
     describe(await session.client.order(id === undefined ? orders.cancelAll() : orders.cancel(id)));
+  const optionsOf = new Map(account.value?.order_options?.map((it) => [it.order, optionWords(it)]));
   const terms = ({ id, order }: OpenOrder) => [
     format.words((order.trigger ?? order.kind).type),
     order.reduce_only && "reduce only",
     account.value?.fired.includes(id) && "fired",
+    ...(optionsOf.get(id) ?? []),
   ];
   const open = account.value?.orders.toSorted((a, b) => b.id - a.id);
   return (

@@ -2,7 +2,15 @@
 
 import { useEffect, useState } from "preact/hooks";
 import { messageOf } from "../src/errors.js";
-import type { Market, NewOrder, Price, Side, Trigger } from "../src/index.js";
+import {
+  type Market,
+  type NewOrder,
+  type OrderOptions,
+  type Price,
+  type Side,
+  type Trigger,
+  orders,
+} from "../src/index.js";
 import { useDesk } from "./desk.js";
 import * as format from "./format.js";
 import { usePolled } from "./live.js";
@@ -14,12 +22,16 @@ const SIDES = { buy: "Buy", sell: "Sell" };
 /** A stop is for a fast market, so it may go further from the mark than other market orders. */
 const SLIPPAGE = { market: "0.01", take_profit: "0.01", stop: "0.05" };
 
+type Order = NewOrder & OrderOptions;
+
 interface Draft {
   type: keyof typeof TYPES;
   side: Side;
   size: string;
   price: string;
   trigger: string;
+  takeProfit: string;
+  stopLoss: string;
   reduceOnly: boolean;
   postOnly: boolean;
 }
@@ -30,6 +42,8 @@ const BLANK: Draft = {
   size: "",
   price: "",
   trigger: "",
+  takeProfit: "",
+  stopLoss: "",
   reduceOnly: false,
   postOnly: false,
 };
@@ -49,13 +63,26 @@ export function requireNotReached(
   }
 }
 
-function orderOf(draft: Draft, market: Market, mark: Price | null | undefined): NewOrder {
+/** The venue's preview says whether each level is on the right side of the entry. */
+function bracketOf({ takeProfit, stopLoss, reduceOnly }: Draft, market: Market): Order["bracket"] {
+  if (reduceOnly || !(takeProfit || stopLoss)) return undefined;
+  const level = (name: string, typed: string) =>
+    typed ? format.parseTyped(name, typed, market.tick) : null;
+  return {
+    take_profit: level("Take-profit", takeProfit),
+    stop_loss: level("Stop-loss", stopLoss),
+    slippage: SLIPPAGE.stop,
+  };
+}
+
+function orderOf(draft: Draft, market: Market, mark: Price | null | undefined): Order {
   const { type, side, reduceOnly, postOnly } = draft;
   const common = {
     market: market.id,
     side,
     size: format.parseTyped("Size", draft.size, market.lot),
     reduce_only: reduceOnly,
+    bracket: bracketOf(draft, market),
   };
   if (type === "limit") {
     const price = format.parseTyped("Price", draft.price, market.tick);
@@ -78,7 +105,7 @@ export function Ticket({ market, picked }: { market: Market; picked?: { price: P
   const { type, side } = draft;
   const mark = prices.value?.marks.get(market.id);
   const isHeld = (type: Draft["type"]) => type === "stop" || type === "take_profit";
-  let order: NewOrder | undefined, mistake: string | undefined;
+  let order: Order | undefined, mistake: string | undefined;
   try {
     const isFilledIn =
       draft.size && (type === "market" || (isHeld(type) ? draft.trigger : draft.price));
@@ -94,7 +121,7 @@ export function Ticket({ market, picked }: { market: Market; picked?: { price: P
     // A second click must not repeat an order, least of all one whose outcome is unknown.
     edit({ size: "" });
     sender.send(title, async () =>
-      describe(await session.client.order({ type: "place", order }), market, order.size),
+      describe(await session.client.order(orders.place(order)), market, order.size),
     );
   };
   const check = (label: string, name: "reduceOnly" | "postOnly") => (
@@ -147,6 +174,22 @@ export function Ticket({ market, picked }: { market: Market; picked?: { price: P
           value={draft.size}
           onInput={(size) => edit({ size })}
         />
+        {!draft.reduceOnly && (
+          <>
+            <Field
+              label="Take-profit"
+              unit="USD"
+              value={draft.takeProfit}
+              onInput={(takeProfit) => edit({ takeProfit })}
+            />
+            <Field
+              label="Stop-loss"
+              unit="USD"
+              value={draft.stopLoss}
+              onInput={(stopLoss) => edit({ stopLoss })}
+            />
+          </>
+        )}
         <div class="checks">
           {check("Reduce only", "reduceOnly")}
           {type === "limit" && check("Post only", "postOnly")}
@@ -178,14 +221,14 @@ function Estimate({
   slippage,
 }: {
   market: Market;
-  order?: NewOrder;
+  order?: Order;
   slippage?: string;
 }) {
   const { session, prices, account, revision } = useDesk();
   const source = session.account && JSON.stringify(order);
   const { value: preview } = usePolled(
     source,
-    () => session.client.preview([{ type: "place", order: order! }]),
+    () => session.client.preview([orders.place(order!)]),
     2_000,
     revision,
   );
@@ -216,6 +259,7 @@ function Estimate({
             market,
           ),
           ...(slippage && { "Slippage limit": format.percent(slippage) }),
+          ...(order?.bracket && { "Exit slippage limit": format.percent(order.bracket.slippage) }),
           "Taker / maker fee": `${fee("taker_fee")} / ${fee("maker_fee")}`,
         }}
       />

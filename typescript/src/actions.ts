@@ -10,16 +10,20 @@ function typeOf(action: Action): Action["type"] {
   return "upkeep" in action ? action.upkeep.type : action.type;
 }
 
+function isPlacing(it: Instruction) {
+  return it.type === "place" || it.type === "place_with";
+}
+
 /** Whether a second such command would add to what the first did. */
 export function isHarmfulTwice(action: Action): boolean {
-  if (action.type === "trade") return action.instructions.some((it) => it.type === "place");
+  if (action.type === "trade") return action.instructions.some(isPlacing);
   return !HARMLESS_TWICE.includes(typeOf(action));
 }
 
 /** Whether it places or changes an order that may add to a position. */
 export function opensRisk(action: Action): boolean {
   const opens = (it: Instruction) =>
-    it.type === "place" ? !it.order.reduce_only : it.type === "amend" || it.type === "modify";
+    isPlacing(it) ? !it.order.reduce_only : ["amend", "modify", "protect_group"].includes(it.type);
   return action.type === "trade" && action.instructions.some(opens);
 }
 
@@ -27,10 +31,11 @@ export function opensRisk(action: Action): boolean {
 export function leavesUndone(action: Action, done: Done): boolean {
   if (action.type !== "trade" || done.type !== "traded") return false;
   return action.instructions.some((instruction, at) => {
-    if (instruction.type !== "place") return false;
+    if (!isPlacing(instruction)) return false;
     const [{ trigger, kind, size }, result] = [instruction.order, done.results[at]];
     if (result?.type !== "placed") return true;
-    const mayWait = trigger || kind.type === "limit" || kind.type === "post_only";
+    const isHeld = trigger || (instruction.type === "place_with" && instruction.options.trail);
+    const mayWait = isHeld || kind.type === "limit" || kind.type === "post_only";
     return (
       millionths(result.filled) + (mayWait ? millionths(result.open) : 0n) !== millionths(size)
     );

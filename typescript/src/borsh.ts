@@ -33,6 +33,7 @@ function whole(value: number): bigint {
   return BigInt(value);
 }
 
+export const u8 = integer(8, false, whole);
 export const u16 = integer(16, false, whole);
 export const u32 = integer(32, false, whole);
 export const u64 = integer(64, false, whole);

@@ -11,6 +11,7 @@ import {
   optional,
   record,
   text,
+  u8,
   u16,
   u64,
 } from "./borsh.js";
@@ -67,6 +68,25 @@ const order = record<api.NewOrder>({
   client_id: optional(id),
 });
 
+const options = record<api.OrderOptions>({
+  bracket: optional(
+    record<api.Bracket>({
+      take_profit: optional(price),
+      stop_loss: optional(price),
+      slippage: rate,
+    }),
+  ),
+  trail: optional(rate),
+  expires_at: optional(u64),
+  group: optional(u8),
+});
+const protection = record<api.Protection>({
+  window: span,
+  gross_max: usd,
+  net_max: optional(usd),
+  freeze: optional(span),
+});
+
 const instruction = choice<api.Instruction>({
   place: [0, { order }],
   amend: [1, { order: orderRef, price, size }],
@@ -76,6 +96,10 @@ const instruction = choice<api.Instruction>({
     4,
     { order: orderRef, price: optional(price), total: optional(size), trigger: optional(price) },
   ],
+  place_with: [5, { order, options }],
+  cancel_group: [6, { group: u8 }],
+  group_switch: [7, { group: u8, after: optional(span) }],
+  protect_group: [8, { group: u8, protection: optional(protection) }],
 });
 
 const lock = { asset: u16, amount, life: span };

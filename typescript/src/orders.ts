@@ -1,19 +1,37 @@
 /** Instructions for `Client.order` and `Client.trade`. A market is an id from `Client.market`. */
 
 import type {
+  GroupId,
   Instruction,
   MarketId,
   NewOrder,
   OrderId,
+  OrderOptions,
   OrderRef,
   Price,
+  Protection,
   Rate,
   Side,
   Size,
+  Span,
 } from "./schema.js";
 
-type Extras = Pick<NewOrder, "reduce_only" | "trigger" | "client_id">;
+type Extras = Pick<NewOrder, "reduce_only" | "trigger" | "client_id"> & OrderOptions;
 type LimitType = "limit" | "post_only" | "immediate_or_cancel";
+
+/** Any order. Without options it takes the form that every version of the rules accepts. */
+export function place({
+  bracket,
+  trail,
+  expires_at,
+  group,
+  ...order
+}: NewOrder & OrderOptions): Instruction {
+  const options = { bracket, trail, expires_at, group };
+  return Object.values(options).some((it) => it != null)
+    ? { type: "place_with", order, options }
+    : { type: "place", order };
+}
 
 export function limit(
   market: MarketId,
@@ -22,7 +40,7 @@ export function limit(
   price: Price,
   { type = "limit", ...extras }: Extras & { type?: LimitType } = {},
 ): Instruction {
-  return { type: "place", order: { market, side, size, kind: { type, price }, ...extras } };
+  return place({ market, side, size, kind: { type, price }, ...extras });
 }
 
 /** Trades at once, at most the fraction `slippage` away from the mark. */
@@ -32,10 +50,7 @@ export function market(
   size: Size,
   { slippage = "0.01", ...extras }: Extras & { slippage?: Rate } = {},
 ): Instruction {
-  return {
-    type: "place",
-    order: { market, side, size, kind: { type: "market", slippage }, ...extras },
-  };
+  return place({ market, side, size, kind: { type: "market", slippage }, ...extras });
 }
 
 /** Changes what is given. `total` counts what has filled, so a fill on the way adds nothing. */
@@ -52,6 +67,20 @@ export function cancel(order: OrderId | OrderRef): Instruction {
 
 export function cancelAll(market?: MarketId): Instruction {
   return { type: "cancel_all", market };
+}
+
+export function cancelGroup(group: GroupId): Instruction {
+  return { type: "cancel_group", group };
+}
+
+/** Cancels the group's orders unless this is sent again within `after`. `null` disarms it. */
+export function groupSwitch(group: GroupId, after: Span | null): Instruction {
+  return { type: "group_switch", group, after };
+}
+
+/** Replaces the group's protection, or with `null` removes it. Either ends a freeze. */
+export function protectGroup(group: GroupId, protection: Protection | null): Instruction {
+  return { type: "protect_group", group, protection };
 }
 
 function reference(order: OrderId | OrderRef): OrderRef {

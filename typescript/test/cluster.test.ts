@@ -42,6 +42,24 @@ test("a trader locks, trades, amends, closes and releases", async () => {
   await eventually(async () => !(await client.collateral()).liens.length);
 });
 
+test("a group is protected, armed and cancelled apart from a trailing stop", async () => {
+  const [{ client }, price] = [await cluster.trader(), await restingBid()];
+  const protection = { window: "1s", gross_max: "5000", net_max: null, freeze: "2s" };
+  await client.trade([orders.protectGroup(0, protection), orders.groupSwitch(0, "1h")]);
+  await patiently(() => client.order(orders.limit(0, "buy", "0.01", price, { group: 0 })));
+  await patiently(() => client.order(orders.market(0, "sell", "0.01", { trail: "0.5" })));
+  assert.deepEqual(await client.order(orders.cancelGroup(0)), { type: "cancelled", orders: 1 });
+  const { groups, order_options } = await client.account();
+  assert.deepEqual(
+    groups?.map((it) => [it.protection, !!it.cancel_at]),
+    [[protection, true]],
+  );
+  assert.deepEqual(
+    order_options?.map((it) => it.options.trail),
+    ["0.5"],
+  );
+});
+
 test("one key is an agent and a keeper, and can move nothing out", async () => {
   const [owner, key] = [await cluster.trader(), await SecretKey.generate()];
   const { id: asset, ledger } = owner.client.asset("SALT");

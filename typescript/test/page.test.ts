@@ -160,6 +160,27 @@ test("a stop that would fire at once is not sent, and a refusal is previewed", a
   assert.deepEqual([trigger, reduce_only], [{ type: "stop", mark: "900000" }, true]);
 });
 
+test("an entry with a bracket gets both legs, which end with its position", async (context) => {
+  const page = await visit(context);
+  const { client } = await signIn(page);
+  await field(page, "Size").fill("0.1");
+  await field(page, "Stop-loss").fill("900000");
+  await see(page, /would be refused: .* the stop-loss below it/);
+  await field(page, "Stop-loss").fill("900");
+  await field(page, "Take-profit").fill("900000");
+  assert.match(await resultOf(page, () => buy(page, "0.1")), /Filled 0.1/);
+  const legs = (await client.account()).orders.map(({ order }) => [order.size, order.trigger]);
+  assert.deepEqual(legs, [
+    ["0.1", { type: "take_profit", mark: "900000" }],
+    ["0.1", { type: "stop", mark: "900" }],
+  ]);
+  await button(page, "Open orders (2)").click();
+  await see(panel(page, "Activity"), "stop, reduce only, bracket");
+  await button(page, "Positions (1)").click();
+  assert.match(await resultOf(page, () => button(page, "Close").click()), /Filled 0.1/);
+  assert.deepEqual((await client.account()).orders, []);
+});
+
 test("a number is read as people type it, or refused", () => {
   for (const typed of [" 1250.5 ", "$1,250.50", "01250.5000000"])
     assert.equal(parseTyped("Price", typed, "0.01"), "1250.5");

@@ -98,6 +98,17 @@ _order = _record(
     trigger=_optional(_choice(stop=_record(mark=_price), take_profit=_record(mark=_price))),
     client_id=_optional(_id),
 )
+_group = _integer(1)
+_bracket = _record(take_profit=_optional(_price), stop_loss=_optional(_price), slippage=_rate)
+_options = _record(
+    bracket=_optional(_bracket),
+    trail=_optional(_rate),
+    expires_at=_optional(_u64),
+    group=_optional(_group),
+)
+_protection = _record(
+    window=_span, gross_max=_usd, net_max=_optional(_usd), freeze=_optional(_span)
+)
 _instruction = _choice(
     place=_record(order=_order),
     amend=_record(order=_order_ref, price=_price, size=_size),
@@ -106,6 +117,10 @@ _instruction = _choice(
     modify=_record(
         order=_order_ref, price=_optional(_price), total=_optional(_size), trigger=_optional(_price)
     ),
+    place_with=_record(order=_order, options=_options),
+    cancel_group=_record(group=_group),
+    group_switch=_record(group=_group, after=_optional(_span)),
+    protect_group=_record(group=_group, protection=_optional(_protection)),
 )
 _upkeep = {
     "lock": _record(asset=_u16, amount=_amount, life=_span),

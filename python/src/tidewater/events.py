@@ -92,6 +92,25 @@ class OrdersVoided(AccountEvent):
     change: str
 
 
+class BracketLeg(AccountEvent):
+    """`order`, which the next event opens, closes what the fills of `entry` open."""
+
+    order: int
+    entry: int
+
+
+class GroupCancelled(AccountEvent):
+    """The group's orders can no longer fill. Each stays open until its own `Order` event."""
+
+    group: int
+    change: str
+
+
+class GroupProtected(AccountEvent):
+    group: int
+    protection: models.Protection | None
+
+
 class Fill(AccountEvent):
     fill: models.Fill
 

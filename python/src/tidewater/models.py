@@ -276,6 +276,40 @@ class OpenOrder(Model):
     order: Order
 
 
+class Bracket(Model):
+    take_profit: Decimal | None
+    stop_loss: Decimal | None
+    slippage: Decimal
+
+
+class OrderOptions(Model):
+    bracket: Bracket | None
+    trail: Decimal | None
+    expires_at: int | None
+    group: int | None
+
+
+class OpenOptions(Model):
+    order: int
+    options: OrderOptions
+    entry: int | None
+    """If it is a leg of a bracket: the order whose fills it closes."""
+
+
+class Protection(Model):
+    window: Span
+    gross_max: Decimal
+    net_max: Decimal | None
+    freeze: Span | None
+
+
+class OrderGroup(Model):
+    id: int
+    cancel_at: int | None
+    protection: Protection | None
+    frozen: bool
+
+
 class Fill(Model):
     """One account's side of a trade. `size` and `notional` are negative for a sale."""
 
@@ -318,6 +352,8 @@ class Account(Model):
     orders: list[OpenOrder]
     fired: list[int] = []
     """The ids of the stops and take-profits that have fired, and are still trying to fill."""
+    order_options: list[OpenOptions] = []
+    groups: list[OrderGroup] = []
     cancel_at: int | None
     volume: Volume = Volume()
     fee_tier: FeeTier | None = None

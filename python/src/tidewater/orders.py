@@ -3,7 +3,17 @@
 from typing import Literal, get_args
 
 from .models import Market, Side
-from .values import ClientId, Json, Number, client_id_text, decimal_text
+from .values import (
+    ClientId,
+    Duration,
+    Json,
+    Number,
+    Time,
+    client_id_text,
+    decimal_text,
+    duration_text,
+    stamp,
+)
 
 Kind = Literal["limit", "immediate_or_cancel", "post_only"]
 
@@ -20,8 +30,16 @@ def place(
     stop: Number | None = None,
     take_profit: Number | None = None,
     client_id: ClientId | None = None,
+    bracket: Json | None = None,
+    trail: Number | None = None,
+    expires_at: Time | None = None,
+    group: int | None = None,
 ) -> Json:
-    """An order at `price`, or without one a market order at most `slippage` from the mark."""
+    """An order at `price`, or without one a market order at most `slippage` from the mark.
+
+    `stop` and `take_profit` hold back this order, while a `bracket` closes what it opens. `trail`
+    makes a market order a stop that follows the best mark, at that share of it.
+    """
     if kind not in get_args(Kind):
         raise ValueError(f"there is no kind {kind!r}; choose from {', '.join(get_args(Kind))}")
     if price is None and kind == "post_only":
@@ -41,7 +59,23 @@ def place(
         "trigger": triggers[0] if triggers else None,
         "client_id": None if client_id is None else client_id_text(client_id),
     }
-    return {"type": "place", "order": order}
+    options = {
+        "bracket": bracket,
+        "trail": _optional_text(trail),
+        "expires_at": None if expires_at is None else stamp(expires_at),
+        "group": group,
+    }
+    if all(it is None for it in options.values()):
+        return {"type": "place", "order": order}
+    return {"type": "place_with", "order": order, "options": options}
+
+
+def bracket(
+    *, take_profit: Number | None = None, stop_loss: Number | None = None, slippage: Number = "0.05"
+) -> Json:
+    """For `place`: the marks at which to close what it opens, at most `slippage` from the mark."""
+    marks = {"take_profit": _optional_text(take_profit), "stop_loss": _optional_text(stop_loss)}
+    return {**marks, "slippage": decimal_text(slippage)}
 
 
 def amend(
@@ -61,7 +95,7 @@ def amend(
     named = reference(order, client_id)
     if size is None:
         changes = {"price": price, "total": total, "trigger": trigger}
-        texts = {k: None if v is None else decimal_text(v) for k, v in changes.items()}
+        texts = {k: _optional_text(v) for k, v in changes.items()}
         return {"type": "modify", "order": named, **texts}
     if price is None or total is not None or trigger is not None:
         raise ValueError("`size` goes with `price` alone; use `total` with other changes")
@@ -75,6 +109,44 @@ def cancel(order: int | None = None, *, client_id: ClientId | None = None) -> Js
 
 def cancel_all(market: Market | int | None = None) -> Json:
     return {"type": "cancel_all", "market": None if market is None else _market_id(market)}
+
+
+def cancel_group(group: int) -> Json:
+    return {"type": "cancel_group", "group": group}
+
+
+def group_switch(group: int, after: Duration | None) -> Json:
+    """Cancels the group's orders unless this is sent again within `after`. `None` disarms it."""
+    return {"type": "group_switch", "group": group, "after": _optional_duration(after)}
+
+
+def protect_group(
+    group: int,
+    gross_max: Number | None,
+    *,
+    net_max: Number | None = None,
+    window: Duration = "1s",
+    freeze: Duration | None = None,
+) -> Json:
+    """Cancels the group once its resting orders trade this many dollars within `window`.
+
+    It then refuses orders for `freeze`, or else until this is sent again. A `gross_max` of `None`
+    removes the protection.
+    """
+    if gross_max is None and net_max is not None:
+        raise ValueError("`net_max` needs a `gross_max`")
+    limits = {"gross_max": _optional_text(gross_max), "net_max": _optional_text(net_max)}
+    times = {"window": duration_text(window), "freeze": _optional_duration(freeze)}
+    protection = None if gross_max is None else limits | times
+    return {"type": "protect_group", "group": group, "protection": protection}
+
+
+def _optional_text(number: Number | None) -> str | None:
+    return None if number is None else decimal_text(number)
+
+
+def _optional_duration(duration: Duration | None) -> str | None:
+    return None if duration is None else duration_text(duration)
 
 
 def _market_id(market: Market | int) -> int:

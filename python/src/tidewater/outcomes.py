@@ -24,6 +24,7 @@ from .transport import NO_ANSWER, Transport, parse_object, pauses, read_json
 from .values import Json, millionths
 
 HARMLESS_TWICE = ("report", "timed_report", "extend", "dead_mans_switch", "approve_agent")
+PLACING = ("place", "place_with")
 LENGTHS_MAX = {"instructions": 100, "grants": 1_000}
 _NO_COMMAND = {"signer": "0" * 64, "request": "0" * 32, "deadline": 0, "digest": "0" * 64}
 
@@ -31,15 +32,15 @@ _NO_COMMAND = {"signer": "0" * 64, "request": "0" * 32, "deadline": 0, "digest":
 def is_harmful_twice(action: Json) -> bool:
     """Whether a second such command would add to what the first did."""
     if action["type"] == "trade":
-        return any(it["type"] == "place" for it in action["instructions"])
+        return any(it["type"] in PLACING for it in action["instructions"])
     return inner_type(action) not in HARMLESS_TWICE
 
 
 def opens_risk(action: Json) -> bool:
     """Whether it places or changes an order that may add to a position."""
     return action.get("type") == "trade" and any(
-        it["type"] in ("amend", "modify")
-        or (it["type"] == "place" and not it["order"].get("reduce_only"))
+        it["type"] in ("amend", "modify", "protect_group")
+        or (it["type"] in PLACING and not it["order"].get("reduce_only"))
         for it in action["instructions"]
     )
 
@@ -55,9 +56,10 @@ def leaves_undone(action: Json, done: Json) -> bool:
     results = iter(done.get("results", ()))
     for instruction in action.get("instructions", ()):
         result: Json = next(results, {})
-        if instruction["type"] == "place":
+        if instruction["type"] in PLACING:
             order = instruction["order"]
-            may_wait = order.get("trigger") or order["kind"]["type"] in ("limit", "post_only")
+            is_held = order.get("trigger") or instruction.get("options", {}).get("trail")
+            may_wait = is_held or order["kind"]["type"] in ("limit", "post_only")
             parts = ("filled", "open") if may_wait else ("filled",)
             placed = sum(millionths(result.get(part, 0)) for part in parts)
             if result.get("type") != "placed" or placed != millionths(order["size"]):

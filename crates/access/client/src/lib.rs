@@ -35,6 +35,7 @@ mod lateness;
 mod ledger;
 mod meanings;
 mod names;
+mod order_options;
 mod outbox;
 mod proofs;
 mod proven;

@@ -235,7 +235,11 @@ impl Trader {
 
     /// Cancels every order in one market or in all, and returns how many there were.
     pub async fn cancel_all(&self, market: Option<MarketId>) -> Result<u32> {
-        match self.instruct(Instruction::CancelAll { market }).await? {
+        self.cancel_many(Instruction::CancelAll { market }).await
+    }
+
+    pub(crate) async fn cancel_many(&self, instruction: Instruction) -> Result<u32> {
+        match self.instruct(instruction).await? {
             InstructionResult::Cancelled { orders } => Ok(orders),
             _ => Err(UNEXPECTED),
         }
@@ -293,7 +297,7 @@ impl Trader {
         }
     }
 
-    async fn open(&self, instruction: Instruction) -> Result<Placed> {
+    pub(crate) async fn open(&self, instruction: Instruction) -> Result<Placed> {
         match self.instruct(instruction).await? {
             InstructionResult::Placed { order, filled, notional, open } => {
                 Ok(Placed { order, filled, notional, open })
@@ -302,7 +306,7 @@ impl Trader {
         }
     }
 
-    async fn instruct(&self, instruction: Instruction) -> Result<InstructionResult> {
+    pub(crate) async fn instruct(&self, instruction: Instruction) -> Result<InstructionResult> {
         match self.trade(vec![instruction]).await?.pop().ok_or(UNEXPECTED)? {
             InstructionResult::Refused { refusal } => Err(refusal.into()),
             result => Ok(result),

@@ -80,6 +80,11 @@ pub(crate) fn venue_actions() -> Vec<Action> {
         Instruction::Amend { order: OrderRef::Id(OrderId(1)), price, size },
         Instruction::Place { order: stop },
         Instruction::Cancel { order: OrderRef::Id(OrderId(1)) },
+        Instruction::PlaceWith {
+            order: order(Side::Sell, 5),
+            options: OrderOptions { group: Some(GroupId(1)), ..OrderOptions::default() },
+        },
+        Instruction::CancelGroup { group: GroupId(1) },
         Instruction::CancelAll { market: Some(MARKET) },
     ];
     let prefer = |preference| Action::Prefer { account: None, preference };

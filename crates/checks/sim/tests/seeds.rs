@@ -31,7 +31,15 @@ fn the_first_seeds_and_every_seed_that_ever_failed_pass() {
     assert!(summary.counts.contains_key("restores"));
     assert!(summary.counts["statements Backed"] >= 100, "{:#?}", summary.counts);
     assert!(summary.counts["attested batches"] >= 20, "{:#?}", summary.counts);
-    for change in ["Amended", "Triggered", "PartlyFilled", "NothingToReduce", "DeadMansSwitch"] {
+    for change in [
+        "Amended",
+        "Triggered",
+        "PartlyFilled",
+        "NothingToReduce",
+        "DeadMansSwitch",
+        "Expired",
+        "OtherLegFilled",
+    ] {
         assert!(summary.counts.contains_key(&format!("order {change}")), "no order was {change}");
     }
 }

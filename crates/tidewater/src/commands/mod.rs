@@ -62,6 +62,7 @@ commands! {
     Amend(trader::orders::Amend),
     Cancel(trader::orders::Cancel),
     DeadMansSwitch(trader::orders::DeadMansSwitch),
+    Protect(trader::order_options::Protect),
     Prefer(trader::preferences::Prefer),
     Account(trader::account::Account),
     Collateral(trader::account::Collateral),

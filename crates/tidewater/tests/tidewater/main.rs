@@ -12,6 +12,7 @@ mod health;
 mod keepers;
 mod operating;
 mod oracle;
+mod order_options;
 mod overnight;
 mod planted;
 mod preferences;

@@ -62,6 +62,7 @@ CALLS = (
 _INHERITED = (
     "createLimitOrder",
     "createMarketOrder",
+    "createOrderWithTakeProfitAndStopLoss",
     "createPostOnlyOrder",
     "createReduceOnlyOrder",
     "createStopLimitOrder",
@@ -69,6 +70,7 @@ _INHERITED = (
     "createStopMarketOrder",
     "createStopOrder",
     "createTakeProfitOrder",
+    "createTrailingPercentOrder",
     "createTriggerOrder",
     "fetchL2OrderBook",
     "fetchMarkOHLCV",

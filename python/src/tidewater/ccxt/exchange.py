@@ -137,15 +137,23 @@ class Tidewater(MarketData):
         self, symbol: str | None = None, params: Json | None = None
     ) -> list[Json]:
         """The venue says only how many there were, which is `orders` in the one result's `info`."""
-        given.refuse(params)
-        call, client = self._call(), self._signer()
-        result = client.order(orders.cancel_all(self._optional_id(symbol)), call=call)
+        with given.reading(params) as left:
+            group = given.group(left)
+        if group is not None and symbol is not None:
+            raise ccxt.NotSupported("tidewater cancels a group in all markets; give no symbol")
+        call, client, market = self._call(), self._signer(), self._optional_id(symbol)
+        instruction = orders.cancel_all(market) if group is None else orders.cancel_group(group)
+        result = client.order(instruction, call=call)
         return [self._order({**structures.info(result), "symbol": symbol, "status": "canceled"})]
 
     @translated
     def cancel_all_orders_after(self, timeout: int | None, params: Json | None = None) -> Json:
-        given.refuse(params)
-        self._signer().dead_mans_switch(f"{timeout}ms" if timeout else None, call=self._call())
+        with given.reading(params) as left:
+            group, after = given.group(left), f"{timeout}ms" if timeout else None
+        if group is None:
+            self._signer().dead_mans_switch(after, call=self._call())
+        else:
+            self._signer().order(orders.group_switch(group, after), call=self._call())
         return {}
 
     @translated
@@ -275,6 +283,7 @@ class Tidewater(MarketData):
         with given.reading(params) as left:
             options: dict[str, Any] = {
                 "kind": given.kind(left),
+                **given.order_options(left),
                 "client_id": given.client_id(left),
                 "slippage": self.number_to_string(left.pop("slippage", 0.01)),
                 **self._trigger(symbol, side, left),

@@ -3,15 +3,18 @@
 import re
 from collections.abc import Iterator
 from contextlib import contextmanager
+from decimal import Decimal
 from typing import Any
 
 import ccxt
 
+from .. import orders
 from ..values import Json
+from . import prices
 
 _SINCE_MIN = 10**12
 """September 2001. The API refuses earlier numbers, but scripts ask for all with a small `since`."""
-_KINDS = {"GTC": "limit", "IOC": "immediate_or_cancel", "PO": "post_only"}
+_KINDS = {"GTC": "limit", "GTD": "limit", "IOC": "immediate_or_cancel", "PO": "post_only"}
 
 
 @contextmanager
@@ -55,6 +58,8 @@ def flag(params: Json, name: str) -> bool | None:
 
 def kind(params: Json) -> Any:
     time_in_force = str(params.pop("timeInForce", "GTC")).upper()
+    if time_in_force == "GTD" and "goodTillDate" not in params:
+        raise ccxt.ArgumentsRequired("tidewater needs goodTillDate, in milliseconds, with GTD")
     if flag(params, "postOnly"):
         if time_in_force == "IOC":
             raise ccxt.InvalidOrder("tidewater cannot make an order both postOnly and IOC")
@@ -62,6 +67,40 @@ def kind(params: Json) -> Any:
     if time_in_force not in _KINDS:
         raise ccxt.NotSupported(f"tidewater's timeInForce is one of {', '.join(_KINDS)}")
     return _KINDS[time_in_force]
+
+
+def group(params: Json) -> int | None:
+    number = params.pop("group", None)
+    if number is None or (type(number) is int and 0 <= number <= 255):
+        return number
+    raise ccxt.BadRequest(f"tidewater needs a number from 0 to 255 as group, and not {number!r}")
+
+
+def order_options(params: Json) -> Json:
+    """A new order's bracket, trail, expiry and group. `slippage` is left, as the entry needs it."""
+    options: Json = {"group": group(params)}
+    if (percent := params.pop("trailingPercent", None)) is not None:
+        options["trail"] = prices.exact(percent) / 100
+    if (until := params.pop("goodTillDate", None)) is not None:
+        options["expires_at"] = int(until) * 1_000
+    take_profit, stop_loss = _leg(params, "takeProfit"), _leg(params, "stopLoss")
+    if (take_profit, stop_loss) != (None, None):
+        slippage = {"slippage": prices.exact(params["slippage"])} if "slippage" in params else {}
+        options["bracket"] = orders.bracket(
+            take_profit=take_profit, stop_loss=stop_loss, **slippage
+        )
+    return options
+
+
+def _leg(params: Json, name: str) -> Decimal | None:
+    if (leg := params.pop(name, None)) is None:
+        return None
+    if not isinstance(leg, dict) or leg.get("triggerPrice") is None:
+        raise ccxt.BadRequest(f"tidewater needs a dict with a triggerPrice as {name}")
+    with reading(leg) as left:
+        if left.pop("type", "market") != "market":
+            raise ccxt.NotSupported(f"tidewater's {name} is a market order")
+        return prices.exact(left.pop("triggerPrice"))
 
 
 def period(since: int | None, params: Json | None) -> dict[str, Any]:

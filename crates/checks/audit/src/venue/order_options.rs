@@ -259,13 +259,7 @@ impl Venue {
             let mark = wide(self.world.scene.mark(order.market));
             let before = old().map_or(asked.trigger, |it| it.trigger);
             let is_right = trails(order.side, mark, trail, before, order.trigger);
-            require!(
-                out,
-                is_right,
-                WrongMatch,
-                "order {id} trails {mark} with {:?}",
-                order.trigger
-            );
+            require!(out, is_right, WrongMatch, "order {id} trails {mark} at the wrong distance");
         }
         if order.size == Size::ZERO {
             model.asked.remove(&id);

@@ -21,7 +21,7 @@ pub fn catches(world: &World, check: Check, ending: &str, doctor: impl FnOnce(&m
 }
 
 /// "long" has bought 100 contracts at 100 from "short", on 1,100 dollars. There are no fees.
-fn long_and_short(version: Version, terms: impl FnOnce(&mut Deployment)) -> World {
+pub fn long_and_short(version: Version, terms: impl FnOnce(&mut Deployment)) -> World {
     let mut world = World::found_with(version, |deployment| {
         let market = &mut deployment.markets[0];
         (market.taker_fee, market.maker_fee, market.lot) = (Rate::ZERO, Rate::ZERO, Size::whole(1));
@@ -40,7 +40,7 @@ fn fall_to(mut world: World, mark: u64) -> World {
     world
 }
 
-fn limit(side: Side, contracts: i64, price: u64) -> NewOrder {
+pub fn limit(side: Side, contracts: i64, price: u64) -> NewOrder {
     let kind = OrderKind::Limit { price: Price::whole(price) };
     NewOrder::new(MARKET, side, Size::whole(contracts), kind)
 }

@@ -37,7 +37,7 @@ pub struct Bounds {
     protocol: Protocol,
     block: u64,
     term: u64,
-    now: Stamp,
+    pub now: Stamp,
     traders: BTreeMap<Key, Trader>,
     assets: BTreeMap<AssetId, Pool>,
     interval: Interval,
@@ -343,7 +343,9 @@ impl Bounds {
                 (Action::Trade { instructions, .. }, _) => {
                     for instruction in instructions {
                         let asked = match *instruction {
-                            Instruction::Place { order } => order.size,
+                            Instruction::Place { order } | Instruction::PlaceWith { order, .. } => {
+                                order.size
+                            }
                             Instruction::Amend { size, .. } => size,
                             Instruction::Modify { total, .. } => total.unwrap_or_default(),
                             _ => continue,
@@ -413,6 +415,10 @@ impl Bounds {
             Event::Payout { .. } => "payouts",
             Event::Order { change: OrderChange::Triggered, .. } => "stops fired",
             Event::Order { change: OrderChange::Amended, .. } => "amendments",
+            Event::BracketLeg { .. } => "legs",
+            Event::Order { change: OrderChange::OtherLegFilled, .. } => "legs shrunk",
+            Event::Order { change: OrderChange::Expired, .. } => "expiries",
+            Event::GroupCancelled { change: OrderChange::Protection, .. } => "groups tripped",
             Event::Order { change: OrderChange::MarginShort, .. } => "makers short of margin",
             Event::Doubt { doubt: Some(_), .. } => "prices in doubt",
             Event::Paused { pause: Some(_) } => "pauses",

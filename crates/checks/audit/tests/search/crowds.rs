@@ -53,7 +53,9 @@ pub fn ample_margin_is_never_short(
         };
         for (instruction, result) in instructions.iter().zip(results) {
             match *instruction {
-                Instruction::Place { order } => orders.push(order),
+                Instruction::Place { order } | Instruction::PlaceWith { order, .. } => {
+                    orders.push(order)
+                }
                 Instruction::Amend { .. } | Instruction::Modify { .. } => return Ok(()),
                 _ => {}
             }

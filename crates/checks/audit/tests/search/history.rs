@@ -17,6 +17,7 @@ mod collapses;
 mod crashes;
 mod crowds;
 mod faults;
+mod order_options;
 mod power_cuts;
 
 pub const STEPS: u64 = 40;
@@ -180,6 +181,18 @@ pub const CHOICES: Mix = Mix {
         spend_twice 2, melee 3, hit_every_quote 1, allowance 1
     ],
     themes: &[("", ""), ("", "link outage silence collapse allowance")],
+    diligence: [0.2, 0.5, 0.8],
+    opening: History::begin_crowd,
+};
+
+/// Crowds whose orders have brackets, trails, expiry times and groups.
+pub const OPTIONS: Mix = Mix {
+    name: "orders_with_options",
+    kinds: steps![
+        melee_with_options 20, sweep_a_group 3, drift_apart 8, quote 5, close_together 1, stop 1, amend 3,
+        leave 2, withdraw 2, slide 1, jump 2, silence 1, halt 1, delist 1, link 1, lapse 1, outage 1, allowance 2
+    ],
+    themes: &[("", ""), ("", "jump silence halt delist link lapse outage"), ("jump allowance", "")],
     diligence: [0.2, 0.5, 0.8],
     opening: History::begin_crowd,
 };
@@ -490,8 +503,10 @@ impl History {
             let Some(open) = self.account(trader).orders.choose(&mut self.rng).copied() else {
                 continue;
             };
-            let (market, order) =
-                (open.order.market, OrderRef::ClientId(open.order.client_id.unwrap()));
+            let (market, order) = (
+                open.order.market,
+                open.order.client_id.map_or(OrderRef::Id(open.id), OrderRef::ClientId),
+            );
             let (share, dollars) =
                 (self.pick(&[0.951, 1.0, 1.049]), self.pick(&[500.0, 20_000.0, 200_000.0]));
             let (price, size) = (self.near(market, share), self.lots(market, dollars));

@@ -109,6 +109,12 @@ fn no_choice_of_an_owner_takes_a_loss_past_the_bounds() {
 }
 
 #[test]
+fn orders_with_options_stay_within_the_bounds() {
+    let wanted = ["legs", "legs shrunk", "expiries", "groups tripped", "bankruptcies"];
+    search(&history::OPTIONS, 40, &wanted);
+}
+
+#[test]
 fn a_crowded_block_gives_each_trader_what_it_would_get_alone() {
     search(&QUEUES, 30, &["accounts filled in several markets", "margin_short", "amendments"]);
 }

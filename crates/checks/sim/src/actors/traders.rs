@@ -119,12 +119,30 @@ impl Trader {
                 ]);
                 (LedgerId::VENUE, Action::Prefer { account: None, preference })
             }
+            (88.., _) => return self.trade_with_options().await,
             _ => {
                 let instructions = (0..random.range(1..6)).map(|_| self.instruction()).collect();
                 (LedgerId::VENUE, Action::Trade { account: None, instructions })
             }
         };
         self.user.act(ledger, &self.key, action).await;
+    }
+
+    /// Expiry times count from the venue's clock, which it reads first.
+    async fn trade_with_options(&self) {
+        let User { random, stage, .. } = &self.user;
+        let query = Query::Margin { account: self.key.public() };
+        let Some(read) = self.user.read(self.user.ledger(LedgerId::VENUE), query).await else {
+            return;
+        };
+        let instructions = (0..random.range(2..8)).map(|_| {
+            let mark = |market: MarketId| stage.marks.lock()[market.index()];
+            fixtures::with_options(self.instruction(), mark, read.at.stamp, |end| {
+                random.range(0..end)
+            })
+        });
+        let trade = Action::Trade { account: None, instructions: instructions.collect() };
+        self.user.act(LedgerId::VENUE, &self.key, trade).await;
     }
 
     async fn burst(&self) {

@@ -69,6 +69,23 @@ pub fn run(scale: f64, version: Version) {
         };
         (0..40).map(modify).collect()
     });
+    let (group, window, gross_max) = (GroupId(1), Span::seconds(1), Usd::whole(1_000_000));
+    let grouped = OrderOptions { group: Some(group), ..OrderOptions::default() };
+    let expiring = OrderOptions { expires_at: Some(Stamp(u64::MAX)), ..grouped };
+    time(world, "cancel all and protect", MAKERS, 1, |_| {
+        let protection = Some(Protection { window, gross_max, net_max: None, freeze: None });
+        vec![
+            Instruction::CancelAll { market: None },
+            Instruction::ProtectGroup { group, protection },
+        ]
+    });
+    for (what, options) in [("cancel a group and quote", grouped), ("with expiry", expiring)] {
+        time(world, what, MAKERS, BLOCKS, |block| {
+            let bids =
+                quotes(block).filter_map(|it| Some(Instruction::place(*it.new_order()?, options)));
+            [Instruction::CancelGroup { group }].into_iter().chain(bids).collect()
+        });
+    }
     for makers in [MAKERS, 1] {
         time(world, &format!("{makers} placing and cancelling at once"), makers, BLOCKS, |_| {
             (0..50).flat_map(|it| [bid(99, it, 0), cancel(99)]).collect()

@@ -13,6 +13,7 @@ pub mod liens;
 pub mod markets;
 mod member;
 mod names;
+pub mod order_options;
 pub mod orders;
 pub mod past;
 pub mod preferences;

@@ -4,6 +4,7 @@ use client::{Placed, Trader};
 use serde_json::json;
 use wire::*;
 
+use super::order_options::OptionArgs;
 use super::preview::preview;
 use super::triggers::{self, TriggerState};
 use super::{Signer, names};
@@ -32,6 +33,7 @@ impl Dealer {
 Example:
   tidewater order buy BTC 0.05 --preview
   tidewater order sell ETH 2 --price 4100 --post-only
+  tidewater order buy BTC 0.05 --bracket-profit 105000 --bracket-stop 97000
   tidewater order sell BTC 0.05 --stop 95000 --reduce-only")]
 pub struct Order {
     side: Direction,
@@ -63,6 +65,8 @@ pub struct Order {
     /// Your own name for the order: 32 hex digits
     #[arg(long, value_name = "ID")]
     client_id: Option<ClientOrderId>,
+    #[command(flatten)]
+    options: OptionArgs,
     /// Only show what it would do to your margin and liquidation price
     #[arg(long)]
     preview: bool,
@@ -80,17 +84,24 @@ impl Order {
     pub async fn run(self, output: Output) -> Outcome {
         let trader = self.dealer.trader()?;
         let order = self.in_market(names::market(trader.client(), &self.market).await?);
+        let options = self.options.read(&trader).await?;
         if self.preview {
-            let action =
-                Action::Trade { account: None, instructions: vec![Instruction::Place { order }] };
+            let action = Action::Trade {
+                account: None,
+                instructions: vec![Instruction::place(order, options)],
+            };
             return preview(&trader, action, output).await;
         }
-        let placed = trader.place(order).await?;
+        let placed = trader.place_with(order, options).await?;
         let trigger = match order.trigger {
             Some(_) => triggers::look_up(&trader, placed.order).await,
             None => TriggerState::Waiting,
         };
-        if trigger == TriggerState::Reached && self.stop.is_some() && !self.reduce_only {
+        if trigger == TriggerState::Reached
+            && self.stop.is_some()
+            && !self.reduce_only
+            && options.bracket.is_none()
+        {
             eprintln!(
                 "warning: --stop holds back this order, and sets no stop-loss for the position that it opens"
             );
@@ -180,7 +191,7 @@ impl Amend {
 #[command(after_help = "Example:\n  tidewater cancel 17\n  tidewater cancel --all --market BTC")]
 pub struct Cancel {
     /// The order's number or client id
-    #[arg(required_unless_present = "all", conflicts_with_all = ["all", "market"])]
+    #[arg(required_unless_present_any = ["all", "group"], conflicts_with_all = ["all", "market", "group"])]
     order: Option<OrderRef>,
     /// Cancel every open order
     #[arg(long)]
@@ -188,6 +199,9 @@ pub struct Cancel {
     /// With --all: only in this market
     #[arg(long, value_name = "NAME")]
     market: Option<String>,
+    /// Cancel every order of this group
+    #[arg(long, value_name = "NUMBER", conflicts_with = "market")]
+    group: Option<u8>,
     #[command(flatten)]
     dealer: Dealer,
 }
@@ -201,6 +215,7 @@ impl Cancel {
         };
         let cancelled = match self.order {
             Some(order) => trader.cancel(order).await.map(|()| 1)?,
+            None if let Some(group) = self.group => trader.cancel_group(GroupId(group)).await?,
             None => trader.cancel_all(market).await?,
         };
         let orders = if cancelled == 1 { "order" } else { "orders" };
@@ -220,16 +235,24 @@ pub struct DeadMansSwitch {
     /// Disarm it
     #[arg(long, conflicts_with = "after")]
     off: bool,
+    /// Set the switch of this group, which cancels only its orders
+    #[arg(long, value_name = "NUMBER")]
+    group: Option<u8>,
     #[command(flatten)]
     dealer: Dealer,
 }
 
 impl DeadMansSwitch {
     pub async fn run(self, output: Output) -> Outcome {
-        self.dealer.trader()?.dead_mans_switch(self.after).await?;
+        let trader = self.dealer.trader()?;
+        match self.group {
+            Some(group) => trader.group_switch(GroupId(group), self.after).await?,
+            None => trader.dead_mans_switch(self.after).await?,
+        }
+        let scope = self.group.map(|group| format!(" in group {group}")).unwrap_or_default();
         let text = match self.after {
             Some(after) => {
-                format!("Your orders will be cancelled in {after}, unless you repeat this.")
+                format!("Your orders{scope} will be cancelled in {after}, unless you repeat this.")
             }
             None => "The switch is off.".to_owned(),
         };

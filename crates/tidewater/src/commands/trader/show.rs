@@ -38,6 +38,7 @@ pub fn account(account: &Account, labels: &Labels) -> String {
             .map(|order| order_cells(order, account.fired.contains(&order.id), labels));
         sections.push(table(["ORDER", "MARKET", "SIDE", "SIZE", "PRICE", "TERMS"], rows));
     }
+    sections.extend(super::order_options::tables(account));
     if !account.agents.is_empty() {
         let rows = account.agents.iter().map(|agent| [agent.key.to_string(), time(agent.until)]);
         sections.push(table(["AGENT", "UNTIL"], rows));

@@ -11,7 +11,7 @@ use crate::books::real;
 
 type Actions = Vec<(usize, Action)>;
 
-fn trade(trader: usize, instructions: Vec<Instruction>) -> (usize, Action) {
+pub(super) fn trade(trader: usize, instructions: Vec<Instruction>) -> (usize, Action) {
     (trader, Action::Trade { account: None, instructions })
 }
 
@@ -244,13 +244,21 @@ impl History {
 
     /// A few traders send anything at all, whatever their margin, and prices may move in the same block.
     pub(super) fn melee(&mut self) {
+        self.melee_with(|_, instruction| instruction);
+    }
+
+    /// The same, with each instruction passed through `vary`.
+    pub(super) fn melee_with(&mut self, vary: fn(&mut Self, Instruction) -> Instruction) {
         let traders = [self.anyone(), self.anyone(), self.party(20_000.0), self.party(100_000.0)];
         for _ in 0..2 {
             let (mut actions, mut placed) = (vec![], vec![]);
             for _ in 0..self.pick(&[4, 12]) {
                 let trader = self.pick(&traders);
                 let count = self.pick(&[0, 1, 1, 1, 2, 3, 8, 8]);
-                let instructions = (0..count).map(|_| self.anything(trader, &mut placed));
+                let instructions = (0..count).map(|_| {
+                    let instruction = self.anything(trader, &mut placed);
+                    vary(self, instruction)
+                });
                 actions.push(match Vec::from_iter(instructions) {
                     none if none.is_empty() => self.withdrawal(trader),
                     instructions => trade(trader, instructions),

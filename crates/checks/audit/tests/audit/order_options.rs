@@ -1,0 +1,109 @@
+//! Venues that get an order's options wrong. Each is a true history whose command asked for something else.
+
+use tidewater_audit::Check;
+use wire::*;
+
+use crate::world::*;
+use crate::wrong_venues::{catches, limit, long_and_short};
+
+const GROUP: GroupId = GroupId(1);
+
+fn instruct(world: &mut World, instruction: Instruction) {
+    let action = Action::Trade { account: None, instructions: vec![instruction] };
+    world.run(VENUE, &trader("short"), action).unwrap();
+}
+
+/// "short" sends `first` and two offers of 10 with `options`, and "buyer" takes both.
+fn two_fills(first: Option<Instruction>, options: OrderOptions) -> World {
+    let mut world = long_and_short(Version::CURRENT, |_| {});
+    world.lock(&trader("buyer"), DOLLARS, 50_000, Span::hours(1));
+    world.pass(2);
+    let offers = [Instruction::place(limit(Side::Sell, 10, 100), options); 2];
+    first.into_iter().chain(offers).for_each(|it| instruct(&mut world, it));
+    world.pass(2);
+    world.place(&trader("buyer"), limit(Side::Buy, 20, 100)).unwrap();
+    world
+}
+
+#[track_caller]
+fn catches_if_asked(world: &World, ending: &str, ask: impl Fn(&mut Instruction)) {
+    catches(world, Check::WrongMatch, ending, |tape| {
+        for signed in tape.of(VENUE).flat_map(|record| &mut record.block.commands) {
+            if let Action::Trade { instructions, .. } = &mut signed.command.action {
+                instructions.iter_mut().for_each(&ask);
+            }
+        }
+    });
+}
+
+fn options_of(ask: impl Fn(&mut OrderOptions)) -> impl Fn(&mut Instruction) {
+    move |instruction| {
+        if let Instruction::PlaceWith { options, .. } = instruction {
+            ask(options);
+        }
+    }
+}
+
+#[test]
+fn one_that_leaves_out_a_stop_loss_or_fills_an_expired_order() {
+    let bracket =
+        Bracket { take_profit: Some(Price::whole(90)), stop_loss: None, slippage: Rate(50_000) };
+    let world = two_fills(None, OrderOptions { bracket: Some(bracket), ..Default::default() });
+    let both = Some(Bracket { stop_loss: Some(Price::whole(110)), ..bracket });
+    catches_if_asked(&world, "too small", options_of(|it| it.bracket = both));
+    catches_if_asked(
+        &world,
+        "after it had expired",
+        options_of(|it| it.expires_at = Some(Stamp(1))),
+    );
+}
+
+#[test]
+fn one_that_ignores_a_groups_switch() {
+    let switch = Instruction::GroupSwitch { group: GROUP, after: Some(Span::hours(1)) };
+    let world = two_fills(Some(switch), OrderOptions { group: Some(GROUP), ..Default::default() });
+    let pace = world.tape.deployment.protocol.pace;
+    catches_if_asked(&world, "after the end of its group", |instruction| {
+        if let Instruction::GroupSwitch { after, .. } = instruction {
+            *after = Some(pace);
+        }
+    });
+}
+
+#[test]
+fn one_whose_protection_trips_late_or_early() {
+    for (kept, told, ending) in
+        [(5_000, 1_000, "after the end of its group"), (1_000, 5_000, "under its limits")]
+    {
+        let at = |dollars| {
+            let (window, gross_max) = (Span::seconds(1), Usd::whole(dollars));
+            Some(Protection { window, gross_max, net_max: None, freeze: None })
+        };
+        let protect = Instruction::ProtectGroup { group: GROUP, protection: at(kept) };
+        let world =
+            two_fills(Some(protect), OrderOptions { group: Some(GROUP), ..Default::default() });
+        catches(&world, Check::WrongMatch, ending, |tape| {
+            for event in tape.of(VENUE).flat_map(|record| &mut record.effects.events) {
+                if let Event::GroupProtected { protection, .. } = event {
+                    *protection = at(told);
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn one_that_trails_at_another_distance() {
+    let mut world = long_and_short(Version::CURRENT, |_| {});
+    let order = NewOrder {
+        kind: OrderKind::Market { slippage: Rate(10_000) },
+        ..limit(Side::Buy, 10, 100)
+    };
+    let options = OrderOptions { trail: Some(Rate(20_000)), ..Default::default() };
+    instruct(&mut world, Instruction::place(order, options));
+    catches_if_asked(
+        &world,
+        "at the wrong distance",
+        options_of(|it| it.trail = Some(Rate(10_000))),
+    );
+}
