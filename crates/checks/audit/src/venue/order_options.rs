@@ -12,6 +12,9 @@ use crate::report::{Findings, require};
 use crate::wide::{Wide, ZERO, wide};
 use crate::{Check, Map};
 
+/// An account's position in a market, with the side that would close it.
+type Exits = (Key, MarketId, Side);
+
 #[derive(Default)]
 pub struct Options {
     asked: Map<OrderId, Asked>,
@@ -27,7 +30,7 @@ pub struct Options {
     placed: Vec<OrderId>,
     amended: BTreeSet<OrderId>,
     /// For each position: how much its legs must yet grow in this block, by entry and whether it is the stop.
-    owed: BTreeMap<(Key, MarketId, Side), BTreeMap<(OrderId, bool), Wide>>,
+    owed: BTreeMap<Exits, BTreeMap<(OrderId, bool), Wide>>,
 }
 
 struct Asked {
@@ -160,7 +163,7 @@ impl Options {
         }
     }
 
-    fn owe(&mut self, position: (Key, MarketId, Side), leg: (OrderId, bool), size: Wide) {
+    fn owe(&mut self, position: Exits, leg: (OrderId, bool), size: Wide) {
         *self.owed.entry(position).or_default().entry(leg).or_default() += size;
     }
 }

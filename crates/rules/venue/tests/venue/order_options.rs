@@ -188,8 +188,10 @@ fn an_expired_order_cannot_fill_even_before_its_turn_to_be_removed() {
     assert_eq!((desk.order_changes('A'), open(&desk)), (vec![Expired], vec![]));
 }
 
+type Told = (Vec<Outcome>, Vec<Event>);
+
 /// Each block's outcomes and events, and the last state. The desk checks them against the venue's views.
-fn random_blocks(seed: u64, shards: usize) -> (Vec<(Vec<Outcome>, Vec<Event>)>, Vec<u8>) {
+fn random_blocks(seed: u64, shards: usize) -> (Vec<Told>, Vec<u8>) {
     let (mut history, mut random) = (History::new(seed, false), ChaCha8Rng::seed_from_u64(seed));
     history.desk.runner = Runner::default().with_shards(shards);
     let blocks = Vec::from_iter((0..150).map(|_| {

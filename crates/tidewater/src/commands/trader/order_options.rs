@@ -5,9 +5,9 @@ use serde_json::json;
 use wire::*;
 
 use super::orders::Dealer;
-use super::show::{percent, time};
+use super::show::{percent, table_of, time};
 use crate::failure::Outcome;
-use crate::output::{Output, or_dash, table_of};
+use crate::output::{Output, or_dash};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("bracket").multiple(true).conflicts_with("reduce_only"))]
