@@ -1,0 +1,126 @@
+//! Sub-accounts on real ledgers, and what the audit finds when a ledger mistreats them.
+
+use tidewater_audit::Check;
+use wire::*;
+
+use crate::world::*;
+
+const HOUR: Span = Span::hours(1);
+
+fn sub(number: u16) -> Key {
+    SubAccount::numbered(number).key(&trader("parent").public())
+}
+
+fn ask(world: &mut World, ledger: LedgerId, action: Action) -> Outcome {
+    world.run(ledger, &trader("parent"), action)
+}
+
+fn fund(world: &mut World, account: Key) -> LienId {
+    world.mint(DOLLARS, &trader("parent"), 1_000);
+    let upkeep = Upkeep::Lock { asset: DOLLARS, amount: Amount::whole(1_000), life: HOUR };
+    let outcome = ask(world, FIRST, Action::FundSubAccount { account, upkeep });
+    let Ok(Done::Lien { lien }) = outcome else { panic!("{outcome:?}") };
+    world.pass(2);
+    lien.id
+}
+
+fn moving(lien: LienId, to: Key) -> Action {
+    let amount = Some(Amount::whole(400));
+    Action::MoveCollateral { lien, to, amount, life: Some(HOUR), seize_max: None }
+}
+
+fn account(world: &World, account: Key) -> Account {
+    match world.venue.ledger.query(&Query::Account { account }) {
+        Ok(View::Account(it)) => *it,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Sub-account 1 has won about $100, and sub-account 2 is open.
+fn winner() -> World {
+    let mut world = World::found(HOUR);
+    world.fund(DOLLARS, 1_000);
+    world.lock(&trader("loser"), DOLLARS, 50_000, HOUR);
+    [1, 2].into_iter().for_each(|number| _ = fund(&mut world, sub(number)));
+    for (side, price) in [(Side::Buy, 95), (Side::Sell, 105)] {
+        let kind = OrderKind::Limit { price: Price::whole(price) };
+        let order = NewOrder::new(MARKET, side, Size::whole(10), kind);
+        let instructions = vec![Instruction::Place { order }];
+        ask(&mut world, VENUE, Action::Trade { account: Some(sub(1)), instructions }).unwrap();
+        world.place(&trader("loser"), NewOrder { side: side.opposite(), ..order }).unwrap();
+    }
+    world
+}
+
+/// What the audit finds once `change` has rewritten the commands on `ledger`.
+fn found_after(mut world: World, ledger: LedgerId, change: impl Fn(&mut Action)) -> Vec<Check> {
+    assert_eq!(world.tape.audit().violations, []);
+    for signed in world.tape.of(ledger).flat_map(|it| &mut it.block.commands) {
+        if signed.command.signer == trader("parent").public() {
+            change(&mut signed.command.action);
+            *signed = signed.command.clone().sign(&trader("parent"));
+        }
+    }
+    world.tape.audit().violations.iter().map(|it| it.check).collect()
+}
+
+#[test]
+fn moved_collateral_backs_neither_account_on_the_way() {
+    let mut world = World::found(HOUR);
+    let lien = fund(&mut world, sub(1));
+    let credits = |world: &World| [1, 2].map(|it| account(world, sub(it)).margin.credit);
+    world.relayed[0] = (false, true);
+    ask(&mut world, FIRST, moving(lien, sub(2))).unwrap();
+    world.pass(2);
+    assert_eq!(credits(&world), [600, 0].map(Usd::whole));
+
+    let state = world.export(FIRST);
+    world.relayed[0] = (true, true);
+    world.pass(2);
+    assert_eq!(credits(&world), [600, 400].map(Usd::whole));
+    world.read_all(&[sub(1), sub(2)]);
+    assert_eq!(world.tape.audit_from(&state).violations, []);
+
+    let found = found_after(world, FIRST, |action| {
+        if let Action::MoveCollateral { to, .. } = action {
+            *to = sub(3);
+        }
+    });
+    assert!(found.contains(&Check::Unauthorised), "{found:?}");
+}
+
+#[test]
+fn cash_that_goes_where_nobody_sent_it_is_caught() {
+    let mut world = winner();
+    let value = Usd::whole(60);
+    ask(&mut world, VENUE, Action::TransferCash { from: sub(1), to: sub(2), value }).unwrap();
+    assert_eq!(account(&world, sub(2)).margin.cash, value);
+    let payout = Action::Payout { asset: DOLLARS, value, cut_max: Rate::ZERO };
+    ask(&mut world, VENUE, payout.on_behalf_of(sub(2))).unwrap();
+    world.pass(2);
+    let found = found_after(world, VENUE, |action| {
+        if let Action::TransferCash { to, .. } = action {
+            *to = sub(3);
+        }
+    });
+    assert!(found.contains(&Check::Unauthorised), "{found:?}");
+}
+
+#[test]
+fn collateral_comes_back_from_a_venue_that_still_runs_version_3() {
+    let mut world = World::found_with(Version::V3, |_| {});
+    world.upgrade(FIRST);
+    let (lien, parent) = (fund(&mut world, sub(1)), trader("parent").public());
+    ask(&mut world, FIRST, moving(lien, parent)).unwrap();
+    world.pass(3);
+    assert_eq!(account(&world, parent).margin.credit, Usd::whole(400));
+
+    world.upgrade(VENUE);
+    world.pass(3);
+    let listed = world.venue.ledger.query(&Query::SubAccounts { parent, after: None });
+    assert_eq!(listed, Ok(View::SubAccounts(vec![sub(1)])));
+    let payout = Action::Payout { asset: COINS, value: Usd::whole(1), cut_max: Rate::ZERO };
+    let refusal = ask(&mut world, VENUE, payout.on_behalf_of(sub(1))).unwrap_err();
+    assert!(refusal.to_string().contains("version 4"), "{refusal}");
+    assert_eq!(world.tape.audit().violations, []);
+}

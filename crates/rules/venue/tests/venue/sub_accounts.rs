@@ -1,0 +1,146 @@
+//! Sub-accounts share a signer and nothing else, except cash that a payout could have taken in full.
+
+use ledger::Rules;
+use tidewater_venue::{TRANSFERS_PER_HOUR, Versioned};
+use wire::Side::{Buy, Sell};
+use wire::*;
+
+use crate::desk::*;
+use crate::usual::*;
+
+fn sub(number: u16) -> Key {
+    SubAccount::numbered(number).key(&key('P'))
+}
+
+fn open(desk: &mut Desk, account: Key, dollars: &str) {
+    desk.queue_lock(account, USD, n(dollars), DAY);
+    desk.tick();
+}
+
+fn place_for(desk: &mut Desk, account: Key, order: NewOrder) -> Result<Placed, Refusal> {
+    placed(desk.run('P', place(order).on_behalf_of(account)))
+}
+
+fn send(desk: &mut Desk, to: Key, dollars: &str) -> Outcome {
+    desk.run('P', Action::TransferCash { from: key('P'), to, value: n(dollars) })
+}
+
+/// `P` has won 9,750, which is in the pool as 10,000 FERRO. Its sub-account 1 is open.
+fn winner() -> Desk {
+    let mut desk = usual();
+    desk.join(&[('P', USD, "100000"), ('L', FERRO, "100000")]);
+    open(&mut desk, sub(1), "1000");
+    hand_over(&mut desk, 'L', 'P', 9_750);
+    settle_up(&mut desk, 'L');
+    desk
+}
+
+#[test]
+fn an_isolated_position_loses_only_its_own_collateral() {
+    let (mut desk, isolated) = (usual(), SubAccount::isolated(BTC).key(&key('P')));
+    desk.fund_pool(USD, "50000");
+    desk.join(&[('P', USD, "5000"), ('S', USD, "100000")]);
+    open(&mut desk, sub(1), "5000");
+    open(&mut desk, isolated, "1500");
+    let elsewhere = NewOrder { market: SOL, ..limit(Buy, "1", "100") };
+    assert_eq!(code(place_for(&mut desk, isolated, elsewhere)), "invalid");
+    desk.place('S', limit(Sell, "100", "100")).unwrap();
+    assert_eq!(place_for(&mut desk, isolated, limit(Buy, "100", "100")).unwrap().1, n("100"));
+
+    desk.mark("70");
+    desk.finish_work();
+    let failed = desk.account_of(isolated);
+    assert_eq!((failed.positions.len(), failed.margin.credit), (0, Usd::ZERO));
+    assert_eq!([key('P'), sub(1)].map(|it| desk.account_of(it).margin.equity), [n("5000"); 2]);
+}
+
+#[test]
+fn an_agent_trades_only_for_the_account_that_approved_it() {
+    let mut desk = winner();
+    open(&mut desk, sub(2), "1000");
+    let agent = SecretKey::from_phrase("agent").public();
+    desk.run('P', Action::ApproveAgent { agent, life: Some(DAY) }.on_behalf_of(sub(1))).unwrap();
+    let bid = |account| code(desk.run_as(agent, place(limit(Buy, "1", "99")).on_behalf_of(account)));
+    assert_eq!([sub(2), key('P')].map(bid), ["not_allowed"; 2]);
+    placed(desk.run_as(agent, place(limit(Buy, "1", "99")).on_behalf_of(sub(1)))).unwrap();
+
+    let lien = desk.account_of(sub(1)).claims[0].lien;
+    let release = Action::Release { lien, amount: None }.on_behalf_of(sub(1));
+    let transfer = Action::TransferCash { from: key('P'), to: sub(1), value: n("5") };
+    assert_eq!([release, transfer].map(|it| code(desk.run_as(agent, it))), ["not_allowed"; 2]);
+}
+
+#[test]
+fn relatives_do_not_trade_with_each_other() {
+    let mut desk = winner();
+    desk.place('P', limit(Sell, "1", "100")).unwrap();
+    assert_eq!(place_for(&mut desk, sub(1), limit(Buy, "1", "100")).unwrap().1, Size::ZERO);
+    assert_eq!(desk.order_changes('P'), [OrderChange::SelfTrade]);
+}
+
+#[test]
+fn cash_moves_only_between_open_relatives() {
+    let mut desk = winner();
+    send(&mut desk, sub(1), "750").unwrap();
+    assert_eq!((desk.margin('P').cash, desk.account_of(sub(1)).margin.cash), (n("9000"), n("750")));
+    assert_eq!(code(send(&mut desk, sub(1), "9001")), "cash_short");
+    assert_eq!(code(send(&mut desk, sub(2), "10")), "invalid");
+    assert_eq!(code(send(&mut desk, Key::FUND, "10")), "not_allowed");
+    assert!(send(&mut desk, sub(1), "-10").is_err());
+    (1..TRANSFERS_PER_HOUR).for_each(|_| _ = send(&mut desk, sub(1), "10").unwrap());
+    assert_eq!(code(send(&mut desk, sub(1), "10")), "past_limit");
+}
+
+#[test]
+fn cash_is_not_spent_twice_in_one_block() {
+    let mut desk = winner();
+    send(&mut desk, sub(1), "9000").unwrap();
+    let bid = place(limit(Buy, "900", "100")).on_behalf_of(sub(1));
+    let back = Action::TransferCash { from: sub(1), to: key('P'), value: n("9000") };
+    for actions in [[bid.clone(), back.clone()], [back, bid]] {
+        let mut desk = desk.clone();
+        desk.block_after(PACE, actions.map(|it| (key('P'), it)).into());
+        let Account { margin, orders, .. } = desk.account_of(sub(1));
+        assert_eq!(orders.is_empty(), margin.cash == Usd::ZERO);
+    }
+}
+
+#[test]
+fn no_cash_moves_while_it_may_be_worth_less_than_its_face() {
+    let faults: [(fn(&mut Desk), _); 3] = [
+        (|desk| desk.report_price(FERRO, "0.4"), "price_in_doubt"),
+        (|desk| desk.price(FERRO, "0.97"), "invalid"),
+        (|desk| desk.set_link(FERRO, false), "link_stale"),
+    ];
+    for (fault, refusal) in faults {
+        let mut desk = winner();
+        fault(&mut desk);
+        assert_eq!(code(send(&mut desk, sub(1), "100")), refusal);
+    }
+}
+
+#[test]
+fn cash_from_a_seizure_moves_only_once_that_is_confirmed() {
+    let mut desk = usual();
+    desk.join(&[('P', USD, "100000"), ('L', USD, "100000")]);
+    open(&mut desk, sub(1), "1000");
+    hand_over(&mut desk, 'P', 'L', 500);
+    let lien = desk.account('P').claims[0].lien;
+    desk.run('P', Action::PayDebt { lien, value: None }).unwrap();
+    hand_over(&mut desk, 'L', 'P', 700);
+    let short = Refusal::CashShort { needed: n("700"), available: n("200") };
+    assert_eq!(send(&mut desk, sub(1), "700"), Err(short));
+    desk.confirm('P', true);
+    send(&mut desk, sub(1), "700").unwrap();
+}
+
+#[test]
+fn a_parent_has_one_share_of_the_leaders_turns() {
+    let mut desk = winner();
+    open(&mut desk, sub(2), "250");
+    let venue = Versioned::V4(Box::new(reload(&desk.venue)));
+    let share = venue.trader(&key('P'), None).unwrap();
+    assert_eq!(share.credit, n("111000"));
+    assert_eq!([1, 2].map(|it| venue.trader(&key('P'), Some(&sub(it)))), [Some(share); 2]);
+    assert_eq!([key('P'), sub(1)].map(|it| venue.trader(&key('L'), Some(&it))), [None; 2]);
+}
