@@ -35,7 +35,7 @@ export function isParent(key: Key, account: Key): boolean {
 
 /** What its parent signs to have a sub-account do `action`. */
 export function onBehalfOf(account: Key, action: Action): Action {
-  if (action.type === "trade" || action.type === "dead_mans_switch") {
+  if (action.type === "trade" || action.type === "dead_mans_switch" || action.type === "prefer") {
     return { ...action, account: action.account ?? account };
   }
   return NEVER_WRAPPED.includes(action.type) ? action : { type: "act_for", account, action };

@@ -40,7 +40,7 @@ def is_parent(key: str, account: str) -> bool:
 
 def on_behalf_of(account: str, action: Json) -> Json:
     """What its parent signs to have a sub-account do `action`."""
-    if action.get("type") in ("trade", "dead_mans_switch"):
+    if action.get("type") in ("trade", "dead_mans_switch", "prefer"):
         return {**action, "account": action.get("account") or account}
     if action.get("type") in _NEVER_WRAPPED:
         return action

@@ -133,8 +133,9 @@ impl Action {
 
     /// What its parent signs to have the sub-account `account` do this.
     pub fn on_behalf_of(mut self, account: Key) -> Self {
-        if let Self::Trade { account: named, .. } | Self::DeadMansSwitch { account: named, .. } =
-            &mut self
+        if let Self::Trade { account: named, .. }
+        | Self::DeadMansSwitch { account: named, .. }
+        | Self::Prefer { account: named, .. } = &mut self
         {
             named.get_or_insert(account);
             return self;

@@ -24,5 +24,6 @@ mod risk;
 mod secrets;
 mod services;
 mod shell;
+mod sub_accounts;
 mod up;
 mod upgrade;

@@ -27,7 +27,8 @@ async fn a_parent_funds_trades_moves_and_sweeps_its_sub_accounts() {
     trade(&isolated, &maker, limit(Side::Buy, 10, 100)).await;
     assert_eq!(shell.json("account --sub BTC").await["account"]["positions"][0]["size"], "10");
     let listed = shell.json("sub-account list").await;
-    let names = listed["accounts"].as_array().unwrap().iter().map(|it| it["name"].as_str().unwrap());
+    let names =
+        listed["accounts"].as_array().unwrap().iter().map(|it| it["name"].as_str().unwrap());
     assert_eq!(Vec::from_iter(names), ["main", "BTC", "1"]);
 
     trade(&isolated, &maker, limit(Side::Sell, 10, 104)).await;

@@ -30,7 +30,9 @@ impl Venue {
             if self.awaits_a_link(Lean::Surely) {
                 self.block.incoming.insert(id);
             }
-            if let Instruction::Place { order: NewOrder { market, .. }, .. } = instruction {
+            if let Instruction::Place { order } | Instruction::PlaceWith { order, .. } = instruction
+            {
+                let market = order.market;
                 let is_allowed = crate::family::isolated_in(account).is_none_or(|it| it == market);
                 require!(
                     out,

@@ -19,6 +19,7 @@ mod reports;
 mod saved;
 mod stops;
 mod story;
+mod sub_accounts;
 mod tape;
 mod treasury;
 mod world;

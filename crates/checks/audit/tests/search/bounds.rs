@@ -104,6 +104,15 @@ pub struct Change<'a> {
     pub events: &'a [Event],
 }
 
+fn sender_of_cash(event: &Event) -> Option<Key> {
+    match *event {
+        Event::Cash { account, reason: CashReason::Transfer { .. }, change, .. } => {
+            (change < Usd::ZERO).then_some(account)
+        }
+        _ => None,
+    }
+}
+
 impl Change<'_> {
     pub fn has_operation(&self) -> bool {
         self.has(|it| matches!(it, Event::Operated { .. }))
@@ -114,6 +123,7 @@ impl Change<'_> {
         self.fills(key).any(|it| it.position.0.signum() == it.size.0.signum())
             || self.claims(key).any(|it| it.1 == ClaimChange::Released)
             || self.has(|it| matches!(it, Event::Payout { account, .. } if *account == key))
+            || self.has(|it| sender_of_cash(it) == Some(key))
     }
 
     pub fn has(&self, wanted: impl Fn(&Event) -> bool) -> bool {
@@ -259,6 +269,7 @@ impl Bounds {
         self.prices_are_sound(&change);
         self.fund_is_within_its_caps(&change);
         self.deficits_are_shared(&change);
+        self.transfers_dodge_nothing(&change);
         self.orders_do_as_asked(&change);
         for risk in &after.risk.assets {
             self.pool_is_within_its_limits(&change, risk);
@@ -282,6 +293,13 @@ impl Bounds {
         }
         self.note_stricter_terms(&change);
         self.books = Books { in_grace: !self.graces.is_empty(), ..after };
+    }
+
+    /// Cash that pays a relative's debt escapes any write-down, so none moves in a deficit.
+    fn transfers_dodge_nothing(&mut self, change: &Change) {
+        let value = change.before.risk.fund_value;
+        let is_fair = value >= Usd::ZERO || !change.has(|it| sender_of_cash(it).is_some());
+        require!(self, is_fair, "transfer: cash moved while the fund was worth {value}");
     }
 
     fn crowds_change_nothing(&mut self, change: &Change, record: &Record, key: Key, old: &Account) {
@@ -413,6 +431,7 @@ impl Bounds {
             Event::LockReturned { cause: ReturnCause::SupplyCap, .. } => "locks cut by a cap",
             Event::Payout { account: Key::FUND, .. } => "draws",
             Event::Payout { .. } => "payouts",
+            Event::Cash { reason: CashReason::Transfer { .. }, .. } => "transfers of cash",
             Event::Order { change: OrderChange::Triggered, .. } => "stops fired",
             Event::Order { change: OrderChange::Amended, .. } => "amendments",
             Event::BracketLeg { .. } => "legs",

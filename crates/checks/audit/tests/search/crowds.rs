@@ -45,7 +45,9 @@ pub fn ample_margin_is_never_short(
     let Change { before, after, .. } = change;
     let commands = record.block.commands.iter().zip(&record.effects.receipts);
     let (mut orders, mut is_short) = (Vec::from_iter(old.orders.iter().map(|it| it.order)), false);
-    for (signed, receipt) in commands.filter(|it| it.0.command.signer == key) {
+    for (signed, receipt) in
+        commands.filter(|it| *it.0.command.action.account(&it.0.command.signer) == key)
+    {
         let (Action::Trade { instructions, .. }, Ok(Done::Traded { results })) =
             (&signed.command.action, &receipt.outcome)
         else {

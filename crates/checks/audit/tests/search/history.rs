@@ -16,6 +16,7 @@ mod choices;
 mod collapses;
 mod crashes;
 mod crowds;
+mod families;
 mod faults;
 mod order_options;
 mod power_cuts;
@@ -197,6 +198,19 @@ pub const OPTIONS: Mix = Mix {
     opening: History::begin_crowd,
 };
 
+/// Parents and sub-accounts that pass money between them, among losses and faults.
+pub const FAMILIES: Mix = Mix {
+    name: "no_family",
+    kinds: steps![
+        pay_relatives 12, move_to_a_relative 8, open 8, open_briefly 2, shift 6, leave 3, quote 2,
+        withdraw 3, jump 5, collapse 4, glitch 1, top_up 2, lapse 1, link 2, blackout 1, outage 1,
+        silence 1, allowance 1
+    ],
+    themes: &[("", ""), ("shift collapse", "link blackout outage"), ("link", "glitch silence")],
+    diligence: [0.05, 0.3, 0.6],
+    opening: History::begin_families,
+};
+
 /// Blocks of many commands, each compared with running them one at a time.
 pub const QUEUES: Mix = Mix {
     name: "a_crowded_block",
@@ -212,6 +226,7 @@ pub struct History {
     markets: u16,
     orders: u128,
     traders_max: usize,
+    has_families: bool,
 }
 
 impl History {
@@ -282,6 +297,7 @@ impl History {
             markets,
             orders: 0,
             traders_max: TRADERS_MAX,
+            has_families: false,
         };
         history.world.pass(4);
         if history.rng.random() {
@@ -333,7 +349,7 @@ impl History {
     }
 
     fn account(&self, trader: usize) -> Account {
-        let account = self.world.books().accounts.get(&self.world.traders[trader].public());
+        let account = self.world.books().accounts.get(&self.world.accounts[trader]);
         account.cloned().unwrap_or_default()
     }
 
@@ -352,7 +368,9 @@ impl History {
     fn newcomer(&mut self, credit: f64, asset: AssetId) -> usize {
         let count = self.world.traders.len();
         if count < self.traders_max {
-            self.world.traders.push(SecretKey::from_phrase(&format!("trader {count}")));
+            let (signer, account) = self.new_keys(count);
+            self.world.traders.push(signer);
+            self.world.accounts.push(account);
         }
         let trader = if count < self.traders_max { count } else { self.anyone() };
         let kept = 1.0 - real(self.world.books().asset(asset).haircut.wide());
@@ -390,8 +408,22 @@ impl History {
     }
 
     fn lock(&mut self, trader: usize, asset: AssetId, dollars: f64, life: Span) {
-        let owner = self.world.traders[trader].clone();
-        self.mint_for(owner, asset, dollars, |amount| Action::Lock { asset, amount, life });
+        self.fund(trader, asset, dollars, |amount| Upkeep::Lock { asset, amount, life });
+    }
+
+    /// The trader's signer gets `dollars` of an asset, and spends them on `upkeep` for its account.
+    fn fund(
+        &mut self,
+        trader: usize,
+        asset: AssetId,
+        dollars: f64,
+        upkeep: impl FnOnce(Amount) -> Upkeep,
+    ) {
+        let (signer, account) = (self.world.traders[trader].clone(), self.world.accounts[trader]);
+        self.mint_for(signer, asset, dollars, |amount| match upkeep(amount) {
+            upkeep if account.is_sub_account() => Action::FundSubAccount { account, upkeep },
+            upkeep => upkeep.into(),
+        });
     }
 
     fn give_to_fund(&mut self, asset: AssetId, dollars: f64) {
@@ -746,9 +778,8 @@ impl History {
         };
         let dollars =
             self.world.books().worth(claim.asset, claim.amount) * self.pick(&[0.01, 1.0, 3.0]);
-        let (owner, life) =
-            (self.world.traders[trader].clone(), self.pick(&[None, Some(LIFE_LONG)]));
-        self.mint_for(owner, claim.asset, dollars, |amount| Action::TopUp {
+        let life = self.pick(&[None, Some(LIFE_LONG)]);
+        self.fund(trader, claim.asset, dollars, |amount| Upkeep::TopUp {
             lien: claim.lien,
             amount,
             life,
@@ -790,7 +821,7 @@ impl History {
         let seize_max = self.pick(&[Some(Usd::ZERO), Some(Usd::whole(1_000)), None]);
         let within = Some(Span::seconds(self.pick(&[10, 45, 600])));
         let release = Action::ReleaseWithLimits { lien, amount: None, seize_max, within };
-        self.world.act_at_home(lien.ledger, vec![(self.world.traders[trader].clone(), release)]);
+        self.world.act_at_home(lien.ledger, vec![self.world.signed_by(trader, release)]);
         let index = lien.ledger.index() - 1;
         let sends = std::mem::replace(&mut self.world.homes[index].sends, false);
         self.pick(&[Self::jump, Self::wait])(self);

@@ -15,7 +15,8 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use history::{
-    ATTACKS, CHOICES, COLLAPSES, CRASHES, CROWDS, FAULTS, History, Mix, POWER_CUTS, QUEUES, STEPS,
+    ATTACKS, CHOICES, COLLAPSES, CRASHES, CROWDS, FAMILIES, FAULTS, History, Mix, POWER_CUTS,
+    QUEUES, STEPS,
 };
 
 const THREADS_MAX: usize = 8;
@@ -112,6 +113,11 @@ fn no_choice_of_an_owner_takes_a_loss_past_the_bounds() {
 fn orders_with_options_stay_within_the_bounds() {
     let wanted = ["legs", "legs shrunk", "expiries", "groups tripped", "bankruptcies"];
     search(&history::OPTIONS, 40, &wanted);
+}
+
+#[test]
+fn no_family_dodges_a_debt_or_a_write_down() {
+    search(&FAMILIES, 24, &["transfers of cash", "bankruptcies", "write-downs"]);
 }
 
 #[test]

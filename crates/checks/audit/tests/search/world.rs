@@ -23,6 +23,8 @@ pub struct World {
     pub venue: Solo<venue::Versioned>,
     pub homes: [Home; 2],
     pub traders: Vec<SecretKey>,
+    /// What each of them signs for: its own account, or a sub-account.
+    pub accounts: Vec<Key>,
     /// What the reporter says of each market and then each asset, and whether it is silent.
     pub feeds: Vec<(Priced, Price, bool)>,
     pub allowance: u32,
@@ -73,6 +75,7 @@ impl World {
             venue,
             homes: [1, 2].map(home),
             traders: vec![],
+            accounts: vec![],
             feeds: markets.chain(assets).zip(prices).map(|(of, it)| (of, it, false)).collect(),
             allowance: Block::ALLOWANCE_USUAL,
             reporter: key("reporter", VENUE, 0),
@@ -213,15 +216,23 @@ impl World {
         let alone = BTreeMap::from_iter(places.into_iter().map(|place| (place, run(place))));
         let alone = Vec::from_iter(alone.into_values().flatten());
         let receipts = self.commit_at_venue(vec![], commands);
-        let keys = Vec::from_iter(self.traders.iter().map(SecretKey::public));
-        let books = [self.books(), &Books::read(&twin, &keys)];
+        let books = [self.books(), &Books::read(&twin, &self.accounts)];
         if let Err(fault) = is_as_if_alone([&receipts, &alone], books) {
             self.bounds.fault.get_or_insert(fault);
         }
     }
 
+    /// Who signs for a trader, and what they sign to have it do `action`.
+    pub fn signed_by(&self, trader: usize, action: Action) -> (SecretKey, Action) {
+        let sub = Some(self.accounts[trader]).filter(Key::is_sub_account);
+        (self.traders[trader].clone(), sub.into_iter().fold(action, Action::on_behalf_of))
+    }
+
     fn sign(&mut self, actions: Vec<(usize, Action)>) -> Vec<Signed> {
-        let sign = |(trader, action): (usize, _)| self.venue.sign(&self.traders[trader], action);
+        let sign = |(trader, action): (usize, _)| {
+            let (signer, action) = self.signed_by(trader, action);
+            self.venue.sign(&signer, action)
+        };
         actions.into_iter().map(sign).collect()
     }
 
@@ -259,9 +270,8 @@ impl World {
         for sent in &record.effects.sent {
             self.homes[sent.destination.index() - 1].has_mail = true;
         }
-        let keys = Vec::from_iter(self.traders.iter().map(SecretKey::public));
         self.bounds.true_prices.follow(self.feeds.iter().map(|it| (it.0, it.1)));
-        self.bounds.judge(&record, Books::read(&self.venue, &keys));
+        self.bounds.judge(&record, Books::read(&self.venue, &self.accounts));
         record.effects.receipts
     }
 

@@ -2,6 +2,7 @@
 
 mod activators;
 mod examiner;
+mod families;
 mod impostor;
 mod latecomer;
 mod observer;

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use wire::*;
 
+use super::families::Family;
 use super::user::User;
 use super::{Stage, dawdle};
 
@@ -27,6 +28,7 @@ pub(crate) async fn traders(host: host::Host, stage: Stage, machine: usize) {
         let keeper = fixtures::key("keeper", LedgerId::VENUE, machine);
         let trader = Trader {
             keeper,
+            family: Family::of(key.clone()),
             user: user.clone(),
             key,
             followers: followers.clone(),
@@ -40,6 +42,7 @@ struct Trader {
     user: User,
     key: SecretKey,
     keeper: SecretKey,
+    family: Family,
     followers: Arc<[Ledger]>,
     liens: Mutex<Vec<LienId>>,
 }
@@ -108,6 +111,10 @@ impl Trader {
                 (LedgerId::VENUE, Action::Trade { account: None, instructions: self.bracket() })
             }
             (62, _) => return self.burst().await,
+            (91..97, _) => {
+                let instructions = vec![self.instruction(), self.instruction()];
+                return self.family.do_something(&self.user, self.life(), instructions).await;
+            }
             (97.., _) => {
                 let market = random.pick(&self.user.stage.deployment.markets).id;
                 let rate = Some(Rate(random.range(100_000..200_000) as i64));

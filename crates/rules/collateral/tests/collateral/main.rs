@@ -4,4 +4,5 @@ mod keepers;
 mod liens;
 mod limits;
 mod meddling;
+mod sub_accounts;
 mod world;

@@ -9,7 +9,10 @@ fn sub(number: u16) -> Key {
 }
 
 fn funding(account: Key, whole: u64, life: Span) -> Action {
-    Action::FundSubAccount { account, upkeep: Upkeep::Lock { asset: USD, amount: usd(whole), life } }
+    Action::FundSubAccount {
+        account,
+        upkeep: Upkeep::Lock { asset: USD, amount: usd(whole), life },
+    }
 }
 
 fn moving(lien: LienId, to: Key, life: Option<Span>) -> Action {
@@ -25,7 +28,9 @@ fn funded() -> (World, LienId) {
 
 /// What is free, and what is locked.
 fn held(world: &World, owner: Key) -> [Amount; 2] {
-    let Ok(View::Holdings(it)) = world.home.ledger.query(&Query::Holdings { owner }) else { panic!() };
+    let Ok(View::Holdings(it)) = world.home.ledger.query(&Query::Holdings { owner }) else {
+        panic!()
+    };
     [it.balances.iter().map(|it| it.free).sum(), it.liens.iter().map(|it| it.remaining).sum()]
 }
 

@@ -41,6 +41,7 @@ mod reports;
 mod rounds;
 mod shadow;
 mod stops;
+mod sub_accounts;
 mod sweeps;
 mod threads;
 mod upgraded_orders;

@@ -60,7 +60,8 @@ fn an_agent_trades_only_for_the_account_that_approved_it() {
     open(&mut desk, sub(2), "1000");
     let agent = SecretKey::from_phrase("agent").public();
     desk.run('P', Action::ApproveAgent { agent, life: Some(DAY) }.on_behalf_of(sub(1))).unwrap();
-    let bid = |account| code(desk.run_as(agent, place(limit(Buy, "1", "99")).on_behalf_of(account)));
+    let bid =
+        |account| code(desk.run_as(agent, place(limit(Buy, "1", "99")).on_behalf_of(account)));
     assert_eq!([sub(2), key('P')].map(bid), ["not_allowed"; 2]);
     placed(desk.run_as(agent, place(limit(Buy, "1", "99")).on_behalf_of(sub(1)))).unwrap();
 

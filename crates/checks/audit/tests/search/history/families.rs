@@ -27,7 +27,9 @@ impl History {
 
     fn relatives(&self, trader: usize) -> Vec<usize> {
         let keys = &self.world.accounts;
-        (0..keys.len()).filter(|it| *it != trader && keys[*it].is_related_to(&keys[trader])).collect()
+        (0..keys.len())
+            .filter(|it| *it != trader && keys[*it].is_related_to(&keys[trader]))
+            .collect()
     }
 
     /// Each winner sends cash to its poorest relative, as one would to dodge a write-down.
@@ -50,7 +52,8 @@ impl History {
     pub(super) fn move_to_a_relative(&mut self) {
         let trader = self.anyone();
         let (claims, relatives) = (self.account(trader).claims, self.relatives(trader));
-        let (Some(claim), Some(to)) = (claims.choose(&mut self.rng), relatives.choose(&mut self.rng))
+        let (Some(claim), Some(to)) =
+            (claims.choose(&mut self.rng), relatives.choose(&mut self.rng))
         else {
             return;
         };

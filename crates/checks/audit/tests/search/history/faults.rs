@@ -85,7 +85,7 @@ impl History {
             return;
         };
         let extension = Action::Extend { lien, life: self.pick(&[LIFE_SHORT, LIFE_LONG]) };
-        self.world.act_at_home(lien.ledger, vec![(self.world.traders[trader].clone(), extension)]);
+        self.world.act_at_home(lien.ledger, vec![self.world.signed_by(trader, extension)]);
         self.world.pass(1);
     }
 }
