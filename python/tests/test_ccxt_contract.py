@@ -220,8 +220,5 @@ def test_a_bot_learns_how_much_leverage_it_may_use(make, gateway):
     [tier] = call("fetch_leverage_tiers")[BTC]
     assert (tier["maxLeverage"], tier["maintenanceMarginRate"]) == (20, 0.025)
     assert call("fetch_market_leverage_tiers", BTC) == [tier]
-    assert call("fetch_leverage", BTC)["longLeverage"] == 20
-    with pytest.raises(ccxt.NotSupported):
-        call("set_leverage", 3, BTC)
     with pytest.raises(ccxt.NotSupported, match="leverage"):
         call("create_order", BTC, "limit", "buy", 1, 99, {"leverage": 3})

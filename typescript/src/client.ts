@@ -116,6 +116,11 @@ export class Client {
     await this.execute(VENUE, { type: "dead_mans_switch", account: this.#principal, after });
   }
 
+  /** Chooses the account's leverage in a market, its margin call, or the asset that is seized first. */
+  async prefer(preference: api.Preference): Promise<void> {
+    await this.execute(VENUE, { type: "prefer", account: this.#principal, preference });
+  }
+
   /** Puts free funds under a new lien. They are margin once the account has a claim on it. */
   async lock(asset: string | api.AssetId, amount: api.Amount, life: api.Span): Promise<api.Lien> {
     const { id, ledger } = this.asset(asset);

@@ -107,6 +107,11 @@ const topUp = { lien, amount, life: optional(span) };
 const extend = { lien, life: span };
 const upkeep = choice<api.Upkeep>({ lock: [0, lock], top_up: [1, topUp], extend: [2, extend] });
 const terms = record<api.KeeperTerms>({ key, life: span, lien_life_max: span, budget: amount });
+const preference = choice<api.Preference>({
+  initial_margin: [0, { market: u16, rate: optional(rate) }],
+  margin_call: [1, { level: optional(rate) }],
+  seize_first: [2, { asset: optional(u16) }],
+});
 const prices = {
   markets: list(record<api.MarketPrice>({ market: u16, price })),
   assets: list(record<api.AssetPrice>({ asset: u16, price })),
@@ -141,6 +146,7 @@ const action: Encoder<api.Action> = choice<Exclude<api.Action, { type: "operate"
     { lien, to: key, amount: optional(amount), life: optional(span), seize_max: optional(usd) },
   ],
   transfer_cash: [22, { from: key, to: key, value: usd }],
+  prefer: [23, { account: optional(key), preference }],
 }) as Encoder<api.Action>;
 
 const command = record<api.Command>({

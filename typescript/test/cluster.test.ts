@@ -77,6 +77,13 @@ test("one key is an agent and a keeper, and can move nothing out", async () => {
   await assert.rejects(client.execute(0, { type: "release", lien: owner.lien }), /only the owner/);
 });
 
+test("a chosen leverage limits orders", async () => {
+  const { client } = await cluster.trader();
+  await client.prefer({ type: "initial_margin", market: 0, rate: "1" });
+  assert.deepEqual((await client.account()).preferences?.initial_margins, [{ market: 0, rate: "1" }]);
+  await assert.rejects(client.order(orders.market(0, "buy", "200")), { code: "margin_short" });
+});
+
 test("a saved command runs once, however often it is sent", async () => {
   const { client } = await cluster.trader();
   const { id: asset, ledger } = client.asset("SALT");

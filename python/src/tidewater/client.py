@@ -37,6 +37,7 @@ from .values import (
     decimal_text,
     duration_text,
     microseconds,
+    millionths,
     named_id,
     stamp,
 )
@@ -311,6 +312,31 @@ class AsyncClient:
         """
         fields = {"account": self._acts_for, "after": _optional(duration_text, after)}
         await self.execute(VENUE, {"type": "dead_mans_switch", **fields}, call=call)
+
+    async def set_leverage(
+        self, market: str | int, leverage: Number | None, *, call: Call | None = None
+    ) -> None:
+        """Limits new risk, releases and payouts in a market. `None` restores the market's most."""
+        rate = None
+        if leverage is not None:
+            if (times := millionths(decimal_text(leverage))) < 10**6:
+                raise ValueError("leverage must be at least 1")
+            rate = decimal_text(Decimal(10**12 // times).scaleb(-6))
+        id = (await self.market(market)).id
+        await self._prefer({"type": "initial_margin", "market": id, "rate": rate}, call)
+
+    async def set_margin_call(self, level: Number | None) -> None:
+        """Asks for a `margin_call` event when equity is under `level` times maintenance margin."""
+        await self._prefer({"type": "margin_call", "level": _optional(decimal_text, level)})
+
+    async def seize_first(self, asset: str | int | None) -> None:
+        """Has debts seized from `asset` ahead of the other liens that are far from expiry."""
+        id = None if asset is None else (await self.asset(asset)).id
+        await self._prefer({"type": "seize_first", "asset": id})
+
+    async def _prefer(self, preference: Json, call: Call | None = None) -> None:
+        action = {"type": "prefer", "account": self._acts_for, "preference": preference}
+        await self.execute(VENUE, action, call=call)
 
     async def approve_agent(self, agent: str, life: Duration | None) -> None:
         """Lets another key trade, but not move collateral, for `life`. `None` stops it."""

@@ -166,6 +166,14 @@ _action: Encoder = _choice(
         seize_max=_optional(_usd),
     ),
     transfer_cash=_record(**{"from": _key}, to=_key, value=_usd),
+    prefer=_record(
+        account=_optional(_key),
+        preference=_choice(
+            initial_margin=_record(market=_u16, rate=_optional(_rate)),
+            margin_call=_record(level=_optional(_rate)),
+            seize_first=_record(asset=_optional(_u16)),
+        ),
+    ),
 )
 _command = _record(
     deployment=_id, ledger=_u16, signer=_key, request=_id, deadline=_u64, action=_action

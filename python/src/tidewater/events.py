@@ -152,6 +152,18 @@ class SeizureSettled(AccountEvent):
     executed: bool
 
 
+class MarginCall(AccountEvent):
+    """Equity is under the chosen `level` times maintenance margin."""
+
+    level: Decimal
+    equity: Decimal
+    maintenance: Decimal
+
+
+class Preferred(AccountEvent):
+    preference: Json
+
+
 class HeldSettled(AccountEvent):
     """The price of a held seizure's units is known. A `Payout` follows for any returned."""
 

@@ -345,6 +345,22 @@ class HeldUnits(Model):
     amount: Decimal
 
 
+class ChosenMargin(Model):
+    market: int
+    rate: Decimal
+
+
+class Preferences(Model):
+    initial_margins: list[ChosenMargin] = []
+    margin_call: Decimal | None = None
+    seize_first: int | None = None
+
+    def initial_margin(self, market: Market) -> Decimal:
+        """What new risk needs in a market, which is one over the leverage."""
+        chosen = (it.rate for it in self.initial_margins if it.market == market.id)
+        return max([market.initial_margin, *chosen])
+
+
 class Account(Model):
     margin: Margin
     positions: list[Position]
@@ -359,6 +375,7 @@ class Account(Model):
     fee_tier: FeeTier | None = None
     written_down: Decimal = Decimal(0)
     """What write-downs have taken from it, and the insurance fund has not yet repaid."""
+    preferences: Preferences = Preferences()
     held: list[HeldUnits] = []
     """What was seized during a reported fall, and comes back unless that fall is confirmed."""
 

@@ -23,7 +23,7 @@ from .sub_accounts import inner_type
 from .transport import NO_ANSWER, Transport, parse_object, pauses, read_json
 from .values import Json, millionths
 
-HARMLESS_TWICE = ("report", "timed_report", "extend", "dead_mans_switch", "approve_agent")
+HARMLESS_TWICE = ("report", "timed_report", "extend", "dead_mans_switch", "approve_agent", "prefer")
 PLACING = ("place", "place_with")
 LENGTHS_MAX = {"instructions": 100, "grants": 1_000}
 _NO_COMMAND = {"signer": "0" * 64, "request": "0" * 32, "deadline": 0, "digest": "0" * 64}

@@ -31,6 +31,7 @@ COMMANDS = (
     "cancel_order",
     "cancel_all_orders",
     "cancel_all_orders_after",
+    "set_leverage",
 )
 CALLS = (
     "fetch_markets",
@@ -257,11 +258,6 @@ class MarketData(ccxt.Exchange):  # type: ignore[misc]
         given.refuse(params)
         id = self._market_id(symbol)
         return [structures.leverage_tier(self.client.listings().markets[id])]
-
-    def fetch_leverage(self, symbol: str, params: Json | None = None) -> Json:
-        [tier] = self.fetch_market_leverage_tiers(symbol, params)
-        sides = dict.fromkeys(("longLeverage", "shortLeverage"), tier["maxLeverage"])
-        return {"info": tier["info"], "symbol": tier["symbol"], "marginMode": "cross", **sides}
 
     def _candles(
         self, symbol: str, timeframe: str, period: Json, limit: int | None, mark: bool

@@ -41,10 +41,32 @@ class Tidewater(MarketData):
     ) -> list[Json]:
         given.refuse(params)
         wanted = {self._market_id(symbol) for symbol in symbols or []}
-        held = [it for it in self.client.account().positions if not wanted or it.market in wanted]
+        account = self.client.account()
+        held = [it for it in account.positions if not wanted or it.market in wanted]
         terms = [it.market for it in self.client.listings().markets]
-        fields = (self._in(it.market, structures.position(it, terms[it.market])) for it in held)
+        fields = (
+            self._in(it.market, structures.position(it, terms[it.market], account.preferences))
+            for it in held
+        )
         return [self.safe_position(it) for it in fields]
+
+    @translated
+    def set_leverage(
+        self, leverage: float, symbol: str | None = None, params: Json | None = None
+    ) -> Json:
+        given.refuse(params)
+        if symbol is None:
+            raise ccxt.ArgumentsRequired("set_leverage needs a symbol")
+        self._signer().set_leverage(self._market_id(symbol), str(leverage), call=self._call())
+        return {}
+
+    @translated
+    def fetch_leverage(self, symbol: str, params: Json | None = None) -> Json:
+        given.refuse(params)
+        terms = self.client.listings().markets[self._market_id(symbol)].market
+        rate = self.client.account().preferences.initial_margin(terms)
+        sides = dict.fromkeys(("longLeverage", "shortLeverage"), structures.leverage(rate))
+        return {**structures.info(terms), "symbol": symbol, "marginMode": "cross", **sides}
 
     def fetch_position(self, symbol: str, params: Json | None = None) -> Json:
         """With no position, it has no `side` and 0 `contracts`."""

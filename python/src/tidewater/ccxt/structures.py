@@ -205,8 +205,13 @@ def no_position(symbol: str) -> Json:
     return {"symbol": symbol, "side": None, "contracts": 0.0}
 
 
-def position(it: models.Position, terms: models.Market) -> Json:
-    value = abs(it.cost + it.unrealised)
+def leverage(initial_margin: Decimal) -> float:
+    """It is rounded, since the margin was."""
+    return float(round(1 / initial_margin, 2))
+
+
+def position(it: models.Position, terms: models.Market, chosen: models.Preferences) -> Json:
+    value, initial = abs(it.cost + it.unrealised), chosen.initial_margin(terms)
     return {
         **info(it),
         "side": "long" if it.size > 0 else "short",
@@ -217,11 +222,11 @@ def position(it: models.Position, terms: models.Market) -> Json:
         "notional": float(value),
         "unrealizedPnl": float(it.unrealised),
         "liquidationPrice": number(it.liquidation_price),
-        "initialMargin": float(value * terms.initial_margin),
-        "initialMarginPercentage": float(terms.initial_margin),
+        "initialMargin": float(value * initial),
+        "initialMarginPercentage": float(initial),
         "maintenanceMargin": float(value * terms.maintenance_margin),
         "maintenanceMarginPercentage": float(terms.maintenance_margin),
-        "leverage": float(1 / terms.initial_margin),
+        "leverage": leverage(initial),
         "marginMode": "cross",
         "hedged": False,
     }

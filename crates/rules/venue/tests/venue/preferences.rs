@@ -8,6 +8,11 @@ use wire::*;
 use crate::desk::*;
 use crate::usual::*;
 
+/// USD has no haircut.
+fn plain() -> Desk {
+    usual_with(2, |it| it.assets[USD.index()].haircut = Rate::ZERO)
+}
+
 fn prefer(desk: &mut Desk, name: char, preference: Preference) -> Outcome {
     desk.run(name, Action::Prefer { account: None, preference })
 }
@@ -20,15 +25,19 @@ fn call_at(level: &str) -> Preference {
     Preference::MarginCall { level: Some(n(level)) }
 }
 
-/// The equity in each margin call since this was last asked.
-fn calls(desk: &mut Desk) -> Vec<Usd> {
+/// Runs a block each second, and returns the equity in each margin call.
+fn calls_in(desk: &mut Desk, seconds: u32) -> Vec<Usd> {
     let equity = |it| if let Event::MarginCall { equity, .. } = it { Some(equity) } else { None };
-    desk.events.drain(..).filter_map(equity).collect()
+    let events = (0..seconds).flat_map(|_| {
+        desk.block_after(Span::seconds(1), vec![]);
+        desk.events.clone()
+    });
+    events.filter_map(equity).collect()
 }
 
 #[test]
 fn a_chosen_margin_limits_orders_and_releases_with_or_without_resting_orders() {
-    let mut desk = usual().with_long(USD, "1000", "10", DAY);
+    let mut desk = plain().with_long(USD, "1000", "10", DAY);
     prefer(&mut desk, 'A', margin("0.5")).unwrap();
     assert_eq!(desk.margin('A').initial, n("500"));
     assert_eq!(code(desk.place('A', limit(Buy, "10.001", "100"))), "margin_short");
@@ -45,7 +54,7 @@ fn a_chosen_margin_limits_orders_and_releases_with_or_without_resting_orders() {
 
 #[test]
 fn a_margin_that_is_not_covered_or_is_out_of_range_is_refused_and_a_lower_one_never_is() {
-    let mut desk = usual().with_long(USD, "1000", "20", DAY);
+    let mut desk = plain().with_long(USD, "1000", "20", DAY);
     assert_eq!(code(prefer(&mut desk, 'A', margin("0.500001"))), "margin_short");
     for rate in ["-1", "0", "0.099999", "1.000001"] {
         assert_eq!(code(prefer(&mut desk, 'A', margin(rate))), "invalid");
@@ -59,7 +68,7 @@ fn a_margin_that_is_not_covered_or_is_out_of_range_is_refused_and_a_lower_one_ne
 
 #[test]
 fn a_lapse_goes_by_the_markets_own_margin() {
-    let mut desk = usual();
+    let mut desk = plain();
     desk.lock_for('A', USD, "700", minutes(50));
     let mut desk = desk.with_long(USD, "300", "10", DAY);
     prefer(&mut desk, 'A', margin("1")).unwrap();
@@ -70,20 +79,21 @@ fn a_lapse_goes_by_the_markets_own_margin() {
 
 #[test]
 fn an_agent_chooses_only_leverage() {
-    let mut desk = usual().with_long(USD, "1000", "10", DAY);
+    let mut desk = plain().with_long(USD, "1000", "10", DAY);
+    let agent = SecretKey::from_phrase("agent").public();
     let for_a = |preference| Action::Prefer { account: Some(key('A')), preference };
-    assert_eq!(code(desk.run('X', for_a(margin("0.5")))), "not_allowed");
-    desk.run('A', Action::ApproveAgent { agent: key('X'), life: Some(DAY) }).unwrap();
-    desk.run('X', for_a(margin("0.5"))).unwrap();
+    assert_eq!(code(desk.run_as(agent, for_a(margin("0.5")))), "not_allowed");
+    desk.run('A', Action::ApproveAgent { agent, life: Some(DAY) }).unwrap();
+    desk.run_as(agent, for_a(margin("0.5"))).unwrap();
     for preference in [call_at("2"), Preference::SeizeFirst { asset: Some(USD) }] {
-        assert_eq!(code(desk.run('X', for_a(preference))), "not_allowed");
+        assert_eq!(code(desk.run_as(agent, for_a(preference))), "not_allowed");
     }
     assert_eq!(Vec::from_iter(desk.account('A').preferences.choices()), [margin("0.5")]);
 }
 
 #[test]
 fn an_account_that_empties_is_told_that_its_choices_end() {
-    let mut desk = usual();
+    let mut desk = plain();
     let lien = desk.lock('A', USD, "1000");
     prefer(&mut desk, 'A', call_at("2")).unwrap();
     desk.run('A', Action::Release { lien, amount: None }).unwrap();
@@ -93,32 +103,28 @@ fn an_account_that_empties_is_told_that_its_choices_end() {
 
 #[test]
 fn a_margin_call_comes_with_the_price_and_again_each_minute_while_the_account_is_low() {
-    let mut desk = usual().with_long(USD, "1900", "100", DAY);
+    let mut desk = plain().with_long(USD, "1900", "100", DAY);
     for level in ["1", "100.000001"] {
         assert_eq!(code(prefer(&mut desk, 'A', call_at(level))), "invalid");
     }
     prefer(&mut desk, 'A', call_at("2")).unwrap();
-    desk.mark("90");
-    assert_eq!(calls(&mut desk), []);
-    desk.mark("89.99");
-    assert_eq!(calls(&mut desk), [n("899")]);
-    ["95", "88"].into_iter().for_each(|mark| desk.mark(mark));
-    desk.wait(Span::seconds(55));
-    assert_eq!(calls(&mut desk), []);
-    desk.wait(Span::seconds(6));
-    assert_eq!(calls(&mut desk), [n("700")]);
-
-    desk.mark("95");
-    desk.wait(minutes(2));
-    assert_eq!(calls(&mut desk), []);
-    desk.mark("89");
-    assert_eq!((calls(&mut desk), desk.position('A')), (vec![n("800")], n("100")));
+    let mut calls_at = |mark, seconds| {
+        desk.marks[0] = n(mark);
+        calls_in(&mut desk, seconds)
+    };
+    assert_eq!(calls_at("90", 1), []);
+    assert_eq!(calls_at("89.99", 1), [n("899")]);
+    assert_eq!([calls_at("95", 1), calls_at("88", 58)], [[], []]);
+    assert_eq!(calls_at("88", 1), [n("700")]);
+    assert_eq!(calls_at("95", 120), []);
+    assert_eq!(calls_at("89", 1), [n("800")]);
+    assert_eq!(desk.position('A'), n("100"));
 }
 
 #[test]
 fn a_venue_that_has_forgotten_its_alarms_makes_the_same_margin_calls() {
     let run = |seed, forgets: bool| {
-        let (mut desk, mut random) = (usual(), ChaCha8Rng::seed_from_u64(seed));
+        let (mut desk, mut random) = (plain(), ChaCha8Rng::seed_from_u64(seed));
         desk.lock('Z', USD, "1000000");
         for (name, level) in ('A'..='H').zip(["2.1", "5", "40", "100"].into_iter().cycle()) {
             let credit = n::<Rate>(level).0 * random.random_range(64..80) / 1_000_000;
@@ -127,6 +133,7 @@ fn a_venue_that_has_forgotten_its_alarms_makes_the_same_margin_calls() {
             desk.cross(buyer, seller, "10");
             prefer(&mut desk, name, call_at(level)).unwrap();
         }
+        let mut calls = vec![];
         for _ in 0..150 {
             for price in [&mut desk.marks[0], &mut desk.prices[FERRO.index()]] {
                 price.0 = price.0 / 1_000 * random.random_range(990..=1_010);
@@ -134,21 +141,21 @@ fn a_venue_that_has_forgotten_its_alarms_makes_the_same_margin_calls() {
             if forgets {
                 desk.venue = desk.venue.clone();
             }
-            desk.block_after(Span::seconds(1), vec![]);
+            calls.push(calls_in(&mut desk, 1));
         }
-        calls(&mut desk)
+        calls
     };
     let counts = (0..8).map(|seed| {
         let made = run(seed, false);
         assert_eq!(made, run(seed, true), "seed {seed}");
-        made.len()
+        made.concat().len()
     });
     assert!(counts.sum::<usize>() > 10);
 }
 
 /// `A` has liens on FERRO, which ends after `life`, and on USD, which ends later. It owes 100.
 fn first_seized(life: Span, first: Option<AssetId>) -> AssetId {
-    let mut desk = usual();
+    let mut desk = plain();
     desk.lock_for('A', FERRO, "5000", life);
     let mut desk = desk.with_long(USD, "5000", "10", DAY);
     prefer(&mut desk, 'A', Preference::SeizeFirst { asset: first }).unwrap();
@@ -169,7 +176,7 @@ fn the_chosen_asset_is_seized_first_unless_another_lien_is_near_its_expiry() {
 
 #[test]
 fn takers_in_two_markets_cannot_share_the_margin_that_their_chosen_leverage_needs() {
-    let mut desk = usual();
+    let mut desk = plain();
     desk.join(&[('A', USD, "1000"), ('B', USD, "100000")]);
     let orders = [BTC, SOL].map(|market| {
         let rate = Some(Rate::ONE);
