@@ -14,7 +14,7 @@ use crate::Venue;
 use crate::collateral::statement::Repairs;
 use crate::loss::backstop::{Cause, Closing};
 use crate::parts::{AccountTotals, Queues, Shared, Traders, Treasury};
-use crate::state::account::{Account, AccountId, Accounts};
+use crate::state::account::{Account, AccountId, Accounts, Choices};
 use crate::state::before_fall::BeforeFalls;
 use crate::state::book::Book;
 use crate::state::books::Books;
@@ -24,6 +24,7 @@ use crate::state::collections::Sorted;
 use crate::state::depth::Depth;
 use crate::state::holders::Holders;
 use crate::state::holding::Holding;
+use crate::state::hourly::HourlyCount;
 use crate::state::links::Links;
 use crate::state::listings::{AssetState, Listings, MarketState};
 use crate::state::open_orders::OpenOrders;
@@ -262,7 +263,7 @@ pub(super) fn account(old: &v3::account::Account, orders: &v3::orders::Orders) -
         &old.positions,
         [Vec::<Quote>::new(), vec![]],
         (OpenOrders::default(), None::<Options>),
-        Vec::from_iter(old.holdings.iter().map(holding)),
+        (Vec::from_iter(old.holdings.iter().map(holding)), None::<Choices>),
         0_u32,
         old.claims,
         &old.agents,
@@ -273,7 +274,7 @@ pub(super) fn account(old: &v3::account::Account, orders: &v3::orders::Orders) -
         Breaches::default(),
         old.bad_debt,
         old.lapse_carry,
-        &old.volume,
+        (&old.volume, HourlyCount::default()),
     ));
     // It remembers no exposure, so no price is read.
     let unread = Listings::new(&[], &[]);

@@ -178,7 +178,7 @@ pub fn whereabouts(all: &Whereabouts, labels: &Labels, liens_max: usize) -> Stri
 }
 
 /// A table, if it has any rows.
-fn table_of<const N: usize>(
+pub fn table_of<const N: usize>(
     headings: [&str; N],
     rows: impl ExactSizeIterator<Item = [String; N]>,
 ) -> Option<String> {
