@@ -28,7 +28,7 @@ def test_choices_are_shown_and_leverage_limits_orders(cluster):
 
 def test_a_bot_sets_and_reads_its_leverage(cluster):
     key, _ = cluster.trader(locked=100)
-    exchange = EXCHANGE
+    exchange = Tidewater({"urls": {"api": cluster.url}, "privateKey": KEYHEX})
     symbol = next(iter(exchange.load_markets()))
     assert exchange.fetch_leverage(symbol)["longLeverage"] == 10
     exchange.set_leverage(3, symbol)

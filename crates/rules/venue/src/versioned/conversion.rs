@@ -123,6 +123,7 @@ fn queues(old: &venue_v3::Venue) -> Queues {
             trouble.rechecked,
             trouble.next,
             trouble.unseen,
+            Sorted::<(wire::Stamp, AccountId)>::default(),
         )),
         swept: same(&(
             &sweep.queue,
