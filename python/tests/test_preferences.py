@@ -26,9 +26,10 @@ def test_choices_are_shown_and_leverage_limits_orders(cluster):
         owner.set_leverage(0, 0)
 
 
-def test_a_bot_sets_and_reads_its_leverage(cluster):
+def test_a_bot_sets_and_reads_its_leverage(cluster, tmp_path):
     key, _ = cluster.trader(locked=100)
-    exchange = Tidewater({"urls": {"api": cluster.url}, "privateKey": KEYHEX})
+    key.save(path := tmp_path / "key")
+    exchange = Tidewater({"urls": {"api": cluster.url}, "privateKey": path.read_text()})
     symbol = next(iter(exchange.load_markets()))
     assert exchange.fetch_leverage(symbol)["longLeverage"] == 10
     exchange.set_leverage(3, symbol)

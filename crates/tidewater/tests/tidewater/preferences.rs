@@ -56,19 +56,20 @@ async fn choices_bind_the_account_and_a_margin_call_reaches_the_webhook() {
     let expected = Preferences { initial_margins: vec![], margin_call, seize_first };
     becomes(expected, async || owner.account().await.unwrap().preferences).await;
 
-    let (url, mut alerts) = receiver().await;
+    let (url, alerts) = receiver().await;
+    let alerts = std::cell::RefCell::new(alerts);
     shell.text("keys new --key keeper.key").await;
     let run = format!("keeper run {} --key keeper.key --webhook", owner.key());
     let said = shell.fails(&format!("{run} ftp://127.0.0.1:9/secret --once"), 2, "invalid").await;
     assert!(!said.contains("secret"), "{said}");
     let _keeper = shell.command(&format!("{run} {url}")).kill_on_drop(true).spawn().unwrap();
-    assert_eq!(alerts.recv().await.unwrap()["code"], "not_allowed");
+    let next_alert = || alerts.borrow_mut().try_recv().unwrap_or_default();
+    becomes(json!("not_allowed"), async || next_alert()["code"].take()).await;
     rig.move_price(Price::whole(90)).await;
-    let alerts = std::cell::RefCell::new(alerts);
     // The keeper's feed may start after the first call, and setting the level makes another.
     let called = async || {
         shell.text("prefer margin-call 11").await;
-        let alert = alerts.borrow_mut().try_recv().unwrap_or_default();
+        let alert = next_alert();
         json!([alert["code"], alert["account"], alert["details"]["maintenance"]])
     };
     becomes(json!(["margin_call", owner.key(), "45"]), called).await;
