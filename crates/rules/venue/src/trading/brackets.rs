@@ -35,6 +35,7 @@ pub(super) struct LegFill {
     entry: OrderId,
     leg: OrderId,
     size: Size,
+    has_closed: bool,
 }
 
 /// Refuses legs that are malformed, or that would fire at the price where the entry is expected to fill.
@@ -85,13 +86,14 @@ impl Matcher<'_> {
     ) {
         let (market, account) = (self.id(), &self.traders.accounts[party.id]);
         let mut note = |sequel| self.sheet.sequels.push((party.id, sequel));
-        if (Size::ZERO..size).contains(&past_zero) {
+        let has_closed = (Size::ZERO..size).contains(&past_zero);
+        if has_closed {
             note(Sequel::Closed(market, side));
         }
         let Some((order, _)) = party.order else { return };
         let Some(attachment) = account.attachment(order) else { return };
         if let Some(entry) = attachment.entry {
-            note(Sequel::LegFilled(LegFill { entry, leg: order, size }));
+            note(Sequel::LegFilled(LegFill { entry, leg: order, size, has_closed }));
         } else if let Some(bracket) = attachment.options.bracket
             && past_zero > Size::ZERO
         {
@@ -149,12 +151,22 @@ impl Exchange<'_> {
         });
     }
 
-    pub(super) fn shrink_other_leg(
-        &mut self,
-        context: &mut Context,
-        id: AccountId,
-        fill: &LegFill,
-    ) {
+    /// A leg that closes the position also cancels the rest of its entry, which would open it again.
+    pub(super) fn follow_leg(&mut self, context: &mut Context, id: AccountId, fill: &LegFill) {
+        self.shrink_other_leg(context, id, fill);
+        let account = &self.traders.accounts[id];
+        if fill.has_closed
+            && let Some(slot) = account.orders().find(OrderRef::Id(fill.entry))
+        {
+            let change =
+                account.why_void(&account.orders()[slot]).unwrap_or(OrderChange::Cancelled);
+            self.edit_orders(context, id, |owner, context, requests| {
+                owner.cancel_order(context, requests, slot, change)
+            });
+        }
+    }
+
+    fn shrink_other_leg(&mut self, context: &mut Context, id: AccountId, fill: &LegFill) {
         let other = self.traders.accounts[id].open_legs(fill.entry).find(|it| it.1.id != fill.leg);
         let Some((slot, other)) = other else { return };
         let (left, change) = (other.terms.size - fill.size, OrderChange::OtherLegFilled);

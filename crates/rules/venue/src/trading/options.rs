@@ -162,7 +162,7 @@ impl Exchange<'_> {
                 {
                     self.grow_legs(context, id, fill)
                 }
-                Sequel::LegFilled(fill) => self.shrink_other_leg(context, id, fill),
+                Sequel::LegFilled(fill) => self.follow_leg(context, id, fill),
                 Sequel::Left(order)
                     if self.account(id).account.orders().get(order.id).is_none() =>
                 {

@@ -74,6 +74,16 @@ fn a_leg_shrinks_as_the_other_fills_and_the_last_fill_ends_the_entry_too() {
 }
 
 #[test]
+fn a_lone_leg_that_closes_the_position_cancels_the_rest_of_its_entry() {
+    let mut desk = traders();
+    desk.instruct('A', bracketed(limit(Buy, "10", "100"), "103", "")).unwrap();
+    desk.place('B', market_order(Sell, "4")).unwrap();
+    desk.place('B', limit(Buy, "4", "103")).unwrap();
+    desk.mark("103");
+    assert_eq!((desk.order_changes('A'), open(&desk)), (vec![Triggered, Cancelled], vec![]));
+}
+
+#[test]
 fn a_bracket_closes_only_what_its_entry_opened() {
     let mut desk = traders();
     desk.cross('A', 'B', "5");
