@@ -28,7 +28,7 @@ def test_choices_are_shown_and_leverage_limits_orders(cluster):
 
 def test_a_bot_sets_and_reads_its_leverage(cluster, tmp_path):
     key, _ = cluster.trader(locked=100)
-    key.save(path := tmp_path / "key")
+    key.write(path := tmp_path / "key")
     exchange = Tidewater({"urls": {"api": cluster.url}, "privateKey": path.read_text()})
     symbol = next(iter(exchange.load_markets()))
     assert exchange.fetch_leverage(symbol)["longLeverage"] == 10
