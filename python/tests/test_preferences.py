@@ -7,6 +7,7 @@ import pytest
 
 from conftest import patiently
 from tidewater import Refused, orders
+from tidewater.ccxt import Tidewater
 
 
 def test_choices_are_shown_and_leverage_limits_orders(cluster):
