@@ -75,10 +75,11 @@ pub fn ample_margin_is_never_short(
     });
     let cost = |it: &NewOrder| {
         let Market { initial_margin, band, .. } = after.market(it.market);
+        let chosen = old.preferences.initial_margin(it.market).unwrap_or_default();
         real(it.size.wide())
             * after.mark(it.market)
             * 2.0
-            * real(initial_margin.wide() + band.wide())
+            * real(initial_margin.wide().max(chosen.wide()) + band.wide())
     };
     let is_undisturbed = before.listings == after.listings
         && change.claims(key).next().is_none()
