@@ -21,7 +21,7 @@ def test_a_parent_funds_a_sub_account_and_moves_its_collateral(cluster: Cluster)
     isolated, first = (cluster.client(key, account=name) for name in names)
     first.wait_for_credit(lien := first.lock("SALT", 500, "24h"))
     first.move_collateral(lien.id, names[0], 200, life="24h")
-    eventually(lambda: isolated.margin().credit == 200)
+    eventually(lambda: [it.amount for it in isolated.account().claims] == [200])
     assert parent.sub_accounts() == names
 
     bid = orders.place(0, "buy", 1, 96)

@@ -21,7 +21,7 @@ test("a parent moves collateral to an isolated sub-account, and trades for it", 
   const account = subAccountKey(key.publicKey, 0, btc);
   const sub = await cluster.client({ key, account });
   await parent.moveCollateral(lien, account, { amount: "2000", life: "1d" });
-  await eventually(async () => (await sub.account()).margin.credit === "2000");
+  await eventually(async () => (await sub.account()).claims[0]?.amount === "2000");
   const own = await sub.lock("SALT", "5", "1d");
   assert.equal(own.owner, account);
   assert.deepEqual(await parent.subAccounts(), [account]);

@@ -259,7 +259,13 @@ class AsyncClient:
         readings = (await self.collateral(parent)).ledgers
         for ledger in (id for id, reading in enumerate(readings) if reading.at):
             path = f"/v1/ledgers/{ledger}/sub-accounts/{quote(parent, safe='')}"
-            found.update(page := await self._read(path))
+            try:
+                found.update(page := await self._read(path))
+            except Refused as refusal:
+                # The venue does not know this query before version 4.
+                if refusal.code == "wrong_ledger":
+                    continue
+                raise
             while len(page) == sub_accounts.PAGE_MAX:
                 after = page[-1]
                 page = [key for key in await self._read(f"{path}?after={after}") if key > after]

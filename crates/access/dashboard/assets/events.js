@@ -49,6 +49,7 @@ export function describe(event, name, expiry, refund) {
         payout_cut: () => `what payout ${payout} lost to a deficit, or to rounding`,
         restated: () => `a repair found a difference in ${name.asset(asset)}`,
         write_down: () => "this balance's share of the insurance fund's loss",
+        transfer: () => "to or from another account of the same parent",
         repayment: () => "the fund gives back what a write-down took",
       }[type];
       return { kind: words(type), detail: detail?.() ?? "", fee: refund(seizure), change: event.change };

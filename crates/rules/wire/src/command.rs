@@ -86,6 +86,7 @@ pub enum Action {
     ActFor {
         account: Key,
         #[borsh(deserialize_with = "Action::read_inner")]
+        #[serde(deserialize_with = "Action::parse_inner")]
         #[schema(no_recursion)]
         action: Box<Action>,
     },

@@ -20,6 +20,7 @@ const NUMBER_AT: usize = FAMILY_BYTES + TAG.len();
 const ANY_MARKET: u16 = u16::MAX;
 /// The first byte of an [`Action::ActFor`].
 const ACT_FOR: u8 = 19;
+const NESTED: &str = "act_for cannot hold another act_for";
 
 /// Which of its parent's sub-accounts a key names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -182,10 +183,20 @@ impl Action {
         self.check_size()
     }
 
+    /// Refuses in JSON what no replica could read, so that a gateway never passes it on.
+    pub(crate) fn parse_inner<'de, D: serde::Deserializer<'de>>(
+        text: D,
+    ) -> Result<Box<Self>, D::Error> {
+        match Deserialize::deserialize(text)? {
+            Self::ActFor { .. } => Err(serde::de::Error::custom(NESTED)),
+            action => Ok(Box::new(action)),
+        }
+    }
+
     /// Refuses a nested `ActFor` before reading it, or a long chain would overflow the stack.
     pub(crate) fn read_inner(reader: &mut impl Read) -> io::Result<Box<Self>> {
         match u8::deserialize_reader(reader)? {
-            ACT_FOR => Err(io::Error::other("act_for cannot hold another act_for")),
+            ACT_FOR => Err(io::Error::other(NESTED)),
             variant => {
                 let mut whole: &mut dyn Read = &mut io::Cursor::new([variant]).chain(reader);
                 Box::deserialize_reader(&mut whole)
@@ -222,6 +233,8 @@ mod tests {
         assert_eq!(once.check_size(), Ok(()));
         let twice = wrap(once);
         assert!(borsh::from_slice::<Action>(&encode(&twice)).is_err());
+        let parses = |it: &Action| serde_json::from_value::<Action>(serde_json::json!(it)).is_ok();
+        assert!(parses(twice.inner()) && !parses(&twice));
         assert!(twice.check_size().is_err());
     }
 }

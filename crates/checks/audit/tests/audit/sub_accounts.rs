@@ -36,6 +36,10 @@ fn account(world: &World, account: Key) -> Account {
     }
 }
 
+fn claimed(world: &World, key: Key) -> Amount {
+    account(world, key).claims.iter().map(|it| it.amount).sum()
+}
+
 /// Sub-account 1 has won about $100, and sub-account 2 is open.
 fn winner() -> World {
     let mut world = World::found(HOUR);
@@ -68,16 +72,16 @@ fn found_after(mut world: World, ledger: LedgerId, change: impl Fn(&mut Action))
 fn moved_collateral_backs_neither_account_on_the_way() {
     let mut world = World::found(HOUR);
     let lien = fund(&mut world, sub(1));
-    let credits = |world: &World| [1, 2].map(|it| account(world, sub(it)).margin.credit);
+    let claims = |world: &World| [1, 2].map(|it| claimed(world, sub(it)));
     world.relayed[0] = (false, true);
     ask(&mut world, FIRST, moving(lien, sub(2))).unwrap();
     world.pass(2);
-    assert_eq!(credits(&world), [600, 0].map(Usd::whole));
+    assert_eq!(claims(&world), [600, 0].map(Amount::whole));
 
     let state = world.export(FIRST);
     world.relayed[0] = (true, true);
     world.pass(2);
-    assert_eq!(credits(&world), [600, 400].map(Usd::whole));
+    assert_eq!(claims(&world), [600, 400].map(Amount::whole));
     world.read_all(&[sub(1), sub(2)]);
     assert_eq!(world.tape.audit_from(&state).violations, []);
 
@@ -113,7 +117,7 @@ fn collateral_comes_back_from_a_venue_that_still_runs_version_3() {
     let (lien, parent) = (fund(&mut world, sub(1)), trader("parent").public());
     ask(&mut world, FIRST, moving(lien, parent)).unwrap();
     world.pass(3);
-    assert_eq!(account(&world, parent).margin.credit, Usd::whole(400));
+    assert_eq!(claimed(&world, parent), Amount::whole(400));
 
     world.upgrade(VENUE);
     world.pass(3);

@@ -51,7 +51,7 @@ fn an_isolated_position_loses_only_its_own_collateral() {
     desk.finish_work();
     let failed = desk.account_of(isolated);
     assert_eq!((failed.positions.len(), failed.margin.credit), (0, Usd::ZERO));
-    assert_eq!([key('P'), sub(1)].map(|it| desk.account_of(it).margin.equity), [n("5000"); 2]);
+    assert_eq!([key('P'), sub(1)].map(|it| desk.account_of(it).margin.equity), [n("4900"); 2]);
 }
 
 #[test]
@@ -141,7 +141,7 @@ fn a_parent_has_one_share_of_the_leaders_turns() {
     open(&mut desk, sub(2), "250");
     let venue = Versioned::V4(Box::new(reload(&desk.venue)));
     let share = venue.trader(&key('P'), None).unwrap();
-    assert_eq!(share.credit, n("111000"));
+    assert_eq!(share.credit, n("108975"));
     assert_eq!([1, 2].map(|it| venue.trader(&key('P'), Some(&sub(it)))), [Some(share); 2]);
     assert_eq!([key('P'), sub(1)].map(|it| venue.trader(&key('L'), Some(&it))), [None; 2]);
 }
