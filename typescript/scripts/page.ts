@@ -21,7 +21,7 @@ export async function buildPage(): Promise<Record<string, string>> {
     write: false,
   });
   const packages = Object.keys(metafile.inputs).flatMap(
-    (it) => /^node_modules\/([^/]+)/.exec(it)?.[1] ?? [],
+    (it) => /^node_modules\/((?:@[^/]+\/)?[^/]+)/.exec(it)?.[1] ?? [],
   );
   return {
     ...Object.fromEntries(outputFiles.map((it) => [basename(it.path), it.text])),

@@ -3,7 +3,14 @@
 import type { Action, Done, Instruction, InstructionResult } from "./schema.js";
 import { millionths } from "./values.js";
 
-const HARMLESS_TWICE = ["report", "timed_report", "extend", "dead_mans_switch", "approve_agent", "prefer"];
+const HARMLESS_TWICE = [
+  "report",
+  "timed_report",
+  "extend",
+  "dead_mans_switch",
+  "approve_agent",
+  "prefer",
+];
 
 function typeOf(action: Action): Action["type"] {
   if (action.type === "act_for") return typeOf(action.action);

@@ -690,6 +690,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/ledgers/{ledger}/sub-accounts/{parent}": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** A key's sub-accounts that hold or owe anything on a ledger */
+        get: operations["sub_accounts"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/ledgers/{ledger}/supply": {
         parameters: {
             query?: never;
@@ -1045,11 +1062,16 @@ export interface components {
             fee_tier?: components["schemas"]["FeeTier"] | null;
             /** @description Those of `orders` whose trigger has fired, and which are still trying to fill. */
             fired: components["schemas"]["OrderId"][];
+            /** @description The groups that have orders, a switch or protection. */
+            groups?: components["schemas"]["OrderGroup"][];
             /** @description What was seized during a reported fall, and goes back to it unless that fall is confirmed. */
             held?: components["schemas"]["HeldUnits"][];
             margin: components["schemas"]["Margin"];
+            /** @description The options of those `orders` that have any, or that are legs of a bracket. */
+            order_options?: components["schemas"]["OpenOptions"][];
             orders: components["schemas"]["OpenOrder"][];
             positions: components["schemas"]["Position"][];
+            preferences?: components["schemas"]["Preferences"];
             /** @description Seizures whose result has not arrived. */
             seizures: components["schemas"]["Seizure"][];
             volume: components["schemas"]["Volume"];
@@ -1160,6 +1182,35 @@ export interface components {
             markets: components["schemas"]["MarketPrice"][];
             /** @enum {string} */
             type: "timed_report";
+        } | {
+            account: components["schemas"]["Key"];
+            action: components["schemas"]["Action"];
+            /** @enum {string} */
+            type: "act_for";
+        } | {
+            account: components["schemas"]["Key"];
+            /** @enum {string} */
+            type: "fund_sub_account";
+            upkeep: components["schemas"]["Upkeep"];
+        } | {
+            amount?: components["schemas"]["Amount"] | null;
+            lien: components["schemas"]["LienId"];
+            life?: components["schemas"]["Span"] | null;
+            seize_max?: components["schemas"]["Usd"] | null;
+            to: components["schemas"]["Key"];
+            /** @enum {string} */
+            type: "move_collateral";
+        } | {
+            from: components["schemas"]["Key"];
+            to: components["schemas"]["Key"];
+            /** @enum {string} */
+            type: "transfer_cash";
+            value: components["schemas"]["Usd"];
+        } | {
+            account?: components["schemas"]["Key"] | null;
+            preference: components["schemas"]["Preference"];
+            /** @enum {string} */
+            type: "prefer";
         };
         /** @description A collateral ledger that joined after the founding, as the venue records it. */
         AddedLedger: {
@@ -1365,6 +1416,13 @@ export interface components {
             proven: components["schemas"]["Height"];
             upper?: components["schemas"]["Height"] | null;
         };
+        /** @description The marks at which to close what an entry opens. Each makes a leg: a held, reduce-only market order. */
+        Bracket: {
+            /** @description How much worse than the mark a leg may fill. */
+            slippage: components["schemas"]["Rate"];
+            stop_loss?: components["schemas"]["Price"] | null;
+            take_profit?: components["schemas"]["Price"] | null;
+        };
         /** @description One line of arithmetic. `result` is in dollars, unless `what` names units. */
         Calculation: {
             result: string;
@@ -1438,6 +1496,10 @@ export interface components {
         } | {
             /** @enum {string} */
             type: "rounding";
+        } | {
+            /** @enum {string} */
+            type: "transfer";
+            with: components["schemas"]["Key"];
         };
         Cause: components["schemas"]["Refusal"] | {
             code: components["schemas"]["Fault"];
@@ -1479,6 +1541,11 @@ export interface components {
             term: number;
             /** @description A ledger takes checkpoints of version 2 only, and handovers of version 1 as well. */
             version?: components["schemas"]["Version"];
+        };
+        /** @description The initial margin that an account has chosen for a market. The market's own applies if it is higher. */
+        ChosenMargin: {
+            market: components["schemas"]["MarketId"];
+            rate: components["schemas"]["Rate"];
         };
         /** @description What the venue may still seize of a lien. */
         Claim: {
@@ -1885,6 +1952,36 @@ export interface components {
             seizure: components["schemas"]["SeizureId"];
             /** @enum {string} */
             type: "held_settled";
+        } | {
+            account: components["schemas"]["Key"];
+            preference: components["schemas"]["Preference"];
+            /** @enum {string} */
+            type: "preferred";
+        } | {
+            account: components["schemas"]["Key"];
+            equity: components["schemas"]["Usd"];
+            level: components["schemas"]["Rate"];
+            maintenance: components["schemas"]["Usd"];
+            /** @enum {string} */
+            type: "margin_call";
+        } | {
+            account: components["schemas"]["Key"];
+            entry: components["schemas"]["OrderId"];
+            order: components["schemas"]["OrderId"];
+            /** @enum {string} */
+            type: "bracket_leg";
+        } | {
+            account: components["schemas"]["Key"];
+            change: components["schemas"]["OrderChange"];
+            group: components["schemas"]["GroupId"];
+            /** @enum {string} */
+            type: "group_cancelled";
+        } | {
+            account: components["schemas"]["Key"];
+            group: components["schemas"]["GroupId"];
+            protection?: components["schemas"]["Protection"] | null;
+            /** @enum {string} */
+            type: "group_protected";
         };
         /** @description `amount` is claimed on liens that expire within `within`. */
         Expiring: {
@@ -2143,6 +2240,11 @@ export interface components {
             amount: components["schemas"]["Amount"];
             to: components["schemas"]["Key"];
         };
+        /**
+         * Format: u-int8
+         * @description A trader's own number for a group of its orders, from 0 to 255.
+         */
+        GroupId: number;
         /** @description What happened to one account. */
         Harm: {
             bankrupt: boolean;
@@ -2244,6 +2346,25 @@ export interface components {
             trigger?: components["schemas"]["Price"] | null;
             /** @enum {string} */
             type: "modify";
+        } | {
+            options: components["schemas"]["OrderOptions"];
+            order: components["schemas"]["NewOrder"];
+            /** @enum {string} */
+            type: "place_with";
+        } | {
+            group: components["schemas"]["GroupId"];
+            /** @enum {string} */
+            type: "cancel_group";
+        } | {
+            after?: components["schemas"]["Span"] | null;
+            group: components["schemas"]["GroupId"];
+            /** @enum {string} */
+            type: "group_switch";
+        } | {
+            group: components["schemas"]["GroupId"];
+            protection?: components["schemas"]["Protection"] | null;
+            /** @enum {string} */
+            type: "protect_group";
         };
         /** @description What one instruction did. */
         InstructionResult: {
@@ -2680,6 +2801,12 @@ export interface components {
             size: components["schemas"]["Size"];
             trigger?: components["schemas"]["Trigger"] | null;
         };
+        /** @description The options of one open order. */
+        OpenOptions: {
+            entry?: components["schemas"]["OrderId"] | null;
+            options: components["schemas"]["OrderOptions"];
+            order: components["schemas"]["OrderId"];
+        };
         /** @description An order on the book, or held for its trigger. */
         OpenOrder: {
             id: components["schemas"]["OrderId"];
@@ -2791,7 +2918,15 @@ export interface components {
          * @description Why an open order changed.
          * @enum {string}
          */
-        OrderChange: "opened" | "amended" | "triggered" | "partly_filled" | "filled" | "cancelled" | "self_trade" | "margin_short" | "link_stale" | "nothing_to_reduce" | "outside_band" | "open_interest_cap" | "dead_mans_switch" | "liquidation" | "prices_stale" | "match_limit" | "would_cross" | "delisted";
+        OrderChange: "opened" | "amended" | "triggered" | "partly_filled" | "filled" | "cancelled" | "self_trade" | "margin_short" | "link_stale" | "nothing_to_reduce" | "outside_band" | "open_interest_cap" | "dead_mans_switch" | "liquidation" | "prices_stale" | "match_limit" | "would_cross" | "delisted" | "expired" | "protection" | "other_leg_filled";
+        /** @description One of an account's groups of orders. */
+        OrderGroup: {
+            cancel_at?: components["schemas"]["Stamp"] | null;
+            /** @description Whether its protection has tripped, and it still refuses orders. */
+            frozen: boolean;
+            id: components["schemas"]["GroupId"];
+            protection?: components["schemas"]["Protection"] | null;
+        };
         /**
          * Format: u-int64
          * @description The venue's number for an order, never reused.
@@ -2814,6 +2949,13 @@ export interface components {
             slippage: components["schemas"]["Rate"];
             /** @enum {string} */
             type: "market";
+        };
+        /** @description The options of an order, beyond those that every version has. */
+        OrderOptions: {
+            bracket?: components["schemas"]["Bracket"] | null;
+            expires_at?: components["schemas"]["Stamp"] | null;
+            group?: components["schemas"]["GroupId"] | null;
+            trail?: components["schemas"]["Rate"] | null;
         };
         OrderPage: {
             items: components["schemas"]["OpenOrder"][];
@@ -3020,6 +3162,28 @@ export interface components {
             size: components["schemas"]["Size"];
             unrealised: components["schemas"]["Usd"];
         };
+        /** @description One choice. `None` restores the default. */
+        Preference: {
+            market: components["schemas"]["MarketId"];
+            rate?: components["schemas"]["Rate"] | null;
+            /** @enum {string} */
+            type: "initial_margin";
+        } | {
+            level?: components["schemas"]["Rate"] | null;
+            /** @enum {string} */
+            type: "margin_call";
+        } | {
+            asset?: components["schemas"]["AssetId"] | null;
+            /** @enum {string} */
+            type: "seize_first";
+        };
+        /** @description All of an account's choices. They end when it holds and owes nothing. */
+        Preferences: {
+            /** @description In order of market. */
+            initial_margins: components["schemas"]["ChosenMargin"][];
+            margin_call?: components["schemas"]["Rate"] | null;
+            seize_first?: components["schemas"]["AssetId"] | null;
+        };
         /** @description An account before and after an action that was only tried. */
         Preview: {
             after: components["schemas"]["Account"];
@@ -3089,6 +3253,15 @@ export interface components {
             /** @enum {string} */
             type: "error";
         };
+        /** @description Market maker protection. A group is cancelled and frozen by the fill that reaches a limit. */
+        Protection: {
+            freeze?: components["schemas"]["Span"] | null;
+            /** @description The limit on the value bought plus the value sold, in all markets. */
+            gross_max: components["schemas"]["Usd"];
+            net_max?: components["schemas"]["Usd"] | null;
+            /** @description How long its resting orders' fills are added up, from the first. */
+            window: components["schemas"]["Span"];
+        };
         /** @description The timing that every ledger of a deployment must share. It is fixed at founding. */
         Protocol: {
             /**
@@ -3144,11 +3317,16 @@ export interface components {
                 fee_tier?: components["schemas"]["FeeTier"] | null;
                 /** @description Those of `orders` whose trigger has fired, and which are still trying to fill. */
                 fired: components["schemas"]["OrderId"][];
+                /** @description The groups that have orders, a switch or protection. */
+                groups?: components["schemas"]["OrderGroup"][];
                 /** @description What was seized during a reported fall, and goes back to it unless that fall is confirmed. */
                 held?: components["schemas"]["HeldUnits"][];
                 margin: components["schemas"]["Margin"];
+                /** @description The options of those `orders` that have any, or that are legs of a bracket. */
+                order_options?: components["schemas"]["OpenOptions"][];
                 orders: components["schemas"]["OpenOrder"][];
                 positions: components["schemas"]["Position"][];
+                preferences?: components["schemas"]["Preferences"];
                 /** @description Seizures whose result has not arrived. */
                 seizures: components["schemas"]["Seizure"][];
                 volume: components["schemas"]["Volume"];
@@ -3308,6 +3486,12 @@ export interface components {
                 differences: components["schemas"]["Difference"][];
                 statement?: components["schemas"]["Statement"] | null;
             };
+        };
+        /** @description A value, and the block that it was read at. */
+        Read_SubAccountKeys: {
+            at: components["schemas"]["BlockInfo"];
+            /** @description In ascending order. */
+            value: components["schemas"]["Key"][];
         };
         /** @description A value, and the block that it was read at. */
         Read_Vec_Cap: {
@@ -3612,6 +3796,10 @@ export interface components {
             code: "not_activated";
             /** Format: u-int16 */
             needed: number;
+        } | {
+            /** @enum {string} */
+            code: "group_frozen";
+            group: components["schemas"]["GroupId"];
         });
         /** @description One ledger's half of a link's repair. */
         Repair: {
@@ -3936,6 +4124,8 @@ export interface components {
             /** @description This gateway's history of each ledger, if it keeps one. While any is stuck, `healthy` is false. */
             history?: components["schemas"]["HistoryStatus"][] | null;
         };
+        /** @description In ascending order. */
+        SubAccountKeys: components["schemas"]["Key"][];
         Subject: {
             lien: components["schemas"]["LienId"];
             /** @enum {string} */
@@ -4197,6 +4387,14 @@ export interface components {
             /** @enum {string} */
             type: "versions";
             value: components["schemas"]["Versions"];
+        } | {
+            /** @enum {string} */
+            type: "sub_accounts";
+            value: components["schemas"]["Key"][];
+        } | {
+            /** @enum {string} */
+            type: "preferences";
+            value: components["schemas"]["Preferences"];
         };
         /** @description The value that an account's orders have traded. The larger of the two decides its tier. */
         Volume: {
@@ -4253,6 +4451,7 @@ export type BlockInfo = components['schemas']['BlockInfo'];
 export type Blocks = components['schemas']['Blocks'];
 export type Book = components['schemas']['Book'];
 export type Bound = components['schemas']['Bound'];
+export type Bracket = components['schemas']['Bracket'];
 export type Calculation = components['schemas']['Calculation'];
 export type Candle = components['schemas']['Candle'];
 export type Cap = components['schemas']['Cap'];
@@ -4261,6 +4460,7 @@ export type CashReason = components['schemas']['CashReason'];
 export type Cause = components['schemas']['Cause'];
 export type Certificate = components['schemas']['Certificate'];
 export type Checkpoint = components['schemas']['Checkpoint'];
+export type ChosenMargin = components['schemas']['ChosenMargin'];
 export type Claim = components['schemas']['Claim'];
 export type ClaimChange = components['schemas']['ClaimChange'];
 export type ClaimPage = components['schemas']['ClaimPage'];
@@ -4301,6 +4501,7 @@ export type FreezeCause = components['schemas']['FreezeCause'];
 export type Frontier = components['schemas']['Frontier'];
 export type FundingRate = components['schemas']['FundingRate'];
 export type Grant = components['schemas']['Grant'];
+export type GroupId = components['schemas']['GroupId'];
 export type Harm = components['schemas']['Harm'];
 export type Hash = components['schemas']['Hash'];
 export type Height = components['schemas']['Height'];
@@ -4351,11 +4552,14 @@ export type Names = components['schemas']['Names'];
 export type NearBreach = components['schemas']['NearBreach'];
 export type Nearest = components['schemas']['Nearest'];
 export type NewOrder = components['schemas']['NewOrder'];
+export type OpenOptions = components['schemas']['OpenOptions'];
 export type OpenOrder = components['schemas']['OpenOrder'];
 export type Operation = components['schemas']['Operation'];
 export type OrderChange = components['schemas']['OrderChange'];
+export type OrderGroup = components['schemas']['OrderGroup'];
 export type OrderId = components['schemas']['OrderId'];
 export type OrderKind = components['schemas']['OrderKind'];
+export type OrderOptions = components['schemas']['OrderOptions'];
 export type OrderPage = components['schemas']['OrderPage'];
 export type OrderRef = components['schemas']['OrderRef'];
 export type OrderReport = components['schemas']['OrderReport'];
@@ -4374,6 +4578,8 @@ export type PayoutId = components['schemas']['PayoutId'];
 export type PayoutInFlight = components['schemas']['PayoutInFlight'];
 export type Pending = components['schemas']['Pending'];
 export type Position = components['schemas']['Position'];
+export type Preference = components['schemas']['Preference'];
+export type Preferences = components['schemas']['Preferences'];
 export type Preview = components['schemas']['Preview'];
 export type Price = components['schemas']['Price'];
 export type PriceMove = components['schemas']['PriceMove'];
@@ -4383,6 +4589,7 @@ export type Proof = components['schemas']['Proof'];
 export type ProofFault = components['schemas']['ProofFault'];
 export type ProofFile = components['schemas']['ProofFile'];
 export type ProofMessage = components['schemas']['ProofMessage'];
+export type Protection = components['schemas']['Protection'];
 export type Protocol = components['schemas']['Protocol'];
 export type Proven = components['schemas']['Proven'];
 export type Queued = components['schemas']['Queued'];
@@ -4400,6 +4607,7 @@ export type ReadOrderPage = components['schemas']['Read_OrderPage'];
 export type ReadPreview = components['schemas']['Read_Preview'];
 export type ReadRisk = components['schemas']['Read_Risk'];
 export type ReadStatementPage = components['schemas']['Read_StatementPage'];
+export type ReadSubAccountKeys = components['schemas']['Read_SubAccountKeys'];
 export type ReadVecCap = components['schemas']['Read_Vec_Cap'];
 export type ReadVecCertificate = components['schemas']['Read_Vec_Certificate'];
 export type ReadVecSupply = components['schemas']['Read_Vec_Supply'];
@@ -4442,6 +4650,7 @@ export type Stamp = components['schemas']['Stamp'];
 export type Statement = components['schemas']['Statement'];
 export type StatementPage = components['schemas']['StatementPage'];
 export type Status = components['schemas']['Status'];
+export type SubAccountKeys = components['schemas']['SubAccountKeys'];
 export type Subject = components['schemas']['Subject'];
 export type Supply = components['schemas']['Supply'];
 export type Survey = components['schemas']['Survey'];
@@ -7563,6 +7772,89 @@ export interface operations {
                 };
                 content: {
                     "application/octet-stream": string;
+                };
+            };
+            /** @description The request is wrong */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The Host or Origin is not this gateway's */
+            403: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description There is no such thing */
+            404: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Overloaded: wait, and resend */
+            429: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The history is damaged */
+            500: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description No answer in time: wait, and resend */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    sub_accounts: {
+        parameters: {
+            query?: {
+                /** @description The last key of the page before. A page holds at most 1,000. */
+                after?: components["schemas"]["Key"];
+                /** @description `linearizable` unless given. */
+                consistency?: "linearizable" | "committed";
+            };
+            header?: never;
+            path: {
+                /** @description Its id or its name */
+                ledger: string;
+                parent: components["schemas"]["Key"];
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description A key's sub-accounts that hold or owe anything on a ledger */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Read_SubAccountKeys"];
                 };
             };
             /** @description The request is wrong */

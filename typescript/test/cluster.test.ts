@@ -80,7 +80,9 @@ test("one key is an agent and a keeper, and can move nothing out", async () => {
 test("a chosen leverage limits orders", async () => {
   const { client } = await cluster.trader();
   await client.prefer({ type: "initial_margin", market: 0, rate: "1" });
-  assert.deepEqual((await client.account()).preferences?.initial_margins, [{ market: 0, rate: "1" }]);
+  assert.deepEqual((await client.account()).preferences?.initial_margins, [
+    { market: 0, rate: "1" },
+  ]);
   await assert.rejects(client.order(orders.market(0, "buy", "200")), { code: "margin_short" });
 });
 

@@ -243,8 +243,12 @@ impl Venue {
             let grows = change == OrderChange::Amended && owed > Some(&ZERO);
             if grows || is_venues(model) || change == OrderChange::OtherLegFilled {
                 let grown = wide(order.size) - old().map_or(ZERO, |it| wide(it.size));
-                // No order grows past the largest size.
-                let paid = owed.filter(|_| order.size == Size::MAX).map_or(grown, |all| *all);
+                // No order shrinks below nothing, or grows past the largest size.
+                let paid = match (order.size, owed) {
+                    (Size::ZERO, Some(all)) => grown.min(*all),
+                    (Size::MAX, Some(all)) => grown.max(*all),
+                    _ => grown,
+                };
                 model.owe(position, leg, -paid);
             }
             if order.size == Size::ZERO {
