@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use wire::*;
 
+use super::moves::Moves;
 use super::top_ups::TopUps;
 use super::{Collateral, Stock};
 use crate::Check;
@@ -73,7 +74,7 @@ impl Collateral {
     /// Takes one answer of the state that was exported after block `at`.
     pub fn import(&mut self, at: BlockInfo, query: Query, view: View) {
         (self.block, self.height, self.last_return) = (at.number, at.height, at.height);
-        self.top_ups = TopUps::default();
+        (self.top_ups, self.moves) = (TopUps::default(), Moves::default());
         match (query, view) {
             (_, View::Supply(supplies)) => {
                 for Supply { asset, minted, free, pool, .. } in supplies {

@@ -285,8 +285,10 @@ impl Bounds {
             self.holders_can_double(&change, key, account);
             self.crowds_change_nothing(&change, record, key, old);
             let mut commands = record.block.commands.iter().map(|it| &it.command);
-            let asks_here =
-                commands.any(|it| it.signer == key && matches!(it.action, Action::Release { .. }));
+            let asks_here = commands.any(|it| {
+                *it.action.account(&it.signer) == key
+                    && matches!(it.action.inner(), Action::Release { .. })
+            });
             if !record.block.proofs.is_empty() && !asks_here {
                 self.home_releases_keep_their_limits(&change, key);
             }
@@ -344,7 +346,7 @@ impl Bounds {
                     pool.wanted = pool.wanted.max(real(value.0) / change.after.price(asset));
                 }
             };
-            match (&signed.command.action, signed.command.action.operation()) {
+            match (signed.command.action.inner(), signed.command.action.operation()) {
                 (&Action::Payout { asset, value, .. }, _)
                 | (_, Some(&Operation::DrawFund { asset, value, .. })) => want(asset, value),
                 (Action::TimedReport { markets, assets, echo, .. }, _)
