@@ -13,7 +13,7 @@ from urllib.parse import quote, urlencode
 
 import aiohttp
 
-from . import feeds, models, proofs, risk, treasury
+from . import feeds, models, proofs, risk, sub_accounts, treasury
 from .calls import VENUE, Call
 from .clocks import Clocks
 from .commands import Commands
@@ -37,6 +37,7 @@ from .values import (
     decimal_text,
     duration_text,
     microseconds,
+    millionths,
     named_id,
     stamp,
 )
@@ -59,7 +60,8 @@ class AsyncClient:
     `key` signs commands. An agent or a keeper passes its own key and the `account` that it acts
     for, and a reader needs no key. A command must run within `deadline`, and an order that may add
     to a position within `order_deadline` too. A call keeps trying for `patience` seconds. Commands
-    for one ledger run in the order that their calls began.
+    for one ledger run in the order that their calls began. With an `account` from
+    `sub_account_key`, the key acts as that sub-account's owner, and locks from its own free funds.
 
     With the path of the `deployment` file, or its fingerprint, no id that is signed comes from a
     gateway, and a payment or an order counts as refused only if a replica signs that. With either,
@@ -181,7 +183,7 @@ class AsyncClient:
     ) -> treasury.Outcomes[models.Released]:
         """Frees all that margin can spare, and seizes at most `seize_max` dollars in all."""
         called = time.monotonic()
-        if self._commands.principal:
+        if self._commands.principal and not self._commands.child:
             raise ValueError("only the owner's own key can release its liens")
         wanted = None if asset is None else (await self.asset(asset)).id
         collateral, called = await self._survey(called)
@@ -249,6 +251,51 @@ class AsyncClient:
             await asyncio.sleep(next(waits))
         raise Unreachable(f"lien {lien.id} is locked, but the venue has no proof of it yet")
 
+    # Sub-accounts
+
+    async def sub_accounts(self, account: str | None = None) -> list[str]:
+        """The keys of the sub-accounts that hold or owe anything, on any ledger that answers."""
+        parent, found = self._owner(account), set[str]()
+        readings = (await self.collateral(parent)).ledgers
+        for ledger in (id for id, reading in enumerate(readings) if reading.at):
+            path = f"/v1/ledgers/{ledger}/sub-accounts/{quote(parent, safe='')}"
+            try:
+                found.update(page := await self._read(path))
+            except Refused as refusal:
+                # The venue does not know this query before version 4.
+                if refusal.code == "wrong_ledger":
+                    continue
+                raise
+            while len(page) == sub_accounts.PAGE_MAX:
+                after = page[-1]
+                page = [key for key in await self._read(f"{path}?after={after}") if key > after]
+                found.update(page)
+        return sorted(found)
+
+    async def move_collateral(
+        self,
+        lien: str,
+        to: str,
+        amount: Number | None = None,
+        *,
+        life: Duration | None,
+        seize_max: Number | None = None,
+    ) -> None:
+        """Releases from a lien, and passes that `to` the parent or another sub-account.
+
+        It is locked there for `life`, or with `None` left free. This returns once the lien's ledger
+        has asked the venue, and that ledger's feed gives the answer.
+        """
+        fields = {"to": usable_key(to, "recipient"), "amount": _optional(decimal_text, amount)}
+        fields["life"] = _optional(duration_text, life)
+        fields["seize_max"] = _optional(decimal_text, seize_max)
+        await self.execute(lien_parts(lien)[0], {"type": "move_collateral", "lien": lien, **fields})
+
+    async def transfer_cash(self, to: str, dollars: Number) -> None:
+        """Sends cash at the venue `to` the parent or another sub-account, which must be open."""
+        ends = {"from": self._account(), "to": usable_key(to, "recipient")}
+        await self.execute(VENUE, {"type": "transfer_cash", **ends, "value": decimal_text(dollars)})
+
     # Trading
 
     async def trade(self, *instructions: Json, call: Call | None = None) -> list[models.Result]:
@@ -271,6 +318,31 @@ class AsyncClient:
         """
         fields = {"account": self._acts_for, "after": _optional(duration_text, after)}
         await self.execute(VENUE, {"type": "dead_mans_switch", **fields}, call=call)
+
+    async def set_leverage(
+        self, market: str | int, leverage: Number | None, *, call: Call | None = None
+    ) -> None:
+        """Limits new risk, releases and payouts in a market. `None` restores the market's most."""
+        rate = None
+        if leverage is not None:
+            if (times := millionths(decimal_text(leverage))) < 10**6:
+                raise ValueError("leverage must be at least 1")
+            rate = decimal_text(Decimal(10**12 // times).scaleb(-6))
+        id = (await self.market(market)).id
+        await self._prefer({"type": "initial_margin", "market": id, "rate": rate}, call)
+
+    async def set_margin_call(self, level: Number | None) -> None:
+        """Asks for a `margin_call` event when equity is under `level` times maintenance margin."""
+        await self._prefer({"type": "margin_call", "level": _optional(decimal_text, level)})
+
+    async def seize_first(self, asset: str | int | None) -> None:
+        """Has debts seized from `asset` ahead of the other liens that are far from expiry."""
+        id = None if asset is None else (await self.asset(asset)).id
+        await self._prefer({"type": "seize_first", "asset": id})
+
+    async def _prefer(self, preference: Json, call: Call | None = None) -> None:
+        action = {"type": "prefer", "account": self._acts_for, "preference": preference}
+        await self.execute(VENUE, action, call=call)
 
     async def approve_agent(self, agent: str, life: Duration | None) -> None:
         """Lets another key trade, but not move collateral, for `life`. `None` stops it."""
@@ -627,6 +699,8 @@ class AsyncClient:
 
     def _kept(self, upkeep: Json) -> Json:
         """For another's account, a lock, top-up or extension is sent as its keeper."""
+        if child := self._commands.child:
+            return {"type": "fund_sub_account", "account": child, "upkeep": upkeep}
         owner = self._commands.principal
         return upkeep if owner is None else {"type": "keep", "owner": owner, "upkeep": upkeep}
 

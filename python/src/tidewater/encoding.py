@@ -98,6 +98,17 @@ _order = _record(
     trigger=_optional(_choice(stop=_record(mark=_price), take_profit=_record(mark=_price))),
     client_id=_optional(_id),
 )
+_group = _integer(1)
+_bracket = _record(take_profit=_optional(_price), stop_loss=_optional(_price), slippage=_rate)
+_options = _record(
+    bracket=_optional(_bracket),
+    trail=_optional(_rate),
+    expires_at=_optional(_u64),
+    group=_optional(_group),
+)
+_protection = _record(
+    window=_span, gross_max=_usd, net_max=_optional(_usd), freeze=_optional(_span)
+)
 _instruction = _choice(
     place=_record(order=_order),
     amend=_record(order=_order_ref, price=_price, size=_size),
@@ -106,6 +117,10 @@ _instruction = _choice(
     modify=_record(
         order=_order_ref, price=_optional(_price), total=_optional(_size), trigger=_optional(_price)
     ),
+    place_with=_record(order=_order, options=_options),
+    cancel_group=_record(group=_group),
+    group_switch=_record(group=_group, after=_optional(_span)),
+    protect_group=_record(group=_group, protection=_optional(_protection)),
 )
 _upkeep = {
     "lock": _record(asset=_u16, amount=_amount, life=_span),
@@ -118,7 +133,7 @@ PRICE_ITEMS = {
 }
 _prices = {f"{kind}s": _list(item) for kind, item in PRICE_ITEMS.items()}
 _echo = _record(term=_u64, stamp=_u64)
-_action = _choice(
+_action: Encoder = _choice(
     mint=_record(asset=_u16, grants=_list(_record(to=_key, amount=_amount))),
     transfer=_record(asset=_u16, to=_key, amount=_amount),
     **_upkeep,
@@ -141,6 +156,24 @@ _action = _choice(
     ),
     keep=_record(owner=_key, upkeep=_choice(**_upkeep)),
     timed_report=_record(**_prices, echo=_echo, clock=_u64),
+    act_for=_record(account=_key, action=lambda inner: _action(inner)),
+    fund_sub_account=_record(account=_key, upkeep=_choice(**_upkeep)),
+    move_collateral=_record(
+        lien=_lien,
+        to=_key,
+        amount=_optional(_amount),
+        life=_optional(_span),
+        seize_max=_optional(_usd),
+    ),
+    transfer_cash=_record(**{"from": _key}, to=_key, value=_usd),
+    prefer=_record(
+        account=_optional(_key),
+        preference=_choice(
+            initial_margin=_record(market=_u16, rate=_optional(_rate)),
+            margin_call=_record(level=_optional(_rate)),
+            seize_first=_record(asset=_optional(_u16)),
+        ),
+    ),
 )
 _command = _record(
     deployment=_id, ledger=_u16, signer=_key, request=_id, deadline=_u64, action=_action

@@ -86,6 +86,7 @@ pub enum Action {
     ActFor {
         account: Key,
         #[borsh(deserialize_with = "Action::read_inner")]
+        #[serde(deserialize_with = "Action::parse_inner")]
         #[schema(no_recursion)]
         action: Box<Action>,
     },
@@ -204,9 +205,16 @@ impl Action {
     pub fn reduces_risk(&self) -> bool {
         match self {
             Action::Trade { instructions, .. } => instructions.iter().all(|it| match it {
-                Instruction::Cancel { .. } | Instruction::CancelAll { .. } => true,
-                Instruction::Place { order } => order.reduce_only,
-                Instruction::Amend { .. } | Instruction::Modify { .. } => false,
+                Instruction::Cancel { .. }
+                | Instruction::CancelAll { .. }
+                | Instruction::CancelGroup { .. }
+                | Instruction::GroupSwitch { .. } => true,
+                Instruction::Place { order } | Instruction::PlaceWith { order, .. } => {
+                    order.reduce_only
+                }
+                Instruction::Amend { .. }
+                | Instruction::Modify { .. }
+                | Instruction::ProtectGroup { .. } => false,
             }),
             Action::DeadMansSwitch { .. }
             | Action::Lock { .. }

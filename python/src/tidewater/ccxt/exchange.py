@@ -41,10 +41,32 @@ class Tidewater(MarketData):
     ) -> list[Json]:
         given.refuse(params)
         wanted = {self._market_id(symbol) for symbol in symbols or []}
-        held = [it for it in self.client.account().positions if not wanted or it.market in wanted]
+        account = self.client.account()
+        held = [it for it in account.positions if not wanted or it.market in wanted]
         terms = [it.market for it in self.client.listings().markets]
-        fields = (self._in(it.market, structures.position(it, terms[it.market])) for it in held)
+        fields = (
+            self._in(it.market, structures.position(it, terms[it.market], account.preferences))
+            for it in held
+        )
         return [self.safe_position(it) for it in fields]
+
+    @translated
+    def set_leverage(
+        self, leverage: float, symbol: str | None = None, params: Json | None = None
+    ) -> Json:
+        given.refuse(params)
+        if symbol is None:
+            raise ccxt.ArgumentsRequired("set_leverage needs a symbol")
+        self._signer().set_leverage(self._market_id(symbol), str(leverage), call=self._call())
+        return {}
+
+    @translated
+    def fetch_leverage(self, symbol: str, params: Json | None = None) -> Json:
+        given.refuse(params)
+        terms = self.client.listings().markets[self._market_id(symbol)].market
+        rate = self.client.account().preferences.initial_margin(terms)
+        sides = dict.fromkeys(("longLeverage", "shortLeverage"), structures.leverage(rate))
+        return {**structures.info(terms), "symbol": symbol, "marginMode": "cross", **sides}
 
     def fetch_position(self, symbol: str, params: Json | None = None) -> Json:
         """With no position, it has no `side` and 0 `contracts`."""
@@ -137,15 +159,23 @@ class Tidewater(MarketData):
         self, symbol: str | None = None, params: Json | None = None
     ) -> list[Json]:
         """The venue says only how many there were, which is `orders` in the one result's `info`."""
-        given.refuse(params)
-        call, client = self._call(), self._signer()
-        result = client.order(orders.cancel_all(self._optional_id(symbol)), call=call)
+        with given.reading(params) as left:
+            group = given.group(left)
+        if group is not None and symbol is not None:
+            raise ccxt.NotSupported("tidewater cancels a group in all markets; give no symbol")
+        call, client, market = self._call(), self._signer(), self._optional_id(symbol)
+        instruction = orders.cancel_all(market) if group is None else orders.cancel_group(group)
+        result = client.order(instruction, call=call)
         return [self._order({**structures.info(result), "symbol": symbol, "status": "canceled"})]
 
     @translated
     def cancel_all_orders_after(self, timeout: int | None, params: Json | None = None) -> Json:
-        given.refuse(params)
-        self._signer().dead_mans_switch(f"{timeout}ms" if timeout else None, call=self._call())
+        with given.reading(params) as left:
+            group, after = given.group(left), f"{timeout}ms" if timeout else None
+        if group is None:
+            self._signer().dead_mans_switch(after, call=self._call())
+        else:
+            self._signer().order(orders.group_switch(group, after), call=self._call())
         return {}
 
     @translated
@@ -275,6 +305,7 @@ class Tidewater(MarketData):
         with given.reading(params) as left:
             options: dict[str, Any] = {
                 "kind": given.kind(left),
+                **given.order_options(left),
                 "client_id": given.client_id(left),
                 "slippage": self.number_to_string(left.pop("slippage", 0.01)),
                 **self._trigger(symbol, side, left),

@@ -22,6 +22,7 @@ impl Venue {
         let arrivals = self.block.arrivals.number(account, instructions.len());
         for ((&instruction, result), mut arrival) in instructions.iter().zip(results).zip(arrivals)
         {
+            self.options.expect(account, &instruction, result, self.now.stamp);
             let &InstructionResult::Placed { order: id, filled, notional, open, .. } = result
             else {
                 continue;
@@ -29,8 +30,21 @@ impl Venue {
             if self.awaits_a_link(Lean::Surely) {
                 self.block.incoming.insert(id);
             }
+            if let Instruction::Place { order } | Instruction::PlaceWith { order, .. } = instruction
+            {
+                let market = order.market;
+                let is_allowed = crate::family::isolated_in(account).is_none_or(|it| it == market);
+                require!(
+                    out,
+                    is_allowed,
+                    Unauthorised,
+                    "{account} is isolated, and placed an order in market {market}"
+                );
+            }
             let most = match instruction {
-                Instruction::Place { order } => Some(order.size),
+                Instruction::Place { order } | Instruction::PlaceWith { order, .. } => {
+                    Some(order.size)
+                }
                 Instruction::Amend { size, .. } => Some(size),
                 Instruction::Modify { total, .. } => total,
                 _ => Some(Size::ZERO),
@@ -47,7 +61,7 @@ impl Venue {
                 let taking = Taking { arrival, account, instruction, size, notional };
                 self.block.arrivals.expect_taker(id, taking, self.version < Version::V4);
             }
-            if let Instruction::Place { order } = instruction
+            if let Some(order) = instruction.new_order()
                 && self.is_v4()
                 && open > Size::ZERO
             {
@@ -140,7 +154,9 @@ impl Venue {
                 told.size -= size;
                 told.notional -= wide(fill.notional).abs();
                 let asked = match told.instruction {
-                    Instruction::Place { order } => Some(order),
+                    Instruction::Place { order } | Instruction::PlaceWith { order, .. } => {
+                        Some(order)
+                    }
                     Instruction::Amend { price, .. }
                     | Instruction::Modify { price: Some(price), .. } => open.map(|it| NewOrder {
                         reduce_only: it.reduce_only,
@@ -270,7 +286,10 @@ impl Venue {
 /// Whether an instruction may ask to take some of an order off the book of `market`.
 fn may_remove(instruction: &Instruction, market: MarketId) -> bool {
     match instruction {
-        Instruction::Place { .. } => false,
+        Instruction::Place { .. }
+        | Instruction::PlaceWith { .. }
+        | Instruction::GroupSwitch { .. }
+        | Instruction::ProtectGroup { .. } => false,
         Instruction::CancelAll { market: Some(named) } => *named == market,
         _ => true,
     }

@@ -37,7 +37,7 @@ pub struct Bounds {
     protocol: Protocol,
     block: u64,
     term: u64,
-    now: Stamp,
+    pub now: Stamp,
     traders: BTreeMap<Key, Trader>,
     assets: BTreeMap<AssetId, Pool>,
     interval: Interval,
@@ -104,6 +104,15 @@ pub struct Change<'a> {
     pub events: &'a [Event],
 }
 
+fn sender_of_cash(event: &Event) -> Option<Key> {
+    match *event {
+        Event::Cash { account, reason: CashReason::Transfer { .. }, change, .. } => {
+            (change < Usd::ZERO).then_some(account)
+        }
+        _ => None,
+    }
+}
+
 impl Change<'_> {
     pub fn has_operation(&self) -> bool {
         self.has(|it| matches!(it, Event::Operated { .. }))
@@ -114,6 +123,7 @@ impl Change<'_> {
         self.fills(key).any(|it| it.position.0.signum() == it.size.0.signum())
             || self.claims(key).any(|it| it.1 == ClaimChange::Released)
             || self.has(|it| matches!(it, Event::Payout { account, .. } if *account == key))
+            || self.has(|it| sender_of_cash(it) == Some(key))
     }
 
     pub fn has(&self, wanted: impl Fn(&Event) -> bool) -> bool {
@@ -259,6 +269,7 @@ impl Bounds {
         self.prices_are_sound(&change);
         self.fund_is_within_its_caps(&change);
         self.deficits_are_shared(&change);
+        self.transfers_dodge_nothing(&change);
         self.orders_do_as_asked(&change);
         for risk in &after.risk.assets {
             self.pool_is_within_its_limits(&change, risk);
@@ -274,14 +285,23 @@ impl Bounds {
             self.holders_can_double(&change, key, account);
             self.crowds_change_nothing(&change, record, key, old);
             let mut commands = record.block.commands.iter().map(|it| &it.command);
-            let asks_here =
-                commands.any(|it| it.signer == key && matches!(it.action, Action::Release { .. }));
+            let asks_here = commands.any(|it| {
+                *it.action.account(&it.signer) == key
+                    && matches!(it.action.inner(), Action::Release { .. })
+            });
             if !record.block.proofs.is_empty() && !asks_here {
                 self.home_releases_keep_their_limits(&change, key);
             }
         }
         self.note_stricter_terms(&change);
         self.books = Books { in_grace: !self.graces.is_empty(), ..after };
+    }
+
+    /// Cash that pays a relative's debt escapes any write-down, so none moves in a deficit.
+    fn transfers_dodge_nothing(&mut self, change: &Change) {
+        let value = change.before.risk.fund_value;
+        let is_fair = value >= Usd::ZERO || !change.has(|it| sender_of_cash(it).is_some());
+        require!(self, is_fair, "transfer: cash moved while the fund was worth {value}");
     }
 
     fn crowds_change_nothing(&mut self, change: &Change, record: &Record, key: Key, old: &Account) {
@@ -326,7 +346,7 @@ impl Bounds {
                     pool.wanted = pool.wanted.max(real(value.0) / change.after.price(asset));
                 }
             };
-            match (&signed.command.action, signed.command.action.operation()) {
+            match (signed.command.action.inner(), signed.command.action.operation()) {
                 (&Action::Payout { asset, value, .. }, _)
                 | (_, Some(&Operation::DrawFund { asset, value, .. })) => want(asset, value),
                 (Action::TimedReport { markets, assets, echo, .. }, _)
@@ -343,7 +363,9 @@ impl Bounds {
                 (Action::Trade { instructions, .. }, _) => {
                     for instruction in instructions {
                         let asked = match *instruction {
-                            Instruction::Place { order } => order.size,
+                            Instruction::Place { order } | Instruction::PlaceWith { order, .. } => {
+                                order.size
+                            }
                             Instruction::Amend { size, .. } => size,
                             Instruction::Modify { total, .. } => total.unwrap_or_default(),
                             _ => continue,
@@ -411,8 +433,13 @@ impl Bounds {
             Event::LockReturned { cause: ReturnCause::SupplyCap, .. } => "locks cut by a cap",
             Event::Payout { account: Key::FUND, .. } => "draws",
             Event::Payout { .. } => "payouts",
+            Event::Cash { reason: CashReason::Transfer { .. }, .. } => "transfers of cash",
             Event::Order { change: OrderChange::Triggered, .. } => "stops fired",
             Event::Order { change: OrderChange::Amended, .. } => "amendments",
+            Event::BracketLeg { .. } => "legs",
+            Event::Order { change: OrderChange::OtherLegFilled, .. } => "legs shrunk",
+            Event::Order { change: OrderChange::Expired, .. } => "expiries",
+            Event::GroupCancelled { change: OrderChange::Protection, .. } => "groups tripped",
             Event::Order { change: OrderChange::MarginShort, .. } => "makers short of margin",
             Event::Doubt { doubt: Some(_), .. } => "prices in doubt",
             Event::Paused { pause: Some(_) } => "pauses",

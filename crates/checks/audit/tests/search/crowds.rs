@@ -45,7 +45,9 @@ pub fn ample_margin_is_never_short(
     let Change { before, after, .. } = change;
     let commands = record.block.commands.iter().zip(&record.effects.receipts);
     let (mut orders, mut is_short) = (Vec::from_iter(old.orders.iter().map(|it| it.order)), false);
-    for (signed, receipt) in commands.filter(|it| it.0.command.signer == key) {
+    for (signed, receipt) in
+        commands.filter(|it| *it.0.command.action.account(&it.0.command.signer) == key)
+    {
         let (Action::Trade { instructions, .. }, Ok(Done::Traded { results })) =
             (&signed.command.action, &receipt.outcome)
         else {
@@ -53,7 +55,9 @@ pub fn ample_margin_is_never_short(
         };
         for (instruction, result) in instructions.iter().zip(results) {
             match *instruction {
-                Instruction::Place { order } => orders.push(order),
+                Instruction::Place { order } | Instruction::PlaceWith { order, .. } => {
+                    orders.push(order)
+                }
                 Instruction::Amend { .. } | Instruction::Modify { .. } => return Ok(()),
                 _ => {}
             }
@@ -71,10 +75,11 @@ pub fn ample_margin_is_never_short(
     });
     let cost = |it: &NewOrder| {
         let Market { initial_margin, band, .. } = after.market(it.market);
+        let chosen = old.preferences.initial_margin(it.market).unwrap_or_default();
         real(it.size.wide())
             * after.mark(it.market)
             * 2.0
-            * real(initial_margin.wide() + band.wide())
+            * real(initial_margin.wide().max(chosen.wide()) + band.wide())
     };
     let is_undisturbed = before.listings == after.listings
         && change.claims(key).next().is_none()

@@ -18,6 +18,7 @@ use super::hourly::HourlyCount;
 use super::listings::Listings;
 use super::lookup::InHalves;
 use super::open_orders::{OpenOrders, Slot};
+use super::order_options::Options;
 use super::orders::{Order, Purpose};
 use super::positions::Positions;
 use super::stake::{Exposure, NetPosition, Position, Quote, Stake};
@@ -42,6 +43,7 @@ pub(crate) struct Account {
     /// Its reduce-only orders, by market and purpose.
     exits: Vec<Quote>,
     orders: OpenOrders,
+    pub options: Option<Box<Options>>,
     pub holdings: Holdings,
     /// Most accounts have made none.
     pub choices: Option<Box<Choices>>,
@@ -107,6 +109,7 @@ impl Account {
             quotes: ByMarket::default(),
             exits: vec![],
             orders: OpenOrders::default(),
+            options: None,
             holdings: Holdings::default(),
             choices: None,
             open_orders: 0,
