@@ -102,6 +102,10 @@ impl<R: Rules> Rules for InFaultyMemory<R> {
         self.rules.reindex()
     }
 
+    fn drop_indexes(&mut self) {
+        self.rules.drop_indexes();
+    }
+
     fn prepare(&mut self) {
         self.rules.prepare();
     }
