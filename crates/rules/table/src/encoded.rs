@@ -6,6 +6,8 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::short::{Short, kept_of};
+
 /// The most that is encoded between two writes. A larger row is cloned, which shares its bulk.
 const ROW_BYTES_MAX: usize = 8 << 10;
 /// Small enough to stay in the cache, and for the allocator to hand the same memory out again.
@@ -24,18 +26,31 @@ pub(crate) const HEADER_BYTES: usize = 10;
 #[repr(align(128))]
 pub(crate) struct Encoder<T> {
     table: u16,
-    encode: fn(&T, &mut Room) -> io::Result<()>,
+    /// Returns how many bytes are left free, if the row fits.
+    encode: fn(&T, &mut [u8]) -> Option<usize>,
     full: Vec<Vec<u8>>,
     buffer: Vec<u8>,
     used: usize,
 }
 
 /// The free part of a buffer. Unlike a bare slice it copies a field with one instruction.
-struct Room<'a>(&'a mut [u8]);
+struct Room<'a, const IS_SHORT: bool>(&'a mut [u8]);
 
-impl io::Write for Room<'_> {
-    #[inline]
+fn encode_in<const IS_SHORT: bool, T: BorshSerialize>(item: &T, free: &mut [u8]) -> Option<usize> {
+    let mut room = Room::<IS_SHORT>(free);
+    item.serialize(&mut room).ok().map(|()| room.0.len())
+}
+
+impl<const IS_SHORT: bool> io::Write for Room<'_, IS_SHORT> {
+    #[inline(always)]
     fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        if IS_SHORT && let Some(kept) = kept_of(bytes) {
+            let place = self.0.get_mut(..1 + bytes.len()).ok_or(io::ErrorKind::WriteZero)?;
+            place[0] = kept as u8;
+            place[1..].copy_from_slice(bytes);
+            self.0 = &mut std::mem::take(&mut self.0)[1 + kept..];
+            return Ok(());
+        }
         let place = self.0.split_off_mut(..bytes.len()).ok_or(io::ErrorKind::WriteZero)?;
         place.copy_from_slice(bytes);
         Ok(())
@@ -51,11 +66,11 @@ impl io::Write for Room<'_> {
 }
 
 impl<T> Encoder<T> {
-    pub fn new(table: u16) -> Self
+    pub fn new(table: u16, is_short: bool) -> Self
     where
         T: BorshSerialize,
     {
-        let encode = |item: &T, room: &mut Room| item.serialize(room);
+        let encode = if is_short { encode_in::<true, T> } else { encode_in::<false, T> };
         Self { table, encode, full: vec![], buffer: vec![], used: 0 }
     }
 
@@ -71,13 +86,10 @@ impl<T> Encoder<T> {
             self.buffer = vec![0; BUFFER_BYTES];
         }
         let (header, rest) = self.buffer[self.used..].split_at_mut(HEADER_BYTES);
-        let mut room = Room(&mut rest[..ROW_BYTES_MAX]);
-        if (self.encode)(item, &mut room).is_err() {
-            return false;
-        }
-        let length = ROW_BYTES_MAX - room.0.len();
+        let Some(free) = (self.encode)(item, &mut rest[..ROW_BYTES_MAX]) else { return false };
+        let length = ROW_BYTES_MAX - free;
         let written = Header { table: self.table, row, length: length as u32 };
-        written.serialize(&mut Room(header)).expect("a header fits");
+        encode_in::<false, _>(&written, header).expect("a header fits");
         self.used += HEADER_BYTES + length;
         true
     }
@@ -94,12 +106,25 @@ impl<T> Encoder<T> {
     }
 }
 
+/// Returns `bytes` with the encoding of `item` after them.
+pub(crate) fn append(mut bytes: Vec<u8>, item: &impl BorshSerialize, is_short: bool) -> Vec<u8> {
+    match is_short {
+        true => Short(&mut bytes).append(item),
+        false => item.serialize(&mut bytes).expect("writing to memory cannot fail"),
+    }
+    bytes
+}
+
 /// Encodes a row of any size.
-pub(crate) fn encode_large(table: u16, row: u32, item: &impl BorshSerialize) -> Vec<u8> {
-    let mut bytes = vec![0; HEADER_BYTES];
-    item.serialize(&mut bytes).expect("writing to memory cannot fail");
+pub(crate) fn encode_large(
+    table: u16,
+    row: u32,
+    item: &impl BorshSerialize,
+    is_short: bool,
+) -> Vec<u8> {
+    let mut bytes = append(vec![0; HEADER_BYTES], item, is_short);
     let length = u32::try_from(bytes.len() - HEADER_BYTES).expect("a row is under 4 GiB");
-    Header { table, row, length }.serialize(&mut Room(&mut bytes)).expect("a header fits");
+    encode_in::<false, _>(&Header { table, row, length }, &mut bytes).expect("a header fits");
     bytes
 }
 

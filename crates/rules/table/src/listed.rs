@@ -7,7 +7,7 @@ use runner::Runner;
 
 use crate::bits::Bits;
 use crate::changes::Buffer;
-use crate::encoded::{Encoder, encode_large};
+use crate::encoded::{Encoder, append, encode_large};
 use crate::hashes::{Digest, Shape, hash_of};
 use crate::load::{Chunks, Filling};
 use crate::table::Ticket;
@@ -39,6 +39,13 @@ impl<'a> Listed<'a> {
     {
         table.warm_lists = warm_lists;
         Self::stored(table)
+    }
+
+    /// Has cuts hold its rows with [short](crate::Short) integers.
+    pub fn shorten(&mut self) {
+        if let Kind::Stored { table, .. } = &mut self.kind {
+            table.shorten();
+        }
     }
 
     /// A stored table in which replicas may give the same item different rows.
@@ -142,6 +149,7 @@ impl<T: Row> AnyTable for Table<T> {
 
 pub(crate) trait StoredTable: AnyTable {
     fn len(&self) -> u32;
+    fn shorten(&mut self);
     fn owe_all(&mut self, ticket: &Ticket);
     fn hand_over(&mut self, ticket: &Ticket, more: &mut usize) -> Option<Box<dyn Any + Send>>;
     /// Takes rows that a table of the same type handed over.
@@ -165,6 +173,10 @@ impl<T: Row + Sync + BorshSerialize + BorshDeserialize> StoredTable for Table<T>
         Table::len(self)
     }
 
+    fn shorten(&mut self) {
+        self.is_short = true;
+    }
+
     fn owe_all(&mut self, ticket: &Ticket) {
         Table::owe_all(self, ticket);
     }
@@ -184,7 +196,7 @@ impl<T: Row + Sync + BorshSerialize + BorshDeserialize> StoredTable for Table<T>
     }
 
     fn owe_changes(&mut self, ticket: &Ticket, number: u16, part: Part) -> Bits {
-        Table::owe_changes(self, ticket, Encoder::new(number), part)
+        Table::owe_changes(self, ticket, Encoder::new(number, self.is_short), part)
     }
 
     fn encode(
@@ -195,17 +207,18 @@ impl<T: Row + Sync + BorshSerialize + BorshDeserialize> StoredTable for Table<T>
         runner: &Runner,
     ) -> Vec<Buffer> {
         let (encoded, large) = Table::encode(self, ticket, more, runner);
-        let large = large
-            .into_iter()
-            .map(|(row, item)| -> Buffer { Box::new(move || encode_large(number, row, &item)) });
+        let is_short = self.is_short;
+        let large = large.into_iter().map(|(row, item)| -> Buffer {
+            Box::new(move || encode_large(number, row, &item, is_short))
+        });
         encoded.into_iter().map(|bytes| -> Buffer { Box::new(|| bytes) }).chain(large).collect()
     }
 
     fn blank(&self) -> Digest {
-        hash_of(&borsh::to_vec(&T::default()).expect("writing to memory cannot fail"))
+        hash_of(&append(vec![], &T::default(), self.is_short))
     }
 
     fn filling<'a>(&self, hashes: &'a mut [Digest]) -> Box<dyn Filling + 'a> {
-        Box::new(Chunks::<T>::new(hashes))
+        Box::new(Chunks::<T>::new(hashes, self.is_short))
     }
 }

@@ -16,7 +16,7 @@ use crate::encoded::{HEADER_BYTES, Header, rows_in};
 use crate::hashes::{Digest, Shape, hash_of};
 use crate::listed::{AnyTable, stored_among};
 use crate::table::CHUNK;
-use crate::{Contents, EncodedRows, Listed, Row, RowHashes, Table};
+use crate::{Contents, EncodedRows, Listed, Row, RowHashes, Short, Table};
 
 /// Rows are decoded in batches of about this size, and this many wait for a thread that is free.
 const BATCH_BYTES: usize = 60 << 10;
@@ -115,7 +115,10 @@ pub(crate) trait Filling: Sync {
     fn finish(self: Box<Self>) -> Box<dyn AnyTable>;
 }
 
-pub(crate) struct Chunks<'a, T>(Vec<Mutex<Chunk<'a, T>>>);
+pub(crate) struct Chunks<'a, T> {
+    chunks: Vec<Mutex<Chunk<'a, T>>>,
+    is_short: bool,
+}
 
 struct Chunk<'a, T> {
     rows: Option<Box<[T; CHUNK]>>,
@@ -124,27 +127,27 @@ struct Chunk<'a, T> {
 
 impl<'a, T> Chunks<'a, T> {
     /// It has a row for each of `hashes`.
-    pub fn new(hashes: &'a mut [Digest]) -> Self {
-        Self(
-            hashes
-                .chunks_mut(CHUNK)
-                .map(|hashes| Mutex::new(Chunk { rows: None, hashes }))
-                .collect(),
-        )
+    pub fn new(hashes: &'a mut [Digest], is_short: bool) -> Self {
+        let chunks = hashes.chunks_mut(CHUNK).map(|hashes| Chunk { rows: None, hashes });
+        Self { chunks: chunks.map(Mutex::new).collect(), is_short }
     }
 }
 
 impl<T: Row + BorshDeserialize> Filling for Chunks<'_, T> {
     fn put(&self, row: u32, encoded: &[u8]) -> io::Result<()> {
-        let (item, hash) = (T::try_from_slice(encoded)?, hash_of(encoded));
-        let (mut chunk, place) = (self.0[row as usize / CHUNK].lock(), row as usize % CHUNK);
+        let item = match self.is_short {
+            true => T::try_from_reader(&mut Short(encoded))?,
+            false => T::try_from_slice(encoded)?,
+        };
+        let hash = hash_of(encoded);
+        let (mut chunk, place) = (self.chunks[row as usize / CHUNK].lock(), row as usize % CHUNK);
         chunk.rows.get_or_insert_with(Table::blank_chunk)[place] = item;
         chunk.hashes[place] = hash;
         Ok(())
     }
 
     fn finish(self: Box<Self>) -> Box<dyn AnyTable> {
-        let chunks = Vec::from_iter(self.0.into_iter().map(Mutex::into_inner));
+        let chunks = Vec::from_iter(self.chunks.into_iter().map(Mutex::into_inner));
         let len = chunks.iter().map(|chunk| chunk.hashes.len() as u32).sum();
         let rows = chunks.into_iter().map(|chunk| chunk.rows.expect("every row has been put"));
         Box::new(Table::of(rows.collect(), len))

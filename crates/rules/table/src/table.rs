@@ -33,6 +33,8 @@ pub struct Table<T> {
     tracking: Tracking<T>,
     /// Starts fetching what a row points to.
     pub(crate) warm_lists: fn(&T),
+    /// Whether a cut holds its rows with [short](crate::Short) integers.
+    pub(crate) is_short: bool,
 }
 
 /// Who must hear of a table's writes.
@@ -131,7 +133,8 @@ impl<T: Row> Tracking<T> {
 
 impl<T> Default for Table<T> {
     fn default() -> Self {
-        Self { chunks: vec![], len: 0, tracking: Tracking::default(), warm_lists: |_| () }
+        let tracking = Tracking::default();
+        Self { chunks: vec![], len: 0, tracking, warm_lists: |_| (), is_short: false }
     }
 }
 

@@ -7,6 +7,7 @@ use std::io;
 
 use borsh::BorshDeserialize;
 use certified::{AssetCount, Draft, MarketMark, Owner, Source, VenueTotals, records};
+use table::Short;
 use wire::{Key, SeizureId, Usd};
 
 use crate::Venue;
@@ -23,8 +24,9 @@ pub(crate) const SOURCES: &[Source] = &[
 ];
 
 /// An account's row begins with its key, its cash and its positions. The rest is not decoded.
-fn read_account(place: u32, mut row: &[u8], draft: &mut Draft) -> io::Result<()> {
-    let (key, cash) = <(Key, Usd)>::deserialize(&mut row)?;
+fn read_account(place: u32, row: &[u8], draft: &mut Draft) -> io::Result<()> {
+    let mut row = Short(row);
+    let (key, cash): (Key, Usd) = row.decode()?;
     if key == Key::FUND && place != FUND.0 {
         return Ok(());
     }
@@ -49,8 +51,12 @@ fn read_seizures(_: u32, row: &[u8], draft: &mut Draft) -> io::Result<()> {
 }
 
 /// Decodes the list that `bytes` begin with, and allocates nothing.
-fn for_each_in<T: BorshDeserialize>(mut bytes: &[u8], mut take: impl FnMut(T)) -> io::Result<()> {
-    (0..u32::deserialize(&mut bytes)?).try_for_each(|_| T::deserialize(&mut bytes).map(&mut take))
+fn for_each_in<T: BorshDeserialize>(
+    mut bytes: impl io::Read,
+    mut take: impl FnMut(T),
+) -> io::Result<()> {
+    let count = u32::deserialize_reader(&mut bytes)?;
+    (0..count).try_for_each(|_| T::deserialize_reader(&mut bytes).map(&mut take))
 }
 
 impl Venue {

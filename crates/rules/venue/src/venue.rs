@@ -136,6 +136,8 @@ impl Rules for Venue {
 
     fn tables(&mut self) -> Vec<Listed<'_>> {
         let mut tables = Vec::from(self.traders.accounts.tables());
+        // Accounts are most of a cut, and most of their bytes would be zeros.
+        tables[0].shorten();
         tables.extend(self.traders.claims.tables());
         // These stay last, since there is one more for each ledger that is added.
         tables.extend(self.treasury.repairs.all_totals().map(|totals| totals.listed()));

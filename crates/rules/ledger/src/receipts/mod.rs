@@ -8,6 +8,7 @@
 //! The index that finds a request's page is no part of the state.
 
 mod index;
+mod page;
 mod shard;
 
 use std::collections::VecDeque;
@@ -20,6 +21,7 @@ use wire::{
 };
 
 use self::index::Index;
+use self::page::entries;
 
 /// Deadlines are grouped, and running time is counted, in steps of this length.
 const STEP: Span = Span::seconds(1);
@@ -33,9 +35,6 @@ const FORGET_PER_BLOCK: usize = 256;
 /// Half of a SHA-256 hash.
 type Digest = [u8; 16];
 
-/// A request, its command, and the length of its receipt.
-const ENTRY_HEADER_BYTES: usize = 2 * size_of::<Digest>() + size_of::<u32>();
-
 /// The step in which a page may be forgotten, and the block that wrote it.
 type PageId = (u64, u64);
 
@@ -43,7 +42,6 @@ type PageId = (u64, u64);
 pub(crate) struct Receipts {
     /// The stamps at which the latest steps began. Deadlines before the first may be forgotten.
     steps: VecDeque<Stamp>,
-    /// Each holds entries end to end: a request, its command, and its receipt with a length.
     pages: Map<PageId, Arc<[u8]>>,
     #[borsh(skip)]
     index: Index,
@@ -55,7 +53,7 @@ pub(crate) struct Receipts {
     forgotten: Vec<(PageId, Arc<[u8]>)>,
     /// Where a page is put together. It is empty between blocks.
     #[borsh(skip)]
-    page: Vec<u8>,
+    page: page::Writer,
 }
 
 /// Where the receipt of a command that has been seen comes from.
@@ -101,6 +99,7 @@ impl Receipts {
         if self.lacks_index() {
             self.index_pages();
         }
+        self.page.run_under(version);
         if self.steps.is_empty() {
             self.steps.push_back(Stamp(0));
         }
@@ -200,19 +199,15 @@ impl Receipts {
         self.fresh.sort_by_key(|fresh| fresh.step);
         let page = &mut self.page;
         for entries in self.fresh.chunk_by(|first, second| first.step == second.step) {
+            page.begin(now);
             for entry in entries {
                 let receipt = match &entry.receipt {
                     Seen::Earlier(receipt) => receipt,
                     Seen::InThisBlock(place) => &receipts[*place],
                 };
-                let start = page.len() + ENTRY_HEADER_BYTES;
-                let written = (entry.request, entry.command, 0_u32, receipt).serialize(page);
-                written.expect("writing to memory cannot fail");
-                let length = (page.len() - start) as u32;
-                page[start - size_of::<u32>()..start].copy_from_slice(&length.to_le_bytes());
+                page.add(entry.request, entry.command, receipt);
             }
-            self.pages.insert((entries[0].step, now.number), page.as_slice().into());
-            page.clear();
+            self.pages.insert((entries[0].step, now.number), page.finish());
         }
         self.fresh.clear();
     }
@@ -233,22 +228,9 @@ impl Receipts {
             return self.fresh.iter().rfind(|fresh| fresh.request == request).cloned();
         };
         let entry = entries(page).find(|entry| entry.request == request)?;
-        let receipt = wire::decode(entry.receipt).expect("a receipt decodes as it was encoded");
+        let receipt = Box::new(entry.receipt());
         Some(Fresh { step, request, command: entry.command, receipt: Seen::Earlier(receipt) })
     }
-}
-
-struct Entry<'a> {
-    request: Digest,
-    command: Digest,
-    receipt: &'a [u8],
-}
-
-fn entries(mut page: &[u8]) -> impl Iterator<Item = Entry<'_>> {
-    std::iter::from_fn(move || {
-        let (request, command, length) = <(Digest, Digest, u32)>::deserialize(&mut page).ok()?;
-        Some(Entry { request, command, receipt: page.split_off(..length as usize)? })
-    })
 }
 
 fn half(hash: Hash) -> Digest {
