@@ -27,6 +27,8 @@ const BYTES_MAX: usize = 16 << 20;
 /// from the rest of it, for which new proofs wait, so it is put off for up to this long.
 const DRAIN_MESSAGES_MIN: usize = 20_000;
 const PUT_OFF_MAX: Span = Span::seconds(3);
+/// A cut is late after its period divided by this. That leaves time to finish it before the next.
+const LATE_DIVISOR: u64 = 3;
 /// How many turns of copying may wait for the recorder. More would only fill memory.
 const TURNS_AHEAD_MAX: usize = 8;
 
@@ -48,6 +50,8 @@ pub struct Cutter {
     chain: Chain,
     /// With its place on disk, if it is to be saved.
     running: Option<(Cutting, Option<(Position, CutSlot)>)>,
+    /// The stamp of the last cut's block.
+    began: Stamp,
 }
 
 /// Whether a cut is due after a period in which a ledger's effort went from `before` to `after`.
@@ -115,6 +119,7 @@ impl Cutter {
             cuts: None,
             chain: Chain::default(),
             running: None,
+            began: Stamp(0),
         }
     }
 
@@ -140,7 +145,8 @@ impl Cutter {
     ) {
         self.schedule.bytes += bytes;
         self.schedule.messages += messages;
-        if !starts_period(previous, ledger.last().stamp, self.period) {
+        let now = ledger.last().stamp;
+        if !starts_period(previous, now, self.period) {
             return;
         }
         let is_due = self.schedule.begin_period(self.period, ledger.effort())
@@ -151,7 +157,16 @@ impl Cutter {
             self.running = Some((ledger.begin_cut(&mut self.chain), Some((position, slot))));
         } else if !is_due && self.running.is_none() && self.schedule.put_off == Span(0) {
             self.running = ledger.begin_unsaved_cut(self.chain).map(|cutting| (cutting, None));
+        } else {
+            return;
         }
+        self.began = now;
+        self.rows_wait.notify_one();
+    }
+
+    /// Whether the time between blocks has been too little for the running cut.
+    pub fn is_late(&self, now: Stamp) -> bool {
+        self.running.is_some() && now.since(self.began).0 > self.period.0 / LATE_DIVISOR
     }
 
     /// Copies rows until the cut is whole or `is_time_up`, and returns whether it could go on at once.

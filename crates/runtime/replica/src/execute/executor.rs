@@ -21,9 +21,11 @@ use super::{Executed, Head, Outputs, Progress};
 use crate::Config;
 use crate::metrics::{Metrics, Stage};
 
-/// After a block, rows are copied for its time divided by this, so that a cut ends however busy
-/// execution is.
+/// After a block, rows are copied for its time divided by this, so that copying ends however busy
+/// execution is. A cut takes this share only once it is late, since orders queue meanwhile.
 const COPYING_SHARE: u64 = 4;
+/// The longest that copying keeps a query waiting. A block waits only for one step.
+const TURN_MICROS: u64 = 1_000;
 
 /// A committed block whose signatures have been checked.
 pub struct Committed {
@@ -183,15 +185,21 @@ impl<R: Rules> Executor<R> {
             ordinary_messages(block.proofs.iter().flat_map(|it| &it.proof().run.messages));
         let last = (position, executed.bytes.len(), messages);
         self.cutter.after_block(previous, last, &mut state.ledger);
-        self.copy_rows(executed.took / COPYING_SHARE);
+        let is_cut_late = self.cutter.is_late(state.ledger.last().stamp);
+        self.copy_rows(executed.took / COPYING_SHARE, is_cut_late, || false);
     }
 
-    /// Copies rows for the cut, the exports and the conversion that are running, for about this long.
-    pub fn copy_rows(&mut self, micros: u64) {
+    /// Copies rows for one turn, which ends early once a block `is_waiting`.
+    pub fn copy_while_idle(&mut self, is_waiting: impl Fn() -> bool) {
+        self.copy_rows(TURN_MICROS, true, is_waiting);
+    }
+
+    /// Copies rows for the exports, the conversion and perhaps the cut, for about this long.
+    fn copy_rows(&mut self, micros: u64, with_cut: bool, must_end: impl Fn() -> bool) {
         let Some(State { ledger, preparation, .. }) = &mut self.state else { return };
         let until = self.host.clock.boot_micros() + micros;
-        let is_time_up = || self.host.clock.boot_micros() >= until;
-        if self.cutter.work(ledger, is_time_up)
+        let is_time_up = || must_end() || self.host.clock.boot_micros() >= until;
+        if (with_cut && self.cutter.work(ledger, is_time_up))
             | self.exports.work(ledger, is_time_up)
             | preparation.work(ledger, is_time_up)
         {

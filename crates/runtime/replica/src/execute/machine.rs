@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use consensus::{Cuts, Disowned, Entry, Preview, Saved, StateMachine};
 use futures::future::BoxFuture;
@@ -22,8 +22,6 @@ const UNFINISHED_BYTES_MAX: usize = 32 << 20;
 const BLOCK_OVERHEAD_BYTES: usize = 4 << 10;
 /// How many committed blocks are checked ahead of the one that is next to execute.
 const BLOCKS_CHECKED_AHEAD: usize = 16;
-/// The longest that copying rows keeps a block waiting.
-const TURN_MICROS: u64 = 200;
 
 pub struct Machine<R> {
     host: Host,
@@ -31,6 +29,8 @@ pub struct Machine<R> {
     rechecks: Arc<Rechecks>,
     outputs: Outputs,
     room: Arc<Semaphore>,
+    /// How many checked blocks wait for the executor.
+    waiting: Arc<AtomicUsize>,
     founding_state: Option<Vec<u8>>,
 }
 
@@ -48,6 +48,7 @@ impl<R: Rules> Machine<R> {
             outputs,
             founding_state: config.founding_state::<R>().ok(),
             room: Arc::new(Semaphore::new(UNFINISHED_BYTES_MAX)),
+            waiting: Arc::default(),
         }
     }
 
@@ -68,12 +69,14 @@ impl<R: Rules> Machine<R> {
 
     /// The task that goes on copying rows for cuts, exports and conversions while no block waits.
     pub fn copy_between_blocks(&self) -> impl Future<Output = ()> + use<R> {
-        let executor = self.executor.clone();
+        let (executor, waiting) = (self.executor.clone(), self.waiting.clone());
         async move {
             let rows_wait = executor.run(|executor| executor.rows_wait.clone()).await;
             loop {
                 rows_wait.notified().await;
-                executor.run(|executor| executor.copy_rows(TURN_MICROS)).await;
+                let waiting = waiting.clone();
+                let is_waiting = move || waiting.load(Relaxed) > 0;
+                executor.run(|executor| executor.copy_while_idle(is_waiting)).await;
             }
         }
     }
@@ -116,7 +119,12 @@ impl<R: Rules> Machine<R> {
                     .as_ref()
                     .is_some_and(|it| is_short(&block, position, it));
             let committed = Committed { position, bytes, block, committed_at, room };
-            let execute = |executor: &mut Executor<R>| executor.execute(committed);
+            let waiting = self.waiting.clone();
+            waiting.fetch_add(1, Relaxed);
+            let execute = move |executor: &mut Executor<R>| {
+                waiting.fetch_sub(1, Relaxed);
+                executor.execute(committed);
+            };
             match is_short {
                 true => {
                     // A leader's notices of this commit are ready to be sent, and must not wait.
