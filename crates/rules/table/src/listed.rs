@@ -7,11 +7,11 @@ use runner::Runner;
 
 use crate::bits::Bits;
 use crate::changes::Buffer;
-use crate::encoded::{Encoder, append, encode_large};
+use crate::encoded::{Encoder, append, encode_large, rows_in};
 use crate::hashes::{Digest, Shape, hash_of};
 use crate::load::{Chunks, Filling};
 use crate::table::Ticket;
-use crate::{Part, Row, Table};
+use crate::{Part, Row, Short, Table};
 
 /// One of a state's tables. A state lists them in the same order each time, and new ones last.
 pub struct Listed<'a> {
@@ -208,6 +208,8 @@ impl<T: Row + Sync + BorshSerialize + BorshDeserialize> StoredTable for Table<T>
     ) -> Vec<Buffer> {
         let (encoded, large) = Table::encode(self, ticket, more, runner);
         let is_short = self.is_short;
+        let is_sound = |(_, row): (_, &[u8])| T::try_from_reader(&mut Short(row)).is_ok();
+        debug_assert!(!is_short || encoded.iter().flat_map(|it| rows_in(it)).all(is_sound));
         let large = large.into_iter().map(|(row, item)| -> Buffer {
             Box::new(move || encode_large(number, row, &item, is_short))
         });
