@@ -5,6 +5,7 @@ use futures::stream::{BoxStream, SelectAll, unfold};
 use tokio::sync::mpsc;
 use tokio::task::coop::{consume_budget, unconstrained};
 use wire::Topic;
+use wire::stream::Resume;
 
 use crate::driver::Mark;
 use crate::feed::{Place, Race};
@@ -20,15 +21,17 @@ const ITEMS_PER_STEP: u64 = 64;
 /// [`Feed`](crate::Feed), two of the venue's followers race to bring an account's updates.
 pub struct Feeds {
     ledger: Ledger,
-    /// Each tag that was ever added. Groups are filled in order.
-    members: Map<u64, Member>,
+    /// Each tag that was ever added, in order. Within the set a feed goes by its number in this list.
+    members: Vec<Member>,
+    numbers: Map<u64, usize>,
+    /// They are filled in order.
     groups: Vec<Entrance>,
-    items: SelectAll<BoxStream<'static, (Origin, Tagged)>>,
+    items: SelectAll<BoxStream<'static, (Origin, Numbered)>>,
     read: u64,
 }
 
 struct Member {
-    group: usize,
+    tag: u64,
     stage: Stage,
 }
 
@@ -45,8 +48,8 @@ enum Origin {
     Spare,
 }
 
-type Tagged = (u64, Result<FeedItem>);
-type Additions = mpsc::UnboundedSender<(u64, Place)>;
+type Numbered = (usize, Result<FeedItem>);
+type Additions = mpsc::UnboundedSender<(usize, Place)>;
 
 /// The way into a [`Group`], and into the one with its spare copies.
 struct Entrance {
@@ -55,18 +58,18 @@ struct Entrance {
     spare: Option<Additions>,
 }
 
-/// The feeds that share one connection.
+/// The feeds that share one connection, numbered from zero.
 struct Group {
     source: Resumable,
-    places: Map<u64, Place>,
-    additions: mpsc::UnboundedReceiver<(u64, Place)>,
+    places: Vec<Option<Place>>,
+    additions: mpsc::UnboundedReceiver<(usize, Place)>,
 }
 
 impl Ledger {
     /// An empty set of feeds.
     pub fn feeds(&self) -> Feeds {
-        let (members, groups, items, read) = Default::default();
-        Feeds { ledger: self.clone(), members, groups, items, read }
+        let (members, numbers, groups, items, read) = Default::default();
+        Feeds { ledger: self.clone(), members, numbers, groups, items, read }
     }
 }
 
@@ -74,16 +77,20 @@ impl Feeds {
     /// Adds a feed whose items carry `tag`, in place of any other with that tag. It subscribes when
     /// the set is next read.
     pub fn add(&mut self, tag: u64, topic: Topic) {
-        let size = if self.ledger.uses_gateway() { GATEWAY_SUBSCRIPTIONS_MAX } else { usize::MAX };
-        let group = self.members.get(&tag).map_or(self.members.len() / size, |it| it.group);
-        self.members.insert(tag, Member { group, stage: Stage::Starting(topic) });
+        let member = Member { tag, stage: Stage::Starting(topic) };
+        let number = *self.numbers.entry(tag).or_insert(self.members.len());
+        match self.members.get_mut(number) {
+            Some(former) => *former = member,
+            None => self.members.push(member),
+        }
+        let (group, index) = (number / self.group_size(), number % self.group_size());
         if group == self.groups.len() {
             let ledger = self.ledger.separate();
-            let main = self.open_group(ledger.clone(), Origin::Main);
+            let main = self.open_group(group, ledger.clone(), Origin::Main);
             self.groups.push(Entrance { ledger, main, spare: None });
         }
         let place = Place { topic, position: None };
-        self.groups[group].main.send((tag, place)).expect("a group never ends");
+        self.groups[group].main.send((index, place)).expect("a group never ends");
     }
 
     /// The next item of any feed. One whose topic is refused leaves the set. Cancel-safe.
@@ -93,34 +100,33 @@ impl Feeds {
             if self.read.is_multiple_of(ITEMS_PER_STEP) {
                 consume_budget().await;
             }
-            let Some((origin, (tag, item))) = unconstrained(self.items.next()).await else {
+            let Some((origin, (number, item))) = unconstrained(self.items.next()).await else {
                 return std::future::pending().await;
             };
-            if let Some(item) = self.merge(origin, tag, item) {
-                return (tag, item);
+            if let Some(item) = self.merge(origin, number, item) {
+                return (self.members[number].tag, item);
             }
         }
+    }
+
+    fn group_size(&self) -> usize {
+        if self.ledger.uses_gateway() { GATEWAY_SUBSCRIPTIONS_MAX } else { usize::MAX }
     }
 
     /// `item`, if it is news to the reader.
     fn merge(
         &mut self,
         origin: Origin,
-        tag: u64,
+        number: usize,
         item: Result<FeedItem>,
     ) -> Option<Result<FeedItem>> {
-        let member = self.members.get_mut(&tag)?;
-        match (origin, &mut member.stage, item) {
+        match (origin, &mut self.members[number].stage, item) {
             (Origin::Spare, Stage::Racing(race), Ok(item)) => race.spare(item).map(Ok),
             (Origin::Spare, ..) => None,
             (Origin::Main, Stage::Racing(race), Ok(item)) => race.main(item).map(Ok),
             (Origin::Main, &mut Stage::Starting(topic), Ok(first)) => {
-                let (group, position) = (member.group, first.position());
-                member.stage = Stage::Alone;
-                if let Some(ledger) = self.groups[group].ledger.spare_for(topic) {
-                    member.stage = Stage::Racing(Race::after(position));
-                    self.add_spare(group, ledger, tag, Place { topic, position: Some(position) });
-                }
+                let race = self.add_spare(number, topic, first.position());
+                self.members[number].stage = race.map_or(Stage::Alone, Stage::Racing);
                 Some(Ok(first))
             }
             (Origin::Main, stage, item) => {
@@ -130,43 +136,47 @@ impl Feeds {
         }
     }
 
-    fn add_spare(&mut self, group: usize, ledger: Ledger, tag: u64, place: Place) {
+    fn add_spare(&mut self, number: usize, topic: Topic, position: Resume) -> Option<Race> {
+        let (group, index) = (number / self.group_size(), number % self.group_size());
+        let ledger = self.groups[group].ledger.spare_for(topic)?;
         let spare = self.groups[group].spare.take();
-        let spare = spare.unwrap_or_else(|| self.open_group(ledger, Origin::Spare));
-        self.groups[group].spare.insert(spare).send((tag, place)).expect("a group never ends");
+        let spare = spare.unwrap_or_else(|| self.open_group(group, ledger, Origin::Spare));
+        let place = Place { topic, position: Some(position) };
+        self.groups[group].spare.insert(spare).send((index, place)).expect("a group never ends");
+        Some(Race::after(position))
     }
 
-    fn open_group(&mut self, ledger: Ledger, origin: Origin) -> Additions {
+    fn open_group(&mut self, group: usize, ledger: Ledger, origin: Origin) -> Additions {
         let (sender, additions) = mpsc::unbounded_channel();
-        let source = Resumable::new(ledger, Overflow::Wait);
-        let group = Group { source, places: Map::default(), additions };
+        let (source, first) = (Resumable::new(ledger, Overflow::Wait), group * self.group_size());
+        // `unfold` moves its state several times for each item.
+        let group = Box::new(Group { source, places: vec![], additions });
         let items = unfold(group, async |mut it| Some((it.next().await, it)));
-        self.items.push(items.map(move |item| (origin, item)).boxed());
+        self.items.push(items.map(move |(index, item)| (origin, (first + index, item))).boxed());
         sender
     }
 }
 
 impl Group {
-    async fn next(&mut self) -> Tagged {
+    async fn next(&mut self) -> Numbered {
         loop {
             let resume = |read| {
-                Vec::from_iter(
-                    self.places.iter_mut().map(|(tag, place)| (*tag, place.request(read))),
-                )
+                let places = (0..).zip(&mut self.places);
+                Vec::from_iter(places.filter_map(|(at, it)| Some((at, it.as_mut()?.request(read)))))
             };
-            let (tag, response) = tokio::select! {
+            let (index, response) = tokio::select! {
                 biased;
-                Some((tag, place)) = self.additions.recv() => {
-                    self.add(tag, place);
+                Some((index, place)) = self.additions.recv() => {
+                    self.add(index, place);
                     continue;
                 }
-                next = self.source.next(resume) => next,
+                (index, response) = self.source.next(resume) => (index as usize, response),
             };
-            match self.places.get_mut(&tag).map(|place| place.advance(response)) {
-                Some(Ok(Some(item))) => return (tag, Ok(item)),
+            match self.places[index].as_mut().map(|place| place.advance(response)) {
+                Some(Ok(Some(item))) => return (index, Ok(item)),
                 Some(Err(error)) => {
-                    self.places.remove(&tag);
-                    return (tag, Err(error));
+                    self.places[index] = None;
+                    return (index, Err(error));
                 }
                 Some(Ok(None)) => self.source.restart(),
                 None => {}
@@ -174,11 +184,12 @@ impl Group {
         }
     }
 
-    fn add(&mut self, tag: u64, mut place: Place) {
+    fn add(&mut self, index: usize, mut place: Place) {
         let request = place.request(Mark::default());
-        if self.places.insert(tag, place).is_some() {
+        self.places.resize_with(self.places.len().max(index + 1), || None);
+        if self.places[index].replace(place).is_some() {
             self.source.restart();
         }
-        self.source.add(tag, &request);
+        self.source.add(index as u64, &request);
     }
 }
