@@ -1,5 +1,6 @@
 //! What a caller is told about a command is never more than is known.
 
+use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use tidewater_client::{Client, Error, Ledger, Options};
 use tokio::time::{Instant, sleep};
@@ -482,4 +483,26 @@ async fn replicas_that_speak_only_version_2_still_run_commands() {
     ledger.script().speaks_only_v2 = true;
     let client = ledger.connect(Options::default());
     assert_eq!(client.execute(&trader(), ACTION).await, Ok(Done::Accepted));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_trader_never_waits_for_names_and_still_learns_within_a_second_that_one_changed() {
+    let (replicas, market) = (Scripted::start().await, MarketId(900));
+    replicas.script().markets = vec![Market::standard(market, "FIRST")];
+    let venue = replicas.connect(Options::default());
+    let instructions = vec![Instruction::CancelAll { market: Some(market) }];
+    let action = Action::Trade { account: None, instructions };
+    let sign = async || venue.sign(&trader(), action.clone()).await;
+    sign().await.unwrap();
+    for _ in 0..60 {
+        sleep(50 * MS).await;
+        sign().now_or_never().expect("it waited").unwrap();
+    }
+    replicas.script().markets = vec![Market::standard(market, "SECOND")];
+    let changed = Instant::now();
+    while sign().await.is_ok() {
+        assert!(changed.elapsed() < 1_000 * MS);
+        sleep(50 * MS).await;
+    }
+    assert_eq!(sign().await.unwrap_err().code(), "unknown_market");
 }

@@ -54,6 +54,7 @@ pub struct Script {
     pub restore: Option<(u64, u64)>,
     /// Without one, the replicas are of release 0.2.0.
     pub active_version: Option<u16>,
+    pub markets: Vec<Market>,
     pub unacknowledged: Vec<Queued>,
     pub status_questions: usize,
     /// The newest block. Each has one record and one feed update, whose sequence is its number.
@@ -222,6 +223,27 @@ impl Scripted {
             }
             Request::Query { query: Query::Unacknowledged { .. }, .. } => {
                 Response::View { at, view: View::Unacknowledged(script.unacknowledged.clone()) }
+            }
+            Request::Query { query: Query::Listings, .. } => {
+                let listed = |market: &Market| ListedMarket {
+                    market: market.clone(),
+                    mark: None,
+                    fresh: false,
+                    open_interest: Size::ZERO,
+                    funding_rate: Rate(0),
+                    status: MarketStatus::Open,
+                    doubt: None,
+                    fund_risk: Usd(0),
+                };
+                let listings = Listings {
+                    markets: script.markets.iter().map(listed).collect(),
+                    assets: vec![],
+                    terms: self.deployment.venue.clone(),
+                    fee_tiers: vec![],
+                    fund_total_cap: Rate(0),
+                    next_settlement: now,
+                };
+                Response::View { at, view: View::Listings(listings.into()) }
             }
             Request::Query { query: Query::Versions, .. } => match script.active_version {
                 Some(active) => {
