@@ -243,7 +243,7 @@ impl Scripted {
                     fund_total_cap: Rate(0),
                     next_settlement: now,
                 };
-                Response::View { at, view: View::Listings(listings.into()) }
+                Response::View { at, view: View::Listings(listings) }
             }
             Request::Query { query: Query::Versions, .. } => match script.active_version {
                 Some(active) => {
