@@ -33,6 +33,12 @@ The figures are processor time, over sixteen cuts in the crash. The replay keeps
 
 Results are kept in that form in memory too. A resting order's takes about 54 bytes, where it took 99. By arithmetic that saves 90 MB at 80,000 orders a second.
 
+## Fetching the trees ahead
+
+Updating a certified tree missed the cache at each of its last levels, one miss after another. A subtree with up to 32 changes is now fetched first, a level at a time.
+In three more pairs of replays, the update had 795, 760 and 826 samples before, and 248, 244 and 225 after. In the last pair the fetching added 146, and the thread's time outside the kernel fell by 7%.
+SHA-256 is now over a third of that time. The trees' hashes are a public format.
+
 ## Copying between blocks
 
 Every block used to be followed by copying for a quarter of its time, even while others waited. So a thread that was 80% busy fell behind at the start of each second.

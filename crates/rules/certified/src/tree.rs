@@ -5,12 +5,15 @@
 
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use wire::{Hash, Key};
 
 use crate::pruned::*;
 
 /// A larger leaf is split, unless it has only one record. `journal/certified-state.md` compares sizes.
 const LEAF_BYTES_MAX: u64 = 1 << 10;
+/// A subtree with this few changes is fetched at once. Its leaves then fit in the first cache.
+const WARM_CHANGES: usize = 32;
 /// A leaf's tag and length.
 const LEAF_HEADER_BYTES: u64 = 5;
 
@@ -44,6 +47,15 @@ impl Default for Tree {
 
 fn fits_a_leaf(records: u64, bytes: u64, depth: u32) -> bool {
     records <= 1 || bytes <= LEAF_BYTES_MAX || depth == DEPTH_MAX
+}
+
+/// Starts fetching what an `Arc` holds, with the counts that lie before it.
+fn prefetch<T>(items: &[T]) {
+    const LINE_BYTES: usize = 64;
+    let start = items.as_ptr().cast::<u8>().wrapping_sub(2 * size_of::<usize>());
+    for offset in (0..size_of_val(items) + LINE_BYTES).step_by(LINE_BYTES) {
+        branches::prefetch_read_data::<u8, 0>(start.wrapping_add(offset));
+    }
 }
 
 fn records_in(mut leaf: &[u8]) -> impl Iterator<Item = Record<'_>> {
@@ -106,6 +118,24 @@ impl Tree {
         self.update(&mut changes, 0, &mut vec![]);
     }
 
+    /// Starts fetching from memory what `changes` will read. It goes a level at a time, so that their misses overlap.
+    fn warm(&self, changes: &[Change], mut depth: u32) {
+        let mut reached =
+            SmallVec::<[_; WARM_CHANGES]>::from_iter(changes.iter().map(|it| (self, it.path)));
+        while !reached.is_empty() {
+            reached.retain(|(tree, path)| {
+                let Node::Branch(children) = &tree.node else { return false };
+                *tree = &children[digit(*path, depth)];
+                match &tree.node {
+                    Node::Leaf(leaf) => prefetch(&leaf[..leaf.len().min(LEAF_BYTES_MAX as usize)]),
+                    Node::Branch(children) => prefetch(&children[..]),
+                }
+                true
+            });
+            depth += 1;
+        }
+    }
+
     /// Returns whether anything changed. Most writes to an account change only its orders.
     fn update(&mut self, changes: &mut [Change], depth: u32, scratch: &mut Vec<u8>) -> bool {
         match &mut self.node {
@@ -121,8 +151,11 @@ impl Tree {
                 };
             }
             Node::Branch(children) => {
-                let mut is_changed = false;
+                let (mut is_changed, is_warm) = (false, changes.len() <= WARM_CHANGES);
                 for (child, own) in Arc::make_mut(children).iter_mut().zip(split(changes, depth)) {
+                    if !is_warm && own.len() <= WARM_CHANGES {
+                        child.warm(own, depth + 1);
+                    }
                     is_changed |= child.update(own, depth + 1, scratch);
                 }
                 if !is_changed {
