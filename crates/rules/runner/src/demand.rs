@@ -27,7 +27,12 @@ impl Default for Demand {
 impl Demand {
     /// How many threads a block of so many `steps` could keep busy, counting the caller.
     pub fn of_block(&self, steps: u32) -> usize {
-        Self::of(self.step * steps)
+        Self::of(self.work(steps))
+    }
+
+    /// How long so many `steps` should take on one thread.
+    pub fn work(&self, steps: u32) -> Duration {
+        self.step * steps
     }
 
     pub fn of(work: Duration) -> usize {

@@ -8,11 +8,13 @@ mod controls;
 mod crowding;
 mod demand;
 mod helpers;
+mod load;
 mod split;
 mod threads;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use threads::Threads;
 
@@ -53,10 +55,11 @@ impl Runner {
     }
 
     /// Wakes the threads that a block of about so many `steps` can use, and keeps them ready until it ends.
-    pub fn begin_block(&self, steps: usize) {
+    /// It was cut a `gap` after the last.
+    pub fn begin_block(&self, steps: usize, gap: Duration) {
         match &self.threads {
             Some(threads) if self.shards > 0 => threads.use_all(),
-            Some(threads) => threads.begin_block(steps),
+            Some(threads) => threads.begin_block(steps, gap),
             None => {}
         }
     }
@@ -157,7 +160,7 @@ fn every_runner_returns_the_results_in_order_and_some_run_out_of_order() {
     let items = Vec::from_iter(0..5_000);
     for runner in [Runner::default(), threads] {
         for runner in [0, 1, 2, 7, 100].map(|shards| runner.clone().with_shards(shards)) {
-            runner.begin_block(items.len());
+            runner.begin_block(items.len(), Duration::ZERO);
             assert_eq!(runner.flat_map(&items, 1, <[_]>::to_vec), items);
             assert_eq!(runner.flat_map(&items[..0], 1, <[_]>::to_vec), []);
         }

@@ -17,6 +17,7 @@ use crate::controls::Controls;
 use crate::crowding::Crowding;
 use crate::demand::Demand;
 use crate::helpers::Helpers;
+use crate::load::Load;
 
 /// A shard has at least this many steps, or handing it over would cost more than it saves.
 const SHARD_STEPS_MIN: usize = 6;
@@ -43,6 +44,7 @@ pub struct Threads {
 #[derive(Debug)]
 struct Policy {
     demand: Demand,
+    load: Load,
     crowding: Crowding,
     controls: Controls,
     block: Option<Block>,
@@ -76,6 +78,7 @@ impl Threads {
         let crowding = Crowding::new(count.max(1));
         let policy = Policy {
             demand: Demand::default(),
+            load: Load::default(),
             crowding,
             controls: Controls::default(),
             block: None,
@@ -95,12 +98,14 @@ impl Threads {
         self.helpers.signals.in_use.store(self.pool.current_num_threads(), Relaxed);
     }
 
-    pub(crate) fn begin_block(&self, steps: usize) {
+    pub(crate) fn begin_block(&self, steps: usize, gap: Duration) {
         if !self.is_caller() {
             return self.helpers.signals.in_use.store(1, Relaxed);
         }
         let (policy, steps) = (&mut *self.policy.lock(), steps.try_into().unwrap_or(u32::MAX));
-        let (began, wanted) = (self.started.elapsed(), policy.demand.of_block(steps));
+        let began = self.started.elapsed();
+        let needs_help = policy.load.add(began, gap, policy.demand.work(steps));
+        let wanted = if needs_help { policy.demand.of_block(steps) } else { 1 };
         let may_have_help = policy.controls.allow_help(began);
         policy.block = Some(Block { began, steps, is_large: wanted > 1, may_have_help });
         self.ask_for(if may_have_help { wanted } else { 1 }, &mut policy.crowding);

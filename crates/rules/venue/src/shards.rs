@@ -4,6 +4,8 @@
 //! their steps, so a busy account gets a shard of its own. Whatever else a shard changes is handed back
 //! in order of account, so nothing depends on the cuts.
 
+use std::time::Duration;
+
 use ledger::Context;
 use table::Lent;
 use wire::{Command, LedgerId, Message};
@@ -81,7 +83,8 @@ impl Venue {
             let asked: usize = commands.iter().map(|command| command.action.steps()).sum();
             let background =
                 if self.allowance.is_behind() { context.allowance as usize } else { 0 };
-            context.runner.begin_block(asked + inbox.len() + background);
+            let gap = Duration::from_micros(context.block.stamp.since(self.shared.now).0);
+            context.runner.begin_block(asked + inbox.len() + background, gap);
         }
     }
 }
