@@ -4,6 +4,7 @@
 //! order. Replicas have different runners, so no result may depend on where the cuts fall, or on which
 //! shard runs first. This crate knows nothing of ledgers.
 
+mod contention;
 mod controls;
 mod crowding;
 mod demand;

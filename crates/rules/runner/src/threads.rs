@@ -13,6 +13,7 @@ use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
 
+use crate::contention::Contention;
 use crate::controls::Controls;
 use crate::crowding::Crowding;
 use crate::demand::Demand;
@@ -45,6 +46,7 @@ pub struct Threads {
 struct Policy {
     demand: Demand,
     load: Load,
+    contention: Contention,
     crowding: Crowding,
     controls: Controls,
     block: Option<Block>,
@@ -79,6 +81,7 @@ impl Threads {
         let policy = Policy {
             demand: Demand::default(),
             load: Load::default(),
+            contention: Contention::default(),
             crowding,
             controls: Controls::default(),
             block: None,
@@ -105,8 +108,9 @@ impl Threads {
         let (policy, steps) = (&mut *self.policy.lock(), steps.try_into().unwrap_or(u32::MAX));
         let began = self.started.elapsed();
         let needs_help = policy.load.add(began, gap, policy.demand.work(steps));
-        let wanted = if needs_help { policy.demand.of_block(steps) } else { 1 };
-        let may_have_help = policy.controls.allow_help(began);
+        let has_cores = !policy.contention.is_full(began);
+        let wanted = if needs_help && has_cores { policy.demand.of_block(steps) } else { 1 };
+        let may_have_help = has_cores && policy.controls.allow_help(began);
         policy.block = Some(Block { began, steps, is_large: wanted > 1, may_have_help });
         self.ask_for(if may_have_help { wanted } else { 1 }, &mut policy.crowding);
     }
@@ -126,7 +130,9 @@ impl Threads {
         let policy = &mut *self.policy.lock();
         let Some(Block { began, steps, is_large, .. }) = policy.block.take() else { return };
         let (took, was_helped) = (self.started.elapsed() - began, self.in_use() > 1);
-        if !was_helped {
+        if was_helped {
+            policy.contention.note_helped_block(took);
+        } else {
             policy.demand.learn(steps, took);
         }
         if is_large {
