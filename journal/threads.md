@@ -104,6 +104,24 @@ A phase starts its first helper in 1.3 µs and ends 0.7 µs after its last task.
 
 I guessed that the barriers would cost most. They cost about 5% of a block. I also profiled builds without LTO for too long, in which small functions looked dear.
 
+## Helpers on a full machine
+
+The controls did not keep helpers off a full machine. In `cascade`, with all 20 replicas on 32 threads, they took 1.45 cores and spun for two thirds of that. These are its first 51 s, once each.
+
+| | Served, % | Lock p50; p99, ms | Cores |
+| --- | --- | --- | --- |
+| With helpers (`67a2f299`) | 80.7 | 39; 119 | 19.1 |
+| With none (`2a9d13c9`) | 88.8 | 23; 111 | 17.9 |
+
+A control shows only whether this replica's blocks get shorter, and not what the other threads lose. Helpers also ran where nothing needed them. The benchmark's `cascade` fills under half of one thread, and
+with `threads=8 ms=4` they took 78 s to shorten its blocks from 15.0 s to 14.1. So they now have two more conditions.
+
+- **The thread would be over half full without them,** or the replica is behind, or one block should take 4 ms. The benchmark runs its blocks back to back, so it counts as behind.
+- **The thread waits for a processor for under a tenth of the time that it runs,** by the kernel's `schedstat`. In those runs it waited for 28 to 33% without helpers, and 35 to 42% with them.
+  Once they are at work the limit is a quarter, since they cause some waiting even where they gain. A machine where they cause more has them for three quarters of the time.
+
+Counting idle processors was not built. That machine's processes used only 26 of its 32 threads while they waited so.
+
 ## Loading a million accounts
 
 `cargo bench -p tidewater-venue -- loading` reads sixteen cuts of 837 MB from memory, on the same busy host. It leaves out the certified records.
