@@ -44,6 +44,24 @@ enough, since a suspect price makes none until it is confirmed. A transfer needs
 unconfirmed seizures, whose reversal would leave the debt with one account and the cash with another. Transfers are free and histories keep
 them, hence the hourly limit. Both accounts must be open, or one dollar could be passed along to leave dust in any number of new ones.
 
+## Measurements
+
+The money search ran 2,000 histories in which relatives pay each other's debts and move collateral, amid crashes and faults. None passed a
+bound or failed the audit.
+
+These times are from one run each, with the development build and the Python client, on a machine whose load average was above 100. The parent
+had 2,500 sub-accounts, and 32 commands were in flight. The audit afterwards was clean.
+
+| Work | Time |
+| --- | --- |
+| Derive the keys in Python | 1.7 s |
+| Fund each one | 2.6 s |
+| Move collateral from each to the next, until the last move is credited | 3.0 s |
+| List their keys | 0.14 s |
+| `sub-account list`, which also reads each one's margin and holdings | 2.9 s, and 32 ms with two |
+
+A plain account pays a tag comparison for each order, a key comparison for each fill, and three bytes in its row. That cost was not timed alone.
+
 ## Left out
 
 Inherited agents and a shared fee tier would make one account's phase read another's row, which shards do not allow. Releasing an isolated
