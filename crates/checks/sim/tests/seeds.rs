@@ -40,6 +40,7 @@ fn the_first_seeds_and_every_seed_that_ever_failed_pass() {
         "DeadMansSwitch",
         "Expired",
         "OtherLegFilled",
+        "Protection",
     ] {
         assert!(summary.counts.contains_key(&format!("order {change}")), "no order was {change}");
     }

@@ -126,7 +126,11 @@ impl Trader {
                 ]);
                 (LedgerId::VENUE, Action::Prefer { account: None, preference })
             }
-            (88.., _) => return self.trade_with_options().await,
+            (88..94, _) => return self.trade_with_options().await,
+            (94.., _) => (
+                LedgerId::VENUE,
+                Action::Trade { account: None, instructions: self.entries_and_quotes() },
+            ),
             _ => {
                 let instructions = (0..random.range(1..6)).map(|_| self.instruction()).collect();
                 (LedgerId::VENUE, Action::Trade { account: None, instructions })
@@ -150,6 +154,41 @@ impl Trader {
         });
         let trade = Action::Trade { account: None, instructions: instructions.collect() };
         self.user.act(LedgerId::VENUE, &self.key, trade).await;
+    }
+
+    /// Two entries with tight brackets, so that one's leg leaves a position open, and protected quotes
+    /// for other traders' entries and legs to meet.
+    fn entries_and_quotes(&self) -> Vec<Instruction> {
+        let User { random, stage, .. } = &self.user;
+        let Market { id, tick, .. } = stage.deployment.markets[0];
+        let mark = stage.marks.lock()[id.index()];
+        let at = |thousandths: u64| Price(mark.0 * thousandths / 1_000 / tick.0 * tick.0);
+        let (side, profit, loss) =
+            *random.pick(&[(Side::Buy, 1_010, 990), (Side::Sell, 990, 1_010)]);
+        let (slippage, group, window) = (Rate(50_000), GroupId(2), Span::seconds(2));
+        let bracket =
+            Some(Bracket { take_profit: Some(at(profit)), stop_loss: Some(at(loss)), slippage });
+        let entry = NewOrder::new(id, side, Size::whole(2), OrderKind::Market { slippage });
+        let entry = Instruction::place(entry, OrderOptions { bracket, ..Default::default() });
+        let quote = |side, price| {
+            let order = NewOrder::new(id, side, Size::whole(8), OrderKind::Limit { price });
+            Instruction::place(order, OrderOptions { group: Some(group), ..Default::default() })
+        };
+        let protection = Some(Protection {
+            window,
+            gross_max: Usd(6 * mark.wide()),
+            net_max: None,
+            freeze: Some(window),
+        });
+        let protect = Instruction::ProtectGroup { group, protection };
+        vec![
+            Instruction::CancelGroup { group },
+            entry,
+            entry,
+            protect,
+            quote(Side::Buy, at(980)),
+            quote(Side::Sell, at(1_020)),
+        ]
     }
 
     async fn burst(&self) {

@@ -12,7 +12,7 @@ use wire::{
 };
 
 use super::breaches::Breaches;
-use super::collections::{ByMarket, PerMarket, Sorted};
+use super::collections::{ByMarket, PerMarket, Sorted, Thin};
 use super::holding::{Holding, Holdings};
 use super::hourly::HourlyCount;
 use super::listings::Listings;
@@ -50,7 +50,7 @@ pub(crate) struct Account {
     /// Void orders are not among them, though they stay in their quote until they are removed.
     pub open_orders: u32,
     pub claims: u32,
-    pub agents: Vec<Agent>,
+    pub agents: Thin<Agent>,
     pub cancel_at: Option<Stamp>,
     /// As of its last review.
     pub breached: bool,
@@ -70,6 +70,9 @@ pub(crate) struct Account {
     #[borsh(skip)]
     memo: (u64, Exposure),
 }
+
+// Every order fetches its account's whole row, which is 15 cache lines.
+const _: () = assert!(size_of::<Account>() <= 960);
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Choices {
@@ -114,7 +117,7 @@ impl Account {
             choices: None,
             open_orders: 0,
             claims: 0,
-            agents: vec![],
+            agents: vec![].into(),
             cancel_at: None,
             breached: false,
             bankrupt: false,

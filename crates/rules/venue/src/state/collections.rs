@@ -164,6 +164,38 @@ impl<T: BorshDeserialize, const N: usize> BorshDeserialize for Inline<T, N> {
     }
 }
 
+/// A list that is seldom changed and mostly empty, so it takes only a pointer in its owner's row.
+#[derive(Clone)]
+pub(crate) struct Thin<T>(Option<triomphe::ThinArc<(), T>>);
+
+impl<T> From<Vec<T>> for Thin<T> {
+    fn from(items: Vec<T>) -> Self {
+        let items = Some(items.into_iter()).filter(|it| it.len() > 0);
+        Self(items.map(|items| triomphe::ThinArc::from_header_and_iter((), items)))
+    }
+}
+
+impl<T> Deref for Thin<T> {
+    type Target = [T];
+
+    #[inline]
+    fn deref(&self) -> &[T] {
+        self.0.as_ref().map_or(&[], |it| &it.slice)
+    }
+}
+
+impl<T: BorshSerialize> BorshSerialize for Thin<T> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self[..].serialize(writer)
+    }
+}
+
+impl<T: BorshDeserialize> BorshDeserialize for Thin<T> {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Vec::deserialize_reader(reader).map(Self::from)
+    }
+}
+
 /// Something that an account has at most one of in each market.
 pub(crate) trait PerMarket: Copy {
     fn market(&self) -> MarketId;

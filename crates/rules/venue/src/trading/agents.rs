@@ -47,7 +47,7 @@ impl Traders {
         life: Option<Span>,
     ) -> Outcome {
         let id = self.accounts.find(owner).ok_or_else(no_account)?;
-        let mut agents = self.accounts[id].agents.clone();
+        let mut agents = self.accounts[id].agents.to_vec();
         agents.retain(|agent| agent.key != key && shared.now < agent.until);
         if let Some(life) = life {
             Refusal::unless(!key.is_weak(), "the agent's key is weak")?;
@@ -60,7 +60,7 @@ impl Traders {
             check_deposit(agents.len() + 1, worth)?;
             agents.push(Agent { key, until: shared.now.after(life) });
         }
-        self.accounts[id].agents = agents;
+        self.accounts[id].agents = agents.into();
         Ok(Done::Accepted)
     }
 }

@@ -47,7 +47,7 @@ impl AccountMut<'_> {
             self.void_all_orders(context, OrderChange::MarginShort);
         }
         if is_short(self.account.agents.len()) && !self.account.is_engaged() {
-            self.account.agents = vec![];
+            self.account.agents = vec![].into();
         }
     }
 }
