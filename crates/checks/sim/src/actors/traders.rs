@@ -126,8 +126,8 @@ impl Trader {
                 ]);
                 (LedgerId::VENUE, Action::Prefer { account: None, preference })
             }
-            (88..94, _) => return self.trade_with_options().await,
-            (94.., _) => (
+            (79..85, _) => return self.trade_with_options().await,
+            (85..91, _) => (
                 LedgerId::VENUE,
                 Action::Trade { account: None, instructions: self.entries_and_quotes() },
             ),
