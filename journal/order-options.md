@@ -24,6 +24,33 @@ because everything outside the tables is encoded at each cut.
 
 **A trailing stop is a stop that the venue amends.** Firing, feeds, the history and released clients needed no change.
 
+## What it costs
+
+These compare `67a2f299` with `63a663f9`, which also has sub-accounts and owners' choices, in `cargo bench -p tidewater-venue`. Each pair ran at the same time.
+The host had 32 threads and a load of about 140, so times differ by a third between runs.
+
+| | Before | After |
+| --- | --- | --- |
+| `cascade` at 0.2, seconds in blocks | 3.74, 4.45, 4.86 | 4.77, 4.65, 4.56 |
+| `cascade` at 0.05, billions of instructions in the venue's own functions, by Cachegrind | 9.53 | 9.70 |
+| `makers` at 0.2, µs an instruction: cancel all and quote | 0.66 to 0.76 | 0.69 to 0.79 |
+| One account places and cancels the same order, 50 times a command | 1.51 to 1.74 | 2.02 to 2.38 |
+| Cancel a protected group and quote | | 1.02 to 1.53 |
+| The same, with an expiry on each quote | | 1.31 to 1.55 |
+
+Both builds gave `cascade` the same digest. **So a plain order is not quite free: the three features add 1.7% to its instructions.** Replacing 40 quotes takes about 44 µs with 20 `cancel_all`,
+and 42 to 63 µs with one `cancel_group`. A decoded instruction is about twice as large, since the frozen rules need it to be `Copy`. Its encoding is unchanged.
+
+The three features also took an account's row from 960 bytes to 1,024. Putting its agents behind one pointer undid that, after these runs.
+
+## What went wrong
+
+| Fault | Found by | Fix |
+| --- | --- | --- |
+| A bracket with one leg left its entry's rest open, since a market looks for a stop that is still held | Reading the code | A leg that closes the position cancels its own entry |
+| The audit expected a leg that had been amended smaller to shrink below nothing | 27 of 3,000 histories of the search | It stops at zero, and all 3,000 pass |
+| No leg shrank its sibling in 83 seeds of the simulator | A check of what the seeds cover | Its traders also send two entries together, and quotes for others to meet |
+
 ## Options that were not built
 
 These were only reasoned about.
