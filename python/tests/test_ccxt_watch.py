@@ -104,6 +104,26 @@ def test_books_trades_candles_tickers_and_marks_follow_the_market(cluster, run):
     run(story)
 
 
+def test_a_book_with_a_limit_comes_from_the_conflated_feed(run, snapshots):
+    async def story(maker, taker):
+        assert (await taker.watch_order_book(BTC, 2))["bids"] == []
+        for price in range(93, 100):
+            await maker.create_order(BTC, "limit", "buy", 1, price)
+        best = [[99, 1], [98, 1]]
+        await until(lambda: taker.watch_order_book(BTC, 2), lambda it: it["bids"] == best)
+        last = await until(snapshots.get, lambda it: any(bid.price == 99 for bid in it.parsed.bids))
+        assert len(last.parsed.bids) == 5
+        assert len((await taker.watch_order_book(BTC, 101))["bids"]) > 5
+
+        waiting = asyncio.create_task(taker.watch_order_book(BTC, 2))
+        await asyncio.sleep(0)
+        await taker.un_watch_order_book(BTC)
+        with pytest.raises(ccxt.ExchangeClosedByUser):
+            await waiting
+
+    run(story)
+
+
 def test_orders_fills_positions_and_the_balance_follow_the_account(run, snapshots):
     def gist(order):
         return order["status"], order["amount"], order["filled"], order["price"]

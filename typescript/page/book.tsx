@@ -1,16 +1,16 @@
 /** One market's book and latest trades. */
 
-import { useMemo, useState } from "preact/hooks";
-import type { Book as BookView, Level, Market, Price, Side, Size, Trade } from "../src/index.js";
+import { useState } from "preact/hooks";
+import type { Book as BookView, Level, Market, Price, Side, Trade } from "../src/index.js";
 import { useDesk } from "./desk.js";
 import * as format from "./format.js";
-import { type Live, useFeed } from "./live.js";
+import { useFeed } from "./live.js";
 import { Choice, Panel } from "./parts.js";
 
 const DEPTH = 8;
+/** The fewest that a gateway offers of at least `DEPTH`. */
+const FEED_LEVELS = 10;
 const TRADES_SHOWN = 2 * DEPTH + 1;
-
-type Sizes = Record<Side, Map<Price, Size>>;
 
 interface Props {
   market: Market;
@@ -20,24 +20,14 @@ interface Props {
 export function Book({ market, onPick }: Props) {
   const { client } = useDesk().session;
   const [tab, setTab] = useState<"book" | "trades">("book");
-  const topicIf = (type: typeof tab) => (tab === type ? { type, market: market.id } : undefined);
-  const sizesOf = (levels: Level[]) => new Map(levels.map((it) => [it.price, it.size]));
-  const book = useFeed<Sizes>(
+  const book = useFeed(
     client,
-    topicIf("book"),
-    ({ value }) => ({
-      buy: sizesOf((value as BookView).bids),
-      sell: sizesOf((value as BookView).asks),
-    }),
-    (sizes, event) => {
-      if (event.type !== "level") return;
-      if (Number(event.size)) sizes[event.side].set(event.price, event.size);
-      else sizes[event.side].delete(event.price);
-    },
+    tab === "book" ? { type: "depth", market: market.id, levels: FEED_LEVELS } : undefined,
+    ({ value }) => value as BookView,
   );
   const trades = useFeed(
     client,
-    topicIf("trades"),
+    tab === "trades" ? { type: "trades", market: market.id } : undefined,
     ({ value }) => (value as Trade[]).slice(-TRADES_SHOWN),
     (trades, event, { stamp }) => {
       if (event.type === "trade" && trades.push({ ...event, stamp }) > TRADES_SHOWN) trades.shift();
@@ -58,7 +48,7 @@ export function Book({ market, onPick }: Props) {
         <span>Size</span>
         <span>{tab === "book" ? "Total" : "Time"}</span>
       </div>
-      {book.value && <Levels book={book} market={market} onPick={onPick} />}
+      {book.value && <Levels book={book.value} market={market} onPick={onPick} />}
       {trades.value?.length === 0 && <p class="empty">No trades yet</p>}
       {trades.value?.toReversed().map((it) => (
         <div class="level">
@@ -72,25 +62,13 @@ export function Book({ market, onPick }: Props) {
 }
 
 /** The best levels of one side, each with the sum of sizes so far. */
-function best(sizes: Sizes, side: Side): (Level & { total: number })[] {
-  const sign = side === "buy" ? -1 : 1;
-  const levels = Array.from(sizes[side], ([price, size]) => ({
-    price,
-    size,
-    rank: sign * Number(price),
-  }));
+function best(levels: Level[]): (Level & { total: number })[] {
   let total = 0;
-  return levels
-    .sort((a, b) => a.rank - b.rank)
-    .slice(0, DEPTH)
-    .map((it) => ({ ...it, total: (total += Number(it.size)) }));
+  return levels.slice(0, DEPTH).map((it) => ({ ...it, total: (total += Number(it.size)) }));
 }
 
-function Levels({ book, market, onPick }: Props & { book: Live<Sizes> }) {
-  const levels = useMemo(
-    () => ({ buy: best(book.value!, "buy"), sell: best(book.value!, "sell") }),
-    [book],
-  );
+function Levels({ book, market, onPick }: Props & { book: BookView }) {
+  const levels = { buy: best(book.bids), sell: best(book.asks) };
   const deepest = Math.max(...[...levels.buy, ...levels.sell].map((it) => it.total));
   const [[bid], [ask]] = [levels.buy, levels.sell];
   const rows = (side: Side) => (

@@ -65,7 +65,7 @@ export function useFeed<T>(
   client: Client,
   topic: FeedTopic | undefined,
   start: (view: View, at: BlockInfo) => T,
-  apply: (state: T, event: Event, at: BlockInfo) => void,
+  apply?: (state: T, event: Event, at: BlockInfo) => void,
 ): Live<T> {
   const source = JSON.stringify(topic);
   const [live, change] = useLive<T>(source);
@@ -76,7 +76,7 @@ export function useFeed<T>(
     const unsubscribe = client.subscribe(topic, {
       snapshot: (view, at) => change({ value: (value = start(view, at)) }),
       update(events, at) {
-        for (const event of events) apply(value, event, at);
+        for (const event of events) apply?.(value, event, at);
         timer ??= window.setTimeout(() => {
           timer = undefined;
           change({ value });

@@ -115,4 +115,10 @@ test("a refused read or feed says why", async () => {
     client.subscribe({ type: "book", market: 999 }, { snapshot: error, error }),
   );
   assert.equal((refusal as Refused).code, "unknown_market");
+  const depthOf = (levels: number) =>
+    new Promise((error) =>
+      client.subscribe({ type: "depth", market: 0, levels }, { snapshot: error, error }),
+    );
+  assert.match(((await depthOf(7)) as Refused).message, /levels must be one of/);
+  assert.equal(((await depthOf(5)) as { type: string }).type, "book");
 });

@@ -18,6 +18,8 @@ from .transport import OF_ONE_GATEWAY, Transport, pauses
 from .values import Json
 
 PASSING_TROUBLE = ("unavailable", "overloaded", "not_leader")
+DEPTH_LEVELS = (1, 5, 10, 20, 50, 100)
+"""The levels on each side that a `depth` feed may have."""
 MARK_SECONDS = 1.0
 """After this long without an item, a feed asks how far it has come, so as to resume from there."""
 LATE_AGAIN_SECONDS = 60.0

@@ -10,7 +10,7 @@ use axum::http::header::SEC_WEBSOCKET_PROTOCOL;
 use axum::response::Response as HttpResponse;
 use futures::{FutureExt, SinkExt, StreamExt};
 use gateway::limits::{IDLE_TIME_MAX, JUNK_COST, SUBSCRIPTION_COST};
-use gateway::{CommandAnswer, Gateway, Permit, Step, Subscriptions};
+use gateway::{CommandAnswer, Conflated, Gateway, Permit, Step, Subscriptions};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, interval_at};
 use utoipa::ToSchema;
@@ -59,11 +59,27 @@ pub enum FeedRequest {
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
 pub enum FeedTopic {
-    Account { account: Key },
-    Collateral { account: Key },
-    Margin { account: Key },
-    Book { market: MarketId },
-    Trades { market: MarketId },
+    Account {
+        account: Key,
+    },
+    Collateral {
+        account: Key,
+    },
+    Margin {
+        account: Key,
+    },
+    Book {
+        market: MarketId,
+    },
+    /// Snapshots of a book's best prices, at most ten a second.
+    Depth {
+        market: MarketId,
+        /// On each side: 1, 5, 10, 20, 50 or 100.
+        levels: u32,
+    },
+    Trades {
+        market: MarketId,
+    },
     Prices,
     Links,
 }
@@ -129,7 +145,7 @@ async fn feeds(
     }
     tokio::spawn(permit.clone().serve(async move {
         let Ok(socket) = opening.await else { return };
-        let subscriptions = Subscriptions::default();
+        let subscriptions = Subscriptions::new(&permit);
         let mut socket = Socket { gateway, socket, subscriptions, permit };
         if let Err(error) = socket.run().await {
             tracing::debug!(%error, "a WebSocket ended");
@@ -155,7 +171,7 @@ impl Socket {
                     self.receive_ready(first, &mut commands).await?;
                 }
                 answers = commands.next() => commands.during(self.answer(answers)).await?,
-                Some(first) = self.subscriptions.next() => {
+                first = self.subscriptions.next() => {
                     commands.during(self.publish_ready(first)).await?;
                 }
                 () = &mut draining => return Box::pin(self.drain(commands)).await,
@@ -195,7 +211,7 @@ impl Socket {
     ) -> Result<(), Error> {
         self.publish(first).await?;
         for _ in 1..BURST_MAX {
-            let Some(Some(next)) = self.subscriptions.next().now_or_never() else { break };
+            let Some(next) = self.subscriptions.next().now_or_never() else { break };
             self.publish(next).await?;
         }
         self.socket.flush().await
@@ -302,9 +318,12 @@ impl Socket {
     ) -> Result<(), Refusal> {
         self.subscriptions.remove(id);
         let upstream = self.gateway.upstream(ledger)?;
+        let mut conflate =
+            |subject| self.subscriptions.add_conflated(id, upstream.conflated(subject, resume)?);
         let topic = match topic {
-            FeedTopic::Margin { account } => {
-                return self.subscriptions.add(id, upstream.margin(account, resume)?.boxed());
+            FeedTopic::Margin { account } => return conflate(Conflated::Margin { account }),
+            FeedTopic::Depth { market, levels } => {
+                return conflate(Conflated::Depth { market, levels });
             }
             FeedTopic::Account { account } => Topic::Account { account },
             FeedTopic::Collateral { account } => Topic::Collateral { account },

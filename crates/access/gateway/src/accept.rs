@@ -13,6 +13,7 @@ use wire::{ProofFault, Refusal};
 
 use crate::Gateway;
 use crate::limits::{JUNK_COST, UNSENT_BYTES_PAUSE};
+use crate::pacer::Pacer;
 use crate::places::{Place, Source};
 use crate::unsent::{Room, Unsent};
 
@@ -27,6 +28,7 @@ pub struct Permit {
     place: Arc<Place>,
     /// Slows the connection when it sends junk, or opens subscriptions too fast.
     pub throttle: Arc<Throttle>,
+    pub(crate) pacer: Pacer,
     junk: Counter,
     unsent: Unsent,
     unfinished: Unsent,
@@ -108,6 +110,7 @@ impl Gateway {
                     let permit = Permit {
                         place: Arc::new(place),
                         throttle: Arc::new(self.0.throttle.sibling()),
+                        pacer: self.0.pacer.clone(),
                         junk: self.0.metrics.junk.clone(),
                         unsent: self.0.unsent.clone(),
                         unfinished: self.0.unfinished.clone(),
@@ -120,6 +123,9 @@ impl Gateway {
                             tracing::debug!(%error, from, "a connection ended");
                         }
                     });
+                    // A crowd that arrives together waits in the kernel's queue, so that its
+                    // handshakes do not get ahead of those who are connected.
+                    tokio::task::yield_now().await;
                 }
                 Err(error) => {
                     tracing::warn!(%error, "a connection could not be accepted");

@@ -16,6 +16,7 @@ mod feed;
 mod findings;
 pub mod limits;
 mod metrics;
+mod pacer;
 mod places;
 mod pool;
 mod proofs;
@@ -41,7 +42,7 @@ use wire::{Deployment, Key, LedgerId, Refusal};
 pub use accept::Permit;
 pub use archive::{HistoryState, HistoryStatus};
 pub use daily::DailyStatements;
-pub use feed::{Step, Subscriber};
+pub use feed::{Conflated, Step, Subscriber};
 pub use metrics::Metrics;
 pub use proofs::{Courier, ProofReader};
 pub use quota::Quota;
@@ -52,6 +53,7 @@ pub use turns::{Turn, Turns};
 pub use upstream::Upstream;
 
 use crate::limits::*;
+use crate::pacer::Pacer;
 use crate::places::Places;
 use crate::sharing::{Batched, Recent};
 use crate::statements::Statements;
@@ -69,6 +71,7 @@ struct Inner {
     lanes: Recent<(), Arc<[LaneSurvey]>>,
     findings: Recent<(), Arc<Vec<doctor::Finding>>>,
     places: Arc<Places>,
+    pacer: Pacer,
     draining: CancellationToken,
     /// Every connection's is a sibling of this one.
     throttle: Throttle,
@@ -111,6 +114,7 @@ impl Gateway {
             lanes: Recent::new(SURVEY_KEPT),
             findings: Recent::new(SURVEY_KEPT),
             places,
+            pacer: Pacer::start(),
             draining: CancellationToken::new(),
             unsent,
             unfinished,

@@ -56,8 +56,8 @@ pub const CONNECTION_QUERIES_MAX: usize = 64;
 pub const CONNECTION_OUTCOMES_MAX: usize = 2_048;
 /// Queries that one ledger's follower has at once. Further ones wait their turn.
 pub const QUERIES_MAX: usize = 1_024;
-/// Of those, the queries of margin feeds, which thus leave room for all others.
-pub const MARGIN_QUERIES_MAX: usize = QUERIES_MAX / 2;
+/// Of those, the queries of conflated feeds, which thus leave room for all others.
+pub const CONFLATED_QUERIES_MAX: usize = QUERIES_MAX / 2;
 /// How long a caller waits for a turn at a copy of the venue. The longest scenarios take under 20 s.
 pub const TURN_WAIT_MAX: Duration = Duration::from_secs(30);
 
@@ -67,6 +67,11 @@ pub const CONNECTION_SUBSCRIPTIONS_MAX: usize = client::GATEWAY_SUBSCRIPTIONS_MA
 pub const CONNECTION_STREAMS_MAX: usize = 4;
 /// Subscriptions that a gateway holds at one ledger's follower.
 pub const TOPICS_MAX: usize = 200_000;
+/// An account's first readers are its owner's programs, and are served as promptly as commands. Any
+/// beyond this many take turns with the readers of market data.
+pub const PROMPT_READERS_MAX: usize = 16;
+/// The levels on each side that a conflated book may have. They are few, so that readers share them.
+pub const DEPTH_LEVELS: [u32; 6] = [1, 5, 10, 20, 50, 100];
 /// How long a topic's updates are kept for readers that are behind.
 pub const UPDATES_KEPT: Duration = Duration::from_secs(5);
 /// How much of them is kept.

@@ -1,37 +1,61 @@
 //! One connection's subscriptions, under the ids that its client gave them.
 
 use std::collections::{BTreeSet, HashMap};
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 
 use futures::stream::{AbortHandle, BoxStream, SelectAll, abortable};
-use futures::{StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 use wire::stream::FeedMark;
 use wire::{LedgerId, Refusal, Stamp};
 
-use crate::feed::Progress;
+use crate::feed::{ConflatedReader, Progress};
 use crate::limits::CONNECTION_SUBSCRIPTIONS_MAX;
-use crate::{Step, Subscriber};
+use crate::pacer::Paced;
+use crate::{Permit, Step, Subscriber};
+
+/// A subscription's id, and its next item.
+type Next<T> = (u64, Result<T, Refusal>);
+type Streams<T> = SelectAll<BoxStream<'static, Next<T>>>;
+
+/// When a stream's items are sent.
+pub(crate) enum Priority {
+    /// At once, like the answer to a command.
+    Prompt,
+    /// In turn with the gateway's other readers, between commands.
+    Paced,
+}
 
 /// Streams that are read only as fast as the client reads, and in turn.
 pub struct Subscriptions<T> {
-    streams: SelectAll<BoxStream<'static, (u64, Result<T, Refusal>)>>,
+    prompt: Streams<T>,
+    paced: Paced<Streams<T>>,
+    /// The two alternate, so that on a slow connection neither shuts the other out.
+    was_paced: bool,
     handles: HashMap<u64, AbortHandle>,
     /// Of those that are feeds with updates.
     progress: HashMap<u64, Arc<Progress>>,
 }
 
-impl<T> Default for Subscriptions<T> {
-    fn default() -> Self {
-        Self { streams: SelectAll::new(), handles: HashMap::new(), progress: HashMap::new() }
-    }
-}
-
 impl<T: 'static> Subscriptions<T> {
+    pub fn new(connection: &Permit) -> Self {
+        let (prompt, was_paced, handles, progress) = Default::default();
+        Self {
+            prompt,
+            paced: connection.pacer.pace(SelectAll::new()),
+            was_paced,
+            handles,
+            progress,
+        }
+    }
+
     /// Adds a stream that ends at its first refusal, in place of any other with this id.
-    pub fn add(
+    pub(crate) fn add(
         &mut self,
         id: u64,
-        stream: BoxStream<'static, Result<T, Refusal>>,
+        priority: Priority,
+        stream: impl Stream<Item = Result<T, Refusal>> + Send + 'static,
     ) -> Result<(), Refusal> {
         self.remove(id);
         Refusal::unless_within(
@@ -40,7 +64,11 @@ impl<T: 'static> Subscriptions<T> {
             CONNECTION_SUBSCRIPTIONS_MAX,
         )?;
         let (stream, handle) = abortable(stream);
-        self.streams.push(stream.map(move |item| (id, item)).boxed());
+        let streams = match priority {
+            Priority::Prompt => &mut self.prompt,
+            Priority::Paced => self.paced.stream_mut(),
+        };
+        streams.push(stream.map(move |item| (id, item)).boxed());
         self.handles.insert(id, handle);
         Ok(())
     }
@@ -53,7 +81,7 @@ impl<T: 'static> Subscriptions<T> {
         item: fn((u64, Arc<Step>)) -> T,
     ) -> Result<(), Refusal> {
         let progress = subscriber.progress();
-        self.add(id, subscriber.into_stream().map_ok(item).boxed())?;
+        self.add(id, subscriber.priority(), subscriber.into_stream().map_ok(item))?;
         self.progress.insert(id, progress);
         Ok(())
     }
@@ -84,17 +112,39 @@ impl<T: 'static> Subscriptions<T> {
 
     /// Ends them all.
     pub fn clear(&mut self) {
-        self.streams.clear();
+        self.prompt.clear();
+        self.paced.stream_mut().clear();
         self.handles.clear();
         self.progress.clear();
     }
 
-    /// The next item of any stream, or `None` while there are none. Cancel-safe.
-    pub async fn next(&mut self) -> Option<(u64, Result<T, Refusal>)> {
-        let (id, item) = self.streams.next().await?;
+    /// The next item of any stream. Cancel-safe.
+    pub async fn next(&mut self) -> Next<T> {
+        let (id, item) = poll_fn(|context| self.poll_either(context)).await;
         if item.is_err() {
             self.remove(id);
         }
-        Some((id, item))
+        (id, item)
+    }
+
+    fn poll_either(&mut self, context: &mut Context) -> Poll<Next<T>> {
+        for is_paced in [!self.was_paced, self.was_paced] {
+            let polled = match is_paced {
+                true => self.paced.poll_item(context).map(Some),
+                false => self.prompt.poll_next_unpin(context),
+            };
+            if let Poll::Ready(Some(next)) = polled {
+                self.was_paced = is_paced;
+                return Poll::Ready(next);
+            }
+        }
+        Poll::Pending
+    }
+}
+
+impl Subscriptions<(u64, Arc<Step>)> {
+    /// Adds a feed of snapshots alone, which marks say nothing of.
+    pub fn add_conflated(&mut self, id: u64, reader: ConflatedReader) -> Result<(), Refusal> {
+        self.add(id, reader.priority(), reader.into_stream())
     }
 }

@@ -1,7 +1,7 @@
 //! Times each of a gateway's interfaces at a small and a large size, on a real, audited cluster.
 //!
-//! `cargo bench --bench gateway -- [commands] [queries] [feeds] [history]`. The cluster has the
-//! venue and one collateral ledger. Each caller waits for its answer before it asks again.
+//! `cargo bench --bench gateway -- [commands] [queries] [feeds] [history] [crowd]`. The cluster has
+//! the venue and one collateral ledger. Each caller waits for its answer before it asks again.
 
 #[allow(dead_code)]
 #[path = "../../tests/tidewater/harness.rs"]
@@ -14,6 +14,7 @@ mod shell;
 mod web;
 
 mod calls;
+mod crowd;
 mod feeds;
 
 use std::time::Duration;
@@ -45,6 +46,9 @@ async fn main() {
     if wanted("feeds") {
         feeds::fan_out(&rig).await;
     }
+    if wanted("crowd") {
+        crowd::on_one_core(&rig).await;
+    }
     rig.finish().await;
 }
 
@@ -71,17 +75,20 @@ impl<'a> Meter<'a> {
     }
 }
 
-/// A numbered field of one of Linux's files about the gateway's process.
-fn gateway_figure(rig: &Rig, file: &str, field: usize) -> u64 {
-    let pid = rig.cluster.pid(web::GATEWAY).unwrap();
+/// A numbered field of one of Linux's files about a process.
+fn figure(pid: u32, file: &str, field: usize) -> u64 {
     let text = std::fs::read_to_string(format!("/proc/{pid}/{file}")).unwrap();
     text.split_whitespace().nth(field).unwrap().parse().unwrap()
 }
 
+fn cpu(pid: u32) -> Duration {
+    Duration::from_millis(10 * (figure(pid, "stat", 13) + figure(pid, "stat", 14)))
+}
+
 fn gateway_cpu(rig: &Rig) -> Duration {
-    Duration::from_millis(10 * (gateway_figure(rig, "stat", 13) + gateway_figure(rig, "stat", 14)))
+    cpu(rig.cluster.pid(web::GATEWAY).unwrap())
 }
 
 fn gateway_memory(rig: &Rig) -> u64 {
-    gateway_figure(rig, "statm", 1) * 4_096
+    figure(rig.cluster.pid(web::GATEWAY).unwrap(), "statm", 1) * 4_096
 }

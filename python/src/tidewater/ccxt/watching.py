@@ -2,14 +2,14 @@
 
 from collections.abc import Callable, Sequence
 from functools import partial
-from itertools import count
+from itertools import count, product
 from typing import Any
 
 import ccxt
 
 from .. import events, models
 from ..blocking import Client
-from ..feeds import Snapshot, Update
+from ..feeds import DEPTH_LEVELS, Snapshot, Update
 from ..values import Json
 from . import account_feeds, sources, structures
 from . import params as given
@@ -51,7 +51,8 @@ class AsyncTidewater(AsyncCalls):
     async def watch_order_book_for_symbols(
         self, symbols: list[str], limit: int | None = None, params: Json | None = None
     ) -> Json:
-        book: sources.Book = (await self._next([(_book, it) for it in symbols], params))[0]
+        levels = next((it for it in DEPTH_LEVELS if limit and limit <= it), None)
+        book: sources.Book = (await self._next([(_book, it, levels) for it in symbols], params))[0]
         return book.top(limit)
 
     async def watch_trades(
@@ -130,12 +131,12 @@ class AsyncTidewater(AsyncCalls):
         return _last(await self._next([(_fills, symbol)], params), since, limit)
 
     async def un_watch_order_book(self, symbol: str, params: Json | None = None) -> None:
-        self._stop([(_book, symbol)], params)
+        await self.un_watch_order_book_for_symbols([symbol], params)
 
     async def un_watch_order_book_for_symbols(
         self, symbols: list[str], params: Json | None = None
     ) -> None:
-        self._stop([(_book, it) for it in symbols], params)
+        self._stop(list(product([_book], symbols, [None, *DEPTH_LEVELS])), params)
 
     async def un_watch_trades(self, symbol: str, params: Json | None = None) -> None:
         self._stop([(_trades, symbol)], params)
@@ -206,8 +207,9 @@ def _last(
     return recent[-limit:] if limit else recent
 
 
-def _book(exchange: BlockingCopy, symbol: str) -> Source:
-    feed = partial(exchange.client.async_feed, "book", exchange._market_id(symbol))
+def _book(exchange: BlockingCopy, symbol: str, levels: int | None) -> Source:
+    topic = "depth" if levels else "book"
+    feed = partial(exchange.client.async_feed, topic, exchange._market_id(symbol), levels)
     return partial(sources.folded, feed, sources.Book(exchange.symbol(symbol)).fold)
 
 

@@ -7,8 +7,8 @@
 //! has for the present.
 
 mod catch_up;
+mod conflated;
 mod log;
-mod margin;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -21,15 +21,20 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use wire::stream::{Consistency, Resume};
-use wire::{Key, LedgerId, Protocol, Refusal, Stamp, Topic};
+use wire::{LedgerId, Protocol, Refusal, Stamp, Topic};
 
+pub use conflated::{Conflated, ConflatedReader};
 pub use log::Step;
 use log::{Log, Next};
 
 use crate::Upstream;
-use crate::limits::{MARGIN_QUERIES_MAX, SILENCE_GRACE, SNAPSHOT_KEPT, TOPICS_MAX, UPDATES_KEPT};
+use crate::limits::{
+    CONFLATED_QUERIES_MAX, PROMPT_READERS_MAX, SILENCE_GRACE, SNAPSHOT_KEPT, TOPICS_MAX,
+    UPDATES_KEPT,
+};
 use crate::metrics::Counted;
 use crate::sharing::{Held, Live, Recent};
+use crate::subscriptions::Priority;
 
 /// How often a quiet topic looks at its follower's latest mark.
 const PROGRESS_GAP: Duration = Duration::from_secs(1);
@@ -49,8 +54,8 @@ pub(crate) struct Topics {
     shared: Live<Topic, Channel>,
     snapshots: Recent<Topic, Result<Arc<Step>, Refusal>>,
     room: Arc<Semaphore>,
-    margins: Live<Key, margin::Watcher>,
-    margin_turns: Arc<Semaphore>,
+    conflated: Live<Conflated, conflated::Watcher>,
+    conflated_turns: Arc<Semaphore>,
 }
 
 /// One subscription at the follower.
@@ -106,8 +111,8 @@ impl Topics {
             shared: Live::default(),
             snapshots: Recent::new(SNAPSHOT_KEPT),
             room: Arc::new(Semaphore::new(TOPICS_MAX)),
-            margins: Live::default(),
-            margin_turns: Arc::new(Semaphore::new(MARGIN_QUERIES_MAX)),
+            conflated: Live::default(),
+            conflated_turns: Arc::new(Semaphore::new(CONFLATED_QUERIES_MAX)),
         }
     }
 }
@@ -282,6 +287,11 @@ impl Subscriber {
         self.progress.clone()
     }
 
+    pub(crate) fn priority(&self) -> Priority {
+        let shared = &self.progress.shared;
+        priority(matches!(shared.topic, Topic::Account { .. } | Topic::Collateral { .. }), shared)
+    }
+
     pub(crate) fn into_stream(self) -> impl Stream<Item = Result<(u64, Arc<Step>), Refusal>> {
         try_unfold(self, async |mut this| Ok(Some((this.next().await?, this))))
     }
@@ -332,6 +342,12 @@ impl Subscriber {
     }
 }
 
+/// The priority of a new reader, who holds `shared` with the feed's other readers.
+fn priority<T>(is_of_one_account: bool, shared: &Arc<T>) -> Priority {
+    let is_prompt = is_of_one_account && Arc::strong_count(shared) <= PROMPT_READERS_MAX;
+    if is_prompt { Priority::Prompt } else { Priority::Paced }
+}
+
 fn sequence_after(position: Option<Resume>) -> u64 {
     position.map_or(0, |last| last.sequence.wrapping_add(1))
 }
@@ -339,7 +355,7 @@ fn sequence_after(position: Option<Resume>) -> u64 {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
-    use wire::{BlockInfo, Margin, Span, View};
+    use wire::{BlockInfo, Key, Margin, Span, View};
 
     use super::*;
     use crate::Gateway;

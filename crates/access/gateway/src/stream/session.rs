@@ -64,7 +64,8 @@ impl Session {
         writer: FrameWriter,
         permit: Permit,
     ) -> Self {
-        let (relay_calls, calls, streams, courier) = Default::default();
+        let (relay_calls, calls, courier) = Default::default();
+        let streams = Streams::new(&permit);
         let stream_permits = Arc::new(Semaphore::new(CONNECTION_STREAMS_MAX));
         Self {
             submissions,
@@ -116,7 +117,7 @@ impl Session {
                     self.answer_commands(answers);
                 }
                 Some(answer) = self.calls.next() => self.answer_ready(answer),
-                Some(item) = self.streams.next(), if may_write => self.publish_ready(item),
+                item = self.streams.next(), if may_write => self.publish_ready(item),
                 () = async { sleep_until(waits_until.unwrap_or(active)).await }, if waits_until.is_some() => {}
                 () = &mut draining => return Box::pin(self.drain()).await,
                 () = &mut idle => {
@@ -356,7 +357,7 @@ impl Session {
                 Ok(Item::Own(response)) => self.answer(id, *response),
                 Err(refusal) => self.refuse(id, refusal),
             }
-            next = self.may_write().then(|| self.streams.next().now_or_never()).flatten().flatten();
+            next = self.may_write().then(|| self.streams.next().now_or_never()).flatten();
         }
     }
 

@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::stream;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 use wire::stream::Response;
 use wire::{Proof, Refusal};
 
 use crate::proofs::ProofReader;
+use crate::subscriptions::Priority;
 use crate::{Step, Subscriptions, Upstream};
 
 /// How often a reader of records that has none asks whether the ledger is silent.
@@ -36,7 +37,7 @@ impl Subscriptions<Item> {
             let response = Response::Proof(Proof::clone(&*reader.next().await?));
             Ok(Some((Item::Own(response.into()), (reader, permit))))
         });
-        self.add(id, proofs.boxed())
+        self.add(id, Priority::Prompt, proofs)
     }
 
     pub(super) fn add_records(
@@ -57,6 +58,6 @@ impl Subscriptions<Item> {
             let response = Response::next_part(&mut rest);
             Ok(Some((Item::Own(response.into()), (records, rest, held))))
         });
-        self.add(id, records.boxed())
+        self.add(id, Priority::Prompt, records)
     }
 }

@@ -1,5 +1,6 @@
 //! A gateway in front of a real cluster.
 
+mod depth;
 mod feeds;
 mod guards;
 pub mod history;
