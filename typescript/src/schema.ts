@@ -1994,6 +1994,15 @@ export interface components {
             /** @enum {string} */
             type: "book";
         } | {
+            /**
+             * Format: u-int32
+             * @description On each side: 1, 5, 10, 20, 50 or 100.
+             */
+            levels: number;
+            market: components["schemas"]["MarketId"];
+            /** @enum {string} */
+            type: "depth";
+        } | {
             market: components["schemas"]["MarketId"];
             /** @enum {string} */
             type: "trades";

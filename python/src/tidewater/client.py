@@ -493,19 +493,29 @@ class AsyncClient:
 
     async def feed(
         self,
-        topic: Literal["account", "collateral", "margin", "book", "trades", "prices", "links"],
+        topic: Literal[
+            "account", "collateral", "margin", "book", "depth", "trades", "prices", "links"
+        ],
         market: str | int | None = None,
+        levels: int | None = None,
         *,
         ledger: int = VENUE,
     ) -> AsyncGenerator[feeds.Snapshot | feeds.Update, None]:
-        """A snapshot and then every update, in order, reconnecting until `close`."""
+        """A snapshot and then every update, in order, reconnecting until `close`.
+
+        `depth` gives only snapshots, of a book's best 20 `levels` unless told otherwise.
+        """
         subject: Json = {}
-        if (market is None) == (topic in ("book", "trades")):
+        if levels is not None and topic != "depth":
+            raise ValueError(f"the {topic} feed has no levels")
+        if (market is None) == (topic in ("book", "depth", "trades")):
             raise ValueError(f"the {topic} feed {'needs a' if market is None else 'has no'} market")
         if market is not None:
             subject = {"market": (await self.market(market)).id}
         elif topic not in ("prices", "links"):
             subject = {"account": self._account()}
+        if topic == "depth":
+            subject["levels"] = 20 if levels is None else levels
         feed = feeds.Feed(self._transport, self._sockets, ledger, {"type": topic, **subject})
         try:
             while item := await feed.next():
