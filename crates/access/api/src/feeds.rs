@@ -114,12 +114,18 @@ pub enum FeedMessage {
     },
 }
 
-type Numbered = (u64, Arc<Step>);
+enum Item {
+    /// A step that all the readers of a feed share, after this reader's number for it.
+    Step((u64, Arc<Step>)),
+    /// The socket's turn to send the marks that it owes.
+    Marks,
+}
 
 struct Socket {
     gateway: Gateway,
     socket: WebSocket,
-    subscriptions: Subscriptions<Numbered>,
+    subscriptions: Subscriptions<Item>,
+    marks_owed: usize,
     permit: Permit,
 }
 
@@ -146,7 +152,7 @@ async fn feeds(
     tokio::spawn(permit.clone().serve(async move {
         let Ok(socket) = opening.await else { return };
         let subscriptions = Subscriptions::new(&permit);
-        let mut socket = Socket { gateway, socket, subscriptions, permit };
+        let mut socket = Socket { gateway, socket, subscriptions, marks_owed: 0, permit };
         if let Err(error) = socket.run().await {
             tracing::debug!(%error, "a WebSocket ended");
         }
@@ -205,10 +211,7 @@ impl Socket {
     }
 
     /// Gathers the steps that are ready into few writes.
-    async fn publish_ready(
-        &mut self,
-        first: (u64, Result<Numbered, Refusal>),
-    ) -> Result<(), Error> {
+    async fn publish_ready(&mut self, first: (u64, Result<Item, Refusal>)) -> Result<(), Error> {
         self.publish(first).await?;
         for _ in 1..BURST_MAX {
             let Some(next) = self.subscriptions.next().now_or_never() else { break };
@@ -218,10 +221,14 @@ impl Socket {
     }
 
     /// A step is turned into JSON once, and each reader's own two fields go in front.
-    async fn publish(&mut self, (id, item): (u64, Result<Numbered, Refusal>)) -> Result<(), Error> {
-        let admitted = item.and_then(|(sequence, step)| {
-            Ok((self.permit.room_for(step.text(render).len())?, sequence, step))
-        });
+    async fn publish(&mut self, (id, item): (u64, Result<Item, Refusal>)) -> Result<(), Error> {
+        let admitted = match item {
+            Ok(Item::Marks) => return self.publish_marks().await,
+            Ok(Item::Step((sequence, step))) => {
+                self.permit.room_for(step.text(render).len()).map(|room| (room, sequence, step))
+            }
+            Err(refusal) => Err(refusal),
+        };
         match admitted {
             Ok((_room, sequence, step)) => {
                 let own = format!(r#"{{"id":{id},"sequence":{sequence},"#);
@@ -281,7 +288,7 @@ impl Socket {
                 }
             }
             Ok(Some(FeedRequest::Unsubscribe { id })) => self.subscriptions.remove(id),
-            Ok(Some(FeedRequest::Mark {})) => commands.during(self.send_marks()).await?,
+            Ok(Some(FeedRequest::Mark {})) => self.owe_marks(),
             Err(refusal) => match command_id_in(text) {
                 Some(id) => commands.during(self.answer(vec![(id, Err(refusal))])).await?,
                 None => commands.during(self.refuse(None, refusal)).await?,
@@ -296,17 +303,28 @@ impl Socket {
         self.socket.send(error(id, refusal)).await
     }
 
-    /// Each ledger numbers its own blocks. With no feed to mark, the answer is the venue's block 0.
-    async fn send_marks(&mut self) -> Result<(), Error> {
-        let ledgers = self.subscriptions.ledgers();
-        let otherwise = ledgers.is_empty().then_some(LedgerId::VENUE);
-        for ledger in ledgers.into_iter().chain(otherwise) {
-            let FeedMark { sent_through: block, newest: stamp, .. } =
-                self.subscriptions.mark(ledger);
-            let mark = FeedMessage::Mark { ledger, block, stamp };
-            self.socket.feed(Message::text(json(&mark))).await?;
+    /// Every client asks each second. The answer waits for the socket's turn, where it delays no
+    /// command, and at a busy gateway shares a write with the feeds.
+    fn owe_marks(&mut self) {
+        if self.marks_owed == 0 {
+            self.subscriptions.defer(Item::Marks);
         }
-        self.socket.flush().await
+        self.marks_owed += 1;
+    }
+
+    /// Each ledger numbers its own blocks. With no feed to mark, the answer is the venue's block 0.
+    async fn publish_marks(&mut self) -> Result<(), Error> {
+        for _ in 0..std::mem::take(&mut self.marks_owed) {
+            let ledgers = self.subscriptions.ledgers();
+            let otherwise = ledgers.is_empty().then_some(LedgerId::VENUE);
+            for ledger in ledgers.into_iter().chain(otherwise) {
+                let FeedMark { sent_through: block, newest: stamp, .. } =
+                    self.subscriptions.mark(ledger);
+                let mark = FeedMessage::Mark { ledger, block, stamp };
+                self.socket.feed(Message::text(json(&mark))).await?;
+            }
+        }
+        Ok(())
     }
 
     fn subscribe(
@@ -318,8 +336,9 @@ impl Socket {
     ) -> Result<(), Refusal> {
         self.subscriptions.remove(id);
         let upstream = self.gateway.upstream(ledger)?;
-        let mut conflate =
-            |subject| self.subscriptions.add_conflated(id, upstream.conflated(subject, resume)?);
+        let mut conflate = |subject| {
+            self.subscriptions.add_conflated(id, upstream.conflated(subject, resume)?, Item::Step)
+        };
         let topic = match topic {
             FeedTopic::Margin { account } => return conflate(Conflated::Margin { account }),
             FeedTopic::Depth { market, levels } => {
@@ -332,7 +351,7 @@ impl Socket {
             FeedTopic::Prices => Topic::Prices,
             FeedTopic::Links => Topic::Links,
         };
-        self.subscriptions.add_feed(id, upstream.subscribe(topic, resume)?, |numbered| numbered)
+        self.subscriptions.add_feed(id, upstream.subscribe(topic, resume)?, Item::Step)
     }
 }
 

@@ -13,12 +13,15 @@ use wire::{ProofFault, Refusal};
 
 use crate::Gateway;
 use crate::limits::{JUNK_COST, UNSENT_BYTES_PAUSE};
-use crate::pacer::Pacer;
+use crate::pacer::{Pacer, threads};
 use crate::places::{Place, Source};
 use crate::unsent::{Room, Unsent};
 
 /// The pause after failing to accept, which is usually for want of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+/// How many connections are accepted together for each thread, before other work has a turn. A crowd
+/// that arrives at once thus waits in the kernel's queue, and not ahead of those who are connected.
+const ACCEPTS_PER_THREAD: usize = 2;
 /// How often a large request that found no room looks again.
 const ROOM_PAUSE: Duration = Duration::from_millis(50);
 
@@ -100,6 +103,7 @@ impl Gateway {
     ) where
         F: Future<Output = io::Result<()>> + Send + 'static,
     {
+        let (at_once, mut count) = (ACCEPTS_PER_THREAD * threads(), 0);
         while let Some(accepted) = self.0.draining.run_until_cancelled(listener.accept()).await {
             match accepted {
                 Ok((stream, from)) => {
@@ -123,14 +127,15 @@ impl Gateway {
                             tracing::debug!(%error, from, "a connection ended");
                         }
                     });
-                    // A crowd that arrives together waits in the kernel's queue, so that its
-                    // handshakes do not get ahead of those who are connected.
-                    tokio::task::yield_now().await;
                 }
                 Err(error) => {
                     tracing::warn!(%error, "a connection could not be accepted");
                     tokio::time::sleep(ACCEPT_PAUSE).await;
                 }
+            }
+            count = (count + 1) % at_once;
+            if count == 0 {
+                tokio::task::yield_now().await;
             }
         }
     }

@@ -49,10 +49,15 @@ impl Wake for Waiter {
     }
 }
 
+/// How many threads serve connections.
+pub(crate) fn threads() -> usize {
+    Handle::current().metrics().num_workers()
+}
+
 impl Pacer {
     pub fn start() -> Self {
         let (queue, mut queued) = mpsc::unbounded_channel::<Arc<Waiter>>();
-        let at_once = TURNS_PER_THREAD * Handle::current().metrics().num_workers();
+        let at_once = TURNS_PER_THREAD * threads();
         tokio::spawn(async move {
             let mut next = vec![];
             while queued.recv_many(&mut next, at_once).await > 0 {

@@ -5,7 +5,7 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use futures::stream::{AbortHandle, BoxStream, SelectAll, abortable};
+use futures::stream::{AbortHandle, BoxStream, SelectAll, abortable, iter};
 use futures::{Stream, StreamExt, TryStreamExt};
 use wire::stream::FeedMark;
 use wire::{LedgerId, Refusal, Stamp};
@@ -38,7 +38,7 @@ pub struct Subscriptions<T> {
     progress: HashMap<u64, Arc<Progress>>,
 }
 
-impl<T: 'static> Subscriptions<T> {
+impl<T: Send + 'static> Subscriptions<T> {
     pub fn new(connection: &Permit) -> Self {
         let (prompt, was_paced, handles, progress) = Default::default();
         Self {
@@ -84,6 +84,21 @@ impl<T: 'static> Subscriptions<T> {
         self.add(id, subscriber.priority(), subscriber.into_stream().map_ok(item))?;
         self.progress.insert(id, progress);
         Ok(())
+    }
+
+    /// The same for a feed of snapshots alone, which marks say nothing of.
+    pub fn add_conflated(
+        &mut self,
+        id: u64,
+        reader: ConflatedReader,
+        item: fn((u64, Arc<Step>)) -> T,
+    ) -> Result<(), Refusal> {
+        self.add(id, reader.priority(), reader.into_stream().map_ok(item))
+    }
+
+    /// Gives `item` back in the connection's next turn. It is of no subscription, whatever its id.
+    pub fn defer(&mut self, item: T) {
+        self.paced.stream_mut().push(iter([(0, Ok(item))]).boxed());
     }
 
     /// The ledgers that it has feeds with updates of.
@@ -139,12 +154,5 @@ impl<T: 'static> Subscriptions<T> {
             }
         }
         Poll::Pending
-    }
-}
-
-impl Subscriptions<(u64, Arc<Step>)> {
-    /// Adds a feed of snapshots alone, which marks say nothing of.
-    pub fn add_conflated(&mut self, id: u64, reader: ConflatedReader) -> Result<(), Refusal> {
-        self.add(id, reader.priority(), reader.into_stream())
     }
 }

@@ -16,8 +16,8 @@ use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, interval_at, sleep};
 use tokio_rustls::{TlsConnector, rustls};
-use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::tungstenite::{Error, Message};
 use tokio_tungstenite::{WebSocketStream, client_async_with_config};
 use wire::*;
 
@@ -83,6 +83,7 @@ async fn quote(maker: client::Trader) {
 #[derive(Default)]
 struct Tally {
     joined: AtomicUsize,
+    retries: AtomicUsize,
     messages: AtomicUsize,
     bytes: AtomicUsize,
     /// Of one reader in a hundred, from a block's stamp.
@@ -92,7 +93,7 @@ struct Tally {
 async fn measure(rig: &Rig, topic: &Value, readers: usize, has_tls: bool) -> String {
     let (mut gateway, door) = start_gateway(rig, has_tls).await;
     let (pid, tally) = (gateway.id().unwrap(), Arc::<Tally>::default());
-    let mut trader = door.open().await;
+    let mut trader = door.open().await.unwrap();
     time_orders(rig, &mut trader, sleep(SECOND)).await;
 
     // On threads of their own, so that here too the trader does not wait for them.
@@ -105,7 +106,7 @@ async fn measure(rig: &Rig, topic: &Value, readers: usize, has_tls: bool) -> Str
     }
     let joining = becomes(readers, async || tally.joined.load(Relaxed));
     let while_joining = time_orders(rig, &mut trader, joining).await;
-    let joined = began.elapsed().as_secs_f64();
+    let (joined, retries) = (began.elapsed().as_secs_f64(), tally.retries.load(Relaxed));
 
     sleep(SECOND).await;
     tally.ages.lock().unwrap().clear();
@@ -114,7 +115,7 @@ async fn measure(rig: &Rig, topic: &Value, readers: usize, has_tls: bool) -> Str
     let orders = time_orders(rig, &mut trader, sleep(READ_FOR)).await;
     let (seconds, [messages, bytes]) = (began.elapsed().as_secs_f64(), take_counts());
     let report = format!(
-        "joined in {joined:.1} s, orders meanwhile {while_joining}; then orders {orders}, \
+        "joined in {joined:.1} s ({retries} retries), orders meanwhile {while_joining}; then orders {orders}, \
          {:.1} messages/s of age {}, {:.0} Mbit/s, {:.0}% of the core, {} MB",
         messages / seconds / readers as f64,
         percentiles(&mut tally.ages.lock().unwrap()),
@@ -155,7 +156,14 @@ async fn time_orders(rig: &Rig, socket: &mut Socket, end: impl Future<Output = (
 
 /// Follows `topic` and checks its numbers. It asks for a mark each second, as the clients do.
 async fn read(door: Door, topic: Value, tally: Arc<Tally>, is_sampled: bool) {
-    let mut socket = door.open().await;
+    // The kernel may reset a connection that found the listener's queue full.
+    let mut socket = loop {
+        match door.open().await {
+            Ok(socket) => break socket,
+            Err(_) => tally.retries.fetch_add(1, Relaxed),
+        };
+        sleep(SECOND / 10).await;
+    };
     let subscribe = json!({"type": "subscribe", "id": 1, "topic": topic});
     socket.send(Message::text(subscribe.to_string())).await.unwrap();
     let (mut marks, mut sequence) = (interval_at(Instant::now() + SECOND, SECOND), 0);
@@ -208,19 +216,17 @@ struct Door {
 }
 
 impl Door {
-    async fn open(&self) -> Socket {
-        let stream = TcpStream::connect(&self.address).await.unwrap();
-        stream.set_nodelay(true).unwrap();
+    async fn open(&self) -> Result<Socket, Error> {
+        let stream = TcpStream::connect(&self.address).await?;
+        stream.set_nodelay(true)?;
         // Otherwise the ports of one row's readers are still in use during the next.
-        stream.set_zero_linger().unwrap();
+        stream.set_zero_linger()?;
         let stream: host::Stream = match &self.tls {
-            Some(tls) => {
-                Box::new(tls.connect("localhost".try_into().unwrap(), stream).await.unwrap())
-            }
+            Some(tls) => Box::new(tls.connect("localhost".try_into().unwrap(), stream).await?),
             None => Box::new(stream),
         };
         let config = WebSocketConfig::default().read_buffer_size(8 << 10);
-        client_async_with_config("ws://localhost/v1/feeds", stream, Some(config)).await.unwrap().0
+        Ok(client_async_with_config("ws://localhost/v1/feeds", stream, Some(config)).await?.0)
     }
 }
 
