@@ -17,8 +17,9 @@ use tokio::sync::mpsc;
 
 /// How many connections are woken together for each thread. A command waits behind about this many.
 const TURNS_PER_THREAD: usize = 8;
-/// The most that a connection takes in one turn. It is enough to fill a write.
-const ITEMS_PER_TURN: usize = 32;
+/// The most that a connection takes in one turn. With three turns a second, as beside 10,000 other
+/// readers, that keeps up with every update of a busy book.
+const ITEMS_PER_TURN: usize = 128;
 
 /// The queue of connections that have something to send. Cheap to clone.
 #[derive(Clone)]
