@@ -240,19 +240,25 @@ async fn start_gateway(rig: &Rig, has_tls: bool) -> (tokio::process::Child, Door
     command.args(["-c", last_core, &program, "gateway", "--http", &address, "--deployment"]);
     command.arg(rig.site().deployment_path()).env("XDG_STATE_HOME", folder.path());
     let tls = has_tls.then(|| {
-        let made = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+        let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap();
+        let names = rcgen::CertificateParams::new(["localhost".to_owned()]).unwrap();
+        let certificate = names.self_signed(&key).unwrap();
         for (option, text) in
-            [("--tls-cert", made.cert.pem()), ("--tls-key", made.signing_key.serialize_pem())]
+            [("--tls-cert", certificate.pem()), ("--tls-key", key.serialize_pem())]
         {
             let (_, path) = tempfile::NamedTempFile::new_in(&folder).unwrap().keep().unwrap();
             std::fs::write(&path, text).unwrap();
             command.arg(option).arg(path);
         }
         let mut roots = rustls::RootCertStore::empty();
-        roots.add(made.cert.der().clone()).unwrap();
+        roots.add(certificate.der().clone()).unwrap();
         #[allow(deprecated)] // For lacking post-quantum key exchange, as the gateway does.
-        let mut config =
-            rustls::ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+        let mut provider = rustls::crypto::ring::default_provider();
+        // What browsers and OpenSSL settle on. This library would offer P-384, which is far slower.
+        provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
+        let config = rustls::ClientConfig::builder_with_provider(provider.into());
+        let config = config.with_safe_default_protocol_versions().unwrap();
+        let mut config = config.with_root_certificates(roots).with_no_client_auth();
         config.resumption = rustls::client::Resumption::disabled();
         TlsConnector::from(Arc::new(config))
     });
