@@ -44,6 +44,19 @@ SHA-256 is now over a third of that time. The trees' hashes are a public format.
 Every block used to be followed by copying for a quarter of its time, even while others waited. So a thread that was 80% busy fell behind at the start of each second.
 Rows are now copied while no block waits, and a block waits for one step of 256 rows at most. The quarter returns once a cut is a third of a second old, so that it ends under any load.
 
+## Memory
+
+In one `cascade` at a quarter of full size, each follower had another setting of the allocator. All but the last were near their peak before the crash, from the drill's loading of its traders.
+
+| Setting | Resident at the end, MB |
+| --- | --- |
+| The default | 613 |
+| `lg_extent_max_active_fit:40` | 578 |
+| `narenas:1` | 518 |
+| Freed memory given back at once, and no huge pages | 431 |
+
+The default stays. With one arena, execution shares its locks with every thread that a full machine may preempt, and that cost was not timed.
+
 ## What lost
 
 | Option | Why |
@@ -51,3 +64,4 @@ Rows are now copied while no block waits, and a block waits for one step of 256 
 | Ledgers cut in turn, and not all at the start of a second (`b47db3be`) | It was not timed. It helps only ledgers that share a machine, and every statement of backing would wait for a later state and carry a second's messages |
 | Storing only the bytes of a row that changed | It needs every row's last copy in memory, and the whole row is hashed anyway. Not built |
 | Encoding rows on another thread, beside blocks | Every write would need a lock, or `unsafe`, to move 7% of one thread. Not built |
+| Reopening the records while a restart loads its state | In two traces their writes and syncs took only 15 and 22 ms. Not built |
