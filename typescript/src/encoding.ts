@@ -11,6 +11,7 @@ import {
   optional,
   record,
   text,
+  u8,
   u16,
   u64,
 } from "./borsh.js";
@@ -67,6 +68,25 @@ const order = record<api.NewOrder>({
   client_id: optional(id),
 });
 
+const options = record<api.OrderOptions>({
+  bracket: optional(
+    record<api.Bracket>({
+      take_profit: optional(price),
+      stop_loss: optional(price),
+      slippage: rate,
+    }),
+  ),
+  trail: optional(rate),
+  expires_at: optional(u64),
+  group: optional(u8),
+});
+const protection = record<api.Protection>({
+  window: span,
+  gross_max: usd,
+  net_max: optional(usd),
+  freeze: optional(span),
+});
+
 const instruction = choice<api.Instruction>({
   place: [0, { order }],
   amend: [1, { order: orderRef, price, size }],
@@ -76,6 +96,10 @@ const instruction = choice<api.Instruction>({
     4,
     { order: orderRef, price: optional(price), total: optional(size), trigger: optional(price) },
   ],
+  place_with: [5, { order, options }],
+  cancel_group: [6, { group: u8 }],
+  group_switch: [7, { group: u8, after: optional(span) }],
+  protect_group: [8, { group: u8, protection: optional(protection) }],
 });
 
 const lock = { asset: u16, amount, life: span };
@@ -83,13 +107,18 @@ const topUp = { lien, amount, life: optional(span) };
 const extend = { lien, life: span };
 const upkeep = choice<api.Upkeep>({ lock: [0, lock], top_up: [1, topUp], extend: [2, extend] });
 const terms = record<api.KeeperTerms>({ key, life: span, lien_life_max: span, budget: amount });
+const preference = choice<api.Preference>({
+  initial_margin: [0, { market: u16, rate: optional(rate) }],
+  margin_call: [1, { level: optional(rate) }],
+  seize_first: [2, { asset: optional(u16) }],
+});
 const prices = {
   markets: list(record<api.MarketPrice>({ market: u16, price })),
   assets: list(record<api.AssetPrice>({ asset: u16, price })),
 };
 
 /** Operators sign with the `tidewater` command, so theirs are refused like any unknown action. */
-const action = choice<Exclude<api.Action, { type: "operate" | "propose" }>>({
+const action: Encoder<api.Action> = choice<Exclude<api.Action, { type: "operate" | "propose" }>>({
   mint: [0, { asset: u16, grants: list(record<api.Grant>({ to: key, amount })) }],
   transfer: [1, { asset: u16, to: key, amount }],
   lock: [2, lock],
@@ -110,6 +139,14 @@ const action = choice<Exclude<api.Action, { type: "operate" | "propose" }>>({
   approve_keeper: [16, { asset: u16, terms: optional(terms) }],
   keep: [17, { owner: key, upkeep }],
   timed_report: [18, { ...prices, echo: record<api.Echo>({ term: u64, stamp: u64 }), clock: u64 }],
+  act_for: [19, { account: key, action: (inner, out) => action(inner, out) }],
+  fund_sub_account: [20, { account: key, upkeep }],
+  move_collateral: [
+    21,
+    { lien, to: key, amount: optional(amount), life: optional(span), seize_max: optional(usd) },
+  ],
+  transfer_cash: [22, { from: key, to: key, value: usd }],
+  prefer: [23, { account: optional(key), preference }],
 }) as Encoder<api.Action>;
 
 const command = record<api.Command>({

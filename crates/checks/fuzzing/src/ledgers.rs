@@ -80,8 +80,14 @@ pub(crate) fn venue_actions() -> Vec<Action> {
         Instruction::Amend { order: OrderRef::Id(OrderId(1)), price, size },
         Instruction::Place { order: stop },
         Instruction::Cancel { order: OrderRef::Id(OrderId(1)) },
+        Instruction::PlaceWith {
+            order: order(Side::Sell, 5),
+            options: OrderOptions { group: Some(GroupId(1)), ..OrderOptions::default() },
+        },
+        Instruction::CancelGroup { group: GroupId(1) },
         Instruction::CancelAll { market: Some(MARKET) },
     ];
+    let prefer = |preference| Action::Prefer { account: None, preference };
     let mut actions = vec![
         trade(Side::Sell, 10),
         Action::Trade { account: None, instructions },
@@ -89,6 +95,9 @@ pub(crate) fn venue_actions() -> Vec<Action> {
         Action::PayDebt { lien: LIEN, value: Some(Usd::whole(1)) },
         Action::Payout { asset: ASSET, value: Usd::whole(1), cut_max: Rate(1_000) },
         Action::DeadMansSwitch { account: None, after: Some(Span::seconds(10)) },
+        prefer(Preference::InitialMargin { market: MarketId(0), rate: Some(Rate(500_000)) }),
+        prefer(Preference::MarginCall { level: Some(Rate::whole(100)) }),
+        prefer(Preference::SeizeFirst { asset: Some(ASSET) }),
         Action::ApproveAgent { agent: other, life: Some(Span::hours(1)) },
     ];
     actions

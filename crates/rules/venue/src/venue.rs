@@ -202,6 +202,8 @@ impl Rules for Venue {
             || queues.ageing.is_behind()
             || !queues.voiding.is_empty()
             || queues.switches.due(shared.now).is_some()
+            || queues.alarms.due(shared.now).is_some()
+            || queues.trails.is_behind()
             || treasury.settlement.unsampled > 0
             || treasury.fund.survey.is_blind()
     }
@@ -216,13 +218,17 @@ impl Venue {
         reported: Vec<Outcome>,
         rechecked: bool,
     ) -> Vec<Outcome> {
-        self.run_task(Task::Revisits, |it, budget| it.traders.revisit_watched(&it.shared, budget));
+        self.run_task(Task::Revisits, |it, budget| {
+            it.traders.revisit_watched(&it.shared, budget);
+            it.traders.renew_margin_calls(&it.shared, budget);
+        });
         self.review_touched(context);
         self.custody().reckon();
 
         // Then losses, before any order can fill.
         self.run_task(Task::Switches, |it, budget| {
-            it.traders.fire_switches(context, &it.shared, budget)
+            it.traders.fire_switches(context, &it.shared, budget);
+            it.exchange().serve_alarms(context, budget);
         });
         self.run_task(Task::Bankruptcies, |it, budget| {
             it.sweep_bankrupt(context, budget);
@@ -238,7 +244,11 @@ impl Venue {
         self.custody().run_home_releases(context, inbox, rechecked);
         let outcomes = self.run_commands(context, commands, reported);
         self.run_task(Task::Cancels, |it, budget| {
-            it.exchange().remove_void_orders(context, budget)
+            // Neither can starve the other.
+            let half = budget.left().div_ceil(2) as u32;
+            budget.lend(half, |half| it.exchange().move_trailing_stops(context, half));
+            it.exchange().remove_void_orders(context, budget);
+            it.exchange().move_trailing_stops(context, budget);
         });
         self.review_touched(context);
         self.custody().close_empty_accounts();
@@ -385,6 +395,17 @@ impl Venue {
             Action::ApproveAgent { agent, life } => {
                 self.traders.approve_agent(&self.shared, signer, *agent, *life)
             }
+            Action::ActFor { account, action } => {
+                signer.require_parent_of(account)?;
+                self.act(context, account, action)
+            }
+            &Action::TransferCash { from, to, value } => {
+                signer.require_owner_of_both(&from, &to)?;
+                self.custody().transfer_cash(context, from, to, value)
+            }
+            Action::Prefer { account, preference } => {
+                self.custody().prefer(context, signer, account.as_ref(), *preference)
+            }
             Action::Trade { .. }
             | Action::Report { .. }
             | Action::TimedReport { .. }
@@ -397,6 +418,8 @@ impl Venue {
             | Action::Extend { .. }
             | Action::ApproveKeeper { .. }
             | Action::Keep { .. }
+            | Action::FundSubAccount { .. }
+            | Action::MoveCollateral { .. }
             | Action::FundPool { .. } => Err(Refusal::WrongLedger),
         }
     }

@@ -63,7 +63,12 @@ impl Action {
             Self::Trade { instructions, .. } => {
                 instructions.iter().map(Instruction::since).fold(ALWAYS, Version::max)
             }
-            Self::TimedReport { .. } => Version::V4,
+            Self::Prefer { .. }
+            | Self::TimedReport { .. }
+            | Self::FundSubAccount { .. }
+            | Self::MoveCollateral { .. }
+            | Self::TransferCash { .. } => Version::V4,
+            Self::ActFor { action, .. } => action.since().max(Version::V4),
             Self::Mint { .. }
             | Self::Transfer { .. }
             | Self::Lock { .. }
@@ -88,6 +93,10 @@ impl Instruction {
     pub fn since(&self) -> Version {
         match self {
             Self::Place { order } => order.kind.since(),
+            Self::PlaceWith { .. }
+            | Self::CancelGroup { .. }
+            | Self::GroupSwitch { .. }
+            | Self::ProtectGroup { .. } => Version::V4,
             Self::Amend { .. }
             | Self::Modify { .. }
             | Self::Cancel { .. }

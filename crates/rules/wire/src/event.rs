@@ -108,6 +108,17 @@ pub enum Event {
     /// Venue: the price of a held seizure's units is now known. A `Payout` with no value follows for
     /// any that are `returned`.
     HeldSettled { account: Key, seizure: SeizureId, asset: AssetId, kept: Amount, returned: Amount },
+    /// Venue: the account made this choice. Each is set back to its default when the account empties.
+    Preferred { account: Key, preference: Preference },
+    /// Venue: the account's `equity` is under its chosen `level` times its `maintenance` margin. This
+    /// comes at most once a minute, unless the level is set again.
+    MarginCall { account: Key, level: Rate, equity: Usd, maintenance: Usd },
+    /// Venue: `order`, which the next event opens, closes what the fills of `entry` open.
+    BracketLeg { account: Key, order: OrderId, entry: OrderId },
+    /// Venue: the group's orders can no longer fill. Each stays open until its own `Order` event.
+    GroupCancelled { account: Key, group: GroupId, change: OrderChange },
+    /// Venue: the group now has this protection, counts afresh, and is not frozen.
+    GroupProtected { account: Key, group: GroupId, protection: Option<Protection> },
 }
 
 /// Why the venue did not keep all of a lock.
@@ -250,6 +261,10 @@ pub enum CashReason {
     Repayment,
     /// The fractions of micro-dollars that funding payments left over, which go to the fund.
     Rounding,
+    /// Cash sent to another account of the same parent, or received from it.
+    Transfer {
+        with: Key,
+    },
 }
 
 /// Something to subscribe to.
@@ -303,10 +318,11 @@ impl Event {
             Seizure { .. } | SeizureSettled { .. } | Difference { .. } | Operated { .. } => true,
             Payout { .. } | PayoutResent { .. } | Paid { .. } | Transfer { .. } => true,
             Order { .. } | OrdersVoided { .. } | Level { .. } | Trade { .. } => false,
+            BracketLeg { .. } | GroupCancelled { .. } | GroupProtected { .. } => false,
             Balance { .. } | Pool { .. } | SupplyCap { .. } | OutflowLimit { .. } => false,
             Funding { .. } | HeldSettled { .. } => true,
             Prices { markets, .. } => !markets.is_empty(),
-            Doubt { .. } | Paused { .. } => false,
+            Doubt { .. } | Paused { .. } | Preferred { .. } | MarginCall { .. } => false,
             Bound { .. } | Grace { .. } | Frozen { .. } | Restated { .. } | Restored { .. } => {
                 false
             }
@@ -328,6 +344,8 @@ impl Event {
             | Claim { account, .. }
             | Cash { account, .. }
             | Breach { account, .. }
+            | Preferred { account, .. }
+            | MarginCall { account, .. }
             | LockReturned { account, .. }
             | Bankruptcy { account, .. }
             | Seizure { account, .. }
@@ -336,9 +354,12 @@ impl Event {
             | Payout { account, .. } => {
                 [Some(Topic::Account { account }), Some(Topic::Collateral { account })]
             }
-            Order { account, .. } | OrdersVoided { account, .. } | Fill { account, .. } => {
-                [Some(Topic::Account { account }), None]
-            }
+            Order { account, .. }
+            | OrdersVoided { account, .. }
+            | BracketLeg { account, .. }
+            | GroupCancelled { account, .. }
+            | GroupProtected { account, .. }
+            | Fill { account, .. } => [Some(Topic::Account { account }), None],
             Level { market, .. } => [Some(Topic::Book { market }), None],
             Trade { market, .. } => [Some(Topic::Trades { market }), None],
             WriteDown { .. } | Repayment { .. } => [None, None],

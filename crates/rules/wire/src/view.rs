@@ -58,6 +58,10 @@ pub enum Query {
     HeldSeizures { after: Option<SeizureId> },
     /// Either ledger: the version of the rules that it runs, and the newest that the replica could.
     Versions,
+    /// Either ledger: a page of the keys of `parent`'s sub-accounts that hold or owe anything here, in order.
+    SubAccounts { parent: Key, after: Option<Key> },
+    /// Venue, from version 4: only the account's choices.
+    Preferences { account: Key },
 }
 
 /// The answer to a [`Query`].
@@ -91,6 +95,8 @@ pub enum View {
     Mandates(Vec<Signed>),
     HeldSeizures(Vec<HeldSeizure>),
     Versions(Versions),
+    SubAccounts(Vec<Key>),
+    Preferences(Preferences),
 }
 
 /// Roughly how many liens or claims are on a page. Reading one holds up other queries for about 1 ms.
@@ -281,6 +287,17 @@ pub struct Account {
     #[borsh(skip)]
     #[serde(default)]
     pub held: Vec<HeldUnits>,
+    #[borsh(skip)]
+    #[serde(default)]
+    pub preferences: Preferences,
+    /// The options of those `orders` that have any, or that are legs of a bracket.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub order_options: Vec<OpenOptions>,
+    /// The groups that have orders, a switch or protection.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub groups: Vec<OrderGroup>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

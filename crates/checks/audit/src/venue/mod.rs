@@ -25,9 +25,11 @@ mod links;
 mod liquidation;
 mod margin;
 mod matching;
+mod order_options;
 mod orders;
 mod outlook;
 mod patrol;
+mod preferences;
 mod prices;
 mod queue;
 mod repair;
@@ -38,6 +40,7 @@ mod stops;
 mod sums;
 mod sweep;
 mod trading;
+mod transfers;
 mod unused;
 mod views;
 mod write_down;
@@ -66,6 +69,7 @@ use self::limits::Limits;
 use self::links::Interruptions;
 use self::liquidation::Takeovers;
 use self::margin::World;
+use self::order_options::Options;
 use self::orders::Orders;
 use self::patrol::Patrol;
 use self::prices::Reports;
@@ -93,6 +97,8 @@ pub struct Venue {
     past: Past,
     accounts: Map<Key, Book>,
     orders: Orders,
+    #[borsh(skip)]
+    options: Options,
     fees: Fees,
     premiums: Premiums,
     takeovers: Takeovers,
@@ -135,6 +141,8 @@ pub struct Venue {
     #[borsh(skip)]
     held: HeldSeizures,
     #[borsh(skip)]
+    preferences: Map<Key, Preferences>,
+    #[borsh(skip)]
     patrol: Patrol,
     #[borsh(skip)]
     block: Open,
@@ -165,6 +173,10 @@ struct Open {
     /// The liens that owners chose to pay from, in order, and the most that each was to pay.
     payments: Vec<(Key, LienId, Option<Usd>)>,
     payouts: Vec<Asked>,
+    /// Choices that were accepted, and whose events have not come yet.
+    preferences: Vec<(Key, Preference)>,
+    /// The cash that one account is to send to another.
+    transfers: Vec<(Key, Key, Wide)>,
     /// The held units that must be sent back to their owners.
     returns: Vec<(Key, AssetId, Amount)>,
     /// A seizure whose claim has not been cut yet.
@@ -229,6 +241,7 @@ impl Venue {
             past: Past::default(),
             accounts: Map::default(),
             orders: Orders::default(),
+            options: Options::default(),
             fees: Fees::default(),
             premiums: Premiums::founded(deployment.markets.len()),
             takeovers: Takeovers::default(),
@@ -256,6 +269,7 @@ impl Venue {
             falls: Falls::default(),
             breaches: Breaches::founded(),
             held: HeldSeizures::default(),
+            preferences: Map::default(),
             patrol: Patrol::default(),
             block: Open::default(),
         }
@@ -372,6 +386,7 @@ impl Venue {
             Event::Claim { account, ref claim, change, amount } => {
                 if self.book(account).claims.is_empty() {
                     self.fees.allow_reset(account);
+                    self.options.forget_groups(account);
                 }
                 self.change_claim(account, claim, change, amount, out)
             }
@@ -413,6 +428,13 @@ impl Venue {
             Event::OrdersVoided { account, market, change } => {
                 self.void_orders(account, market, change)
             }
+            Event::BracketLeg { order, entry, .. } => self.options.add_leg(order, entry),
+            Event::GroupCancelled { account, group, change } => {
+                self.options.cancel_group(account, group, change, self.now.stamp, out)
+            }
+            Event::GroupProtected { account, group, protection } => {
+                self.options.protect(account, group, protection, self.now.stamp)
+            }
             Event::Doubt { of, doubt } => {
                 self.note_doubt_for_falls(of, doubt);
                 self.declare_doubt(of, doubt)
@@ -443,6 +465,8 @@ impl Venue {
                 self.breaches.note_breach(account, self.now.stamp);
                 self.check_breach(account, out)
             }
+            Event::Preferred { account, preference } => self.prefer(account, preference, out),
+            Event::MarginCall { account, level, .. } => self.check_margin_call(account, level, out),
             Event::Payout { account, ref payout } => self.pay_out(account, payout, out),
             _ => {}
         }
@@ -451,6 +475,7 @@ impl Venue {
     /// Checks that nothing that the block began, or was told, is left undone.
     fn close(&mut self, out: &mut Findings) -> (Vec<(LedgerId, Message)>, Vec<SeizureCause>) {
         self.check_all_filled(out);
+        self.close_options(out);
         let open = std::mem::take(&mut self.block);
         for lock in open.locks.values().flatten().filter(|lock| self.must_be_credited(lock)) {
             out.violate(Check::WrongClaim, format_args!("{lock:?} changed no claim"));
@@ -488,9 +513,21 @@ impl Venue {
                 format_args!("{owner}'s claim on {lien} was not cut to {amount}"),
             );
         }
+        for (account, preference) in open.preferences {
+            out.violate(
+                Check::Unauthorised,
+                format_args!("{account}'s {preference:?} was ignored"),
+            );
+        }
         require!(out, open.fills.is_empty(), NotConserved, "a trade lacks a fill");
         for (account, due) in open.cash_due {
             require!(out, due == ZERO, NotConserved, "{account}'s cash had to move by ${due} more");
+        }
+        for (from, to, value) in open.transfers {
+            out.violate(
+                crate::Check::NotConserved,
+                format_args!("{from} was to send ${value} to {to}"),
+            );
         }
         let made = open.transferred;
         require!(out, made == ZERO, NotConserved, "transfers of cash changed the total by ${made}");

@@ -37,6 +37,7 @@ impl Venue {
     ) {
         self.check_order(open, out);
         self.check_stop(open, change, out);
+        self.check_options_of_order(account, open, change, out);
         let is_any_dark = || self.world.scene.ledgers().any(|it| self.is_dark(it, Lean::Maybe));
         if change == OrderChange::LinkStale
             && self.orders.get(open.id).is_some()
@@ -63,7 +64,10 @@ impl Venue {
             return self.forget_if_empty(account);
         }
         out.count().margin_checks += 1;
-        let lack = |book: &Book| self.lack(account, book, |it| it.initial_with_orders);
+        let lack = |book: &Book| {
+            let chosen = self.chosen_margin(account, book, Holding::exposure);
+            self.lack(account, book, |it| it.initial_with_orders + chosen)
+        };
         let Some(found) = lack(self.book(account)) else { return };
         // It was admitted before any market matched.
         let was_admitted = |book: &Book| {
@@ -171,6 +175,7 @@ impl Venue {
             }
         }
         self.check_fee(account, fill, is_taker, out);
+        self.check_options_of_fill(account, fill, out);
         let is_chosen = fill.kind == FillKind::Order || self.is_v4() && fill.order.is_some();
         if is_chosen && account != Key::FUND && reduces(fill) {
             self.check_loss(account, fill, earlier, out);

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use wire::*;
 
+use super::families::Family;
 use super::user::User;
 use super::{Stage, dawdle};
 
@@ -27,6 +28,7 @@ pub(crate) async fn traders(host: host::Host, stage: Stage, machine: usize) {
         let keeper = fixtures::key("keeper", LedgerId::VENUE, machine);
         let trader = Trader {
             keeper,
+            family: Family::of(key.clone()),
             user: user.clone(),
             key,
             followers: followers.clone(),
@@ -40,6 +42,7 @@ struct Trader {
     user: User,
     key: SecretKey,
     keeper: SecretKey,
+    family: Family,
     followers: Arc<[Ledger]>,
     liens: Mutex<Vec<LienId>>,
 }
@@ -108,12 +111,84 @@ impl Trader {
                 (LedgerId::VENUE, Action::Trade { account: None, instructions: self.bracket() })
             }
             (62, _) => return self.burst().await,
+            (91..97, _) => {
+                let instructions = vec![self.instruction(), self.instruction()];
+                return self.family.do_something(&self.user, self.life(), instructions).await;
+            }
+            (97.., _) => {
+                let market = random.pick(&self.user.stage.deployment.markets).id;
+                let rate = Some(Rate(random.range(100_000..200_000) as i64));
+                let level = Some(Rate(random.range(1_000_000..9_000_000) as i64));
+                let preference = *random.pick(&[
+                    wire::Preference::InitialMargin { market, rate },
+                    wire::Preference::MarginCall { level },
+                    wire::Preference::SeizeFirst { asset: Some(asset.id) },
+                ]);
+                (LedgerId::VENUE, Action::Prefer { account: None, preference })
+            }
+            (79..85, _) => return self.trade_with_options().await,
+            (85..91, _) => (
+                LedgerId::VENUE,
+                Action::Trade { account: None, instructions: self.entries_and_quotes() },
+            ),
             _ => {
                 let instructions = (0..random.range(1..6)).map(|_| self.instruction()).collect();
                 (LedgerId::VENUE, Action::Trade { account: None, instructions })
             }
         };
         self.user.act(ledger, &self.key, action).await;
+    }
+
+    /// Expiry times count from the venue's clock, which it reads first.
+    async fn trade_with_options(&self) {
+        let User { random, stage, .. } = &self.user;
+        let query = Query::Margin { account: self.key.public() };
+        let Some(read) = self.user.read(self.user.ledger(LedgerId::VENUE), query).await else {
+            return;
+        };
+        let instructions = (0..random.range(2..8)).map(|_| {
+            let mark = |market: MarketId| stage.marks.lock()[market.index()];
+            fixtures::with_options(self.instruction(), mark, read.at.stamp, |end| {
+                random.range(0..end)
+            })
+        });
+        let trade = Action::Trade { account: None, instructions: instructions.collect() };
+        self.user.act(LedgerId::VENUE, &self.key, trade).await;
+    }
+
+    /// Two entries with tight brackets, so that one's leg leaves a position open, and protected quotes
+    /// for other traders' entries and legs to meet.
+    fn entries_and_quotes(&self) -> Vec<Instruction> {
+        let User { random, stage, .. } = &self.user;
+        let Market { id, tick, .. } = stage.deployment.markets[0];
+        let mark = stage.marks.lock()[id.index()];
+        let at = |thousandths: u64| Price(mark.0 * thousandths / 1_000 / tick.0 * tick.0);
+        let (side, profit, loss) =
+            *random.pick(&[(Side::Buy, 1_010, 990), (Side::Sell, 990, 1_010)]);
+        let (slippage, group, window) = (Rate(50_000), GroupId(2), Span::seconds(2));
+        let bracket =
+            Some(Bracket { take_profit: Some(at(profit)), stop_loss: Some(at(loss)), slippage });
+        let entry = NewOrder::new(id, side, Size::whole(2), OrderKind::Market { slippage });
+        let entry = Instruction::place(entry, OrderOptions { bracket, ..Default::default() });
+        let quote = |side, price| {
+            let order = NewOrder::new(id, side, Size::whole(8), OrderKind::Limit { price });
+            Instruction::place(order, OrderOptions { group: Some(group), ..Default::default() })
+        };
+        let protection = Some(Protection {
+            window,
+            gross_max: Usd(6 * mark.wide()),
+            net_max: None,
+            freeze: Some(window),
+        });
+        let protect = Instruction::ProtectGroup { group, protection };
+        vec![
+            Instruction::CancelGroup { group },
+            entry,
+            entry,
+            protect,
+            quote(Side::Buy, at(980)),
+            quote(Side::Sell, at(1_020)),
+        ]
     }
 
     async fn burst(&self) {

@@ -3,18 +3,22 @@
 
 use std::hash::Hash;
 use std::io;
-use std::ops::{Index, IndexMut};
+use std::ops::{Index, IndexMut, RangeBounds};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use table::{Listed, Lookup, Table};
-use wire::{Agent, AssetId, Key, MarketId, OrderChange, OrderRef, Size, Stamp, Usd};
+use wire::{
+    Agent, AssetId, Key, MarketId, OrderChange, OrderRef, Preference, Preferences, Size, Stamp, Usd,
+};
 
 use super::breaches::Breaches;
-use super::collections::{ByMarket, PerMarket, Sorted};
+use super::collections::{ByMarket, PerMarket, Sorted, Thin};
 use super::holding::{Holding, Holdings};
+use super::hourly::HourlyCount;
 use super::listings::Listings;
 use super::lookup::InHalves;
 use super::open_orders::{OpenOrders, Slot};
+use super::order_options::Options;
 use super::orders::{Order, Purpose};
 use super::positions::Positions;
 use super::stake::{Exposure, NetPosition, Position, Quote, Stake};
@@ -39,11 +43,14 @@ pub(crate) struct Account {
     /// Its reduce-only orders, by market and purpose.
     exits: Vec<Quote>,
     orders: OpenOrders,
+    pub options: Option<Box<Options>>,
     pub holdings: Holdings,
+    /// Most accounts have made none.
+    pub choices: Option<Box<Choices>>,
     /// Void orders are not among them, though they stay in their quote until they are removed.
     pub open_orders: u32,
     pub claims: u32,
-    pub agents: Vec<Agent>,
+    pub agents: Thin<Agent>,
     pub cancel_at: Option<Stamp>,
     /// As of its last review.
     pub breached: bool,
@@ -56,10 +63,22 @@ pub(crate) struct Account {
     /// Its margin to free, less the credit of the lapsed claims that it still holds.
     pub lapse_carry: Usd,
     pub volume: Volume,
+    /// The transfers of cash that it has sent.
+    pub transfers: HourlyCount,
     /// The exposure, and the epoch of the listings that it holds for. Its funding holds until the
     /// next is charged.
     #[borsh(skip)]
     memo: (u64, Exposure),
+}
+
+// Every order fetches its account's whole row, which is 15 cache lines.
+const _: () = assert!(size_of::<Account>() <= 960);
+
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Choices {
+    pub preferences: Preferences,
+    /// When it had a margin call, until it may have another.
+    pub called_at: Option<Stamp>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -93,10 +112,12 @@ impl Account {
             quotes: ByMarket::default(),
             exits: vec![],
             orders: OpenOrders::default(),
+            options: None,
             holdings: Holdings::default(),
+            choices: None,
             open_orders: 0,
             claims: 0,
-            agents: vec![],
+            agents: vec![].into(),
             cancel_at: None,
             breached: false,
             bankrupt: false,
@@ -105,6 +126,7 @@ impl Account {
             bad_debt: BadDebt::default(),
             lapse_carry: Usd::ZERO,
             volume: Volume::default(),
+            transfers: HourlyCount::default(),
             memo: Default::default(),
         }
     }
@@ -221,7 +243,24 @@ impl Account {
             Purpose::Trade => self.quotes.get(market),
             _ => self.find_exit(market, purpose).ok().map(|place| &self.exits[place]),
         };
-        found.copied().unwrap_or(Quote::empty(market, purpose))
+        found.copied().unwrap_or_else(|| {
+            Quote::empty(market, purpose)
+                .with_chosen_margin(self.preferences().initial_margin(market))
+        })
+    }
+
+    #[inline]
+    pub fn preferences(&self) -> &Preferences {
+        static NONE: Preferences = Preferences::NONE;
+        self.choices.as_ref().map_or(&NONE, |it| &it.preferences)
+    }
+
+    pub fn prefer(&mut self, preference: Preference, listings: &Listings) {
+        if let Preference::InitialMargin { market, rate } = preference {
+            self.set_quote(self.quote(market).with_chosen_margin(rate), listings);
+        }
+        self.choices.get_or_insert_default().preferences.set(preference);
+        self.choices.take_if(|it| **it == Choices::default());
     }
 
     /// The quote that one of its orders belongs in.
@@ -372,8 +411,7 @@ impl Account {
     /// How much more margin its orders would reserve with `quote` in place of its own.
     pub fn extra_reserve(&self, quote: &Quote, listings: &Listings) -> Usd {
         let (market, position) = (&listings[quote.market], self.net(quote.market).size);
-        let own = self.quotes.get(quote.market);
-        quote.reserved(position, market) - own.map_or(Usd::ZERO, |it| it.reserved(position, market))
+        quote.reserved(position, market) - self.quote(quote.market).reserved(position, market)
     }
 
     /// The exposure of its positions. `reserved` may be left out.
@@ -415,7 +453,9 @@ impl Account {
 
     fn add_up(&self, listings: &Listings) -> Exposure {
         let reserved = |it: &Quote| it.reserved(self.net(it.market).size, &listings[it.market]);
-        let reserved = self.quotes.iter().map(reserved).sum();
+        let chosen = self.preferences().initial_margins.iter().map(|it| self.quote(it.market));
+        let unquoted: Usd = chosen.filter(Quote::is_empty).map(|it| reserved(&it)).sum();
+        let reserved = unquoted + self.quotes.iter().map(reserved).sum();
         Exposure { reserved, ..self.add_up_positions(listings) }
     }
 }
@@ -429,6 +469,9 @@ pub(crate) struct Accounts {
     /// The places of closed accounts. Each holds a blank, which has the fund's key.
     #[borsh(skip)]
     vacant: Sorted<AccountId>,
+    /// In order of key, which keeps those of one parent together.
+    #[borsh(skip)]
+    sub_accounts: Sorted<Key, AccountId>,
 }
 
 impl Accounts {
@@ -445,6 +488,7 @@ impl Accounts {
         let places = || self.list.iter().map(|account| account.key).zip((0..).map(AccountId));
         let is_vacant = |(key, id): &(Key, AccountId)| *key == Key::FUND && *id != FUND;
         self.vacant = places().filter(is_vacant).map(|(_, id)| (id, ())).collect();
+        self.sub_accounts = places().filter(|(key, _)| key.is_sub_account()).collect();
         let open = places().filter(|it| !is_vacant(it)).map(|(_, id)| id);
         self.ids = Lookup::of(open, |id| self[id].key)?;
         Ok(())
@@ -474,6 +518,28 @@ impl Accounts {
 
     pub fn find(&self, key: &Key) -> Option<AccountId> {
         self.ids.get(key, |id| self[id].key)
+    }
+
+    /// The open sub-accounts with these `keys`, in order.
+    pub fn sub_accounts(
+        &self,
+        keys: impl RangeBounds<Key>,
+    ) -> impl Iterator<Item = (Key, AccountId)> {
+        self.sub_accounts.range(keys).map(|(key, id)| (*key, *id))
+    }
+
+    fn add_key(&mut self, key: Key, id: AccountId) {
+        self.ids.insert(&key, id);
+        if key.is_sub_account() {
+            self.sub_accounts.insert(key, id);
+        }
+    }
+
+    fn remove_key(&mut self, key: &Key, id: AccountId) {
+        self.ids.remove(key, id);
+        if key.is_sub_account() && self.sub_accounts.get(key) == Some(&id) {
+            self.sub_accounts.remove(key);
+        }
     }
 
     /// Nearly always what [`find`](Self::find) would give, without reading the account.
@@ -515,7 +581,7 @@ impl Accounts {
                 .unwrap_or_else(|| AccountId(self.list.push(Account::default())));
             self.vacant.remove(&id);
             self[id] = Account::new(key);
-            self.ids.insert(&key, id);
+            self.add_key(key, id);
             id
         })
     }
@@ -530,19 +596,19 @@ impl Accounts {
         if key == old.key && key != Key::FUND {
             return old;
         }
-        self.ids.remove(&old.key, id);
+        self.remove_key(&old.key, id);
         if key == Key::FUND && id != FUND {
             self.vacant.add(id);
         } else {
             self.vacant.remove(&id);
-            self.ids.insert(&key, id);
+            self.add_key(key, id);
         }
         old
     }
 
     pub fn close(&mut self, id: AccountId) {
         let key = std::mem::take(&mut self[id]).key;
-        self.ids.remove(&key, id);
+        self.remove_key(&key, id);
         self.vacant.add(id);
     }
 }

@@ -8,16 +8,16 @@ use crate::scopes::AccountRef;
 use crate::state::account::AccountId;
 use crate::{AGENT_LIFE_MAX, AGENTS_MAX};
 
-pub(super) fn no_account() -> Refusal {
+pub(crate) fn no_account() -> Refusal {
     Refusal::invalid("the account has no collateral here; lock some and wait for its credit")
 }
 
 impl AccountRef<'_> {
     /// Whether `signer` may trade for it.
     #[inline]
-    pub(super) fn allows(&self, signer: &Key) -> bool {
+    pub(crate) fn allows(&self, signer: &Key) -> bool {
         let is_agent = |it: &Agent| it.key == *signer && self.shared.now < it.until;
-        self.account.key == *signer || self.account.agents.iter().any(is_agent)
+        signer.owns(&self.account.key) || self.account.agents.iter().any(is_agent)
     }
 }
 
@@ -47,7 +47,7 @@ impl Traders {
         life: Option<Span>,
     ) -> Outcome {
         let id = self.accounts.find(owner).ok_or_else(no_account)?;
-        let mut agents = self.accounts[id].agents.clone();
+        let mut agents = self.accounts[id].agents.to_vec();
         agents.retain(|agent| agent.key != key && shared.now < agent.until);
         if let Some(life) = life {
             Refusal::unless(!key.is_weak(), "the agent's key is weak")?;
@@ -60,7 +60,7 @@ impl Traders {
             check_deposit(agents.len() + 1, worth)?;
             agents.push(Agent { key, until: shared.now.after(life) });
         }
-        self.accounts[id].agents = agents;
+        self.accounts[id].agents = agents.into();
         Ok(Done::Accepted)
     }
 }

@@ -14,7 +14,7 @@ use crate::Venue;
 use crate::collateral::statement::Repairs;
 use crate::loss::backstop::{Cause, Closing};
 use crate::parts::{AccountTotals, Queues, Shared, Traders, Treasury};
-use crate::state::account::{Account, AccountId, Accounts};
+use crate::state::account::{Account, AccountId, Accounts, Choices};
 use crate::state::before_fall::BeforeFalls;
 use crate::state::book::Book;
 use crate::state::books::Books;
@@ -24,9 +24,11 @@ use crate::state::collections::Sorted;
 use crate::state::depth::Depth;
 use crate::state::holders::Holders;
 use crate::state::holding::Holding;
+use crate::state::hourly::HourlyCount;
 use crate::state::links::Links;
 use crate::state::listings::{AssetState, Listings, MarketState};
 use crate::state::open_orders::OpenOrders;
+use crate::state::order_options::{Options, Tags};
 use crate::state::orders::{Order, OrderCounts};
 use crate::state::outflow::Outflow;
 use crate::state::pricing::Pricing;
@@ -121,6 +123,7 @@ fn queues(old: &venue_v3::Venue) -> Queues {
             trouble.rechecked,
             trouble.next,
             trouble.unseen,
+            Sorted::<(wire::Stamp, AccountId)>::default(),
         )),
         swept: same(&(
             &sweep.queue,
@@ -260,8 +263,8 @@ pub(super) fn account(old: &v3::account::Account, orders: &v3::orders::Orders) -
         old.cash,
         &old.positions,
         [Vec::<Quote>::new(), vec![]],
-        OpenOrders::default(),
-        Vec::from_iter(old.holdings.iter().map(holding)),
+        (OpenOrders::default(), None::<Options>),
+        (Vec::from_iter(old.holdings.iter().map(holding)), None::<Choices>),
         0_u32,
         old.claims,
         &old.agents,
@@ -272,7 +275,7 @@ pub(super) fn account(old: &v3::account::Account, orders: &v3::orders::Orders) -
         Breaches::default(),
         old.bad_debt,
         old.lapse_carry,
-        &old.volume,
+        (&old.volume, HourlyCount::default()),
     ));
     // It remembers no exposure, so no price is read.
     let unread = Listings::new(&[], &[]);
@@ -303,7 +306,15 @@ pub(super) fn claimed(old: v3::claims::Claimed) -> Claimed {
 
 fn order(orders: &v3::orders::Orders, slot: v3::orders::Slot) -> Order {
     let v3::orders::Order { id, arrival, terms, filled, retry_at, .. } = orders[slot];
-    Order { id, arrival, terms, filled, retry_at, is_set_aside: orders.is_set_aside(slot) }
+    Order {
+        id,
+        arrival,
+        terms,
+        filled,
+        retry_at,
+        is_set_aside: orders.is_set_aside(slot),
+        tags: Tags::default(),
+    }
 }
 
 fn repairs(old: &venue_v3::collateral::statement::Repairs) -> Repairs {

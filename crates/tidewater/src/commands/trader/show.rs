@@ -38,6 +38,7 @@ pub fn account(account: &Account, labels: &Labels) -> String {
             .map(|order| order_cells(order, account.fired.contains(&order.id), labels));
         sections.push(table(["ORDER", "MARKET", "SIDE", "SIZE", "PRICE", "TERMS"], rows));
     }
+    sections.extend(super::order_options::tables(account));
     if !account.agents.is_empty() {
         let rows = account.agents.iter().map(|agent| [agent.key.to_string(), time(agent.until)]);
         sections.push(table(["AGENT", "UNTIL"], rows));
@@ -45,6 +46,7 @@ pub fn account(account: &Account, labels: &Labels) -> String {
     sections.extend(
         account.cancel_at.map(|at| format!("All orders will be cancelled at {}.", time(at))),
     );
+    sections.extend(super::preferences::lines(&account.preferences, labels));
     if let Some(FeeTier { taker_fee, maker_fee, .. }) = account.fee_tier {
         let volume = account.volume.this_period.max(account.volume.last_period);
         let (taker, maker) = (percent(taker_fee), percent(maker_fee));
@@ -176,7 +178,7 @@ pub fn whereabouts(all: &Whereabouts, labels: &Labels, liens_max: usize) -> Stri
 }
 
 /// A table, if it has any rows.
-fn table_of<const N: usize>(
+pub fn table_of<const N: usize>(
     headings: [&str; N],
     rows: impl ExactSizeIterator<Item = [String; N]>,
 ) -> Option<String> {

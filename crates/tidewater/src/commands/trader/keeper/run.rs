@@ -4,10 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use client::{LienWhereabouts, Trader, Whereabouts};
-use serde_json::json;
+use futures::future::OptionFuture;
+use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 use wire::{Amount, AssetId, Keeper, Key, LienId, LinkView, Protocol, Span, Usd};
 
+use super::alerts::Alerts;
 use super::plan::{Cover, Situation, TopUp, notice};
 use crate::commands::trader::arrival::Watch;
 use crate::commands::trader::{Labels, READ_WAIT, Signer, show};
@@ -29,13 +31,17 @@ const APPROVAL_NOTICE: Span = Span::hours(24);
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tidewater keeper run OWNER --key keeper.key --below 2 --to 3")]
 pub struct Run {
-    /// The account that approved this key
-    owner: Key,
+    /// The accounts that approved this key, such as a parent and its sub-accounts
+    #[arg(value_name = "OWNER", required = true)]
+    owners: Vec<Key>,
     #[command(flatten)]
     cover: Cover,
     /// Look once and exit. If anything needs the owner's attention the status is 1, or 4 after it has acted
     #[arg(long)]
     pub once: bool,
+    /// Post margin calls, expiry warnings and the keeper's own warnings here, as JSON
+    #[arg(long, value_name = "URL", env = "TIDEWATER_WEBHOOK", hide_env_values = true)]
+    webhook: Option<String>,
     #[command(flatten)]
     signer: Signer,
 }
@@ -59,8 +65,33 @@ impl Run {
         if self.cover.to < self.cover.below {
             return Err(Failure::bad_input("invalid", "--to must be at least --below"));
         }
-        let trader = self.signer.trader()?;
-        let (key, trader, cover) = (trader.key(), trader.as_agent_of(self.owner), self.cover);
+        let mut accounts = BTreeMap::new();
+        for owner in &self.owners {
+            let owner = self.signer.account_or_own(Some(*owner))?;
+            let alerts = self.webhook.as_ref().map(|url| Alerts::start(url, owner)).transpose()?;
+            accounts.insert(owner, alerts);
+        }
+        let keeper = self.signer.trader()?;
+        let each = accounts
+            .into_iter()
+            .map(|(owner, alerts)| self.serve(keeper.clone().as_agent_of(owner), alerts, output));
+        let all = async {
+            let outcomes = futures::future::join_all(each).await;
+            let has_acted = outcomes.iter().any(|(has_acted, _)| *has_acted);
+            Failure::require_none(outcomes.into_iter().flat_map(|(_, troubles)| troubles))
+                .map_err(|it| it.after(has_acted))
+        };
+        if self.once { all.await } else { until_stopped(all).await }
+    }
+
+    /// Keeps one account. Returns whether it acted, and what it could not put right.
+    async fn serve(
+        &self,
+        trader: Trader,
+        alerts: Option<Alerts>,
+        output: Output,
+    ) -> (bool, Vec<Failure>) {
+        let (client, key, cover) = (trader.client().clone(), trader.signer(), self.cover);
         let (returned, troubles, next_look) = (BTreeMap::new(), vec![], Instant::now());
         let printer = Printer::for_notes(output);
         let mut keeping = Keeping {
@@ -74,17 +105,23 @@ impl Run {
             has_acted: false,
         };
         if !self.once {
-            return until_stopped(keeping.keep()).await;
+            let following = OptionFuture::from(alerts.as_ref().map(|it| it.follow(&client)));
+            let both = futures::future::join(keeping.keep(alerts.as_ref()), following);
+            let failure = both.await.0.err();
+            return (keeping.has_acted, Vec::from_iter(failure));
         }
         keeping.look().await;
+        if let Some(alerts) = alerts {
+            keeping.troubles.iter().for_each(|it| alerts.send(it.code, &it.message, Value::Null));
+            keeping.troubles.extend(alerts.finish().await.err());
+        }
         let unprinted = keeping.printer.finish().await.err();
-        Failure::require_none(keeping.troubles.into_iter().chain(unprinted))
-            .map_err(|it| it.after(keeping.has_acted))
+        (keeping.has_acted, keeping.troubles.into_iter().chain(unprinted).collect())
     }
 }
 
 impl Keeping {
-    async fn keep(&mut self) -> Outcome {
+    async fn keep(&mut self, alerts: Option<&Alerts>) -> Outcome {
         let mut warned = BTreeMap::<&str, Instant>::new();
         loop {
             if Instant::now() >= self.next_look || self.is_margin_thin().await {
@@ -93,6 +130,7 @@ impl Keeping {
                 self.troubles.retain(|it| !warned.contains_key(it.code));
                 for Failure { code, message, .. } in self.troubles.drain(..) {
                     tracing::warn!(code, "{message}");
+                    alerts.inspect(|it| it.send(code, &message, Value::Null));
                     warned.insert(code, Instant::now());
                 }
             }
