@@ -44,8 +44,9 @@ const OTHER_GAPS: Gaps = Gaps { commits: 2.5, longest: 6_000.0 };
 /// as long does not leave the thread idle. Under pressure no stall may, so the queue grows.
 const QUEUE_MIN: f64 = 3_000.0;
 const QUEUE_MAX: f64 = 20_000.0;
-/// How far prices and proofs may overdraw the window, and how far they may run ahead of their shares.
-const OVERDRAFT: f64 = 16_000.0;
+/// A block that has waited this much longer than the window allows shows that the estimates are wrong.
+const OVERDUE: f64 = 16_000.0;
+/// How far prices and proofs may run ahead of their shares, whatever room the window has.
 const LEAD_MAX: f64 = 4_000.0;
 /// No block is cut for less room than this, unless it may overdraw.
 const ROOM_MIN: f64 = 1_000.0;
@@ -157,13 +158,13 @@ impl Governor {
     pub fn due(&self, demand: Demand, now: u64) -> Option<u64> {
         let may_send = demand.urgent || !self.congestion.is_full();
         (demand.any && may_send || self.has_background).then_some(())?;
-        // A block that waits longer than the window allows shows that its estimates are wrong.
-        let overdue = self.round_trip + self.queue(demand) + OVERDRAFT;
-        self.running().is_none_or(|it| (now - it.at) as f64 <= it.work + overdue).then_some(())?;
+        // A proof's commit then overlaps the wait, and a follower may well execute it first.
+        let is_hurried = demand.hurried && self.may_overdraw(Class::Proofs);
+        (is_hurried || !self.is_overdue(demand, now)).then_some(())?;
         let Some(cut_at) = self.cut_at else { return Some(0) };
         let window = self.window(demand, now);
         let for_room = match window.room >= ROOM_MIN {
-            _ if demand.hurried && self.may_overdraw(Class::Proofs, &window) => 0.0,
+            _ if is_hurried => 0.0,
             true => (ROOM_MIN - self.left) / window.pace,
             // Execution opens the window as it goes, so look again when it may have.
             false => ((ROOM_MIN - self.left.min(0.0)) / CLOSED_PACE)
@@ -192,7 +193,7 @@ impl Governor {
         while steps_left > 0
             && let Some(class) = self.shares.next(|class| {
                 !is_empty[class as usize]
-                    && (self.has_room(class, room - work) || self.may_overdraw(class, &window))
+                    && (self.has_room(class, room - work) || self.may_overdraw(class))
             })
         {
             let has_room = self.has_room(class, room - work);
@@ -281,6 +282,11 @@ impl Governor {
         self.blocks.front().filter(|_| self.committed > 0)
     }
 
+    fn is_overdue(&self, demand: Demand, now: u64) -> bool {
+        let allowed = self.round_trip + self.queue(demand) + OVERDUE;
+        self.running().is_some_and(|it| (now - it.at) as f64 > it.work + allowed)
+    }
+
     fn gap(&self, least: f64) -> f64 {
         least.max(self.gaps.longest.min(self.round_trip * self.gaps.commits))
     }
@@ -315,7 +321,8 @@ impl Governor {
         let Some(elapsed) = self.cut_at.map(|at| (now - at) as f64) else { return ROOM_MIN };
         let most = elapsed.min(QUEUE_MAX * demand.pressure).max(2.0 * self.gap(GAP));
         let paced = (self.left + elapsed * window.pace).min(most);
-        paced.min(window.room.max(self.left.min(0.0) + elapsed * CLOSED_PACE))
+        let room = paced.min(window.room.max(self.left.min(0.0) + elapsed * CLOSED_PACE));
+        if self.is_overdue(demand, now) { room.min(0.0) } else { room }
     }
 
     fn has_room(&self, class: Class, work_left: f64) -> bool {
@@ -323,9 +330,7 @@ impl Governor {
         work_left > 0.0 && !(may_wait && self.congestion.is_full())
     }
 
-    fn may_overdraw(&self, class: Class, window: &Window) -> bool {
-        matches!(class, Class::Prices | Class::Proofs)
-            && window.room > -OVERDRAFT
-            && self.shares.lead(class) < LEAD_MAX
+    fn may_overdraw(&self, class: Class) -> bool {
+        matches!(class, Class::Prices | Class::Proofs) && self.shares.lead(class) < LEAD_MAX
     }
 }
