@@ -1,7 +1,7 @@
 //! Commands between their arrival and their block. None enters the log with a bad signature.
 //!
-//! They wait for their signature check, and then for a block, and once they queue, senders take turns at both.
-//! An order's wait is bounded by [`Shedding`], and only what blocks will take in that time is checked.
+//! They wait for their signature check, and then for a block. Only what blocks will soon take is checked, so
+//! a queue forms before the check, and senders take turns there. An order's wait is bounded by [`Shedding`].
 //! The space is bounded too, and the busiest senders are refused first. Each [`Kind`] has space of its
 //! own, so no flood of orders can shut out a cancel. Reporters and operators have queues of their own.
 
@@ -15,7 +15,8 @@ use super::Submission;
 use super::governor::Class;
 use super::logged::{Logged, Names};
 pub use super::pipeline::Ready;
-use super::pipeline::{COMMAND_BYTES_PER_STEP, Pipeline, Unchecked};
+use super::pipeline::{COMMAND_BYTES_PER_STEP, Pipeline, SHORT_COMMAND_STEPS, Unchecked};
+use super::queue::Queue;
 use super::senders::{Kind, Ticket};
 use super::traders::{COPIES, Traders};
 use crate::connection::Reply;
@@ -29,13 +30,14 @@ const BATCHES_MAX: usize = 12;
 const BATCHES_PER_THREAD: usize = 3;
 /// With half of the room taken, the busiest signers are about to be refused.
 const PRESSURE_BYTES: f64 = (WAITING_BYTES_MAX / 2) as f64;
-/// Of each kind, as much may be checked ahead as would execute in this part of an order's wait.
-const CHECKED_AHEAD: f64 = 0.25;
+/// As much is checked ahead as would execute in this many microseconds, beyond the time of a check.
+const CHECKED_AHEAD: f64 = 10_000.0;
 /// Senders take turns once a command has waited this many microseconds, or that much work waits. The
 /// queue that a cut or a burst of liquidation leaves is mostly shorter.
 const CROWDED: u64 = 60_000;
 /// The same in lasting overload, and for a second after a command has caused this many steps of
-/// matching, since what waits may then be far more work than it seems.
+/// matching, since what waits may then be far more work than it seems. Overload alone does not begin
+/// turns among short commands that are checked: followers would have to check them again.
 const CROWDED_IF_PRESSED: u64 = 10_000;
 const SWEEP_STEPS: usize = 500;
 /// An order that has waited this many microseconds is late: half of the wait in lasting overload.
@@ -53,7 +55,8 @@ pub struct Intake {
     logged: Logged,
     accounts: Traders,
     shedding: Shedding,
-    shed_at: u64,
+    /// It is zero while some orders are left to shed.
+    next_shed: u64,
     swept_until: u64,
     /// When the term began, or the last moment at which it held traders' commands. Their wait counts from then.
     held_at: u64,
@@ -71,7 +74,7 @@ impl Intake {
             privileged: Pipeline::new(PRIVILEGED_WAITING_BYTES_MAX, 1),
             traders: Pipeline::new(WAITING_BYTES_MAX, batches),
             shedding: Shedding::default(),
-            shed_at: 0,
+            next_shed: 0,
             swept_until: 0,
         }
     }
@@ -93,7 +96,8 @@ impl Intake {
             sender: (call.reply.connection.id, self.names.of_signer(signer)),
             request: self.names.of_request(signer, request),
             kind,
-            served_as: kind,
+            // Anyone can mark an order as reduce-only, and no account has been read yet.
+            served_as: if kind == Kind::Close { Kind::Order } else { kind },
             bytes: call.bytes,
             steps: action.steps().max(call.bytes.div_ceil(COMMAND_BYTES_PER_STEP)),
             waits_since: None,
@@ -154,23 +158,28 @@ impl Intake {
         if is_holding {
             self.held_at = now;
         }
-        if now < self.shed_at + SHED_GAP {
+        if now < self.next_shed {
             return;
         }
-        self.shed_at = now;
         self.accounts.forget_old(now);
         self.shedding.update(self.traders.steps(&[Kind::Close, Kind::Order]), now);
         let (wait_max, Pipeline { unchecked, ready, .. }) =
             (self.shedding.wait_max(), &mut self.traders);
         let ago = |wait: u64| now.checked_sub(wait).filter(|it| *it > self.held_at).unwrap_or(0);
-        let unchecked = unchecked.senders.shed(ago(wait_max), ago(WAIT_MAX));
+        let early = unchecked.senders.shed(ago(wait_max), ago(WAIT_MAX));
         let checked = ready.senders.shed(ago(wait_max + CHECKED_GRACE), ago(WAIT_MAX));
-        for reply in
-            checked.iter().map(|it| &it.reply).chain(unchecked.iter().map(|it| &it.call.reply))
+        let has_more = unchecked.senders.has_more_to_shed(ago(wait_max));
+        self.next_shed = if has_more { 0 } else { now + SHED_GAP };
+        for reply in checked.iter().map(|it| &it.reply).chain(early.iter().map(|it| &it.call.reply))
         {
             reply.refuse(Refusal::Overloaded);
             self.shedding.refused(now);
         }
+    }
+
+    /// Whether the last look left commands to sort or to shed.
+    pub fn has_unfinished(&self) -> bool {
+        self.next_shed == 0 || self.traders.is_sorting() || self.privileged.is_sorting()
     }
 
     /// When there may next be something to shed, or a batch to check.
@@ -180,7 +189,7 @@ impl Intake {
         };
         let Pipeline { unchecked, ready, .. } = &self.traders;
         let due = due(unchecked.oldest(), 0).into_iter().chain(due(ready.oldest(), CHECKED_GRACE));
-        let due = due.min().map(|due| due.max(self.shed_at + SHED_GAP));
+        let due = due.min().map(|due| due.max(self.next_shed));
         due.into_iter()
             .chain([&self.traders, &self.privileged].iter().filter_map(|it| it.gathers_until))
             .min()
@@ -188,13 +197,14 @@ impl Intake {
 
     /// Starts checking what blocks will soon take, if a step takes `step_time` microseconds.
     pub fn start_checks(&mut self, stamp: Stamp, step_time: f64) {
-        self.traders.check_ahead(self.shedding.wait_max() as f64 * CHECKED_AHEAD, step_time);
+        self.traders.check_ahead(CHECKED_AHEAD, step_time);
         let now = self.node.now();
-        let is_pressed = self.shedding.wait_max() < WAIT_MAX || now < self.swept_until;
-        let crowded = if is_pressed { CROWDED_IF_PRESSED } else { CROWDED };
+        let (is_lasting, is_swept) = (self.shedding.wait_max() < WAIT_MAX, now < self.swept_until);
         for pipeline in [&mut self.privileged, &mut self.traders] {
-            pipeline.unchecked.look(now, crowded, step_time, &mut self.accounts);
-            pipeline.ready.look(now, crowded, step_time, &mut self.accounts);
+            let (Pipeline { unchecked, ready, .. }, accounts) =
+                (&mut *pipeline, &mut self.accounts);
+            unchecked.look(now, crowded(unchecked, is_swept || is_lasting), step_time, accounts);
+            ready.look(now, crowded(ready, is_swept), step_time, accounts);
             pipeline.start_checks(&self.node, stamp);
         }
         let waiting = self.traders.unchecked.bytes() + self.traders.ready.bytes();
@@ -282,6 +292,7 @@ impl Intake {
             let trader = self.accounts.get(&ticket.sender);
             unchecked.senders.charge(&ticket, trader, steps);
             ready.senders.charge(&ticket, trader, steps);
+            unchecked.senders.charge_kind(&ticket, steps);
             ready.senders.charge_kind(&ticket, steps);
         }
     }
@@ -291,4 +302,10 @@ impl Intake {
         self.node.metrics.waiting_bytes.set(0);
         [self.privileged, self.traders].into_iter().flat_map(Pipeline::into_replies)
     }
+}
+
+/// The wait at which turns begin. They add little to the cost of long commands.
+fn crowded<T>(queue: &Queue<T>, is_pressed: bool) -> u64 {
+    let are_long = queue.all_steps() > SHORT_COMMAND_STEPS * queue.len();
+    if is_pressed || are_long { CROWDED_IF_PRESSED } else { CROWDED }
 }

@@ -17,7 +17,7 @@ use wire::{Action, Command, Refusal, Signed, Stamp, Verified};
 
 use super::Submission;
 use super::queue::Queue;
-use super::senders::{KINDS, Kind, Senders, Ticket};
+use super::senders::{KINDS, Kind, Ticket};
 use super::traders::Traders;
 use super::weights::Turn;
 use crate::attest::{Asked, HalfSigned};
@@ -46,13 +46,13 @@ const BATCH_COMMANDS_MAX: usize = 256;
 const BATCH_BYTES_MAX: usize = BATCH_COMMANDS_MAX * COMMAND_BYTES_PER_STEP;
 /// A command counts once more for each step beyond these. So the batches that are running hold little
 /// work, even while its cost is misjudged.
-const SHORT_COMMAND_STEPS: usize = 12;
+pub const SHORT_COMMAND_STEPS: usize = 12;
 /// A long command counts a step for each this many bytes, which bounds a block's size. A single
 /// order is just under it.
 pub const COMMAND_BYTES_PER_STEP: usize = 256;
 /// Two batches of each kind may always be checked ahead.
 const CHECKED_STEPS_MIN: usize = 2 * BATCH_COMMANDS_MAX;
-/// The weight of the newest check in their average time.
+/// A check's time is believed at once if it is longer, and by this part if it is shorter.
 const CHECK_TIME_GAIN: f64 = 0.125;
 
 /// Commands stay boxed on the leader's task, which would otherwise copy each many times.
@@ -82,7 +82,8 @@ pub struct Pipeline {
     checking_steps: [usize; KINDS],
     /// The microseconds that batches have been taking.
     check_time: f64,
-    /// No more of a kind is checked while this many of its steps are in `checking` and `ready`.
+    /// No more is checked while this many steps are in `checking` and `ready`. If that takes turns,
+    /// each kind may have as many.
     steps_ahead: usize,
     /// But one more is after a block has taken some, lest a quiet sender wait for a slow queue to shrink.
     was_taken: [bool; KINDS],
@@ -149,7 +150,7 @@ impl Pipeline {
         Self {
             capacity,
             batches_max,
-            unchecked: Queue::new(Senders::before_check()),
+            unchecked: Queue::new(),
             paused: vec![],
             batches: FuturesOrdered::new(),
             attesting: FuturesOrdered::new(),
@@ -158,7 +159,7 @@ impl Pipeline {
             check_time: 0.0,
             steps_ahead: usize::MAX,
             was_taken: [false; KINDS],
-            ready: Queue::new(Senders::default()),
+            ready: Queue::new(),
             stamp: Stamp(0),
             pool_until: 0,
             has_deferred: false,
@@ -182,11 +183,11 @@ impl Pipeline {
 
     /// Queues a command, or refuses it for want of room. Says whether there was room.
     pub fn admit(&mut self, ticket: Ticket, command: Unchecked, accounts: &mut Traders) -> bool {
+        let arrived_at = command.call.arrived_at;
         // Only commands that take turns count against their sender's room.
-        if self.unchecked.unsorted_bytes() + ticket.bytes > self.capacity / UNSORTED_ONE_IN {
-            self.unchecked.take_turns(accounts);
-        }
-        let (has_room, arrived_at) = (self.has_room(&ticket), command.call.arrived_at);
+        let unsorted_max = (self.capacity / UNSORTED_ONE_IN).saturating_sub(ticket.bytes);
+        self.unchecked.sort_beyond(unsorted_max, arrived_at, accounts);
+        let has_room = self.has_room(&ticket);
         match has_room {
             true => self.unchecked.push(ticket, command, arrived_at, accounts),
             false => command.call.reply.refuse(Refusal::Overloaded),
@@ -201,6 +202,10 @@ impl Pipeline {
         Some((ticket, ready))
     }
 
+    pub fn is_sorting(&self) -> bool {
+        self.unchecked.is_sorting() || self.ready.is_sorting()
+    }
+
     pub fn is_gathering(&self) -> bool {
         !self.batches.is_empty() || self.gathers_until.is_some()
     }
@@ -211,17 +216,20 @@ impl Pipeline {
         ready.chain(checking).chain(self.unchecked.into_commands().map(|it| it.call.reply))
     }
 
-    /// Keeps as much of each kind checked as would execute in `time`, at `step_time` for a step.
+    /// Keeps as much checked as would execute in `time`, at `step_time` for a step.
     pub fn check_ahead(&mut self, time: f64, step_time: f64) {
         self.steps_ahead = CHECKED_STEPS_MIN.max(((time + self.check_time) / step_time) as usize);
     }
 
     /// Which kinds blocks will soon need more of.
     fn wanted(&self) -> impl Fn(Kind) -> bool + use<> {
-        let wanted: [bool; KINDS] = std::array::from_fn(|kind| {
-            let ahead = self.checking_steps[kind] + self.ready.steps(Kind::VARIANTS[kind]);
-            ahead < self.steps_ahead || self.was_taken[kind]
-        });
+        let ahead =
+            |kind: usize| self.checking_steps[kind] + self.ready.steps(Kind::VARIANTS[kind]);
+        let ahead: [usize; KINDS] = std::array::from_fn(ahead);
+        let wanted = match self.ready.takes_turns() {
+            true => std::array::from_fn(|it| ahead[it] < self.steps_ahead || self.was_taken[it]),
+            false => [ahead.iter().sum::<usize>() < self.steps_ahead; KINDS],
+        };
         move |kind| wanted[kind as usize]
     }
 
@@ -289,10 +297,13 @@ impl Pipeline {
     fn next_batch(&mut self, node: &Node) -> Option<Batch> {
         let began = node.now();
         let (mut commands, mut oldest, mut count, mut bytes) = (vec![], began, 0, 0);
+        // A batch that only topped up the queue would often be too small to attest.
+        let is_filled = !self.ready.takes_turns();
         while count < BATCH_COMMANDS_MAX
             && bytes < BATCH_BYTES_MAX
+            && let wanted = self.wanted()
             && let Some((ticket, turn, Unchecked { call, expires_at })) =
-                self.unchecked.pop(self.wanted())
+                self.unchecked.pop(|kind| is_filled || wanted(kind))
         {
             if self.stamp > expires_at {
                 // Only the log could say that it never ran, since it may be a resend.
@@ -338,7 +349,7 @@ impl Pipeline {
         let checked_at = node.now();
         node.metrics.time(Stage::SignatureCheck, self.checking[0].began, checked_at);
         let took = (checked_at - self.checking[0].began) as f64;
-        self.check_time += (took - self.check_time) * CHECK_TIME_GAIN;
+        self.check_time = took.max(self.check_time + (took - self.check_time) * CHECK_TIME_GAIN);
         for verdict in verdicts {
             let Checking { ticket, turn, reply, .. } = self.checking.pop_front().expect("one each");
             self.checking_steps[ticket.served_as as usize] -= ticket.steps;
@@ -350,18 +361,17 @@ impl Pipeline {
                 }
                 Err(refusal) => {
                     self.pool_until = checked_at + POOL_TIME;
-                    self.refuse(reply, refusal, accounts);
+                    self.refuse(reply, refusal);
                 }
             }
         }
     }
 
-    fn refuse(&mut self, reply: Reply, refusal: Refusal, accounts: &mut Traders) {
+    fn refuse(&mut self, reply: Reply, refusal: Refusal) {
         let connection = &reply.connection;
         if refusal == Refusal::BadSignature {
             connection.junk.charge_junk(JUNK_COST);
             if connection.junk.is_spent() && self.unchecked.senders.pause(connection.id) {
-                self.unchecked.take_turns(accounts);
                 self.paused.push(connection.clone());
             }
         }

@@ -36,7 +36,7 @@ const UNCOMMITTED_BYTES_MAX: usize = 8 << 20;
 const UNEXECUTED_BLOCKS_MAX: usize = 32;
 /// How many commands are admitted between two looks at proofs and blocks...
 const ADMIT_AT_ONCE: usize = 256;
-/// ...or for each batch that waits, if that is more, since nothing takes turns or is shed before admission.
+/// ...or for each batch that waits, unless a proof does, since nothing takes turns or is shed before admission.
 const ADMIT_PER_BATCH: usize = 32;
 /// Microseconds until the next look, while the last block has yet to enter the log.
 const APPEND_WAIT: u64 = 200;
@@ -125,7 +125,9 @@ impl Term {
             }
             let (mut admitted, most) =
                 (0, ADMIT_AT_ONCE.max(ADMIT_PER_BATCH * inputs.commands.len()));
-            while admitted < most
+            let has_proofs = self.inboxes.has_hurried();
+            while admitted
+                < if has_proofs || !inputs.relays.is_empty() { ADMIT_AT_ONCE } else { most }
                 && let Ok(calls) = inputs.commands.try_recv()
             {
                 admitted += calls.len();
@@ -157,6 +159,7 @@ impl Term {
             }
             // Commands that could not be checked at once wake nobody. Whatever comes next admits them.
             let takes_commands = !self.intake.is_gathering() || !inputs.commands.is_empty();
+            let has_unfinished = self.intake.has_unfinished();
             tokio::select! {
                 Some(news) = inputs.news.recv() => self.learn(news, &inputs.serving),
                 Some(call) = inputs.relays.recv() => self.answer_relay(call),
@@ -165,6 +168,7 @@ impl Term {
                 }
                 () = self.intake.checked() => {}
                 Some(calls) = inputs.commands.recv(), if takes_commands => self.admit(calls),
+                () = yield_now(), if has_unfinished => {}
                 () = &mut alarm, if alarm_at.is_some() => alarm_at = None,
             }
         }

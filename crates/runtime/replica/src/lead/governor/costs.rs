@@ -36,9 +36,10 @@ pub struct Costs {
     allowance_used: f64,
 }
 
-/// The steps of a class's commands, and of the matching that they turned out to cause.
+/// A class's commands, their steps, and those of the matching that they turned out to cause.
 #[derive(Clone, Copy, Default)]
 pub struct Commands {
+    pub count: f64,
     pub steps: f64,
     pub matching: f64,
 }
@@ -55,18 +56,32 @@ impl Default for Costs {
 }
 
 impl Costs {
+    /// What an average step takes, with the matching that it causes.
     pub fn of_step(&self, class: Class) -> f64 {
-        let [command, message, background, _, matching] = self.steps;
+        self.without_matching(class)
+            + self.recent_matching(class) / self.recent[class as usize].steps.max(1.0)
+    }
+
+    fn without_matching(&self, class: Class) -> f64 {
+        let [command, message, background, ..] = self.steps;
         match class {
-            Class::Prices | Class::Cancels | Class::Orders => {
-                let recent = self.recent[class as usize];
-                command.max(COMMAND_COST_MIN) + matching * recent.matching / recent.steps.max(1.0)
-            }
+            Class::Prices | Class::Cancels | Class::Orders => command.max(COMMAND_COST_MIN),
             Class::Proofs | Class::Backlog => message,
             // A search for breaches has very quick steps, and turns without warning into seizures,
             // which each take about as long as a message.
             Class::Background => background.max(message / 2.0) * self.allowance_used,
         }
+    }
+
+    /// What one command or proof of so many `steps` takes. A single order may meet as many makers as a
+    /// batch, so each command is expected to cause the same matching.
+    pub fn of_item(&self, class: Class, steps: usize) -> f64 {
+        steps as f64 * self.without_matching(class)
+            + self.recent_matching(class) / self.recent[class as usize].count.max(1.0)
+    }
+
+    fn recent_matching(&self, class: Class) -> f64 {
+        self.steps[4] * self.recent[class as usize].matching
     }
 
     /// What a block takes whatever it holds.
@@ -83,6 +98,7 @@ impl Costs {
     /// Blames each kind of step for the error, in proportion to its part in the block.
     pub fn learn(&mut self, work: &Work, commands: &[Commands; CLASSES], took: u64) {
         for (recent, new) in self.recent.iter_mut().zip(commands).filter(|(_, it)| it.steps > 0.0) {
+            recent.count += (new.count - recent.count) * GAIN;
             recent.steps += (new.steps - recent.steps) * GAIN;
             recent.matching += (new.matching - recent.matching) * GAIN;
         }

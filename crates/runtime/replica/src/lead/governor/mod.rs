@@ -214,12 +214,13 @@ impl Governor {
                 Class::Orders => is_empty[Class::Cancels as usize] = false,
                 _ => {}
             }
-            let more = steps as f64 * self.costs.of_step(class);
+            let more = self.costs.of_item(class, steps);
             match has_room {
                 true => self.shares.take_turn(class, more),
                 false => self.shares.borrow(class, more),
             }
             work += more;
+            commands[class as usize].count += 1.0;
             commands[class as usize].steps += steps as f64;
             steps_left = steps_left.saturating_sub(steps);
         }

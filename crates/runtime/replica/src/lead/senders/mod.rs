@@ -18,11 +18,11 @@ use super::weights::{Place, Turn, Weights};
 const NEXT_UP: usize = 4;
 /// How many senders of a resumed connection rejoin at a time. Its next batch may well pause it again.
 const RESUMED_AT_ONCE: usize = 256;
-/// What a step of each kind costs in turns. In blocks, each kind gets twice the steps of the next.
+/// What a step of each kind costs in turns. Each kind gets twice the steps of the next.
 /// With strict priority, anyone could stop all trading by cancelling.
-const BLOCK_COSTS: [u64; KINDS] = [1, 2, 4];
-/// Closes are seldom shed, so where checks are scarce they need more of them, or they would queue.
-const CHECK_COSTS: [u64; KINDS] = [1, 1, 4];
+const COSTS: [u64; KINDS] = [1, 2, 4];
+/// So many orders are shed at one look, which takes about a millisecond.
+const SHED_AT_ONCE: usize = 512;
 /// The cost by which one kind may lead another that waits: a batch of orders.
 const LEAD_MAX: u64 = 400;
 
@@ -84,7 +84,6 @@ pub struct Senders<T> {
     /// The cost that each kind has had, and the least among those that last waited.
     served: [u64; KINDS],
     least_served: u64,
-    costs: [u64; KINDS],
     /// The commands that may be shed, by their time and number.
     orders: BTreeMap<(u64, u64), usize>,
     pushed: u64,
@@ -130,7 +129,6 @@ impl<T> Default for Senders<T> {
             weights: Default::default(),
             served: [0; KINDS],
             least_served: 0,
-            costs: BLOCK_COSTS,
             orders: BTreeMap::new(),
             pushed: 0,
             waits_from: 0,
@@ -144,11 +142,6 @@ impl<T> Default for Senders<T> {
 }
 
 impl<T> Senders<T> {
-    /// For commands that wait for their check, and not for a block.
-    pub fn before_check() -> Self {
-        Self { costs: CHECK_COSTS, ..Self::default() }
-    }
-
     pub fn len(&self) -> usize {
         self.commands.len()
     }
@@ -289,10 +282,11 @@ impl<T> Senders<T> {
         }
     }
 
-    /// Takes out the orders that have waited since before `late`, but for each sender's first close.
+    /// Takes out the oldest orders that have waited since before `late`, but for each sender's first close.
     /// One that is about to run goes only if it has waited since before `too_late`.
     pub fn shed(&mut self, late: u64, too_late: u64) -> Vec<T> {
-        let old = Vec::from_iter(self.orders.range(..(late, 0)).map(|(at, by)| (*at, *by)));
+        let old = self.orders.range(..(late, 0)).take(SHED_AT_ONCE);
+        let old = Vec::from_iter(old.map(|(at, by)| (*at, *by)));
         if old.is_empty() {
             return vec![];
         }
@@ -309,6 +303,11 @@ impl<T> Senders<T> {
             }
         }
         shed
+    }
+
+    /// Whether more orders have waited since before `late` than [`shed`](Self::shed) would spare.
+    pub fn has_more_to_shed(&self, late: u64) -> bool {
+        self.orders.range(..(late, 0)).nth(KINDS * NEXT_UP).is_some()
     }
 
     /// Gives `connection` no turns until it is resumed. Returns whether that is a change.
@@ -348,7 +347,7 @@ impl<T> Senders<T> {
     }
 
     fn count(&mut self, kind: Kind, steps: usize) {
-        self.served[kind as usize] = self.start_of(kind) + steps as u64 * self.costs[kind as usize];
+        self.served[kind as usize] = self.start_of(kind) + steps as u64 * COSTS[kind as usize];
     }
 
     fn remove(&mut self, id: usize, is_served: bool) -> (Ticket, T) {
