@@ -166,6 +166,9 @@ impl Intake {
         let (wait_max, Pipeline { unchecked, ready, .. }) =
             (self.shedding.wait_max(), &mut self.traders);
         let ago = |wait: u64| now.checked_sub(wait).filter(|it| *it > self.held_at).unwrap_or(0);
+        let haste = if wait_max < WAIT_MAX { wait_max - CROWDED_IF_PRESSED } else { 0 };
+        unchecked.senders.hasten_for_cancels(haste);
+        ready.senders.hasten_for_cancels(haste);
         let early = unchecked.senders.shed(ago(wait_max), ago(WAIT_MAX));
         let checked = ready.senders.shed(ago(wait_max + CHECKED_GRACE), ago(WAIT_MAX));
         let has_more = unchecked.senders.has_more_to_shed(ago(wait_max));

@@ -242,7 +242,7 @@ async fn closes_that_fill_their_room_leave_a_quiet_connection_enough_for_its_own
         venue.run(&alice(), add(key.public(), 1)).await;
     }
     let (leader, mut flood) = (venue.leader().await, vec![]);
-    // Each signer's first close on each connection is never shed.
+    // Each signer's first close on each connection may wait for a second.
     for length in [[INSTRUCTIONS_MAX; 160].as_slice(), &[1; 20]].concat() {
         let mut requests = vec![];
         for key in &ring {

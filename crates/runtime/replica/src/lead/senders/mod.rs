@@ -86,6 +86,10 @@ pub struct Senders<T> {
     least_served: u64,
     /// The commands that may be shed, by their time and number.
     orders: BTreeMap<(u64, u64), usize>,
+    /// The same for closes that have been kept from that.
+    kept_closes: BTreeMap<(u64, u64), usize>,
+    /// A cancel adds this much to the wait of the orders that hold it up.
+    haste: u64,
     pushed: u64,
     waits_from: u64,
     paused: HashSet<u64>,
@@ -114,7 +118,7 @@ struct Queue {
     bytes: [usize; KINDS],
     trader: Option<Trader>,
     place: Option<(Kind, Place)>,
-    /// The one close that waits however long it takes.
+    /// The one close that is not shed early.
     kept_close: Option<usize>,
     /// The number of its newest cancel.
     last_cancel: u64,
@@ -130,6 +134,8 @@ impl<T> Default for Senders<T> {
             served: [0; KINDS],
             least_served: 0,
             orders: BTreeMap::new(),
+            kept_closes: BTreeMap::new(),
+            haste: 0,
             pushed: 0,
             waits_from: 0,
             paused: HashSet::default(),
@@ -176,6 +182,11 @@ impl<T> Senders<T> {
         self.waits_from = time;
     }
 
+    /// From now on, orders are shed that much `sooner` once a cancel waits behind them.
+    pub fn hasten_for_cancels(&mut self, sooner: u64) {
+        self.haste = sooner;
+    }
+
     pub fn push(&mut self, mut ticket: Ticket, trader: Option<Trader>, command: T) {
         ticket.waits_since = ticket.waits_since.map(|since| since.max(self.waits_from));
         let (sender, kind) = (ticket.sender, ticket.kind as usize);
@@ -199,18 +210,33 @@ impl<T> Senders<T> {
         });
         let queue = &mut self.queues[at];
         queue.bytes[kind] += ticket.bytes;
-        if ticket.kind == Kind::Cancel {
-            queue.last_cancel = number;
-            if let Some(kept) = queue.kept_close.take() {
-                let Command { number, ticket, .. } = self.commands[kept];
-                self.orders.extend(ticket.waits_since.map(|since| ((since, number), kept)));
-            }
-        }
         let earlier = Some(std::mem::replace(&mut queue.last, id)).filter(|it| *it != id);
         self.commands.insert(Command { number, ticket, queue: at, earlier, later: None, command });
         match earlier {
             Some(earlier) => self.commands[earlier].later = Some(id),
             None => self.rejoin(at, false),
+        }
+        if ticket.kind == Kind::Cancel {
+            self.queues[at].last_cancel = number;
+            self.queues[at].kept_close = None;
+            self.make_way(earlier);
+        }
+    }
+
+    /// Hastens the orders between a new cancel and its sender's previous one, starting at the `newest`.
+    fn make_way(&mut self, mut newest: Option<usize>) {
+        while let Some(id) = newest
+            && let Command { number, ticket, earlier, .. } = &mut self.commands[id]
+            && ticket.kind != Kind::Cancel
+        {
+            if let Some(since) = &mut ticket.waits_since
+                && (self.kept_closes.remove(&(*since, *number)).is_some() || self.haste > 0)
+            {
+                self.orders.remove(&(*since, *number));
+                *since = since.saturating_sub(self.haste);
+                self.orders.insert((*since, *number), id);
+            }
+            newest = *earlier;
         }
     }
 
@@ -282,11 +308,11 @@ impl<T> Senders<T> {
         }
     }
 
-    /// Takes out the oldest orders that have waited since before `late`, but for each sender's first close.
-    /// One that is about to run goes only if it has waited since before `too_late`.
+    /// Takes out the oldest orders that have waited since before `late`. Each sender's first close, and an
+    /// order that is about to run, go only if they have waited since before `too_late`.
     pub fn shed(&mut self, late: u64, too_late: u64) -> Vec<T> {
-        let old = self.orders.range(..(late, 0)).take(SHED_AT_ONCE);
-        let old = Vec::from_iter(old.map(|(at, by)| (*at, *by)));
+        let old = self.kept_closes.range(..(too_late, 0)).chain(self.orders.range(..(late, 0)));
+        let old = Vec::from_iter(old.take(SHED_AT_ONCE).map(|(at, by)| (*at, *by)));
         if old.is_empty() {
             return vec![];
         }
@@ -295,8 +321,9 @@ impl<T> Senders<T> {
         for ((since, number), id) in old {
             let command = &self.commands[id];
             let queue = &mut self.queues[command.queue];
-            if queue.may_keep(command) {
+            if since >= too_late && queue.may_keep(command) {
                 queue.kept_close = Some(id);
+                self.kept_closes.insert((since, number), id);
                 self.orders.remove(&(since, number));
             } else if since < too_late || !next_up.contains(&id) {
                 shed.push(self.remove(id, false).1);
@@ -355,7 +382,7 @@ impl<T> Senders<T> {
             self.commands.remove(id);
         let (queue, kind) = (&mut self.queues[at], ticket.kind as usize);
         queue.bytes[kind] -= ticket.bytes;
-        queue.kept_close.take_if(|kept| *kept == id);
+        let was_kept = queue.kept_close.take_if(|kept| *kept == id).is_some();
         earlier.inspect(|it| self.commands[*it].later = later);
         later.inspect(|it| self.commands[*it].earlier = earlier);
         match (earlier, later) {
@@ -371,7 +398,8 @@ impl<T> Senders<T> {
                 self.queue_of.remove(&ticket.sender);
             }
         }
-        ticket.waits_since.inspect(|since| _ = self.orders.remove(&(*since, number)));
+        let by_time = if was_kept { &mut self.kept_closes } else { &mut self.orders };
+        ticket.waits_since.inspect(|since| _ = by_time.remove(&(*since, number)));
         self.bytes[kind] -= ticket.bytes;
         self.steps[ticket.served_as as usize] -= ticket.steps;
         let connection = ticket.sender.0;

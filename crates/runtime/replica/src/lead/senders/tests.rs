@@ -167,22 +167,38 @@ fn an_account_waits_for_the_matching_that_it_causes_but_its_cancels_do_not() {
 }
 
 #[test]
-fn shedding_keeps_cancels_one_close_and_for_a_while_the_order_that_is_next() {
+fn shedding_keeps_cancels_and_for_a_while_one_close_and_the_order_that_is_next() {
     let mut senders = queued(&["XAo1", "XAo2", "XAc1", "XAr1", "XAr2", "Xbr1", "Xbr2"]);
     senders.push(Ticket { waits_since: Some(5), ..named("XAo3") }, None, "XAo3");
     assert_eq!(senders.shed(5, 0), ["XAo2", "XAr2", "Xbr2"]);
-    assert_eq!(senders.shed(5, 5), ["XAo1", "Xbr1"]);
-    assert_eq!((senders.bytes(), senders.oldest()), (30, Some(5)));
+    assert_eq!(senders.shed(5, 5), ["XAr1", "XAo1", "Xbr1"]);
+    assert_eq!((senders.bytes(), senders.oldest()), (20, Some(5)));
     let left = std::iter::from_fn(|| pop(&mut senders, |_| true)).map(|(_, name)| name);
-    assert_eq!(Vec::from_iter(left), ["XAc1", "XAr1", "XAo3"]);
+    assert_eq!(Vec::from_iter(left), ["XAc1", "XAo3"]);
 }
 
 #[test]
 fn a_close_that_was_kept_is_shed_once_a_cancel_waits_behind_it() {
     let mut senders = queued(&["XAr1"]);
-    assert!(senders.shed(5, 5).is_empty());
+    assert!(senders.shed(5, 0).is_empty());
     senders.push(named("XAc1"), None, "XAc1");
-    assert_eq!(senders.shed(5, 5), ["XAr1"]);
+    assert_eq!(senders.shed(5, 0), ["XAr1"]);
+}
+
+#[test]
+fn cancels_hasten_only_their_own_senders_earlier_orders_and_each_only_once() {
+    let mut senders = Senders::default();
+    senders.hasten_for_cancels(30);
+    for name in ["Xao1", "Xbo1", "Xao2", "Xac1", "Xac2", "Xao3"] {
+        let ticket = named(name);
+        senders.push(
+            Ticket { waits_since: ticket.waits_since.and(Some(100)), ..ticket },
+            None,
+            name,
+        );
+    }
+    let shed = [70, 71, 100, 101].map(|late| senders.shed(late, late));
+    assert_eq!(shed, [vec![], vec!["Xao1", "Xao2"], vec![], vec!["Xbo1", "Xao3"]]);
 }
 
 #[test]
@@ -232,4 +248,5 @@ fn whatever_happens_each_command_leaves_once_and_those_served_keep_their_senders
         }
     }
     assert!(waiting.is_empty() && senders.bytes() == 0 && senders.steps == [0; KINDS]);
+    assert!(senders.orders.is_empty() && senders.kept_closes.is_empty());
 }
