@@ -15,8 +15,7 @@ use super::Submission;
 use super::governor::Class;
 use super::logged::{Logged, Names};
 pub use super::pipeline::Ready;
-use super::pipeline::{COMMAND_BYTES_PER_STEP, Pipeline, SHORT_COMMAND_STEPS, Unchecked};
-use super::queue::Queue;
+use super::pipeline::{COMMAND_BYTES_PER_STEP, Pipeline, Unchecked};
 use super::senders::{Kind, Ticket};
 use super::traders::{COPIES, Traders};
 use crate::connection::Reply;
@@ -30,14 +29,15 @@ const BATCHES_MAX: usize = 12;
 const BATCHES_PER_THREAD: usize = 3;
 /// With half of the room taken, the busiest signers are about to be refused.
 const PRESSURE_BYTES: f64 = (WAITING_BYTES_MAX / 2) as f64;
-/// As much is checked ahead as would execute in this many microseconds, beyond the time of a check.
-const CHECKED_AHEAD: f64 = 10_000.0;
+/// As much is checked ahead as would execute in the time of a check and this many microseconds: a block.
+const CHECKED_AHEAD: u64 = 6_000;
+/// Long commands take turns after their check too, so one part in this many of an order's wait may be.
+const LONG_AHEAD_ONE_IN: u64 = 4;
 /// Senders take turns once a command has waited this many microseconds, or that much work waits. The
 /// queue that a cut or a burst of liquidation leaves is mostly shorter.
 const CROWDED: u64 = 60_000;
-/// The same in lasting overload, and for a second after a command has caused this many steps of
-/// matching, since what waits may then be far more work than it seems. Overload alone does not begin
-/// turns among short commands that are checked: followers would have to check them again.
+/// The same for long commands, and for a second after one has caused this many steps of matching, since
+/// what waits may then be far more work than it seems. In lasting overload it also holds before the check.
 const CROWDED_IF_PRESSED: u64 = 10_000;
 const SWEEP_STEPS: usize = 500;
 /// An order that has waited this many microseconds is late: half of the wait in lasting overload.
@@ -200,14 +200,19 @@ impl Intake {
 
     /// Starts checking what blocks will soon take, if a step takes `step_time` microseconds.
     pub fn start_checks(&mut self, stamp: Stamp, step_time: f64) {
-        self.traders.check_ahead(CHECKED_AHEAD, step_time);
+        let ahead = match self.traders.has_long_commands() {
+            true => self.shedding.wait_max() / LONG_AHEAD_ONE_IN,
+            false => CHECKED_AHEAD,
+        };
+        self.traders.check_ahead(ahead as f64, step_time);
         let now = self.node.now();
         let (is_lasting, is_swept) = (self.shedding.wait_max() < WAIT_MAX, now < self.swept_until);
         for pipeline in [&mut self.privileged, &mut self.traders] {
-            let (Pipeline { unchecked, ready, .. }, accounts) =
-                (&mut *pipeline, &mut self.accounts);
-            unchecked.look(now, crowded(unchecked, is_swept || is_lasting), step_time, accounts);
-            ready.look(now, crowded(ready, is_swept), step_time, accounts);
+            let early = is_swept || pipeline.has_long_commands();
+            let crowded = |is_early| if is_early { CROWDED_IF_PRESSED } else { CROWDED };
+            let accounts = &mut self.accounts;
+            pipeline.unchecked.look(now, crowded(early || is_lasting), step_time, accounts);
+            pipeline.ready.look(now, crowded(early), step_time, accounts);
             pipeline.start_checks(&self.node, stamp);
         }
         let waiting = self.traders.unchecked.bytes() + self.traders.ready.bytes();
@@ -305,10 +310,4 @@ impl Intake {
         self.node.metrics.waiting_bytes.set(0);
         [self.privileged, self.traders].into_iter().flat_map(Pipeline::into_replies)
     }
-}
-
-/// The wait at which turns begin. They add little to the cost of long commands.
-fn crowded<T>(queue: &Queue<T>, is_pressed: bool) -> u64 {
-    let are_long = queue.all_steps() > SHORT_COMMAND_STEPS * queue.len();
-    if is_pressed || are_long { CROWDED_IF_PRESSED } else { CROWDED }
 }

@@ -46,14 +46,14 @@ const BATCH_COMMANDS_MAX: usize = 256;
 const BATCH_BYTES_MAX: usize = BATCH_COMMANDS_MAX * COMMAND_BYTES_PER_STEP;
 /// A command counts once more for each step beyond these. So the batches that are running hold little
 /// work, even while its cost is misjudged.
-pub const SHORT_COMMAND_STEPS: usize = 12;
+const SHORT_COMMAND_STEPS: usize = 12;
 /// A long command counts a step for each this many bytes, which bounds a block's size. A single
 /// order is just under it.
 pub const COMMAND_BYTES_PER_STEP: usize = 256;
 /// Two batches of each kind may always be checked ahead.
 const CHECKED_STEPS_MIN: usize = 2 * BATCH_COMMANDS_MAX;
 /// A check's time is believed at once if it is longer, and by this part if it is shorter.
-const CHECK_TIME_GAIN: f64 = 0.125;
+const CHECK_TIME_GAIN: f64 = 1.0 / 32.0;
 
 /// Commands stay boxed on the leader's task, which would otherwise copy each many times.
 type Batch = Vec<Box<Signed>>;
@@ -200,6 +200,11 @@ impl Pipeline {
         turn.inspect(|turn| self.ready.senders.confirm(&ticket, *turn));
         self.was_taken[ticket.served_as as usize] = true;
         Some((ticket, ready))
+    }
+
+    /// Whether the commands that wait are so long that turns and checks add little to their cost.
+    pub fn has_long_commands(&self) -> bool {
+        self.steps(Kind::VARIANTS) > SHORT_COMMAND_STEPS * (self.unchecked.len() + self.ready.len())
     }
 
     pub fn is_sorting(&self) -> bool {

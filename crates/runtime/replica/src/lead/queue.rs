@@ -49,7 +49,7 @@ impl<T> Queue<T> {
         self.steps[kind as usize] + self.senders.steps(kind)
     }
 
-    pub fn all_steps(&self) -> usize {
+    fn all_steps(&self) -> usize {
         Kind::VARIANTS.iter().map(|kind| self.steps(*kind)).sum()
     }
 
