@@ -52,6 +52,9 @@ const SHORT_COMMAND_STEPS: usize = 12;
 pub const COMMAND_BYTES_PER_STEP: usize = 256;
 /// Two batches of each kind may always be checked ahead.
 const CHECKED_STEPS_MIN: usize = 2 * BATCH_COMMANDS_MAX;
+/// Turns put quiet senders first in a batch, and so many of each kind then pass the checked commands that
+/// wait. Followers may have to check these few again.
+const OVERTAKING: usize = 2;
 /// A check's time is believed at once if it is longer, and by this part if it is shorter.
 const CHECK_TIME_GAIN: f64 = 1.0 / 32.0;
 
@@ -355,6 +358,7 @@ impl Pipeline {
         node.metrics.time(Stage::SignatureCheck, self.checking[0].began, checked_at);
         let took = (checked_at - self.checking[0].began) as f64;
         self.check_time = took.max(self.check_time + (took - self.check_time) * CHECK_TIME_GAIN);
+        let mut judged = [0; KINDS];
         for verdict in verdicts {
             let Checking { ticket, turn, reply, .. } = self.checking.pop_front().expect("one each");
             self.checking_steps[ticket.served_as as usize] -= ticket.steps;
@@ -362,7 +366,12 @@ impl Pipeline {
                 Ok(command) => {
                     turn.inspect(|turn| self.unchecked.senders.confirm(&ticket, *turn));
                     let ready = Ready { command, reply, checked_at };
-                    self.ready.push(ticket, ready, checked_at, accounts);
+                    let earlier = &mut judged[ticket.served_as as usize];
+                    match turn.is_some() && *earlier < OVERTAKING {
+                        true => self.ready.push_ahead(ticket, ready, checked_at, accounts),
+                        false => self.ready.push(ticket, ready, checked_at, accounts),
+                    }
+                    *earlier += 1;
                 }
                 Err(refusal) => {
                     self.pool_until = checked_at + POOL_TIME;

@@ -2,7 +2,7 @@
 //!
 //! Turns double what the leader spends on a command, and scatter attested batches over many blocks.
 //! On a full machine that makes a queue last, so a short one goes without them. While it is crowded,
-//! commands move on to [`Senders`], a few at a time. Those there are the older, and go first.
+//! commands move on to [`Senders`], a few at a time. Those there go first.
 
 use std::collections::VecDeque;
 
@@ -21,7 +21,7 @@ pub trait Identify<T> {
 }
 
 pub struct Queue<T> {
-    /// Each with the time at which it came. All came after those in `senders`.
+    /// Each with the time at which it came. They go after those in `senders`.
     arrivals: VecDeque<(u64, Ticket, T)>,
     bytes: usize,
     steps: [usize; KINDS],
@@ -77,6 +77,20 @@ impl<T> Queue<T> {
         self.bytes += ticket.bytes;
         self.steps[ticket.served_as as usize] += ticket.steps;
         self.arrivals.push_back((now, ticket, command));
+    }
+
+    /// Queues a command ahead of those that take no turns, unless one of them is its sender's.
+    pub fn push_ahead(
+        &mut self,
+        ticket: Ticket,
+        command: T,
+        now: u64,
+        accounts: &mut impl Identify<T>,
+    ) {
+        match self.arrivals.iter().rev().any(|it| it.1.sender == ticket.sender) {
+            true => self.push(ticket, command, now, accounts),
+            false => self.senders.push(ticket, accounts.identify(&ticket, &command), command),
+        }
     }
 
     /// Turns begin once a command has waited longer than `crowded` microseconds, or more work than that
@@ -172,21 +186,13 @@ mod tests {
     }
 
     /// A name is a connection and a number.
+    fn ticket(name: &str, now: u64) -> Ticket {
+        let (sender, kind, waits_since) = ((name.as_bytes()[0].into(), 1), Kind::Order, Some(now));
+        Ticket { sender, request: 0, kind, served_as: kind, bytes: 10, steps: 100, waits_since }
+    }
+
     fn push(queue: &mut Queue<&str>, names: &[&'static str], now: u64) {
-        for name in names {
-            let (sender, kind) = ((name.as_bytes()[0].into(), 1), Kind::Order);
-            let waits_since = Some(now);
-            let ticket = Ticket {
-                sender,
-                request: 0,
-                kind,
-                served_as: kind,
-                bytes: 10,
-                steps: 100,
-                waits_since,
-            };
-            queue.push(ticket, name, now, &mut Nobody);
-        }
+        names.iter().for_each(|name| queue.push(ticket(name, now), name, now, &mut Nobody));
     }
 
     fn drain<'a>(queue: &mut Queue<&'a str>) -> Vec<&'a str> {
@@ -224,6 +230,16 @@ mod tests {
             push(&mut queue, &["a2", "b1"], 4 * CROWDED);
             assert_eq!(drain(&mut queue), left);
         }
+    }
+
+    #[test]
+    fn a_command_goes_ahead_of_other_senders_and_never_of_its_own() {
+        let mut queue = Queue::new();
+        push(&mut queue, &["a1", "b1"], 0);
+        for name in ["a2", "c1"] {
+            queue.push_ahead(ticket(name, 0), name, 0, &mut Nobody);
+        }
+        assert_eq!(drain(&mut queue), ["c1", "a1", "b1", "a2"]);
     }
 
     #[test]

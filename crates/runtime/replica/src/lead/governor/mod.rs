@@ -322,8 +322,7 @@ impl Governor {
         let Some(elapsed) = self.cut_at.map(|at| (now - at) as f64) else { return ROOM_MIN };
         let most = elapsed.min(QUEUE_MAX * demand.pressure).max(2.0 * self.gap(GAP));
         let paced = (self.left + elapsed * window.pace).min(most);
-        let room = paced.min(window.room.max(self.left.min(0.0) + elapsed * CLOSED_PACE));
-        if self.is_overdue(demand, now) { room.min(0.0) } else { room }
+        paced.min(window.room.max(self.left.min(0.0) + elapsed * CLOSED_PACE))
     }
 
     fn has_room(&self, class: Class, work_left: f64) -> bool {
