@@ -52,7 +52,7 @@ const SHORT_COMMAND_STEPS: usize = 12;
 pub const COMMAND_BYTES_PER_STEP: usize = 256;
 /// Two batches of each kind may always be checked ahead.
 const CHECKED_STEPS_MIN: usize = 2 * BATCH_COMMANDS_MAX;
-/// Turns put quiet senders first in a batch, and so many of each kind then pass the checked commands that
+/// Turns put quiet accounts first in a batch, and so many of each kind then pass the checked commands that
 /// wait. Followers may have to check these few again.
 const OVERTAKING: usize = 2;
 /// A check's time is believed at once if it is longer, and by this part if it is shorter.
@@ -306,12 +306,12 @@ impl Pipeline {
         let began = node.now();
         let (mut commands, mut oldest, mut count, mut bytes) = (vec![], began, 0, 0);
         // A batch that only topped up the queue would often be too small to attest.
-        let is_filled = !self.ready.takes_turns();
+        let least = if self.ready.takes_turns() { 0 } else { BATCH_COMMANDS_ENOUGH };
         while count < BATCH_COMMANDS_MAX
             && bytes < BATCH_BYTES_MAX
             && let wanted = self.wanted()
             && let Some((ticket, turn, Unchecked { call, expires_at })) =
-                self.unchecked.pop(|kind| is_filled || wanted(kind))
+                self.unchecked.pop(|kind| count < least || wanted(kind))
         {
             if self.stamp > expires_at {
                 // Only the log could say that it never ran, since it may be a resend.
@@ -367,7 +367,7 @@ impl Pipeline {
                     turn.inspect(|turn| self.unchecked.senders.confirm(&ticket, *turn));
                     let ready = Ready { command, reply, checked_at };
                     let earlier = &mut judged[ticket.served_as as usize];
-                    match turn.is_some() && *earlier < OVERTAKING {
+                    match turn.is_some_and(Turn::is_accounts) && *earlier < OVERTAKING {
                         true => self.ready.push_ahead(ticket, ready, checked_at, accounts),
                         false => self.ready.push(ticket, ready, checked_at, accounts),
                     }

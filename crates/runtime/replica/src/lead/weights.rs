@@ -83,6 +83,12 @@ pub struct Turn {
     length: VirtualTime,
 }
 
+impl Turn {
+    pub fn is_accounts(self) -> bool {
+        matches!(self.payer, Payer::Account(_))
+    }
+}
+
 impl Payer {
     fn of(connection: u64, trader: Option<Trader>) -> Self {
         trader.map_or(Self::Connection(connection), |it| Self::Account(it.account))
