@@ -346,3 +346,16 @@ fn orders_that_each_meet_a_hundred_makers_get_no_more_time_than_cancels() {
     let [.., cancels, orders] = steps;
     assert!(orders == 5 && (400..=600).contains(&cancels), "{steps:?}");
 }
+
+#[test]
+fn while_execution_is_overdue_only_a_proof_calls_for_a_block() {
+    let relaxed = Demand { any: true, ..Demand::default() };
+    let (hurried, mut governor) = (Demand { hurried: true, ..relaxed }, Governor::new(0, true));
+    let long = Size { steps: 10_000, bytes: 0 };
+    governor.cut(relaxed, 0, |class| (class == Class::Orders).then_some(long));
+    governor.committed(0);
+    assert_eq!([relaxed, hurried].map(|it| governor.due(it, 100_000)), [None, Some(1_000)]);
+    let mut proof = Some(Size { steps: 10, bytes: 0 });
+    governor.cut(hurried, 100_000, |class| proof.take_if(|_| class == Class::Proofs));
+    assert!(proof.is_none());
+}
