@@ -179,7 +179,7 @@ fn shedding_keeps_cancels_and_for_a_while_one_close_and_the_order_that_is_next()
 
 #[test]
 fn a_close_that_was_kept_is_shed_once_a_cancel_waits_behind_it() {
-    let mut senders = queued(&["XAr1"]);
+    let mut senders = queued(&["XAc2", "XAr1"]);
     assert!(senders.shed(5, 0).is_empty());
     senders.push(named("XAc1"), None, "XAc1");
     assert_eq!(senders.shed(5, 0), ["XAr1"]);
