@@ -34,9 +34,9 @@ const UNCOMMITTED_BLOCKS_MAX: usize = 256;
 const UNCOMMITTED_BYTES_MAX: usize = 8 << 20;
 /// With this many committed blocks waiting, execution has stopped, and not even a height is cut.
 const UNEXECUTED_BLOCKS_MAX: usize = 32;
-/// How many commands are admitted between two looks at proofs and blocks...
+/// How many commands are admitted between two looks at proofs.
 const ADMIT_AT_ONCE: usize = 256;
-/// ...or for each batch that waits, unless a proof does, since nothing takes turns or is shed before admission.
+/// Other work waits for this many for each batch that waits, since nothing takes turns or is shed before admission.
 const ADMIT_PER_BATCH: usize = 32;
 /// Microseconds until the next look, while the last block has yet to enter the log.
 const APPEND_WAIT: u64 = 200;
@@ -117,29 +117,17 @@ impl Term {
         let (mut alarm, mut alarm_at) = (pin!(sleep(Duration::ZERO)), None);
         loop {
             // Whatever has already arrived shares a block.
-            while let Ok(news) = inputs.news.try_recv() {
-                self.learn(news, &inputs.serving);
-            }
-            for _ in 0..inputs.relays.len() {
-                inputs.relays.try_recv().into_iter().for_each(|call| self.answer_relay(call));
-            }
-            let (mut admitted, most) =
-                (0, ADMIT_AT_ONCE.max(ADMIT_PER_BATCH * inputs.commands.len()));
-            let has_proofs = self.inboxes.has_hurried();
-            while admitted
-                < if has_proofs || !inputs.relays.is_empty() { ADMIT_AT_ONCE } else { most }
-                && let Ok(calls) = inputs.commands.try_recv()
-            {
-                admitted += calls.len();
-                self.admit(calls);
-            }
+            let admitted = match self.take_in(inputs) {
+                Ok(admitted) => admitted,
+                Err(refusal) => return tracing::info!(%refusal, "no longer leading"),
+            };
             self.intake.shed(self.is_holding(self.node.now()));
             self.intake.start_checks(
                 self.pacing.stamp(self.node.now()),
                 self.governor.step_time(Class::Orders),
             );
             let now = self.node.now();
-            let is_due = self.next_cut(now).is_some_and(|due| due <= now);
+            let is_due = self.is_due(now);
             if is_due && self.intake.check_deferred() {
                 continue;
             }
@@ -182,6 +170,33 @@ impl Term {
         proposed.chain(self.intake.into_replies()).for_each(|it| it.redirect(refusal.clone()));
     }
 
+    /// Takes the news, proofs and commands that have arrived, and returns how many commands it admitted.
+    /// A proof does not wait for them all, and its block may be cut meanwhile.
+    fn take_in(&mut self, inputs: &mut Inputs) -> Result<usize, consensus::Refusal> {
+        let (mut admitted, most) = (0, ADMIT_PER_BATCH * inputs.commands.len());
+        loop {
+            while let Ok(news) = inputs.news.try_recv() {
+                self.learn(news, &inputs.serving);
+            }
+            for _ in 0..inputs.relays.len() {
+                inputs.relays.try_recv().into_iter().for_each(|call| self.answer_relay(call));
+            }
+            let now = self.node.now();
+            if admitted > 0 && self.inboxes.has_hurried() && self.is_due(now) {
+                self.cut(now)?;
+            }
+            let piece_end = admitted + ADMIT_AT_ONCE;
+            while admitted < piece_end {
+                let Ok(calls) = inputs.commands.try_recv() else { return Ok(admitted) };
+                admitted += calls.len();
+                self.admit(calls);
+            }
+            if admitted >= most {
+                return Ok(admitted);
+            }
+        }
+    }
+
     /// Takes commands that have come on one connection.
     fn admit(&mut self, calls: Vec<Submission>) {
         let now = self.node.now();
@@ -212,6 +227,10 @@ impl Term {
             pressure: if backlog > 0 { 1.0 } else { self.intake.pressure() },
             lateness: self.intake.lateness(now),
         }
+    }
+
+    fn is_due(&self, now: u64) -> bool {
+        self.next_cut(now).is_some_and(|due| due <= now)
     }
 
     /// When the next block is due, unless it must wait for a commit or an execution.
