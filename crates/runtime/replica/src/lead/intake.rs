@@ -204,15 +204,17 @@ impl Intake {
             true => self.shedding.wait_max() / LONG_AHEAD_ONE_IN,
             false => CHECKED_AHEAD,
         };
-        self.traders.check_ahead(ahead as f64, step_time);
         let now = self.node.now();
+        self.traders.check_ahead(ahead as f64, step_time, now);
         let (is_lasting, is_swept) = (self.shedding.wait_max() < WAIT_MAX, now < self.swept_until);
         for pipeline in [&mut self.privileged, &mut self.traders] {
             let early = is_swept || pipeline.has_long_commands();
             let crowded = |is_early| if is_early { CROWDED_IF_PRESSED } else { CROWDED };
             let accounts = &mut self.accounts;
             pipeline.unchecked.look(now, crowded(early || is_lasting), step_time, accounts);
-            pipeline.ready.look(now, crowded(early), step_time, accounts);
+            // Slow checks finish in bursts, and the queue that is kept against them is no crowd.
+            let kept = if early { 0 } else { 2 * pipeline.check_time as u64 };
+            pipeline.ready.look(now, crowded(early) + kept, step_time, accounts);
             pipeline.start_checks(&self.node, stamp);
         }
         let waiting = self.traders.unchecked.bytes() + self.traders.ready.bytes();

@@ -2,6 +2,7 @@
 
 mod activation;
 mod clock;
+mod drain;
 mod governor;
 mod inboxes;
 mod intake;

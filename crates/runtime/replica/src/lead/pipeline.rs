@@ -16,6 +16,7 @@ use strum::VariantArray;
 use wire::{Action, Command, Refusal, Signed, Stamp, Verified};
 
 use super::Submission;
+use super::drain::Drain;
 use super::queue::Queue;
 use super::senders::{KINDS, Kind, Ticket};
 use super::traders::Traders;
@@ -84,10 +85,13 @@ pub struct Pipeline {
     /// The steps in `checking`, by the kind that they were served as.
     checking_steps: [usize; KINDS],
     /// The microseconds that batches have been taking.
-    check_time: f64,
+    pub check_time: f64,
     /// No more is checked while this many steps are in `checking` and `ready`. If that takes turns,
     /// each kind may have as many.
     steps_ahead: usize,
+    /// The same for `ready` alone.
+    ready_steps_max: usize,
+    drain: Drain,
     /// But one more is after a block has taken some, lest a quiet sender wait for a slow queue to shrink.
     was_taken: [bool; KINDS],
     pub ready: Queue<Ready>,
@@ -161,6 +165,8 @@ impl Pipeline {
             checking_steps: [0; KINDS],
             check_time: 0.0,
             steps_ahead: usize::MAX,
+            ready_steps_max: usize::MAX,
+            drain: Drain::default(),
             was_taken: [false; KINDS],
             ready: Queue::new(),
             stamp: Stamp(0),
@@ -202,6 +208,7 @@ impl Pipeline {
         let (ticket, turn, ready) = self.ready.pop(wanted)?;
         turn.inspect(|turn| self.ready.senders.confirm(&ticket, *turn));
         self.was_taken[ticket.served_as as usize] = true;
+        self.drain.count(ticket.steps);
         Some((ticket, ready))
     }
 
@@ -224,19 +231,25 @@ impl Pipeline {
         ready.chain(checking).chain(self.unchecked.into_commands().map(|it| it.call.reply))
     }
 
-    /// Keeps as much checked as would execute in `time`, at `step_time` for a step.
-    pub fn check_ahead(&mut self, time: f64, step_time: f64) {
-        self.steps_ahead = CHECKED_STEPS_MIN.max(((time + self.check_time) / step_time) as usize);
+    /// Keeps as much checked as would execute in `time`, at `step_time` for a step. Traders may have only
+    /// a part of the thread, so short commands are also held to what blocks have lately taken in that time.
+    pub fn check_ahead(&mut self, time: f64, step_time: f64, now: u64) {
+        let steps = |rate: f64| CHECKED_STEPS_MIN.max(((time + self.check_time) * rate) as usize);
+        let (ahead, ready) = (steps(1.0 / step_time), steps(self.drain.rate(now)));
+        self.steps_ahead = ahead;
+        self.ready_steps_max = if self.has_long_commands() { ahead } else { ready };
     }
 
     /// Which kinds blocks will soon need more of.
     fn wanted(&self) -> impl Fn(Kind) -> bool + use<> {
-        let ahead =
-            |kind: usize| self.checking_steps[kind] + self.ready.steps(Kind::VARIANTS[kind]);
-        let ahead: [usize; KINDS] = std::array::from_fn(ahead);
+        let is_short = |kinds: &[Kind]| {
+            let ready: usize = kinds.iter().map(|it| self.ready.steps(*it)).sum();
+            let checking: usize = kinds.iter().map(|it| self.checking_steps[*it as usize]).sum();
+            ready < self.ready_steps_max && ready + checking < self.steps_ahead
+        };
         let wanted = match self.ready.takes_turns() {
-            true => std::array::from_fn(|it| ahead[it] < self.steps_ahead || self.was_taken[it]),
-            false => [ahead.iter().sum::<usize>() < self.steps_ahead; KINDS],
+            true => std::array::from_fn(|it| is_short(&[Kind::VARIANTS[it]]) || self.was_taken[it]),
+            false => [is_short(Kind::VARIANTS); KINDS],
         };
         move |kind| wanted[kind as usize]
     }
