@@ -109,6 +109,25 @@ async fn each_trade_is_checked_twice_and_the_records_show_by_whom() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn trades_that_queue_and_take_turns_are_seldom_checked_again() {
+    let (group, mut commands) = (venue().await, vec![]);
+    group.seats.iter().for_each(|seat| seat.machine.set_step_time(Duration::from_micros(25)));
+    let signers = Vec::from_iter((0..=1_000).map(|it| SecretKey::from_phrase(&format!("{it}"))));
+    let instructions = vec![Instruction::CancelAll { market: None }];
+    let trade = Action::Trade { account: None, instructions };
+    for number in 0..16_000 {
+        // A few signers are far busier than the rest.
+        let signer = &signers[(number * 7 % 1_001) >> (number % 10)];
+        commands.push(group.sign(signer, trade.clone()).await);
+    }
+    assert!(send(&group, &commands).await.0.iter().all(has_run));
+    pass(1_000).await;
+    let by_followers = sum(&group, &ALL, RECHECKS).await + sum(&group, &ALL, ATTESTED).await;
+    let checks = 1.0 + by_followers as f64 / commands.len() as f64;
+    assert!(checks <= 3.0, "each trade was checked {checks:.2} times");
+}
+
+#[tokio::test(start_paused = true)]
 async fn nothing_is_attested_before_version_4_is_active() {
     let mut group = venue_with(Options { version_max: Version::V3, ..Options::default() }).await;
     for seat in ALL {
