@@ -66,6 +66,9 @@ const CLOSED_PACE: f64 = 1.0 / 12.0;
 const ROUND_TRIP_GAIN: f64 = 0.125;
 /// Background work is given out this many steps at a turn.
 const BACKGROUND_TURN: usize = 8;
+/// A price starts a search for breaches whatever the allowance is. So its block has this much background
+/// work at least, which then counts against that share and the window.
+const SEARCH_WORK: f64 = 500.0;
 
 /// What waits for a block.
 #[derive(Clone, Copy, Default)]
@@ -223,6 +226,13 @@ impl Governor {
             commands[class as usize].count += 1.0;
             commands[class as usize].steps += steps as f64;
             steps_left = steps_left.saturating_sub(steps);
+        }
+        if self.has_background && commands[Class::Prices as usize].count > 0.0 {
+            let step = self.costs.of_step(Class::Background);
+            let steps = ((SEARCH_WORK / step) as usize).saturating_sub(allowance).min(steps_left);
+            self.shares.borrow(Class::Background, steps as f64 * step);
+            work += steps as f64 * step;
+            (allowance, steps_left) = (allowance + steps, steps_left - steps);
         }
         (self.cut_at, self.left) = (Some(now), room - work);
         // A price in this block may make work that nobody knows of yet.
