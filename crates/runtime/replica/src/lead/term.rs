@@ -222,6 +222,7 @@ impl Term {
         Demand {
             any: has_proofs || has_commands || self.blocks_cut == 0 || !self.handovers.is_empty(),
             urgent: self.intake.has_privileged() || self.inboxes.has_hurried(),
+            has_prices: self.intake.has_privileged(),
             hurried: self.awaits_proofs && self.inboxes.has_hurried(),
             backlog,
             pressure: if backlog > 0 { 1.0 } else { self.intake.pressure() },

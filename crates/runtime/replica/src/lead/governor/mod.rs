@@ -77,6 +77,8 @@ pub struct Demand {
     pub any: bool,
     /// A price, an operators' command, or a proof on a link that is keeping up.
     pub urgent: bool,
+    /// Either of the first two.
+    pub has_prices: bool,
     /// A proof that a trader's margin is waiting for, on a link that is keeping up.
     pub hurried: bool,
     /// The steps that wait on links which are not keeping up.
@@ -193,6 +195,15 @@ impl Governor {
         let (mut work, mut steps_left, mut allowance) = (0.0, BLOCK_STEPS_MAX, 0);
         let (mut is_empty, mut commands) = ([false; CLASSES], [Commands::default(); CLASSES]);
         self.congestion.begin_block();
+        if demand.has_prices
+            && self.has_background
+            && self.shares.lead(Class::Background) < LEAD_MAX
+        {
+            let step = self.costs.of_step(Class::Background);
+            allowance = ((SEARCH_WORK / step) as usize).min(BLOCK_STEPS_MAX / 2);
+            (work, steps_left) = (allowance as f64 * step, steps_left - allowance);
+            self.shares.borrow(Class::Background, work);
+        }
         while steps_left > 0
             && let Some(class) = self.shares.next(|class| {
                 !is_empty[class as usize]
@@ -226,13 +237,6 @@ impl Governor {
             commands[class as usize].count += 1.0;
             commands[class as usize].steps += steps as f64;
             steps_left = steps_left.saturating_sub(steps);
-        }
-        if self.has_background && commands[Class::Prices as usize].count > 0.0 {
-            let step = self.costs.of_step(Class::Background);
-            let steps = ((SEARCH_WORK / step) as usize).saturating_sub(allowance).min(steps_left);
-            self.shares.borrow(Class::Background, steps as f64 * step);
-            work += steps as f64 * step;
-            (allowance, steps_left) = (allowance + steps, steps_left - steps);
         }
         (self.cut_at, self.left) = (Some(now), room - work);
         // A price in this block may make work that nobody knows of yet.
