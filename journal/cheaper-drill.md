@@ -60,3 +60,14 @@ So on that host it keeps pace to about 700,000 orders a second. That is by scali
 On a slow host they are so full that they hold up the feeds by which a lock is timed. Sending at most 16 orders in a turn, so that feeds could overtake them, lost (`a7f5c2fb`).
 With one sender on a quiet machine, a lock's p99 was 9.7 ms against 11.4. On a busy one it was 135 ms against 23, and an order's 1.2 s against 26 ms, each in one run. Two pairs of runs of a debug build went the same way.
 The likely cause is that long turns are how a sender catches up.
+
+## The client under the senders
+
+At full size a sender spends a quarter of its time signing, and 17% in the kernel. In a call graph at 8,000 orders a second for each sender, writes took 18%, and reading feeds and answers 16%.
+**Three changes to the client gained little, and the goal of three cores is still missed.** The drill's own code did not change.
+
+| Change | Gain |
+| --- | --- |
+| With 32 calls unanswered, a connection writes about once a millisecond | At full size the senders took 4.50 cores against 4.65, in one run each, whose replicas also differed. The guess was 0.7 less, but a full sender probably gathers its writes anyway. In three simultaneous pairs on a saturated machine, processor time was the same and the replicas' threads for connections woke 12 to 27% less often. An order's p99 was 582, 283 and 668 ms, against 1,360, 590 and 1,081 |
+| Markets' names are renewed in the background. Once a second, every order in a market that was listed after the founding had waited for a linearizable read | **None shown.** At 8,000 orders a second, where that read is quick, an order's p99 was 35, 38 and 29 ms, against 29, 30 and 28 before. In six pairs on a machine with five times its load, a lock's p99 was worse in four, perhaps because locks had overtaken the waiting orders. It is kept because a test shows that the wait is gone |
+| A set of feeds finds each by its number, and no longer moves its state for each item | These were about 3% of a sender's profile. In the light pairs above, which had this change too, a sender took up to 2% less |

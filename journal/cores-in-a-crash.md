@@ -59,3 +59,11 @@ at 118 MB of stored records a second on a fast host. The target should write abo
 The same kind of machine then needed 19.3 to 20.4 cores at the peak, in four runs, and no longer served it. Helper threads took up to 3 cores in a trial of a rule that woke them sooner, while the executing thread hardly gained.
 Cuts took 1.2 to 1.4 cores at the venue and 0.4 to 0.9 elsewhere, against 0.9 and 0.15. Once execution is the limit, senders take turns and batches split, so an order was checked 2.7 to 4.5 times.
 Gathering each batch for 2 ms, and not 1, saved 0.3 cores in one pair of runs, and was not kept.
+
+## Longer gaps between blocks
+
+With gaps of up to 5 ms at the venue and 10 ms elsewhere, and gathered writes, replicas and relays averaged 16.5 cores against 17.9. Orders served were 90.1% against 88.8%,
+but a lock took 26 ms at the median and 157 at p99, against 23 and 111. That is one run each of the first 51 s of `cascade`, without helper threads, and the host took seven times as much time from the first.
+So the saving is likely, and a lock's gain is not. **It was not kept.** Commit `c02ffbd6` has the switches, and two that were never run: for threads' priorities, and for how often a sender wakes.
+
+A collateral replica's main thread still has a flat profile. At 3,000 operations a second, the kernel took 27%, checking commands and proofs 13%, and execution 11%.
