@@ -16,8 +16,9 @@ use strum::VariantArray;
 use wire::{Action, Command, Refusal, Signed, Stamp, Verified};
 
 use super::Submission;
+use super::drain::Drain;
 use super::queue::Queue;
-use super::senders::{KINDS, Kind, Senders, Ticket};
+use super::senders::{KINDS, Kind, Ticket};
 use super::traders::Traders;
 use super::weights::Turn;
 use crate::attest::{Asked, HalfSigned};
@@ -52,8 +53,11 @@ const SHORT_COMMAND_STEPS: usize = 12;
 pub const COMMAND_BYTES_PER_STEP: usize = 256;
 /// Two batches of each kind may always be checked ahead.
 const CHECKED_STEPS_MIN: usize = 2 * BATCH_COMMANDS_MAX;
-/// The weight of the newest check in their average time.
-const CHECK_TIME_GAIN: f64 = 0.125;
+/// Turns put quiet accounts first in a batch, and so many of each kind then pass the checked commands that
+/// wait. Followers may have to check these few again.
+const OVERTAKING: usize = 2;
+/// A check's time is believed at once if it is longer, and by this part if it is shorter.
+const CHECK_TIME_GAIN: f64 = 1.0 / 32.0;
 
 /// Commands stay boxed on the leader's task, which would otherwise copy each many times.
 type Batch = Vec<Box<Signed>>;
@@ -81,9 +85,13 @@ pub struct Pipeline {
     /// The steps in `checking`, by the kind that they were served as.
     checking_steps: [usize; KINDS],
     /// The microseconds that batches have been taking.
-    check_time: f64,
-    /// No more of a kind is checked while this many of its steps are in `checking` and `ready`.
+    pub check_time: f64,
+    /// No more is checked while this many steps are in `checking` and `ready`. If that takes turns,
+    /// each kind may have as many.
     steps_ahead: usize,
+    /// The same for `ready` alone.
+    ready_steps_max: usize,
+    drain: Drain,
     /// But one more is after a block has taken some, lest a quiet sender wait for a slow queue to shrink.
     was_taken: [bool; KINDS],
     pub ready: Queue<Ready>,
@@ -149,7 +157,7 @@ impl Pipeline {
         Self {
             capacity,
             batches_max,
-            unchecked: Queue::new(Senders::before_check()),
+            unchecked: Queue::new(),
             paused: vec![],
             batches: FuturesOrdered::new(),
             attesting: FuturesOrdered::new(),
@@ -157,8 +165,10 @@ impl Pipeline {
             checking_steps: [0; KINDS],
             check_time: 0.0,
             steps_ahead: usize::MAX,
+            ready_steps_max: usize::MAX,
+            drain: Drain::default(),
             was_taken: [false; KINDS],
-            ready: Queue::new(Senders::default()),
+            ready: Queue::new(),
             stamp: Stamp(0),
             pool_until: 0,
             has_deferred: false,
@@ -182,11 +192,11 @@ impl Pipeline {
 
     /// Queues a command, or refuses it for want of room. Says whether there was room.
     pub fn admit(&mut self, ticket: Ticket, command: Unchecked, accounts: &mut Traders) -> bool {
+        let arrived_at = command.call.arrived_at;
         // Only commands that take turns count against their sender's room.
-        if self.unchecked.unsorted_bytes() + ticket.bytes > self.capacity / UNSORTED_ONE_IN {
-            self.unchecked.take_turns(accounts);
-        }
-        let (has_room, arrived_at) = (self.has_room(&ticket), command.call.arrived_at);
+        let unsorted_max = (self.capacity / UNSORTED_ONE_IN).saturating_sub(ticket.bytes);
+        self.unchecked.sort_beyond(unsorted_max, arrived_at, accounts);
+        let has_room = self.has_room(&ticket);
         match has_room {
             true => self.unchecked.push(ticket, command, arrived_at, accounts),
             false => command.call.reply.refuse(Refusal::Overloaded),
@@ -198,7 +208,17 @@ impl Pipeline {
         let (ticket, turn, ready) = self.ready.pop(wanted)?;
         turn.inspect(|turn| self.ready.senders.confirm(&ticket, *turn));
         self.was_taken[ticket.served_as as usize] = true;
+        self.drain.count(ticket.steps);
         Some((ticket, ready))
+    }
+
+    /// Whether the commands that wait are so long that turns and checks add little to their cost.
+    pub fn has_long_commands(&self) -> bool {
+        self.steps(Kind::VARIANTS) > SHORT_COMMAND_STEPS * (self.unchecked.len() + self.ready.len())
+    }
+
+    pub fn is_sorting(&self) -> bool {
+        self.unchecked.is_sorting() || self.ready.is_sorting()
     }
 
     pub fn is_gathering(&self) -> bool {
@@ -211,17 +231,26 @@ impl Pipeline {
         ready.chain(checking).chain(self.unchecked.into_commands().map(|it| it.call.reply))
     }
 
-    /// Keeps as much of each kind checked as would execute in `time`, at `step_time` for a step.
-    pub fn check_ahead(&mut self, time: f64, step_time: f64) {
-        self.steps_ahead = CHECKED_STEPS_MIN.max(((time + self.check_time) / step_time) as usize);
+    /// Keeps as much checked as would execute in `time`, at `step_time` for a step. Traders may have only
+    /// a part of the thread, so short commands are also held to what blocks have lately taken in that time.
+    pub fn check_ahead(&mut self, time: f64, step_time: f64, now: u64) {
+        let steps = |rate: f64| CHECKED_STEPS_MIN.max(((time + self.check_time) * rate) as usize);
+        let (ahead, ready) = (steps(1.0 / step_time), steps(self.drain.rate(now)));
+        self.steps_ahead = ahead;
+        self.ready_steps_max = if self.has_long_commands() { ahead } else { ready };
     }
 
     /// Which kinds blocks will soon need more of.
     fn wanted(&self) -> impl Fn(Kind) -> bool + use<> {
-        let wanted: [bool; KINDS] = std::array::from_fn(|kind| {
-            let ahead = self.checking_steps[kind] + self.ready.steps(Kind::VARIANTS[kind]);
-            ahead < self.steps_ahead || self.was_taken[kind]
-        });
+        let is_short = |kinds: &[Kind]| {
+            let ready: usize = kinds.iter().map(|it| self.ready.steps(*it)).sum();
+            let checking: usize = kinds.iter().map(|it| self.checking_steps[*it as usize]).sum();
+            ready < self.ready_steps_max && ready + checking < self.steps_ahead
+        };
+        let wanted = match self.ready.takes_turns() {
+            true => std::array::from_fn(|it| is_short(&[Kind::VARIANTS[it]]) || self.was_taken[it]),
+            false => [is_short(Kind::VARIANTS); KINDS],
+        };
         move |kind| wanted[kind as usize]
     }
 
@@ -289,10 +318,13 @@ impl Pipeline {
     fn next_batch(&mut self, node: &Node) -> Option<Batch> {
         let began = node.now();
         let (mut commands, mut oldest, mut count, mut bytes) = (vec![], began, 0, 0);
+        // A batch that only topped up the queue would often be too small to attest.
+        let least = if self.ready.takes_turns() { 0 } else { BATCH_COMMANDS_ENOUGH };
         while count < BATCH_COMMANDS_MAX
             && bytes < BATCH_BYTES_MAX
+            && let wanted = self.wanted()
             && let Some((ticket, turn, Unchecked { call, expires_at })) =
-                self.unchecked.pop(self.wanted())
+                self.unchecked.pop(|kind| count < least || wanted(kind))
         {
             if self.stamp > expires_at {
                 // Only the log could say that it never ran, since it may be a resend.
@@ -338,7 +370,8 @@ impl Pipeline {
         let checked_at = node.now();
         node.metrics.time(Stage::SignatureCheck, self.checking[0].began, checked_at);
         let took = (checked_at - self.checking[0].began) as f64;
-        self.check_time += (took - self.check_time) * CHECK_TIME_GAIN;
+        self.check_time = took.max(self.check_time + (took - self.check_time) * CHECK_TIME_GAIN);
+        let mut judged = [0; KINDS];
         for verdict in verdicts {
             let Checking { ticket, turn, reply, .. } = self.checking.pop_front().expect("one each");
             self.checking_steps[ticket.served_as as usize] -= ticket.steps;
@@ -346,22 +379,26 @@ impl Pipeline {
                 Ok(command) => {
                     turn.inspect(|turn| self.unchecked.senders.confirm(&ticket, *turn));
                     let ready = Ready { command, reply, checked_at };
-                    self.ready.push(ticket, ready, checked_at, accounts);
+                    let earlier = &mut judged[ticket.served_as as usize];
+                    match turn.is_some_and(Turn::is_accounts) && *earlier < OVERTAKING {
+                        true => self.ready.push_ahead(ticket, ready, checked_at, accounts),
+                        false => self.ready.push(ticket, ready, checked_at, accounts),
+                    }
+                    *earlier += 1;
                 }
                 Err(refusal) => {
                     self.pool_until = checked_at + POOL_TIME;
-                    self.refuse(reply, refusal, accounts);
+                    self.refuse(reply, refusal);
                 }
             }
         }
     }
 
-    fn refuse(&mut self, reply: Reply, refusal: Refusal, accounts: &mut Traders) {
+    fn refuse(&mut self, reply: Reply, refusal: Refusal) {
         let connection = &reply.connection;
         if refusal == Refusal::BadSignature {
             connection.junk.charge_junk(JUNK_COST);
             if connection.junk.is_spent() && self.unchecked.senders.pause(connection.id) {
-                self.unchecked.take_turns(accounts);
                 self.paused.push(connection.clone());
             }
         }

@@ -44,8 +44,9 @@ const OTHER_GAPS: Gaps = Gaps { commits: 2.5, longest: 6_000.0 };
 /// as long does not leave the thread idle. Under pressure no stall may, so the queue grows.
 const QUEUE_MIN: f64 = 3_000.0;
 const QUEUE_MAX: f64 = 20_000.0;
-/// How far prices and proofs may overdraw the window, and how far they may run ahead of their shares.
-const OVERDRAFT: f64 = 16_000.0;
+/// A block that has waited this much longer than the window allows shows that the estimates are wrong.
+const OVERDUE: f64 = 16_000.0;
+/// How far prices and proofs may run ahead of their shares, whatever room the window has.
 const LEAD_MAX: f64 = 4_000.0;
 /// No block is cut for less room than this, unless it may overdraw.
 const ROOM_MIN: f64 = 1_000.0;
@@ -65,6 +66,9 @@ const CLOSED_PACE: f64 = 1.0 / 12.0;
 const ROUND_TRIP_GAIN: f64 = 0.125;
 /// Background work is given out this many steps at a turn.
 const BACKGROUND_TURN: usize = 8;
+/// A price starts a search for breaches whatever the allowance is. So its block has this much background
+/// work at least, which then counts against that share and the window.
+const SEARCH_WORK: f64 = 500.0;
 
 /// What waits for a block.
 #[derive(Clone, Copy, Default)]
@@ -73,6 +77,8 @@ pub struct Demand {
     pub any: bool,
     /// A price, an operators' command, or a proof on a link that is keeping up.
     pub urgent: bool,
+    /// Either of the first two.
+    pub has_prices: bool,
     /// A proof that a trader's margin is waiting for, on a link that is keeping up.
     pub hurried: bool,
     /// The steps that wait on links which are not keeping up.
@@ -157,13 +163,13 @@ impl Governor {
     pub fn due(&self, demand: Demand, now: u64) -> Option<u64> {
         let may_send = demand.urgent || !self.congestion.is_full();
         (demand.any && may_send || self.has_background).then_some(())?;
-        // A block that waits longer than the window allows shows that its estimates are wrong.
-        let overdue = self.round_trip + self.queue(demand) + OVERDRAFT;
-        self.running().is_none_or(|it| (now - it.at) as f64 <= it.work + overdue).then_some(())?;
+        // A proof's commit then overlaps the wait, and a follower may well execute it first.
+        let is_hurried = demand.hurried && self.may_overdraw(Class::Proofs);
+        (is_hurried || !self.is_overdue(demand, now)).then_some(())?;
         let Some(cut_at) = self.cut_at else { return Some(0) };
         let window = self.window(demand, now);
         let for_room = match window.room >= ROOM_MIN {
-            _ if demand.hurried && self.may_overdraw(Class::Proofs, &window) => 0.0,
+            _ if is_hurried => 0.0,
             true => (ROOM_MIN - self.left) / window.pace,
             // Execution opens the window as it goes, so look again when it may have.
             false => ((ROOM_MIN - self.left.min(0.0)) / CLOSED_PACE)
@@ -189,10 +195,19 @@ impl Governor {
         let (mut work, mut steps_left, mut allowance) = (0.0, BLOCK_STEPS_MAX, 0);
         let (mut is_empty, mut commands) = ([false; CLASSES], [Commands::default(); CLASSES]);
         self.congestion.begin_block();
+        if demand.has_prices
+            && self.has_background
+            && self.shares.lead(Class::Background) < LEAD_MAX
+        {
+            let step = self.costs.of_step(Class::Background);
+            allowance = ((SEARCH_WORK / step) as usize).min(BLOCK_STEPS_MAX / 2);
+            (work, steps_left) = (allowance as f64 * step, steps_left - allowance);
+            self.shares.borrow(Class::Background, work);
+        }
         while steps_left > 0
             && let Some(class) = self.shares.next(|class| {
                 !is_empty[class as usize]
-                    && (self.has_room(class, room - work) || self.may_overdraw(class, &window))
+                    && (self.has_room(class, room - work) || self.may_overdraw(class))
             })
         {
             let has_room = self.has_room(class, room - work);
@@ -213,12 +228,13 @@ impl Governor {
                 Class::Orders => is_empty[Class::Cancels as usize] = false,
                 _ => {}
             }
-            let more = steps as f64 * self.costs.of_step(class);
+            let more = self.costs.of_item(class, steps);
             match has_room {
                 true => self.shares.take_turn(class, more),
                 false => self.shares.borrow(class, more),
             }
             work += more;
+            commands[class as usize].count += 1.0;
             commands[class as usize].steps += steps as f64;
             steps_left = steps_left.saturating_sub(steps);
         }
@@ -281,6 +297,11 @@ impl Governor {
         self.blocks.front().filter(|_| self.committed > 0)
     }
 
+    fn is_overdue(&self, demand: Demand, now: u64) -> bool {
+        let allowed = self.round_trip + self.queue(demand) + OVERDUE;
+        self.running().is_some_and(|it| (now - it.at) as f64 > it.work + allowed)
+    }
+
     fn gap(&self, least: f64) -> f64 {
         least.max(self.gaps.longest.min(self.round_trip * self.gaps.commits))
     }
@@ -323,9 +344,7 @@ impl Governor {
         work_left > 0.0 && !(may_wait && self.congestion.is_full())
     }
 
-    fn may_overdraw(&self, class: Class, window: &Window) -> bool {
-        matches!(class, Class::Prices | Class::Proofs)
-            && window.room > -OVERDRAFT
-            && self.shares.lead(class) < LEAD_MAX
+    fn may_overdraw(&self, class: Class) -> bool {
+        matches!(class, Class::Prices | Class::Proofs) && self.shares.lead(class) < LEAD_MAX
     }
 }
