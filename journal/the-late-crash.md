@@ -1,7 +1,7 @@
 # What execution spends late in a crash
 
 **Problem.** On one machine, `cascade` shed a tenth of its orders because the venue's executing thread [was full during liquidations](the-leaders-thread.md#what-binds-now).
-The aim was to halve that work on one thread without changing any result. **It was missed.**
+The aim was to halve that work on one thread without changing any result. **It was missed:** the work fell by 11 to 14%.
 
 ## Where the time went
 
@@ -34,8 +34,29 @@ Builds held several changes each. A change's own gain is the fall in the samples
 | The totals by expiry are changed 512 at a time | 1.7 |
 | A close ranks only the positions whose books have something | 1.1 |
 | A shard fetches the next accounts while it judges one, and not 32 at once | About 0.5 |
+| A search lists only the suspects that it may need, with no branch for each, and fetches them ahead | 2.8 |
+| A cut's shell drops the levels and holders, which the next blocks had to copy | About 4, which is the rest of that build's gain |
+| A book's best levels, and holders that an earlier round ranked, are fetched ahead | Under 2 |
+| A seizure's plan keeps each span's first claim, and no iterators | 0.2, which is within the noise |
 
-Together they took the crash from 6.39 to 5.96 µs an order.
+The benchmark holds a shell for a whole second and a replica for less, so a replica gains less from that change. The first five rows took the crash from 6.39 to 5.96 µs an order. These pairs have them all, though the last two rows lack the last change.
+
+| In the crash | Before | After |
+| --- | --- | --- |
+| `cascade`, µs an order in blocks | 6.17, 6.32, 7.18 | 5.51, 5.42, 6.37 |
+| The same in cuts | 0.36, 0.43, 0.49 | 0.31, 0.77, 0.85 |
+| `worst-day` at 0.5, µs an order in blocks | 3.86 | 3.41 |
+| `falls` at 0.5: seconds paused by 35% in 10 s, in 4 s and at once | 0.46; 3.1; 2.4 | 0; 2.7; 2.7 |
+
+Where cuts took longer, the difference was the kernel clearing new pages for their rows. It showed in most runs of the new build, and its cause was not found. Counting it, the gain is 6 to 11%.
+The pause after a jump is no shorter.
+
+## Which blocks run long
+
+Alone, none overruns by much. In blocks of 2 ms the crash's p99 was 2.4 ms and its slowest 5 to 12. On a full machine the mean was 4.6 ms, the p99 18 and the slowest 36, while the thread waited for a processor a fifth of the time.
+
+Background work comes in the first third of the 200 ms between prices. Its steps take 0.9 to 3.1 µs, from the 5th to the 95th percentile of blocks. So a leader that has just learned a cheap step may allow three times too much.
+That was not traced on a cluster.
 
 ## What lost
 
