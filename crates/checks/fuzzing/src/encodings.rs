@@ -7,11 +7,13 @@ use futures::executor::block_on;
 use host::frame::{FrameReader, FrameWriter};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use wire::stream::{Answer, Call, Consistency, Request, Response};
+use wire::stream::{Answer, Call, Consistency, Evidence, Request, Response, Selection};
 use wire::*;
 
-use crate::ledgers::{home_actions, honest_proofs, queries, venue_actions};
+use crate::ledgers::honest_proofs;
+use crate::moves::{home_actions, queries, venue_actions};
 use crate::pair::{LONG, Pair, signer, trade};
+use crate::stories;
 
 pub(crate) fn frames(bytes: &[u8]) {
     let (mut reader, mut frames) = (FrameReader::new(bytes, 1_000), Vec::new());
@@ -53,7 +55,7 @@ pub(crate) fn stream(bytes: &[u8]) {
 
 fn commands() -> Vec<Signed> {
     let mut venue = Pair::trading().venue;
-    let actions = venue_actions().into_iter().chain(home_actions());
+    let actions = venue_actions().into_iter().chain(home_actions()).chain(stories::actions());
     actions.map(|action| venue.sign(signer(LONG), action)).collect()
 }
 
@@ -61,6 +63,10 @@ pub(crate) fn stream_examples() -> Vec<Vec<u8>> {
     let mut venue = Pair::trading().venue;
     let requests = (commands().into_iter().map(Request::Submit))
         .chain(honest_proofs().iter().cloned().map(Request::Deliver))
+        .chain([
+            Request::Evidence(Evidence::State { from: Stamp(1), records: Selection::All }),
+            Request::Log { after: Some((1, 2)) },
+        ])
         .chain(
             queries()
                 .into_iter()

@@ -4,7 +4,8 @@
 use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use fixtures::{Puppet, Solo, key_set};
+use collateral::Collateral;
+use fixtures::{Puppet, Solo};
 use ledger::{Ledger, Rules};
 use wire::*;
 
@@ -13,7 +14,7 @@ use crate::pair::*;
 const STEPS_MAX: usize = 24;
 
 #[derive(BorshSerialize, BorshDeserialize)]
-enum Step {
+pub(crate) enum Step {
     Venue(Move),
     Home(Move),
     Relay,
@@ -21,9 +22,11 @@ enum Step {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-enum Move {
+pub(crate) enum Move {
     Act(u8, Action),
     Ask(Query),
+    /// Several commands in one block.
+    Together(Vec<(u8, Action)>),
 }
 
 /// Values back to back, as far as they decode.
@@ -34,26 +37,40 @@ pub(crate) fn sequence<T: BorshDeserialize>(mut bytes: &[u8]) -> impl Iterator<I
 /// Whatever traders, reporters, issuers and operators send, the ledgers go on and can be restored.
 pub(crate) fn commands(bytes: &[u8]) {
     let mut pair = Pair::trading();
-    for step in sequence(bytes) {
-        match step {
-            Step::Venue(step) => play(&mut pair.venue, step),
-            Step::Home(step) => play(&mut pair.home, step),
-            Step::Relay => pair.relay(),
-            Step::WaitSeconds(seconds) => pair.wait(Span::seconds(seconds.into())),
-        }
-    }
+    sequence(bytes).for_each(|step| drop(take(&mut pair, step)));
     pair.relay();
     check_restores(&pair.venue.ledger);
     check_restores(&pair.home.ledger);
 }
 
-fn play<R: Rules>(solo: &mut Solo<R>, step: Move) {
-    let signed = match step {
-        Move::Ask(query) => return drop(solo.ledger.query(&query)),
-        Move::Act(_, Action::Operate { operation }) => solo.sign_operation(*operation),
-        Move::Act(by, action) => solo.sign(signer(by), action),
+pub(crate) fn take(pair: &mut Pair, step: Step) -> Vec<Receipt> {
+    match step {
+        Step::Venue(step) => return play(&mut pair.venue, step),
+        Step::Home(step) => return play(&mut pair.home, step),
+        Step::Relay => pair.relay(),
+        Step::WaitSeconds(seconds) => pair.wait(Span::seconds(seconds.into())),
+    }
+    vec![]
+}
+
+fn play<R: Rules>(solo: &mut Solo<R>, step: Move) -> Vec<Receipt> {
+    let actions = match step {
+        Move::Ask(query) => {
+            drop(solo.ledger.query(&query));
+            return vec![];
+        }
+        Move::Act(by, action) => vec![(by, action)],
+        Move::Together(actions) => actions,
     };
-    drop(solo.submit(signed));
+    let commands = actions.into_iter().map(|(by, action)| sign(solo, by, action)).collect();
+    solo.commit(vec![], commands).receipts
+}
+
+pub(crate) fn sign<R: Rules>(solo: &mut Solo<R>, by: u8, action: Action) -> Signed {
+    match action {
+        Action::Operate { operation } => solo.sign_operation(*operation),
+        action => solo.sign(signer(by), action),
+    }
 }
 
 pub(crate) fn saved<R: Rules>(ledger: &Ledger<R>) -> Vec<u8> {
@@ -71,141 +88,49 @@ fn check_restores<R: Rules>(ledger: &Ledger<R>) {
     }
 }
 
-pub(crate) fn venue_actions() -> Vec<Action> {
-    let (price, size, other) = (Price::whole(99), Size::whole(5), signer(SHORT).public());
-    let market = OrderKind::Market { slippage: Rate(10_000) };
-    let trigger = Some(Trigger::Stop { mark: price });
-    let stop = NewOrder { kind: market, trigger, reduce_only: true, ..order(Side::Sell, 5) };
-    let instructions = vec![
-        Instruction::Amend { order: OrderRef::Id(OrderId(1)), price, size },
-        Instruction::Place { order: stop },
-        Instruction::Cancel { order: OrderRef::Id(OrderId(1)) },
-        Instruction::PlaceWith {
-            order: order(Side::Sell, 5),
-            options: OrderOptions { group: Some(GroupId(1)), ..OrderOptions::default() },
-        },
-        Instruction::CancelGroup { group: GroupId(1) },
-        Instruction::CancelAll { market: Some(MARKET) },
-    ];
-    let prefer = |preference| Action::Prefer { account: None, preference };
-    let mut actions = vec![
-        trade(Side::Sell, 10),
-        Action::Trade { account: None, instructions },
-        Action::Release { lien: LIEN, amount: Some(Amount::whole(10)) },
-        Action::PayDebt { lien: LIEN, value: Some(Usd::whole(1)) },
-        Action::Payout { asset: ASSET, value: Usd::whole(1), cut_max: Rate(1_000) },
-        Action::DeadMansSwitch { account: None, after: Some(Span::seconds(10)) },
-        prefer(Preference::InitialMargin { market: MarketId(0), rate: Some(Rate(500_000)) }),
-        prefer(Preference::MarginCall { level: Some(Rate::whole(100)) }),
-        prefer(Preference::SeizeFirst { asset: Some(ASSET) }),
-        Action::ApproveAgent { agent: other, life: Some(Span::hours(1)) },
-    ];
-    actions
-        .extend(operations().map(|operation| Action::Operate { operation: Box::new(operation) }));
-    actions
-}
-
-fn operations() -> [Operation; 10] {
-    let keys = key_set("spare", HOME);
-    let start = Frontier { size: 0, roots: vec![] };
-    let lane = LaneRewind { agreed: start.clone(), pruned: vec![] };
-    let (inbound, outbound) = (vec![Some(start)], vec![Some(lane), None]);
-    let repair = Rewind {
-        peer: HOME,
-        epoch: 3,
-        own_keys: keys,
-        peer_keys: key_set("other", HOME),
-        inbound,
-        outbound,
-    };
-    let with = DEPLOYMENT.ledgers[1].replicas[0].clone();
-    [
-        Operation::SetMarket { market: DEPLOYMENT.markets[0].clone() },
-        Operation::SetAsset { asset: DEPLOYMENT.assets[0].clone() },
-        Operation::SetTerms { terms: DEPLOYMENT.venue.clone() },
-        Operation::DrawFund { asset: ASSET, value: Usd::whole(1), to: signer(LONG).public() },
-        Operation::RotateKeys { keys },
-        Operation::ReplaceReplica { replica: ReplicaId(1), with },
-        Operation::HandOver { to: ReplicaId(2) },
-        Operation::RewindLink { rewind: Box::new(repair) },
-        Operation::SuspendLink { peer: HOME },
-        Operation::RepairLink {
-            repair: Box::new(Repair {
-                peer: HOME,
-                epoch: 4,
-                own_keys: key_set("third", HOME),
-                peer_keys: key_set("fourth", HOME),
-                cash_max: Usd::whole(100),
-            }),
-        },
-    ]
-}
-
-pub(crate) fn home_actions() -> Vec<Action> {
-    let (amount, life, to) = (Amount::whole(50), Span::hours(3), signer(SHORT).public());
-    vec![
-        Action::Mint { asset: ASSET, grants: vec![Grant { to, amount }] },
-        Action::Transfer { asset: ASSET, to, amount },
-        Action::Lock { asset: ASSET, amount, life },
-        Action::TopUp { lien: LIEN, amount, life: Some(life) },
-        Action::Extend { lien: LIEN, life },
-        Action::Release { lien: LIEN, amount: None },
-        Action::FundPool { asset: ASSET, amount },
-    ]
-}
-
-pub(crate) fn queries() -> Vec<Query> {
-    let account = signer(LONG).public();
-    vec![
-        Query::Ledger,
-        Query::Unacknowledged { peer: HOME, owner: account },
-        Query::SentFrontier { peer: HOME, lane: 0, size: 0 },
-        Query::Account { account },
-        Query::Book { market: MARKET, depth: 5 },
-        Query::Listings,
-        Query::Risk,
-        Query::Preview { account, action: trade(Side::Buy, 1) },
-    ]
-}
-
-/// Each move, followed by a crash that liquidates and an hour that settles.
-pub(crate) fn command_examples() -> Vec<Vec<u8>> {
-    let by = |action: &Action| if matches!(action, Action::Mint { .. }) { ISSUER } else { LONG };
-    let act = |action| Move::Act(by(&action), action);
-    let steps = (venue_actions().into_iter().map(act).map(Step::Venue))
-        .chain(home_actions().into_iter().map(act).map(Step::Home))
-        .chain(queries().into_iter().map(Move::Ask).map(Step::Venue));
-    let price = |dollars| Step::Venue(Move::Act(REPORTER, report(dollars)));
-    let afterwards =
-        encode(&(Step::Relay, price(80), Step::Relay, Step::WaitSeconds(3_600), price(130)));
-    steps.map(|step| [encode(&step), afterwards.clone()].concat()).collect()
-}
-
 /// A peer whose quorum signs nonsense cannot stop a ledger.
 pub(crate) fn messages(bytes: &[u8]) {
-    let (mut pair, said) = (Pair::trading(), Vec::from_iter(sequence::<Message>(bytes)));
-    let mut venue = Solo::<venue::Venue>::found(&DEPLOYMENT, LedgerId::VENUE);
-    let mut liar = Solo::<Puppet>::found(&DEPLOYMENT, HOME);
-    drop(venue.run(signer(REPORTER), report(100)));
-    venue.relay_to(&mut liar);
+    static VENUE: LazyLock<(Solo<venue::Venue>, Solo<Puppet>)> =
+        LazyLock::new(|| linked(LedgerId::VENUE, HOME, [(REPORTER, report(100))]));
+    static HOME_LEDGER: LazyLock<(Solo<Collateral>, Solo<Puppet>)> =
+        LazyLock::new(|| linked(HOME, LedgerId::VENUE, funding()));
+
+    let said = Vec::from_iter(sequence::<Message>(bytes));
+    let (mut venue, mut liar) = VENUE.clone();
     liar.say(LedgerId::VENUE, said.iter().filter(|message| message.lane() == URGENT_LANE).cloned());
     liar.relay_to(&mut venue);
     drop(venue.run(signer(LONG), trade(Side::Buy, 1)));
     check_restores(&venue.ledger);
 
-    let mut liar = Solo::<Puppet>::found(&DEPLOYMENT, LedgerId::VENUE);
-    liar.now = pair.venue.now;
-    pair.home.relay_to(&mut liar);
+    let (mut home, mut liar) = HOME_LEDGER.clone();
     liar.say(HOME, said);
-    liar.relay_to(&mut pair.home);
-    check_restores(&pair.home.ledger);
+    liar.relay_to(&mut home);
+    check_restores(&home.ledger);
+}
+
+/// A ledger after its `opening` moves, and a puppet for its peer. Each has heard the other's version.
+fn linked<R: Rules>(
+    id: LedgerId,
+    peer: LedgerId,
+    opening: impl IntoIterator<Item = (u8, Action)>,
+) -> (Solo<R>, Solo<Puppet>) {
+    let (mut solo, mut puppet) = (Solo::found(&DEPLOYMENT, id), Solo::found(&DEPLOYMENT, peer));
+    opening.into_iter().for_each(|(by, action)| accept(&mut solo, by, action));
+    for _ in 0..3 {
+        solo.wait(DEPLOYMENT.protocol.pace);
+        puppet.wait(DEPLOYMENT.protocol.pace);
+        solo.commit(vec![], vec![]);
+        solo.relay_to(&mut puppet);
+        puppet.relay_to(&mut solo);
+    }
+    (solo, puppet)
 }
 
 fn every_message() -> Vec<Message> {
     let (lien, owner, asset, amount) = (LIEN, signer(LONG).public(), ASSET, Amount::whole(100));
-    let seizure = SeizureId(1);
+    let (seizure, expiry) = (SeizureId(1), Height(100_000));
     vec![
-        Message::Locked { lien, owner, asset, added: amount, expiry: Height(100_000) },
+        Message::Locked { lien, owner, asset, added: amount, expiry },
         Message::ReleaseAsked { lien, owner, amount: Some(amount) },
         Message::SeizureResult { seizure, executed: false },
         Message::PoolFunded { asset, amount },
@@ -213,17 +138,22 @@ fn every_message() -> Vec<Message> {
         Message::Drop { lien, amount },
         Message::Payout { payout: PayoutId(1), to: owner, asset, amount },
         Message::ReleaseRefused { lien, owner, refusal: Refusal::Overloaded },
+        Message::Locked { lien: SECOND_LIEN, owner: *SUB_ACCOUNT, asset, added: amount, expiry },
+        Message::ReleaseRequested { lien, owner, amount: None, deadline: expiry, seize_max: None },
+        Message::StatedTopUps { lien, added: amount, epoch: 1 },
     ]
 }
 
 pub(crate) fn message_examples() -> Vec<Vec<u8>> {
-    every_message().iter().map(|message| encode(&(&every_message()[0], message, message))).collect()
+    // The frame reads these itself, so they never reach the rules as they were sent.
+    let joined = Message::SeizuresExecuted { seizures: vec![SeizureId(1), SeizureId(2)] };
+    let messages = every_message().into_iter().chain([Message::Runs { version: 5 }, joined]);
+    messages.map(|message| encode(&(&every_message()[0], &message, &message))).collect()
 }
 
-/// A receiver that has accepted nothing yet, and honest proofs of what was sent to it.
+/// A receiver whose rules have been given nothing yet, and honest proofs of what was sent to it.
 static UNDELIVERED: LazyLock<(Solo<Puppet>, Vec<Proof>)> = LazyLock::new(|| {
-    let mut sender = Solo::<Puppet>::found(&DEPLOYMENT, LedgerId::VENUE);
-    let receiver = Solo::<Puppet>::found(&DEPLOYMENT, HOME);
+    let (receiver, mut sender) = linked::<Puppet>(HOME, LedgerId::VENUE, []);
     sender.say(HOME, every_message());
     let proofs = [URGENT_LANE, ORDINARY_LANE].map(|lane| sender.proofs_for(&receiver, lane));
     (receiver, proofs.concat())

@@ -3,12 +3,16 @@
 //! Each [`Target`] panics if its input breaks something. `cargo test` runs them on seeded mutations
 //! of their examples, and `fuzz/run` runs them under libFuzzer.
 
+mod attested;
 mod audits;
+mod cuts;
 mod encodings;
 mod files;
 mod ledgers;
+mod moves;
 mod pair;
 mod statements;
+mod stories;
 
 use host::Random;
 
@@ -19,7 +23,7 @@ pub struct Target {
     pub examples: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 16] = [
+pub const TARGETS: [Target; 22] = [
     Target { name: "frames", run: encodings::frames, examples: encodings::frame_examples },
     Target { name: "stream", run: encodings::stream, examples: encodings::stream_examples },
     Target { name: "json", run: encodings::json, examples: encodings::json_examples },
@@ -28,7 +32,7 @@ pub const TARGETS: [Target; 16] = [
         run: consensus::fuzzing::decode_all,
         examples: consensus::fuzzing::examples,
     },
-    Target { name: "commands", run: ledgers::commands, examples: ledgers::command_examples },
+    Target { name: "commands", run: ledgers::commands, examples: moves::command_examples },
     Target { name: "messages", run: ledgers::messages, examples: ledgers::message_examples },
     Target { name: "proofs", run: ledgers::proofs, examples: ledgers::proof_examples },
     Target { name: "state", run: files::state, examples: files::state_examples },
@@ -52,6 +56,16 @@ pub const TARGETS: [Target; 16] = [
         examples: statements::statement_examples,
     },
     Target { name: "leaves", run: statements::records, examples: statements::record_examples },
+    Target { name: "state-proofs", run: statements::proof, examples: statements::proof_examples },
+    Target { name: "attested", run: attested::batches, examples: attested::examples },
+    Target { name: "cuts", run: cuts::cuts, examples: cuts::cut_examples },
+    Target { name: "rows", run: cuts::rows, examples: cuts::row_examples },
+    Target { name: "results", run: cuts::results, examples: cuts::result_examples },
+    Target {
+        name: "catalog",
+        run: history::fuzzing::read_file,
+        examples: history::fuzzing::file_examples,
+    },
 ];
 
 /// One of `examples` with a few random changes, which favour the extremes of integers.

@@ -12,6 +12,7 @@ pub(crate) const HOME: LedgerId = LedgerId(1);
 pub(crate) const ASSET: AssetId = AssetId(0);
 pub(crate) const MARKET: MarketId = MarketId(0);
 pub(crate) const LIEN: LienId = LienId { ledger: HOME, serial: 1 };
+pub(crate) const SECOND_LIEN: LienId = LienId { ledger: HOME, serial: 2 };
 
 /// Signers, by their numbers in an input.
 pub(crate) const ISSUER: u8 = 0;
@@ -33,6 +34,10 @@ pub(crate) static DEPLOYMENT: LazyLock<Deployment> = LazyLock::new(|| {
     deployment.venue.reporters = vec![signer(REPORTER).public()];
     deployment
 });
+
+/// One of the long trader's.
+pub(crate) static SUB_ACCOUNT: LazyLock<Key> =
+    LazyLock::new(|| SubAccount::numbered(1).key(&signer(LONG).public()));
 
 pub(crate) fn signer(number: u8) -> &'static SecretKey {
     &SIGNERS[usize::from(number) % SIGNERS.len()]
@@ -85,7 +90,7 @@ impl Pair {
     }
 }
 
-fn accept<R: Rules>(ledger: &mut Solo<R>, by: u8, action: Action) {
+pub(crate) fn accept<R: Rules>(ledger: &mut Solo<R>, by: u8, action: Action) {
     ledger.run(signer(by), action).expect("the opening moves are sound");
 }
 

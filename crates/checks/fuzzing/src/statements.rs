@@ -3,8 +3,8 @@
 use std::sync::LazyLock;
 
 use backing::Statement;
-use certified::{CertifiedState, State};
-use wire::{Attestation, Deployment, Hash, QUORUM, ReplicaId};
+use certified::{CertifiedState, Record, State, StateProof};
+use wire::{Attestation, Deployment, Hash, Key, LedgerId, QUORUM, ReplicaId};
 
 static VECTORS: LazyLock<(Deployment, Vec<Vec<u8>>)> = LazyLock::new(|| {
     let text = include_str!("../../../../docs/state-vectors.json");
@@ -14,6 +14,9 @@ static VECTORS: LazyLock<(Deployment, Vec<Vec<u8>>)> = LazyLock::new(|| {
     let statements = statements.filter_map(|it| hex::decode(it["bytes"].as_str()?).ok());
     (deployment.and_then(Result::ok).expect("it has a deployment"), statements.collect())
 });
+
+static TRADER: LazyLock<Key> =
+    LazyLock::new(|| fixtures::key("trader", LedgerId::VENUE, 0).public());
 
 /// Any file is refused or reported on, also once its states have been signed again.
 pub(crate) fn statement(bytes: &[u8]) {
@@ -43,14 +46,33 @@ pub(crate) fn records(bytes: &[u8]) {
     statement.venue.certified.state.roots[tree] = Hash::of(&[&[0], leaf]);
     sign(&mut statement.venue.certified);
     drop(statement.verify(&VECTORS.0));
-    statement.records =
-        wire::stream::Selection::Owner(fixtures::key("trader", wire::LedgerId::VENUE, 0).public());
+    statement.records = wire::stream::Selection::Owner(*TRADER);
     drop(statement.verify(&VECTORS.0));
 }
 
 pub(crate) fn record_examples() -> Vec<Vec<u8>> {
     let leaves = (0..).zip(full().venue.trees);
     leaves.map(|(number, tree)| [&[number], &tree[5..]].concat()).collect()
+}
+
+/// A proof that is accepted shows the state that was signed, and exactly the records asked for.
+pub(crate) fn proof(bytes: &[u8]) {
+    let Ok(proof) = wire::decode::<StateProof>(bytes) else { return };
+    let honest = full().venue;
+    for owner in [None, Some(*TRADER), Some(Key([1; 32]))] {
+        assert!(shown(&proof, owner).is_none_or(|it| Some(it) == shown(&honest, owner)));
+    }
+}
+
+fn shown(proof: &StateProof, owner: Option<Key>) -> Option<(&State, Vec<Vec<Record<'_>>>)> {
+    let authentic = proof.certified.verify(&VECTORS.0, LedgerId::VENUE).ok()?;
+    Some((authentic.state(), authentic.records(&proof.trees, owner.as_ref()).ok()?))
+}
+
+pub(crate) fn proof_examples() -> Vec<Vec<u8>> {
+    let honest = full().venue;
+    assert!(shown(&honest, Some(*TRADER)).is_some(), "the example is accepted");
+    vec![wire::encode(&honest)]
 }
 
 fn sign(certified: &mut CertifiedState) {

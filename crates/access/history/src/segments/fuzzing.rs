@@ -1,10 +1,16 @@
-//! A fuzz target for the rows of a segment. Damage to a file fails a checksum before anything parses
-//! it, so what is left to get wrong is an entry that comes back changed.
+//! Fuzz targets for segments. No entry may come back changed, and damage to a file or to its row of
+//! the catalog must fail a checksum before anything parses it.
+
+use std::path::Path;
+use std::sync::LazyLock;
 
 use borsh::BorshDeserialize;
+use tempfile::NamedTempFile;
 use wire::*;
 
+use super::Segment;
 use super::columns::{Columns, file_writer, write};
+use super::file::{FileWriter, scan};
 use super::group::{Group, KINDS, cells_of};
 use super::item::Item;
 use super::series::Series;
@@ -81,4 +87,48 @@ pub fn examples() -> Vec<Vec<u8>> {
         encode(&Item::Point { series: Series::Marks, at: (7, Stamp(70)), body: vec![] }),
         encode(&Item::Name { digest: u64::MAX, id: 9 }),
     ]
+}
+
+/// A sound segment: its row of the catalog, its file, and its items end to end.
+static SOUND: LazyLock<(Segment, Vec<u8>, Vec<u8>)> = LazyLock::new(|| {
+    let all = examples().concat();
+    let mut rest = &all[..];
+    let mut items = Vec::from_iter(std::iter::from_fn(|| Item::deserialize(&mut rest).ok()));
+    items.sort_by_key(Item::place);
+    let seal = || {
+        let (file, mut segment) = (NamedTempFile::new()?, Segment::default());
+        let mut writer = FileWriter::create(file.path())?;
+        items.iter().try_for_each(|item| writer.add(item.clone(), 0))?;
+        writer.finish(&mut segment)?;
+        std::fs::read(file).map(|bytes| (segment, bytes))
+    };
+    let (segment, bytes) = seal().expect("a temporary file can be written");
+    (segment, bytes, items.iter().flat_map(encode).collect())
+});
+
+/// Reads `bytes` as the catalog's row for a sound file, or else as the file of a sound row.
+pub fn read_file(bytes: &[u8]) {
+    let (sound_row, sound_file, items) = &*SOUND;
+    let (row, contents) = match decode::<Segment>(bytes) {
+        Ok(row) => (row, &sound_file[..]),
+        Err(_) => (sound_row.clone(), bytes),
+    };
+    assert_eq!(row.path("folder".as_ref()).parent(), Some(Path::new("folder")));
+    let file = NamedTempFile::new().expect("a temporary file can be made");
+    std::fs::write(&file, contents).expect("a temporary file can be written");
+    let mut read = Vec::new();
+    let keep = |group: &Group| {
+        read.extend((0..group.places.len()).flat_map(|row| encode(&group.item(row))));
+        Ok(())
+    };
+    match scan(&row, file.path(), |_| true, keep) {
+        Ok(()) => assert!(read == *items, "damage went unnoticed"),
+        Err(_) => {
+            assert!(items.starts_with(&read) && (row != *sound_row || contents != sound_file))
+        }
+    }
+}
+
+pub fn file_examples() -> Vec<Vec<u8>> {
+    vec![encode(&SOUND.0), SOUND.1.clone()]
 }
