@@ -39,7 +39,7 @@ pub enum Kind {
 
 impl Kind {
     pub fn of(action: &Action) -> Self {
-        let places = |it: &Instruction| matches!(it, Instruction::Place { .. });
+        let places = |it: &Instruction| it.new_order().is_some();
         match action {
             _ if !action.reduces_risk() => Self::Order,
             Action::Trade { instructions, .. } if instructions.iter().any(places) => Self::Close,
