@@ -179,7 +179,7 @@ fn shape(declared: &Type) -> Shape {
 /// One encoded value of a type that is built in, made by a macro, or encoded by hand.
 fn leaf(name: &str) -> Option<Vec<u8>> {
     let zeros = match name {
-        "bool" | "u8" | "ReplicaId" => 1,
+        "bool" | "u8" | "ReplicaId" | "GroupId" => 1,
         "u16" | "AssetId" | "LedgerId" | "MarketId" => 2,
         "u32" | "Bytes" | "String" => 4,
         "u64" | "i64" | "Amount" | "Price" | "Rate" | "Size" => 8,
