@@ -17,6 +17,9 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Bounding what collateral can cost others](collateral-bounds.md)
 - [Stops that keep working, and amendments that count fills](stops-and-amendments.md)
 - [Keepers, chosen payments and recorded figures](keepers-and-figures.md)
+- [Brackets, trailing stops and groups](order-options.md)
+- [Sub-accounts](sub-accounts.md)
+- [Leverage, margin calls and what is seized first](owners-choices.md)
 - [What-ifs, and adding and retiring a ledger](risk-desk.md)
 
 ## Links and relays
@@ -50,6 +53,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Doing without the clone](tables.md)
 - [Snapshots as chains of cuts](incremental-snapshots.md)
 - [Cheaper cuts, and a quicker load](streaming-cuts.md)
+- [Smaller cuts, made between blocks](short-rows.md)
 - [Comparing a snapshot before it is kept](comparing-snapshots.md)
 - [Signing a snapshot's hash](signing-snapshots.md)
 - [Starting from a peer's snapshot](starting-from-a-peer.md)
@@ -67,6 +71,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Bounding a block's work](bounding-a-block.md)
 - [Shedding orders](shedding-orders.md)
 - [Where an overloaded venue keeps its queue](where-to-queue.md)
+- [One queue with turns](one-queue-with-turns.md)
 - [Sharing a replica between senders](sharing-a-replica.md)
 - [The worst legal activity](worst-activity.md)
 
@@ -82,6 +87,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [The allocator, and huge pages](allocator.md)
 - [Running a block in phases](phases.md)
 - [Shards and threads](threads.md)
+- [What execution spends late in a crash](the-late-crash.md)
 
 ## Clients and gateways
 
@@ -93,6 +99,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [How a gateway shares feeds](gateway-feeds.md)
 - [Where a gateway's time went](gateway-speed.md)
 - [What slow readers cost a gateway](slow-readers.md)
+- [Gateways for a crowd](gateways-for-a-crowd.md)
 - [CCXT's watch calls, mark candles and Freqtrade](ccxt-and-freqtrade.md)
 - [The TypeScript client and the trading page](typescript-and-the-page.md)
 
