@@ -15,7 +15,10 @@ use crate::pair::{LONG, Pair, SHORT, trade};
 /// A cut is refused, or gives the state that was saved. Its rows are decoded before its hash is known.
 pub(crate) fn cuts(bytes: &[u8]) {
     fn check<R: Rules>(bytes: &[u8], original: fn(Pair) -> Solo<R>) {
-        if let Ok((loaded, _)) = Ledger::<R>::load_parts(vec![bytes]) {
+        // A whole state also loads here. It has no hash, and begins no chain.
+        if let Ok((loaded, recorder)) = Ledger::<R>::load_parts(vec![bytes])
+            && recorder.next_number() > 0
+        {
             assert!(saved(&loaded) == saved(&original(Pair::trading()).ledger), "it has changed");
         }
     }

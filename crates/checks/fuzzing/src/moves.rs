@@ -5,7 +5,7 @@ use wire::*;
 
 use crate::ledgers::{Move, Step};
 use crate::pair::*;
-use crate::stories::stories;
+use crate::stories::{assert_all_accepted, stories};
 
 pub(crate) fn venue_actions() -> Vec<Action> {
     let (price, size, other) = (Price::whole(99), Size::whole(5), signer(SHORT).public());
@@ -114,6 +114,7 @@ pub(crate) fn queries() -> Vec<Query> {
 
 /// Each move and each story, followed by a crash that liquidates and an hour that settles.
 pub(crate) fn command_examples() -> Vec<Vec<u8>> {
+    assert_all_accepted();
     let by = |action: &Action| if matches!(action, Action::Mint { .. }) { ISSUER } else { LONG };
     let act = |action| Move::Act(by(&action), action);
     let steps = (venue_actions().into_iter().map(act).map(Step::Venue))

@@ -116,8 +116,8 @@ fn two_markets() -> Vec<Step> {
     ]
 }
 
-#[test]
-fn nothing_in_a_story_is_refused() {
+/// Otherwise a change of rules could leave a story reaching nothing.
+pub(crate) fn assert_all_accepted() {
     for (story, steps) in stories().into_iter().enumerate() {
         let mut pair = Pair::trading();
         for (number, step) in steps.into_iter().enumerate() {
