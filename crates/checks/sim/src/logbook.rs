@@ -134,6 +134,7 @@ impl Logbook {
             .iter()
             .for_each(|sent| self.count(&variant_name("message", &sent.message)));
         for event in &record.effects.events {
+            tracing::trace!(%ledger, block = record.number, ?event);
             if let Event::Order { change, .. } = event {
                 self.count(&variant_name("order", change));
             }

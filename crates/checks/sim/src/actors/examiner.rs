@@ -82,6 +82,12 @@ async fn lock_trade_and_leave(user: &User, asset: &Asset) {
         listed[asset.id.index()].price
     })
     .await;
+    // After a power cut of the venue, a claim may lapse until its link has made a round trip.
+    until(|| async {
+        let links = user.ledger(LedgerId::VENUE).overview().await.ok()?.value.links;
+        links.iter().find(|link| link.peer == home)?.bound?.fresh.then_some(())
+    })
+    .await;
     let lock =
         Action::Lock { asset: asset.id, amount: Amount::whole(50_000), life: Span::hours(24) };
     let Done::Lien { lien } = until(|| user.act(home, key, lock.clone())).await else {
