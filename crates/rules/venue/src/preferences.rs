@@ -83,6 +83,13 @@ impl AccountMut<'_> {
         context.emit(Event::Preferred { account: self.account.key, preference });
     }
 
+    /// Restores the markets' own, but in the first few that are `kept`.
+    pub(crate) fn reset_initial_margins(&mut self, context: &mut Context, kept: usize) {
+        while let Some([.., last]) = self.account.preferences().initial_margins.get(kept..) {
+            self.choose(context, Preference::InitialMargin { market: last.market, rate: None });
+        }
+    }
+
     /// For an account that is about to be closed.
     pub(crate) fn reset_preferences(&mut self, context: &mut Context) {
         self.account

@@ -109,6 +109,15 @@ impl Venue {
             WrongMatch,
             "order {id} filled at {price}, outside the band around {mark}"
         );
+        if let Some(taker) = self.block.last_taker.filter(|_| self.is_v4()) {
+            let is_other = taker != account && !crate::family::are_relatives(taker, account);
+            require!(
+                out,
+                is_other,
+                WrongMatch,
+                "{taker} met an order of {account}, which is its relative"
+            );
+        }
         let Some(order) = self.orders.get(id) else {
             let untold = self.orders.is_untold(id);
             require!(out, untold, WrongMatch, "order {id} filled, and was not on the book");

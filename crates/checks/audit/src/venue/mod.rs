@@ -433,7 +433,7 @@ impl Venue {
                 self.options.cancel_group(account, group, change, self.now.stamp, out)
             }
             Event::GroupProtected { account, group, protection } => {
-                self.options.protect(account, group, protection, self.now.stamp)
+                self.protect_group(account, group, protection, out)
             }
             Event::Doubt { of, doubt } => {
                 self.note_doubt_for_falls(of, doubt);

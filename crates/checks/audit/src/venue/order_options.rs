@@ -2,7 +2,7 @@
 //!
 //! None of this is saved. An audit that resumes checks the orders that are placed from then on.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use wire::*;
 
@@ -11,6 +11,8 @@ use super::orders::Open;
 use crate::report::{Findings, require};
 use crate::wide::{Wide, ZERO, wide};
 use crate::{Check, Map};
+
+const GROUPS_MAX: usize = 32;
 
 /// An account's position in a market, with the side that would close it.
 type Exits = (Key, MarketId, Side);
@@ -29,6 +31,10 @@ pub struct Options {
     /// The orders with options that this block's commands placed, and those that they amended.
     placed: Vec<OrderId>,
     amended: BTreeSet<OrderId>,
+    /// The groups that they cancelled, each with the last turn before this block.
+    cancels: Vec<(Key, GroupId, u64)>,
+    /// The protections that they set, whose events have not come yet.
+    protections: BTreeMap<(Key, GroupId), VecDeque<Option<Protection>>>,
     /// For each position: how much its legs must yet grow in this block, by entry and whether it is the stop.
     owed: BTreeMap<Exits, BTreeMap<(OrderId, bool), Wide>>,
 }
@@ -50,6 +56,7 @@ struct Group {
     window: (Stamp, Wide, Wide),
     /// Whether a fill has reached its limit, and the venue has yet to say so.
     has_tripped: bool,
+    frozen_until: Stamp,
 }
 
 fn is_stop(trigger: Option<Trigger>) -> bool {
@@ -68,6 +75,15 @@ impl Options {
         match (asked, result) {
             (&Instruction::GroupSwitch { group, after }, InstructionResult::Cancelled { .. }) => {
                 self.group(account, group, now).cancel_at = after.map(|after| now.after(after));
+            }
+            (&Instruction::CancelGroup { group }, InstructionResult::Cancelled { .. }) => {
+                self.cancels.push((account, group, self.turns));
+            }
+            (
+                &Instruction::ProtectGroup { group, protection },
+                InstructionResult::Cancelled { .. },
+            ) => {
+                self.protections.entry((account, group)).or_default().push_back(protection);
             }
             (Instruction::Place { .. }, &InstructionResult::Placed { order: id, .. }) => {
                 self.first_seen.get_or_insert(id);
@@ -117,17 +133,6 @@ impl Options {
         }
     }
 
-    pub fn protect(
-        &mut self,
-        account: Key,
-        id: GroupId,
-        protection: Option<Protection>,
-        now: Stamp,
-    ) {
-        let group = self.group(account, id, now);
-        (group.protection, group.window) = (protection, Default::default());
-    }
-
     pub fn cancel_group(
         &mut self,
         account: Key,
@@ -160,6 +165,7 @@ impl Options {
             || limits.net_max.is_some_and(|most| (*bought - *sold).abs() >= wide(most))
         {
             (group.cancelled, group.has_tripped, group.window) = (turns, true, Default::default());
+            group.frozen_until = limits.freeze.map_or(Stamp(u64::MAX), |it| now.after(it));
         }
     }
 
@@ -169,6 +175,29 @@ impl Options {
 }
 
 impl Venue {
+    /// A protection follows a command, or ends with its group because the account lacks their deposit.
+    pub(super) fn protect_group(
+        &mut self,
+        account: Key,
+        id: GroupId,
+        protection: Option<Protection>,
+        out: &mut Findings,
+    ) {
+        let asked = self.options.protections.get_mut(&(account, id));
+        let is_asked = asked.and_then(|all| all.pop_front_if(|it| *it == protection)).is_some();
+        let is_due = is_asked || protection.is_none() && self.lacks_deposit(account, GROUPS_MAX);
+        require!(
+            out,
+            is_due,
+            Unauthorised,
+            "{account} did not ask for {protection:?} in group {id}"
+        );
+        let group = self.options.group(account, id, self.now.stamp);
+        (group.protection, group.window, group.frozen_until) =
+            (protection, Default::default(), Stamp(0));
+        group.cancel_at.take_if(|_| !is_asked);
+    }
+
     /// Checks a fill, before the model takes it.
     pub(super) fn check_options_of_fill(&mut self, account: Key, fill: &Fill, out: &mut Findings) {
         let side = if fill.size > Size::ZERO { Side::Buy } else { Side::Sell };
@@ -217,6 +246,13 @@ impl Venue {
             require!(out, is_open, WrongMatch, "order {id} filled after the end of its group");
         }
         if fill.maker {
+            let is_thawed = model.group(account, group, now).frozen_until <= now;
+            require!(
+                out,
+                is_thawed,
+                WrongMatch,
+                "the group of order {id} traded while it was frozen"
+            );
             model.count_fill(account, group, fill, now);
         }
     }
@@ -276,13 +312,26 @@ impl Venue {
         }
     }
 
-    /// Checks that every leg has followed the block's fills.
+    /// Checks that every leg has followed the block's fills, and every group its commands.
     pub(super) fn close_options(&mut self, out: &mut Findings) {
         let model = &mut self.options;
         for id in model.placed.drain(..).filter(|id| self.orders.get(*id).is_none()) {
             model.asked.remove(&id);
         }
         model.amended.clear();
+        for (account, id, turn) in model.cancels.drain(..) {
+            if let Some(group) = model.groups.get_mut(&account).and_then(|it| it.get_mut(&id)) {
+                group.cancelled = group.cancelled.max(turn);
+            }
+        }
+        for ((account, id), left) in std::mem::take(&mut model.protections) {
+            require!(
+                out,
+                left.is_empty(),
+                WrongMatch,
+                "{account}'s protection of group {id} was ignored"
+            );
+        }
         let owed = std::mem::take(&mut model.owed).into_values().flatten();
         for ((entry, _), size) in owed.filter(|(_, size)| *size != ZERO) {
             out.violate(

@@ -8,6 +8,8 @@ use super::{Venue, take_first};
 use crate::report::{Findings, require};
 use crate::wide::{ONE, Wide, ZERO, wide};
 
+const HALF_DEPOSIT: Wide = Wide(75_000);
+
 impl Venue {
     pub fn all_preferences(&self) -> Vec<(Key, Preferences)> {
         let mut all = Vec::from_iter(self.preferences.iter().map(|(key, it)| (*key, it.clone())));
@@ -19,18 +21,28 @@ impl Venue {
         self.preferences.insert(account, preferences);
     }
 
-    /// A choice follows a command, or restores a default because the account is empty.
+    /// A choice follows a command, or restores a default because the account is empty or lacks its deposit.
     pub(super) fn prefer(&mut self, account: Key, preference: Preference, out: &mut Findings) {
-        let is_empty = self.book(account).is_empty();
+        let margins = self.preferences.get(&account).map_or(0, |it| it.initial_margins.len());
+        let may_end = self.book(account).is_empty()
+            || matches!(preference, Preference::InitialMargin { .. })
+                && self.lacks_deposit(account, margins);
         let chosen = self.preferences.entry(account).or_default();
         let is_due = take_first(&mut self.block.preferences, |it| *it == (account, preference))
             .is_some()
-            || is_empty && preference == preference.reset();
+            || may_end && preference == preference.reset();
         require!(out, is_due, Unauthorised, "{account} did not ask for {preference:?}");
         chosen.set(preference);
         if *chosen == Preferences::NONE {
             self.preferences.remove(&account);
         }
+    }
+
+    /// Whether an account has no position, and may be worth under half the deposit for `count` settings.
+    pub(super) fn lacks_deposit(&self, account: Key, count: usize) -> bool {
+        let book = self.book(account);
+        let least = Wide(HALF_DEPOSIT.0 * count as i128) + book.rounding();
+        !book.has_positions() && self.world.now().solvency(book).0 < least
     }
 
     /// What its chosen rates need beyond the markets' own, for the `size` of each holding.

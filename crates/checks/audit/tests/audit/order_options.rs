@@ -3,6 +3,7 @@
 use tidewater_audit::Check;
 use wire::*;
 
+use crate::tape::change;
 use crate::world::*;
 use crate::wrong_venues::{catches, limit, long_and_short};
 
@@ -105,5 +106,42 @@ fn one_that_trails_at_another_distance() {
         &world,
         "at the wrong distance",
         options_of(|it| it.trail = Some(Rate(10_000))),
+    );
+}
+
+#[test]
+fn one_that_ignores_a_groups_cancel_or_its_protection() {
+    let mut world = long_and_short(Version::CURRENT, |_| {});
+    let options = OrderOptions { group: Some(GROUP), ..Default::default() };
+    let harmless = Instruction::CancelGroup { group: GroupId(2) };
+    instruct(&mut world, Instruction::place(limit(Side::Buy, 10, 100), options));
+    instruct(&mut world, harmless);
+    world.place(&trader("long"), limit(Side::Sell, 10, 100)).unwrap();
+    for (asked, ending) in [
+        (Instruction::CancelGroup { group: GROUP }, "after the end of its group"),
+        (protect_with_freeze(None), "was ignored"),
+    ] {
+        catches_if_asked(&world, ending, |it| *it = if *it == harmless { asked } else { *it });
+    }
+}
+
+fn protect_with_freeze(freeze: Option<Span>) -> Instruction {
+    let (window, gross_max) = (Span::seconds(1), Usd::whole(1_000));
+    let protection = Some(Protection { window, gross_max, net_max: None, freeze });
+    Instruction::ProtectGroup { group: GROUP, protection }
+}
+
+#[test]
+fn one_that_ends_a_freeze_early() {
+    let options = OrderOptions { group: Some(GROUP), ..Default::default() };
+    let mut world = two_fills(Some(protect_with_freeze(Some(Span(1)))), options);
+    world.pass(1);
+    instruct(&mut world, Instruction::place(limit(Side::Sell, 1, 101), options));
+    world.place(&trader("buyer"), limit(Side::Buy, 1, 101)).unwrap();
+    catches(
+        &world,
+        Check::WrongMatch,
+        "while it was frozen",
+        |tape| change!(tape, VENUE, Event::GroupProtected { protection: Some(it), .. } => it.freeze = None),
     );
 }

@@ -3,7 +3,9 @@
 use tidewater_audit::Check;
 use wire::*;
 
+use crate::tape::change;
 use crate::world::*;
+use crate::wrong_venues::{catches, long_and_short};
 
 const HALF: Preference = Preference::InitialMargin { market: MARKET, rate: Some(Rate(500_000)) };
 const CALL: Preference = Preference::MarginCall { level: Some(Rate::whole(11)) };
@@ -61,4 +63,22 @@ fn an_audit_that_starts_from_an_export_knows_the_choices() {
     assert!(events.any(|it| matches!(it, Event::MarginCall { .. })));
     drop(events);
     assert_eq!(world.tape.audit_from(&state).violations, []);
+}
+
+#[test]
+fn a_seizure_that_passes_over_the_chosen_asset_is_caught() {
+    let mut world = long_and_short(Version::V4, |_| {});
+    let first = |asset| Preference::SeizeFirst { asset: Some(asset) };
+    world.lock(&trader("long"), COINS, 10, Span::hours(2));
+    let choice = Action::Prefer { account: None, preference: first(DOLLARS) };
+    world.run(VENUE, &trader("long"), choice).unwrap();
+    world.pass(2);
+    world.marks[0] = Price::whole(92);
+    world.pass(3);
+    catches(
+        &world,
+        Check::SeizedTooMuch,
+        "whose turn comes first",
+        |tape| change!(tape, VENUE, Event::Preferred { preference, .. } => *preference = first(COINS)),
+    );
 }

@@ -10,6 +10,8 @@ use crate::story::story;
 use crate::tape::audit;
 use crate::world::*;
 
+mod firms;
+
 const STEPS: usize = 1_200;
 const THREADS: usize = 4;
 
@@ -18,6 +20,8 @@ struct Chaos {
     rng: ChaCha8Rng,
     traders: Vec<SecretKey>,
     liens: Vec<(SecretKey, LienId)>,
+    /// The accounts that use all that version 4 added for trading firms, each with its parent.
+    firms: Vec<(SecretKey, Key)>,
 }
 
 impl Chaos {
@@ -25,7 +29,7 @@ impl Chaos {
         let traders = (0..8).map(|index| trader(&index.to_string())).collect();
         let world =
             World::found_with(version, |it| it.venue.settlement_interval = Span::seconds(9));
-        Self { world, rng: ChaCha8Rng::seed_from_u64(seed), traders, liens: vec![] }
+        Self { world, rng: ChaCha8Rng::seed_from_u64(seed), traders, liens: vec![], firms: vec![] }
     }
 
     /// Takes up to `most` steps.
@@ -34,6 +38,9 @@ impl Chaos {
     }
 
     fn step(&mut self) {
+        if !self.firms.is_empty() && self.rng.random() {
+            return self.step_of_a_firm();
+        }
         let owner = self.traders[self.rng.random_range(0..self.traders.len())].clone();
         let asset = AssetId(self.rng.random_range(0..2));
         match self.rng.random_range(0..100) {
@@ -221,7 +228,7 @@ impl Chaos {
 fn audit_seed(seed: u64) -> Result<Coverage, String> {
     audit_chaos(
         seed,
-        Chaos::found(seed, if seed % 3 == 2 { Version::V1 } else { Version::CURRENT }),
+        &mut Chaos::found(seed, if seed % 3 == 2 { Version::V1 } else { Version::CURRENT }),
     )
 }
 
@@ -230,10 +237,10 @@ fn audit_fee_tiers(seed: u64) -> Result<Coverage, String> {
     let mut chaos = Chaos::found(seed, Version::CURRENT);
     let tiers = ["500:0.0004:0.0001", "3000:0.0001:-0.0002"].map(|tier| tier.parse().unwrap());
     chaos.world.operate(VENUE, Operation::SetFeeTiers { tiers: tiers.into() }).unwrap();
-    audit_chaos(seed, chaos)
+    audit_chaos(seed, &mut chaos)
 }
 
-fn audit_chaos(seed: u64, mut chaos: Chaos) -> Result<Coverage, String> {
+fn audit_chaos(seed: u64, chaos: &mut Chaos) -> Result<Coverage, String> {
     let keys: Vec<_> = chaos.traders.iter().map(SecretKey::public).collect();
     let upgrades = [VENUE, FIRST, SECOND].map(|it| (it, chaos.rng.random_range(550..600)));
     let exports = [VENUE, FIRST, SECOND].map(|it| (it, chaos.rng.random_range(700..900)));
@@ -257,8 +264,12 @@ fn audit_chaos(seed: u64, mut chaos: Chaos) -> Result<Coverage, String> {
 }
 
 /// The `first` ledgers activate version 4 long before the `rest`. Gives what happened in between.
-fn audit_mixed(seed: u64, first: &[LedgerId], rest: &[LedgerId]) -> Result<Coverage, String> {
-    let mut chaos = Chaos::found(seed, Version::V3);
+fn audit_mixed(
+    seed: u64,
+    chaos: &mut Chaos,
+    first: &[LedgerId],
+    rest: &[LedgerId],
+) -> Result<Coverage, String> {
     let mut activate_and_run = |ledgers: &[LedgerId], steps| {
         for ledger in ledgers {
             chaos.world.upgrade(*ledger);
@@ -272,8 +283,7 @@ fn audit_mixed(seed: u64, first: &[LedgerId], rest: &[LedgerId]) -> Result<Cover
 }
 
 /// Ledgers are restored or suspended, and their links repaired, while trading goes on.
-fn audit_disasters(seed: u64) -> Result<Coverage, String> {
-    let mut chaos = Chaos::found(seed, Version::CURRENT);
+fn audit_disasters(seed: u64, chaos: &mut Chaos) -> Result<Coverage, String> {
     for _ in 0..3 {
         chaos.steps(150);
         let ledger = LedgerId(chaos.rng.random_range(0..3));
@@ -330,24 +340,39 @@ fn random_histories_are_clean_with_fee_tiers() {
 
 #[test]
 fn random_histories_are_clean_through_restores_and_repairs() {
-    audit_seeds(audit_disasters);
+    audit_seeds(|seed| audit_disasters(seed, &mut Chaos::found(seed, Version::CURRENT)));
 }
 
 #[test]
 fn random_histories_are_clean_while_only_the_venue_runs_version_4() {
-    audit_seeds(|seed| audit_mixed(seed, &[VENUE], &[FIRST, SECOND]));
+    audit_seeds(|seed| {
+        audit_mixed(seed, &mut Chaos::found(seed, Version::V3), &[VENUE], &[FIRST, SECOND])
+    });
 }
 
 #[test]
 fn random_histories_are_clean_while_only_the_collateral_ledgers_run_version_4() {
-    audit_seeds(|seed| audit_mixed(seed, &[FIRST, SECOND], &[VENUE]));
+    audit_seeds(|seed| {
+        audit_mixed(seed, &mut Chaos::found(seed, Version::V3), &[FIRST, SECOND], &[VENUE])
+    });
 }
 
-/// `AUDIT_SEEDS=500` runs more.
 fn audit_seeds(audit_seed: fn(u64) -> Result<Coverage, String>) {
-    let seeds = std::env::var("AUDIT_SEEDS").map_or(24, |count| count.parse().unwrap());
+    audit_seeds_of(24, audit_seed);
+}
+
+/// `AUDIT_SEEDS=500` runs more, and `AUDIT_FROM=499` leaves out the earlier ones.
+fn audit_seeds_of(usual: u64, audit_seed: fn(u64) -> Result<Coverage, String>) {
+    let setting = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
+    let (from, seeds) = (setting("AUDIT_FROM", 0), setting("AUDIT_SEEDS", usual));
+    let audit_seed = move |seed| {
+        let result = std::panic::catch_unwind(|| audit_seed(seed));
+        let result = result.unwrap_or_else(|_| Err(format!("seed {seed} panicked")));
+        result.inspect_err(|alarm| eprintln!("{alarm}"))
+    };
     let results: Vec<_> = std::thread::scope(|scope| {
-        let share = |first| (first..seeds).step_by(THREADS).map(audit_seed).collect::<Vec<_>>();
+        let share =
+            move |first| (from + first..seeds).step_by(THREADS).map(audit_seed).collect::<Vec<_>>();
         let threads: Vec<_> =
             (0..THREADS as u64).map(|it| scope.spawn(move || share(it))).collect();
         threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()

@@ -4,6 +4,7 @@ use tidewater_audit::Check;
 use wire::*;
 
 use crate::world::*;
+use crate::wrong_venues::{catches, limit};
 
 const HOUR: Span = Span::hours(1);
 
@@ -127,4 +128,46 @@ fn collateral_comes_back_from_a_venue_that_still_runs_version_3() {
     let refusal = ask(&mut world, VENUE, payout.on_behalf_of(sub(1))).unwrap_err();
     assert!(refusal.to_string().contains("version 4"), "{refusal}");
     assert_eq!(world.tape.audit().violations, []);
+}
+
+#[test]
+fn an_order_outside_an_isolated_market_is_caught() {
+    let (mut world, isolated) =
+        (winner(), SubAccount::isolated(MARKET).key(&trader("parent").public()));
+    fund(&mut world, isolated);
+    let bid = |market| {
+        let order = NewOrder { market, ..limit(Side::Buy, 1, 99) };
+        Action::Trade { account: Some(isolated), instructions: vec![Instruction::Place { order }] }
+    };
+    ask(&mut world, VENUE, bid(MARKET)).unwrap();
+    catches(&world, Check::Unauthorised, "placed an order in market 1", |tape| {
+        tape.of(VENUE).next_back().unwrap().block.commands[0].command.action = bid(MarketId(1))
+    });
+}
+
+#[test]
+fn a_trade_between_relatives_is_caught() {
+    catches(&winner(), Check::WrongMatch, "which is its relative", |tape| {
+        for event in tape.events(VENUE) {
+            if let Event::Fill { account, fill: Fill { maker: false, .. } } = event {
+                *account = sub(2);
+            }
+        }
+    });
+}
+
+#[test]
+fn a_transfer_of_more_cash_than_the_account_has_is_caught() {
+    let mut world = winner();
+    let send = |value| Action::TransferCash { from: sub(1), to: sub(2), value };
+    ask(&mut world, VENUE, send(Usd::whole(60))).unwrap();
+    catches(&world, Check::UnbackedPayout, "of sure cash", |tape| {
+        let record = tape.of(VENUE).next_back().unwrap();
+        record.block.commands[0].command.action = send(Usd::whole(120));
+        for event in &mut record.effects.events {
+            if let Event::Cash { change, cash, .. } = event {
+                (*cash, *change) = (*cash + *change, *change + *change);
+            }
+        }
+    });
 }

@@ -211,6 +211,29 @@ pub const FAMILIES: Mix = Mix {
     opening: History::begin_families,
 };
 
+/// Families, order options and owners' choices together, among every kind of loss.
+pub const FIRMS: Mix = Mix {
+    name: "no_firm",
+    kinds: steps![
+        melee_with_options 18, sweep_a_group 2, prefer 7, pay_relatives 6, move_to_a_relative 5,
+        drift_apart 6, open 5, open_briefly 3, shift 3, quote 3, close_together 2, fail_together 2,
+        hit_every_quote 1, amend 2, leave 2, withdraw 3, slide 2, jump 6, collapse 3, top_up 2, lapse 2,
+        age 1, silence 1, halt 1, delist 2, terms 1, link 2, outage 1, allowance 2
+    ],
+    themes: &[
+        ("", ""),
+        ("jump slide", "silence halt link outage"),
+        ("lapse age collapse", "halt"),
+        ("delist allowance", "link outage"),
+    ],
+    diligence: [0.2, 0.5, 0.8],
+    opening: |history| {
+        history.world.start_replica();
+        history.begin_families();
+        history.begin_crowd();
+    },
+};
+
 /// Blocks of many commands, each compared with running them one at a time.
 pub const QUEUES: Mix = Mix {
     name: "a_crowded_block",

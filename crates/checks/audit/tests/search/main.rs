@@ -121,6 +121,13 @@ fn no_family_dodges_a_debt_or_a_write_down() {
 }
 
 #[test]
+fn no_firm_that_uses_every_feature_passes_the_bounds_or_splits_the_replicas() {
+    let wanted =
+        ["legs", "transfers of cash", "bankruptcies", "lapse closes", "closes at a delisting"];
+    search(&history::FIRMS, 12, &wanted);
+}
+
+#[test]
 fn a_crowded_block_gives_each_trader_what_it_would_get_alone() {
     search(&QUEUES, 30, &["accounts filled in several markets", "margin_short", "amendments"]);
 }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use fixtures::{Solo, key};
+use fixtures::{Follower, Solo, key};
 use ledger::{CheckedBlock, Rules};
 use tidewater_audit::{Auditor, Moment, Observation};
 use wire::*;
@@ -36,6 +36,7 @@ pub struct World {
     downtime: Downtime,
     paces: u64,
     recorder: Recorder,
+    replica: Option<Follower<venue::Versioned>>,
 }
 
 /// A collateral ledger and its link.
@@ -83,7 +84,13 @@ impl World {
             downtime: Downtime::Measured,
             paces: 0,
             recorder: Recorder { auditor: Auditor::new(deployment), moment: Moment(0), verbose },
+            replica: None,
         }
+    }
+
+    /// From now on, a second replica of the venue must agree with each block.
+    pub fn start_replica(&mut self) {
+        self.replica = Some(Follower::of(&self.venue.ledger));
     }
 
     pub fn books(&self) -> &Books {
@@ -263,6 +270,9 @@ impl World {
         let (allowance, downtime) = (self.allowance, std::mem::take(&mut self.downtime));
         let block = Block { allowance, downtime, ..self.venue.block(proofs, commands) };
         let (record, checkpoints) = self.recorder.commit(&mut self.venue, block);
+        if let Some(replica) = &mut self.replica {
+            replica.follow(&record, &self.venue.ledger);
+        }
         for unsigned in checkpoints {
             let index = unsigned.checkpoint.destination.index() - 1;
             self.homes[index].inbound = Some(unsigned);

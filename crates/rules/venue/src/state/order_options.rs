@@ -100,7 +100,11 @@ impl Options {
 
 impl Group {
     pub fn is_idle(&self) -> bool {
-        self.members.is_empty() && self.cancel_at.is_none() && self.protection.is_none()
+        self.members.is_empty() && !self.has_settings()
+    }
+
+    pub fn has_settings(&self) -> bool {
+        self.cancel_at.is_some() || self.protection.is_some()
     }
 
     pub fn has_open_orders(&self) -> bool {

@@ -79,6 +79,8 @@ pub(super) struct InFlight {
     /// Those where its position or its reserve is likely to change.
     pub unsettled: SmallVec<[MarketId; 8]>,
     pub amended: SmallVec<[OrderId; 2]>,
+    /// How many legs their fills could add.
+    pub legs: usize,
     /// The most margin that those orders could need beyond their reserves.
     claimed: Usd,
     /// The part of that which was spare, and which their markets are given.
@@ -353,7 +355,7 @@ impl<'a, 'b> Admission<'a, 'b> {
         let ticket = Ticket { id, order, filled: Size::ZERO, fired: false, tags };
         if order.trigger.is_some() {
             self.check_value(&ticket)?;
-            self.check_room()?;
+            self.check_room(1)?;
             let (arrival, listings) = (self.arrival(false), &self.owner.shared.listings);
             self.owner.account.add_order(Order::new(ticket, arrival, None), listings);
             self.forward(ticket, None, None, Usd::ZERO, [false; 2]);
@@ -396,7 +398,7 @@ impl<'a, 'b> Admission<'a, 'b> {
         let is_recorded = replaced.is_none() && can_rest(order);
         let (mut claim, is_early) = (Usd::ZERO, self.may_go_early(order, limit));
         if is_recorded {
-            self.check_room()?;
+            self.check_room(1)?;
             let arrival = self.arrival(is_early);
             self.owner.account.add_order(Order::new(ticket, arrival, None), &shared.listings);
         } else {
@@ -507,11 +509,14 @@ impl<'a, 'b> Admission<'a, 'b> {
             .into())
     }
 
-    /// Refuses unless the account may have one more open order.
+    /// Refuses unless the account may have so many `more` open orders.
     #[inline]
-    fn check_room(&mut self) -> Result<(), Refusal> {
-        let open = self.owner.account.open_orders as usize + 1;
-        check_room(open, self.round.kept.saturating_add_signed(self.added_orders()) as usize + 1)?;
+    pub fn check_room(&mut self, more: usize) -> Result<(), Refusal> {
+        let open = self.owner.account.open_orders as usize + more;
+        check_room(
+            open,
+            self.round.kept.saturating_add_signed(self.added_orders()) as usize + more,
+        )?;
         // What backs new risk is never more than the account is worth, and is often known already.
         if self.available.is_some_and(|available| check_deposit(open, available).is_ok()) {
             debug_assert!(
@@ -519,8 +524,12 @@ impl<'a, 'b> Admission<'a, 'b> {
             );
             return Ok(());
         }
-        let worth = || self.owner.current_standing().accepted_solvency();
-        check_deposit(open, *self.worth.get_or_insert_with(worth))
+        check_deposit(open, self.worth())
+    }
+
+    #[inline]
+    pub fn worth(&mut self) -> Usd {
+        *self.worth.get_or_insert_with(|| self.owner.current_standing().accepted_solvency())
     }
 }
 

@@ -1,5 +1,5 @@
-//! Open orders and agents take up the venue's room, and many reserve no margin. So an account must
-//! be worth a deposit for each, and loses them once most of that is gone. Nothing is charged.
+//! Open orders, agents, groups and chosen leverages take up room, and many reserve no margin. So an account
+//! must be worth a deposit for each, and loses them once most of that is gone. Nothing is charged.
 
 use ledger::Context;
 use wire::{OrderChange, Refusal, Usd};
@@ -8,7 +8,7 @@ use crate::scopes::AccountMut;
 use crate::standing::Standing;
 use crate::{ACCOUNT_ORDERS_MAX, VENUE_ORDERS_MAX};
 
-/// For each order, agent or chosen leverage. Filling the venue with orders then takes $1.5 million.
+/// For each order, agent, group or chosen leverage. Filling the venue with orders then takes $1.5 million.
 const DEPOSIT: Usd = Usd(150_000);
 /// Up to this many orders hold no release or payout back, so a forgotten stop keeps nobody here.
 const FEW_ORDERS: u32 = 64;
@@ -29,7 +29,7 @@ pub(super) fn check_room(open: usize, in_all: usize) -> Result<(), Refusal> {
     Refusal::unless_within("orders at the venue", in_all, VENUE_ORDERS_MAX)
 }
 
-/// Refuses unless an account that is `worth` so much has the deposit for `count` orders, or agents.
+/// Refuses unless an account that is `worth` so much has the deposit for `count` of one kind.
 #[inline]
 pub(crate) fn check_deposit(count: usize, worth: Usd) -> Result<(), Refusal> {
     let needed = deposit(count);
@@ -37,17 +37,27 @@ pub(crate) fn check_deposit(count: usize, worth: Usd) -> Result<(), Refusal> {
 }
 
 impl AccountMut<'_> {
-    /// Takes away the orders or agents of an account that is worth under half their deposit. The
-    /// other half is so that a small loss cancels nothing. An account that is still trading keeps its
-    /// agents, and one in breach is left to liquidation.
+    /// Takes away what an account has, once it is worth under half the deposit for that. The other
+    /// half is so that a small loss cancels nothing. An account that is still trading can lose only
+    /// orders, and one in breach is left to liquidation.
     pub(crate) fn enforce_deposits(&mut self, context: &mut Context, standing: &Standing) {
         let worth = (standing.accepted_solvency() + standing.benefit()).max(Usd::ZERO);
         let is_short = |count| worth + worth < deposit(count);
         if is_short(self.account.open_orders as usize) && !standing.in_breach() {
             self.void_all_orders(context, OrderChange::MarginShort);
         }
-        if is_short(self.account.agents.len()) && !self.account.is_engaged() {
+        if self.account.is_engaged() {
+            return;
+        }
+        if is_short(self.account.agents.len()) {
             self.account.agents = vec![].into();
+        }
+        if is_short(
+            self.account.groups().len().max(self.account.preferences().initial_margins.len()),
+        ) {
+            let kept = (2 * worth.0 / DEPOSIT.0) as usize;
+            self.reset_groups(context, kept);
+            self.reset_initial_margins(context, kept);
         }
     }
 }

@@ -11,6 +11,7 @@ use wire::{
 };
 
 use super::admission::{Admission, Answer, NotNow};
+use super::deposits::check_deposit;
 use super::requests::Requests;
 use super::switches::check_delay;
 use crate::budget::Budget;
@@ -23,6 +24,10 @@ use crate::{GROUPS_MAX, MAKERS_ASSURED};
 pub(super) const NOTHING_CANCELLED: InstructionResult = InstructionResult::Cancelled { orders: 0 };
 
 impl Account {
+    pub(super) fn groups(&self) -> &[Group] {
+        self.options.as_ref().map_or(&[], |it| &it.groups)
+    }
+
     pub(super) fn group(&self, id: GroupId) -> Option<&Group> {
         self.options.as_ref()?.group(id)
     }
@@ -38,7 +43,7 @@ impl Admission<'_, '_> {
             !(order.reduce_only && order.trigger.is_some()),
             "a reduce-only stop or take-profit must outlive any group, so it cannot be in one",
         )?;
-        self.use_group(group)?;
+        self.use_group(group, true)?;
         match self.owner.account.group(group) {
             Some(it) if self.owner.shared.now < it.frozen_until => {
                 Err(Refusal::GroupFrozen { group })
@@ -48,10 +53,15 @@ impl Admission<'_, '_> {
     }
 
     /// Must come before a group is added to or set. Its switch may be due, and behind many others.
-    pub(super) fn use_group(&mut self, group: GroupId) -> Result<(), Refusal> {
+    /// A new one that `is_kept` afterwards needs room and a deposit.
+    pub(super) fn use_group(&mut self, group: GroupId, is_kept: bool) -> Result<(), Refusal> {
         self.owner.fire_group_switch_if_due(self.context, group);
-        let groups = self.owner.account.options.iter().flat_map(|it| &it.groups);
-        Refusal::unless_within("groups", groups.filter(|it| it.id != group).count() + 1, GROUPS_MAX)
+        if !is_kept || self.owner.account.group(group).is_some() {
+            return Ok(());
+        }
+        let count = self.owner.account.groups().len() + 1;
+        Refusal::unless_within("groups", count, GROUPS_MAX)?;
+        check_deposit(count, self.worth())
     }
 
     /// A `command` removes at once about as many orders as it could place, shared among its groups.
@@ -72,7 +82,7 @@ impl Admission<'_, '_> {
 
     pub(super) fn set_group_switch(&mut self, group: GroupId, after: Option<Span>) -> Answer {
         check_delay(after)?;
-        self.use_group(group)?;
+        self.use_group(group, after.is_some())?;
         self.owner.move_alarm(Some(group), after.map(|after| self.owner.shared.now.after(after)));
         Ok(NOTHING_CANCELLED)
     }
@@ -98,6 +108,15 @@ impl AccountMut<'_> {
         }
     }
 
+    /// Ends the switches and protections of its groups, but for the first few that are `kept`.
+    pub(super) fn reset_groups(&mut self, context: &mut Context, kept: usize) {
+        let extra = self.account.groups().iter().skip(kept).filter(|it| it.has_settings());
+        for group in Vec::from_iter(extra.map(|it| it.id)) {
+            self.move_alarm(Some(group), None);
+            self.protect_group(context, group, None);
+        }
+    }
+
     /// Removes the orders of its cancelled groups, and returns whether the last of them is gone.
     pub(super) fn remove_cancelled_groups(
         &mut self,
@@ -105,7 +124,7 @@ impl AccountMut<'_> {
         requests: &mut Requests,
         budget: &mut Budget,
     ) -> bool {
-        let groups = self.account.options.iter().flat_map(|it| &it.groups);
+        let groups = self.account.groups().iter();
         let cancelled = groups.filter(|it| it.first_cancelled().is_some()).map(|it| it.id);
         Vec::from_iter(cancelled)
             .into_iter()

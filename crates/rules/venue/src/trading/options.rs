@@ -45,12 +45,18 @@ impl Admission<'_, '_> {
             "the order's expiry time has passed",
         )?;
         options.group.map_or(Ok(()), |group| self.check_joining(group, &order))?;
+        // A leg is never refused, so its entry is.
+        let legs = options.bracket.map_or(0, |it| it.triggers().count());
+        if legs > 0 {
+            self.check_room(self.in_flight.legs + legs)?;
+        }
 
         let is_attached = OrderOptions { group: None, ..*options } != OrderOptions::default();
         let result = self.place(order, Tags { group: options.group, is_attached })?;
         let InstructionResult::Placed { order: id, .. } = result else {
             unreachable!("an order that is not refused is placed")
         };
+        self.in_flight.legs += legs;
         options.group.inspect(|group| self.owner.options().group_mut(*group).join(id));
         if is_attached {
             let attachment =
@@ -85,7 +91,7 @@ impl Account {
     }
 
     pub(crate) fn groups_view(&self, now: Stamp) -> Vec<OrderGroup> {
-        let groups = self.options.iter().flat_map(|it| &it.groups).map(|it| OrderGroup {
+        let groups = self.groups().iter().map(|it| OrderGroup {
             id: it.id,
             cancel_at: it.cancel_at,
             protection: it.protection,

@@ -3,6 +3,7 @@
 //! Markets that match side by side each get an equal share of what is left under the limit, as they do
 //! of spare margin. A fill that reaches its market's share is contested, and so is counted alone.
 
+use ledger::Context;
 use wire::{Event, GroupId, MarketId, OrderChange, Protection, Refusal, Span, Stamp, Usd};
 
 use super::admission::{Admission, Answer};
@@ -33,20 +34,14 @@ fn check_protection(
 }
 
 impl Admission<'_, '_> {
-    /// Also ends any freeze, and begins the count afresh.
     pub(super) fn protect_group(
         &mut self,
         group: GroupId,
         protection: Option<Protection>,
     ) -> Answer {
         protection.as_ref().map_or(Ok(()), check_protection)?;
-        self.use_group(group)?;
-        let kept = self.owner.options().group_mut(group);
-        (kept.protection, kept.window, kept.frozen_until) =
-            (protection, Default::default(), Stamp(0));
-        self.owner.drop_unused_options();
-        let account = self.owner.account.key;
-        self.context.emit(Event::GroupProtected { account, group, protection });
+        self.use_group(group, protection.is_some())?;
+        self.owner.protect_group(self.context, group, protection);
         Ok(NOTHING_CANCELLED)
     }
 }
@@ -110,6 +105,20 @@ impl Matcher<'_> {
 }
 
 impl AccountMut<'_> {
+    /// Also ends any freeze, and begins the count afresh.
+    pub(super) fn protect_group(
+        &mut self,
+        context: &mut Context,
+        group: GroupId,
+        protection: Option<Protection>,
+    ) {
+        let kept = self.options().group_mut(group);
+        (kept.protection, kept.window, kept.frozen_until) =
+            (protection, Default::default(), Stamp(0));
+        self.drop_unused_options();
+        context.emit(Event::GroupProtected { account: self.account.key, group, protection });
+    }
+
     /// Takes over what one market has counted.
     pub(super) fn add_to_tally(&mut self, group: GroupId, fills: Tally, has_tripped: bool) {
         let now = self.shared.now;

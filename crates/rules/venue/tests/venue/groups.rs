@@ -130,3 +130,19 @@ fn a_group_takes_no_stop_loss_and_an_account_has_only_so_many() {
     desk.run('A', trade([Instruction::CancelGroup { group: GROUP }])).unwrap();
     desk.instruct('A', in_group(255, bid)).unwrap();
 }
+
+#[test]
+fn groups_need_a_deposit_and_do_not_outlast_it() {
+    let mut desk = Desk::new();
+    let lien = desk.lock('A', USD, "1");
+    let arm = |group| Instruction::GroupSwitch { group: GroupId(group), after: Some(DAY) };
+    desk.run('A', trade((0..32).map(arm).chain([protect("500", None, None)]))).unwrap();
+    assert_eq!(desk.account('A').groups.len(), 6);
+    assert_eq!(code(desk.instruct('A', arm(6))), "margin_short");
+
+    desk.release('A', lien, Some("0.5")).unwrap();
+    desk.instruct('A', arm(5)).unwrap();
+    desk.instruct('A', Instruction::GroupSwitch { group: GroupId(6), after: None }).unwrap();
+    desk.release('A', lien, Some("0.4")).unwrap();
+    assert_eq!(desk.account('A').groups.len(), 1);
+}

@@ -121,6 +121,19 @@ fn a_moved_leg_goes_on_growing_and_a_cancelled_one_comes_back_for_later_fills() 
 }
 
 #[test]
+fn an_entry_that_cannot_rest_still_needs_room_for_its_legs() {
+    let mut desk = Desk::long(USD, "3", "0.1");
+    desk.place('B', limit(Sell, "10", "100")).unwrap();
+    desk.place('B', limit(Buy, "10", "99.99")).unwrap();
+    let entry = bracketed(market_order(Buy, "0.1"), "103", "98");
+    let entries = (0..30).map_while(|_| {
+        desk.instruct('A', entry).ok().map(|_| desk.place('A', market_order(Sell, "0.1")).unwrap())
+    });
+    assert_eq!((entries.count(), open(&desk).len()), (9, 18));
+    assert_eq!(code(desk.instruct('A', entry)), "margin_short");
+}
+
+#[test]
 fn a_held_entry_gets_its_legs_when_it_fires() {
     let mut desk = traders();
     desk.instruct('A', bracketed(stop("102", market_order(Buy, "5")), "106", "101")).unwrap();

@@ -190,3 +190,17 @@ fn takers_in_two_markets_cannot_share_the_margin_that_their_chosen_leverage_need
     desk.run('A', trade(orders)).unwrap();
     assert_eq!((desk.account('A').positions.len(), desk.margin('A').free), (1, n("400")));
 }
+
+#[test]
+fn chosen_margins_do_not_outlast_their_deposit() {
+    let mut desk = plain();
+    let lien = desk.lock('A', USD, "1");
+    for market in [BTC, SOL] {
+        prefer(&mut desk, 'A', Preference::InitialMargin { market, rate: Some(Rate::ONE) })
+            .unwrap();
+    }
+    for (released, kept) in [("0.8", 2), ("0.1", 1), ("0.05", 0)] {
+        desk.release('A', lien, Some(released)).unwrap();
+        assert_eq!(desk.account('A').preferences.initial_margins.len(), kept);
+    }
+}

@@ -1,0 +1,12 @@
+# Legs passed the limits on open orders, and then took every stop-loss with them
+
+**Found by** reading the rules for order options. It was never released.
+
+**How it showed.** Each market entry with a bracket left two held orders, with no check of the account's limit, the venue's limit or the deposit.
+Buying that way and selling with plain orders piled them up. At twice the deposit, the venue voided all the account's orders, and the position had no stop.
+
+**Cause.** Room was checked only for an order that can rest or is held, and a leg is never refused.
+
+**Fix.** An entry needs room and a deposit for its legs, and for those of the account's other entries in that round. Resting entries reserve none, so their legs can still take an account to three times its limit.
+
+**Test.** `an_entry_that_cannot_rest_still_needs_room_for_its_legs`.
