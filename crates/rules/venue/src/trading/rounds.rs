@@ -3,6 +3,8 @@
 //! Each account's commands run in order. One that depends on what the markets will make of an earlier
 //! one waits for the next round, with all that follow it. Most blocks need only one.
 
+use std::collections::BTreeMap;
+
 use ledger::Context;
 use wire::{Action, Done, Instruction, InstructionResult, Key, OrderId, Outcome, Refusal};
 
@@ -81,8 +83,11 @@ impl Venue {
     /// Gives an outcome to each of the traders' `commands` that has none.
     pub(crate) fn run_in_rounds(&mut self, context: &mut Context, commands: &mut [Pending]) {
         self.exchange().follow_up(context);
-        let (queued, places) = self.queue(context, commands);
+        let (mut queued, places) = self.queue(context, commands);
         let has_others = queued.iter().any(|it| !matches!(it.action, Action::Trade { .. }));
+        if has_others {
+            self.refuse_strangers(commands, &mut queued);
+        }
         let mut backlogs =
             Vec::from_iter(queued.chunk_by(|a, b| a.account == b.account).map(|own| {
                 let steps = own.iter().map(|it| 1 + instruction_count(it.action)).sum();
@@ -126,6 +131,30 @@ impl Venue {
         }
         queued.sort_unstable_by_key(|it| u64::from(it.account.0) << 32 | u64::from(it.command));
         (queued, place)
+    }
+
+    /// Another kind of command waits a round behind a trade. Anyone can name an account in either, and
+    /// must not hold up its cancels that way.
+    fn refuse_strangers(&self, commands: &mut [Pending], queued: &mut Vec<Queued>) {
+        let is_other = |it: &Queued| !matches!(it.action, Action::Trade { .. });
+        let (accounts, mut has_any) = (queued.chunk_by(|a, b| a.account == b.account), false);
+        for own in accounts.filter(|own| own.len() > 1 && own.iter().any(is_other)) {
+            let owner = self.traders.account(&self.shared, own[0].account);
+            let mut approved = BTreeMap::new();
+            for &Queued { command, signer, action, .. } in own {
+                let is_agent =
+                    || approved.get(signer).copied().unwrap_or_else(|| owner.allows(signer));
+                if !signer.owns(&owner.account.key) && !is_agent() {
+                    commands[command as usize].outcome = Some(Err(Refusal::NotAllowed));
+                    has_any = true;
+                } else if let Action::ApproveAgent { agent, life } = action.inner() {
+                    approved.insert(agent, life.is_some());
+                }
+            }
+        }
+        if has_any {
+            queued.retain(|it| commands[it.command as usize].outcome.is_none());
+        }
     }
 
     /// Runs the commands that are not trades and are next for their accounts, in the block's order.

@@ -145,3 +145,36 @@ fn a_parent_has_one_share_of_the_leaders_turns() {
     assert_eq!([1, 2].map(|it| venue.trader(&key('P'), Some(&sub(it)))), [Some(share); 2]);
     assert_eq!([key('P'), sub(1)].map(|it| venue.trader(&key('L'), Some(&it))), [None; 2]);
 }
+
+#[test]
+fn a_stranger_that_names_an_account_holds_up_none_of_its_commands() {
+    let heartbeat = Action::DeadMansSwitch { account: None, after: Some(DAY) };
+    let (bid, cancel) =
+        (place(limit(Buy, "1", "90")), trade([Instruction::CancelAll { market: Some(SOL) }]));
+    let stale = NewOrder { market: SOL, ..limit(Sell, "1", "100") };
+    let by_stranger = |action: &Action| (key('L'), action.clone().on_behalf_of(key('P')));
+    for [first, second] in [
+        [by_stranger(&bid), (key('P'), heartbeat.clone())],
+        [(key('P'), bid.clone()), by_stranger(&heartbeat)],
+    ] {
+        let mut desk = winner();
+        desk.lock('L', USD, "1000");
+        desk.place('P', stale).unwrap();
+        let taker = (key('L'), place(NewOrder { side: Buy, ..stale }));
+        let outcomes =
+            desk.block_after(PACE, vec![first, second, (key('P'), cancel.clone()), taker]);
+        assert!(outcomes.contains(&Err(Refusal::NotAllowed)));
+        assert_eq!((desk.trades(), desk.account('L').orders.len()), (vec![], 1));
+    }
+}
+
+#[test]
+fn an_agent_may_trade_from_its_approval_to_its_removal_within_one_block() {
+    let (mut desk, agent) = (winner(), SecretKey::from_phrase("agent").public());
+    let approve = |life| (key('P'), Action::ApproveAgent { agent, life }.on_behalf_of(sub(1)));
+    let bid = || (agent, place(limit(Buy, "1", "99")).on_behalf_of(sub(1)));
+    let outcomes =
+        desk.block_after(PACE, vec![bid(), approve(Some(DAY)), bid(), approve(None), bid()]);
+    let codes = Vec::from_iter(outcomes.into_iter().map(code));
+    assert_eq!(codes, ["not_allowed", "ok", "ok", "ok", "not_allowed"]);
+}

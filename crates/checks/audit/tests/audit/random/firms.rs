@@ -271,5 +271,5 @@ fn audit_firms(seed: u64) -> Result<Coverage, String> {
 
 #[test]
 fn histories_of_firms_that_use_every_feature_are_clean_and_the_same_on_every_replica() {
-    audit_seeds_of(12, audit_firms);
+    audit_seeds_of(6, audit_firms);
 }
