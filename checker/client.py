@@ -11,7 +11,7 @@ from collections.abc import Coroutine
 import aiohttp
 
 from checker.record import Command, Exchange, Feed, Read, Record, is_final
-from checker.signing import Key
+from checker.signing import Key, Owner, SubAccount
 from checker.units import SECOND, VENUE, Json, now
 
 PATIENCE_S = 4.0
@@ -87,7 +87,11 @@ class Client:
         )
         return value
 
-    async def submit(self, key: Key, ledger: int, action: Json, life_s: float = 50) -> Json:
+    def stamp_in(self, ledger: int, seconds: float) -> int:
+        """What the ledger's clock will show, going by the last read of it."""
+        return now() + self._clock_offsets[ledger] + int(seconds * SECOND)
+
+    async def submit(self, key: Owner, ledger: int, action: Json, life_s: float = 50) -> Json:
         """Sends a command until its answer is final. Returns `done`, or None if it was refused."""
         return await self._until_final(*await self._sign(key, ledger, action, life_s))
 
@@ -100,7 +104,7 @@ class Client:
             action |= {"type": "timed_report", "echo": echo, "clock": time.time_ns() // 1000}
         await self.submit(key, VENUE, action, life_s=2)
 
-    async def submit_roughly(self, key: Key, ledger: int, action: Json) -> Json:
+    async def submit_roughly(self, key: Owner, ledger: int, action: Json) -> Json:
         """As `submit`, with the habits of a nervous client on a bad network."""
         entry, body = await self._sign(key, ledger, action, self._random.choice(DEADLINES_S))
         habit = self._random.random()
@@ -148,8 +152,10 @@ class Client:
             await asyncio.sleep(0.02)
 
     async def _sign(
-        self, key: Key, ledger: int, action: Json, life_s: float
+        self, key: Owner, ledger: int, action: Json, life_s: float
     ) -> tuple[Command, Json]:
+        if isinstance(key, SubAccount):
+            action, key = key.parents_action(action), key.parent
         if ledger not in self._clock_offsets:
             clock = await self.get(f"/v1/ledgers/{ledger}/clock")
             self._clock_offsets[ledger] = clock.body["now"] - clock.sent
@@ -158,7 +164,7 @@ class Client:
             "ledger": ledger,
             "signer": key.public,
             "request": os.urandom(16).hex(),
-            "deadline": now() + self._clock_offsets[ledger] + int(life_s * SECOND),
+            "deadline": self.stamp_in(ledger, life_s),
             "action": action,
         }
         entry = Command(command)

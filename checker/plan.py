@@ -56,7 +56,7 @@ _SLOTS = len(_LOST_DISKS) + len(_INTERRUPTIONS) + 1
 
 @dataclass
 class Step:
-    """A fault for the checker to stage on a process of its own: "kill" or "pause"."""
+    """A fault for the checker to stage on a process of its own: "kill", "drain" or "pause"."""
 
     at: float
     seconds: float
@@ -114,6 +114,7 @@ class Plan:
             link = {"ledger": self._random.choice(LEDGERS[1:])} if "direction" in event else {}
             self.events.append(event | link | {"at": at, "for": seconds})
             self.steps.append(Step(at, seconds, kind, "relay"))
-        victims = [(kind, f"gateway-{n}") for kind in ("kill", "pause") for n in (0, 1)]
+        kinds = [*self._shuffled(["kill", "drain"]), "pause", "pause"]
+        victims = [(kind, f"gateway-{n % 2}") for n, kind in enumerate(kinds)]
         for at, (kind, gateway) in zip(others, victims, strict=True):
             self.steps.append(Step(at, 1.5, kind, gateway))

@@ -64,7 +64,8 @@ class Record:
     deployment: Json = None
     #: The market that only the checker's traders use.
     market: int = 0
-    #: Each trader's `role` and home `ledger`, by public key.
+    #: Each trader's `role` and home `ledger`, by public key. A sub-account also has its `parent`,
+    #: and the `market` that it is isolated in, if any.
     traders: dict[str, Json] = field(default_factory=dict)
     commands: list[Command] = field(default_factory=list)
     reads: list[Read] = field(default_factory=list)

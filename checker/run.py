@@ -1,7 +1,7 @@
 """One run, in three acts, with the checker's traders busy through the first two.
 
 1. `tidewater drill` founds a cluster, loads it, and stages the plan's faults on its replicas, while
-   the checker kills and pauses its own relay and gateways.
+   the checker kills, drains and pauses its own relay and gateways.
 2. The drill leaves. The checker starts the twenty replicas from their folders, kills them all at
    once, and brings them back without witnesses and with an empty and an old disk on each ledger.
    Then it kills the only relay, until liens have expired with their drops undelivered.
@@ -19,6 +19,7 @@ from collections.abc import Iterator
 import aiohttp
 
 from checker.client import Client
+from checker.paths import paths_not_taken
 from checker.plan import LEDGERS, Plan, Step
 from checker.record import Fault, Record
 from checker.site import REPLICAS, Site
@@ -52,6 +53,7 @@ class _Run:
         self._site, self._plan, self._client, self._tasks = site, plan, client, tasks
         self._record = client.record
         self._loading, self._playing = asyncio.Event(), asyncio.Event()
+        self._staging = {step.process: asyncio.Lock() for step in plan.steps}
         #: When the drill's events count from, by the checker's clock.
         self._origin = sys.maxsize
 
@@ -71,6 +73,10 @@ class _Run:
         await self._cut_power()
         await self._black_out(traders)
 
+        async with _stage_of("the traders take the paths that they have missed"):
+            while missed := paths_not_taken(self._record):
+                print(f"waiting for {', '.join(missed)}", file=sys.stderr)
+                await asyncio.sleep(2)
         async with _stage_of("the traders leave"):
             traders.trading = False
             await trading
@@ -114,15 +120,17 @@ class _Run:
 
     async def _stage(self, step: Step) -> None:
         await asyncio.sleep(step.at + (self._origin - now()) / SECOND)
-        with self._fault(f"{step.kind} {step.process}"):
-            if step.kind == "kill":
-                await self._kill(step.process)
-                await asyncio.sleep(step.seconds)
-                await self._site.start(step.process)
-            else:
-                self._site.pause(step.process, True)
+        async with self._staging[step.process]:  # A drain can outlast its slot.
+            with self._fault(f"{step.kind} {step.process}"):
+                if step.kind == "pause":
+                    self._site.pause(step.process, True)
+                elif step.kind == "kill":
+                    await self._kill(step.process)
+                elif status := await self._site.drain(step.process):
+                    self._record.troubles.append(f"{step.process} drained with status {status}")
                 await asyncio.sleep(step.seconds)
                 self._site.pause(step.process, False)
+                await self._site.start(step.process)
 
     async def _gather_traders(self) -> Traders:
         deployment = (await self._client.get("/v1/deployment")).body

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from pathlib import Path
 
+from nacl.bindings import crypto_core_ed25519_is_valid_point
 from nacl.signing import SigningKey
 
 from checker.units import Json, millionths, span
@@ -52,7 +53,7 @@ def _order_ref(value: Json) -> bytes:
 
 
 _HEX = bytes.fromhex
-_U16, _U64 = _integer(2), _integer(8)
+_U8, _U16, _U64 = _integer(1), _integer(2), _integer(8)
 _AMOUNT, _SIZE, _USD = _quantity(8, False), _quantity(8, True), _quantity(16, True)
 _PRICED, _MARKED = _fields(price=_AMOUNT), _fields(mark=_AMOUNT)
 
@@ -70,11 +71,36 @@ _ORDER = _fields(
     trigger=_optional(_choice(stop=_MARKED, take_profit=_MARKED)),
     client_id=_optional(_HEX),
 )
+_BRACKET = _fields(take_profit=_optional(_AMOUNT), stop_loss=_optional(_AMOUNT), slippage=_SIZE)
+_OPTIONS = _fields(
+    bracket=_optional(_BRACKET),
+    trail=_optional(_SIZE),
+    expires_at=_optional(_U64),
+    group=_optional(_U8),
+)
+_PROTECTION = _fields(
+    window=_span, gross_max=_USD, net_max=_optional(_USD), freeze=_optional(_span)
+)
 _INSTRUCTION = _choice(
     place=_fields(order=_ORDER),
     amend=_fields(order=_order_ref, price=_AMOUNT, size=_SIZE),
     cancel=_fields(order=_order_ref),
     cancel_all=_fields(market=_optional(_U16)),
+    modify=_fields(
+        order=_order_ref,
+        price=_optional(_AMOUNT),
+        total=_optional(_SIZE),
+        trigger=_optional(_AMOUNT),
+    ),
+    place_with=_fields(order=_ORDER, options=_OPTIONS),
+    cancel_group=_fields(group=_U8),
+    group_switch=_fields(group=_U8, after=_optional(_span)),
+    protect_group=_fields(group=_U8, protection=_optional(_PROTECTION)),
+)
+_PREFERENCE = _choice(
+    initial_margin=_fields(market=_U16, rate=_optional(_SIZE)),
+    margin_call=_fields(level=_optional(_SIZE)),
+    seize_first=_fields(asset=_optional(_U16)),
 )
 _UPKEEP = {
     "lock": _fields(asset=_U16, amount=_AMOUNT, life=_span),
@@ -86,7 +112,7 @@ _PRICES = {
     "assets": _list(_fields(asset=_U16, price=_AMOUNT)),
 }
 _KEEPER_TERMS = _fields(key=_HEX, life=_span, lien_life_max=_span, budget=_AMOUNT)
-_ACTION = _choice(
+_ACTION: Encoder = _choice(
     mint=_fields(asset=_U16, grants=_list(_fields(to=_HEX, amount=_AMOUNT))),
     transfer=_fields(asset=_U16, to=_HEX, amount=_AMOUNT),
     **_UPKEEP,
@@ -106,6 +132,17 @@ _ACTION = _choice(
     approve_keeper=_fields(asset=_U16, terms=_optional(_KEEPER_TERMS)),
     keep=_fields(owner=_HEX, upkeep=_choice(**_UPKEEP)),
     timed_report=_fields(**_PRICES, echo=_fields(term=_U64, stamp=_U64), clock=_U64),
+    act_for=lambda value: _HEX(value["account"]) + _ACTION(value["action"]),
+    fund_sub_account=_fields(account=_HEX, upkeep=_choice(**_UPKEEP)),
+    move_collateral=_fields(
+        lien=_lien,
+        to=_HEX,
+        amount=_optional(_AMOUNT),
+        life=_optional(_span),
+        seize_max=_optional(_USD),
+    ),
+    transfer_cash=_fields(**{"from": _HEX}, to=_HEX, value=_USD),
+    prefer=_fields(account=_optional(_HEX), preference=_PREFERENCE),
 )
 _COMMAND = _fields(
     deployment=_HEX, ledger=_U16, signer=_HEX, request=_HEX, deadline=_U64, action=_ACTION
@@ -127,3 +164,25 @@ class Key:
 
     def sign(self, command: Json) -> str:
         return self._secret.sign(encode(command)).signature.hex()
+
+
+class SubAccount:
+    """An account that has no secret, and for which its parent signs (docs/sub-accounts.md)."""
+
+    def __init__(self, parent: Key, number: int, market: int | None) -> None:
+        self.parent = parent
+        start = bytes.fromhex(parent.public)[:20] + b"subacc" + number.to_bytes(2)
+        start += (0xFFFF if market is None else market).to_bytes(2)
+        candidates = (start + counter.to_bytes(2) for counter in range(1 << 16))
+        self.public = next(filter(crypto_core_ed25519_is_valid_point, candidates)).hex()
+
+    def parents_action(self, action: Json) -> Json:
+        """What the parent signs to have this account do `action`. It pays for every lock."""
+        if action["type"] == "trade":
+            return action | {"account": self.public}
+        if action["type"] in ("lock", "top_up"):
+            return {"type": "fund_sub_account", "account": self.public, "upkeep": action}
+        return {"type": "act_for", "account": self.public, "action": action}
+
+
+Owner = Key | SubAccount

@@ -67,6 +67,15 @@ class Site:
         await asyncio.gather(*(process.wait() for process in victims.values()))
         return dead
 
+    async def drain(self, name: str) -> int:
+        """Asks a process to stop, and returns its exit status."""
+        self.pause(name, False)
+        with contextlib.suppress(ProcessLookupError):
+            self._running[name].terminate()
+        status = await self._running[name].wait()
+        del self._running[name]
+        return status
+
     def pause(self, name: str, paused: bool) -> None:
         if name in self._running:
             with contextlib.suppress(ProcessLookupError):

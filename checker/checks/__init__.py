@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from checker.checks import answers, books, credit, feeds, linear, links, timing
+from checker.checks import answers, books, credit, families, feeds, linear, links, options, timing
 from checker.checks.facts import Facts, Findings
 from checker.record import Record
 
@@ -26,6 +26,14 @@ OF_ANSWERS: list[Check] = [
     books.supply_conserved,
     credit.bounds_true,
     credit.no_new_risk_in_a_blackout,
+    families.isolation_holds,
+    options.options_saved,
+    options.legs_follow_fills,
+    options.ended_orders_never_fill,
+    options.orders_expire_on_time,
+    options.group_switches_fire,
+    options.protection_trips_exactly,
+    options.stops_trail_the_mark,
 ]
 OF_HISTORIES: list[Check] = [
     feeds.feeds_match_reads,
@@ -48,6 +56,10 @@ OF_HISTORIES: list[Check] = [
     links.seizures_execute_once,
     links.seized_only_what_is_owed,
     links.payouts_arrive_once,
+    families.moves_arrive_once,
+    families.moved_units_back_one_account,
+    families.cash_transfers_run_once,
+    families.relatives_never_trade,
 ]
 TIMED: list[Check] = [timing.proofs_land_in_time, timing.ledgers_commit_again_in_time]
 
@@ -72,6 +84,12 @@ MUST_HAPPEN = (
     "stale bounds",
     "bids in a blackout",
     "assets reconciled",
+    "credited moves",
+    "cash transfers",
+    "bracket legs",
+    "expired orders",
+    "tripped groups",
+    "trailed stops",
 )
 
 

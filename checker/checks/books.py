@@ -5,10 +5,14 @@ from collections import Counter, defaultdict
 from typing import NamedTuple
 
 from checker.checks.facts import Decision, Facts, Findings, Steps
+from checker.checks.families import arrivals
 from checker.checks.linear import free_balance
 from checker.units import Json, millionths
 
 _LIEN_COMMANDS = {"lock": "locked", "top_up": "topped_up", "extend": "extended"}
+
+#: Which way each kind of payment moves free funds. Mints are counted by their receipts.
+_INWARD = {"paid": 1, "received": 1, "sent": -1, "minted": 0}
 
 
 class Account(NamedTuple):
@@ -38,6 +42,7 @@ def lien_commands_ran_once(facts: Facts) -> Findings:
         for lost in promised - happened:
             yield f"{owner} has a receipt for {lost}, which never happened"
         unasked = Counter(effect[1:3] for effect in (happened - promised).elements())
+        unasked -= Counter(("locked", move.amount) for move in arrivals(facts, owner) if move.lien)
         for extra in unasked - Counter(_effect(c) for c in commands if c.answer is None):
             yield f"{owner} had {extra} more often than it asked"
 
@@ -64,12 +69,14 @@ def holdings_add_up(facts: Facts) -> Findings:
     for owner, _ in facts.traders():
         moved: Steps[int] = Steps(0)
         liens: Steps[dict[str, int]] = Steps({})
-        for block, event in facts.events(owner, "lien", "paid"):
-            change, amount = event.get("change", "paid"), _amount(event)
-            into_lien = amount if change in _LIEN_COMMANDS.values() else -amount
-            moved.set(block, moved.last - into_lien * (change != "seized"))
-            if change != "paid":
+        for block, event in facts.events(owner, "lien", "paid", "transfer"):
+            amount = _amount(event)
+            if event["type"] == "lien":
+                into_lien = amount if event["change"] in _LIEN_COMMANDS.values() else -amount
+                moved.set(block, moved.last - into_lien * (event["change"] != "seized"))
                 liens.set(block, _added(liens.last, event["lien"]["id"], into_lien))
+            else:
+                moved.set(block, moved.last + amount * _INWARD[event.get("kind", event)["type"]])
         for read in facts.reads("holdings", owner):
             block, holdings = read.body["at"]["number"], read.body["value"]
             found = (

@@ -69,9 +69,9 @@ def claims_backed(facts: Facts) -> Findings:
             if event["change"] in ("released", "seized"):
                 steps.set(block, steps.last + millionths(event["amount"]))
         proven: dict[str, Steps[int]] = {}
-        for block, event in facts.events(owner, "claim"):
+        for block, event in facts.events(owner, "claim", "lock_returned"):
             steps = proven.setdefault(event["claim"]["lien"], Steps(0))
-            if event["change"] == "locked":
+            if event.get("change", "locked") == "locked":
                 steps.set(block, steps.last + millionths(event["amount"]))
         for read in facts.reads("account", owner):
             for claim in read.body["value"]["claims"]:
@@ -101,18 +101,18 @@ def bounds_true(facts: Facts) -> Findings:
 
 
 def margin_covered(facts: Facts) -> Findings:
-    """A gambler's new position, or a release under one, leaves its initial margin covered."""
+    """A gambler's new position, or a release or transfer under one, leaves its initial margin."""
     prices = Prices(facts)
     for owner, home in facts.traders("gambler"):
         asset, model = facts.assets[home], accounts(facts, owner)
         backing: Steps[dict[str, int]] = Steps({})
         risky = set()
-        for block, event in facts.events(owner, "claim", "fill"):
+        for block, event in facts.events(owner, "claim", "fill", "cash"):
             if event["type"] == "claim":
                 claim = event["claim"]
                 amount = millionths(claim["amount"]) * (claim["stage"] == "backing")
                 backing.set(block, backing.last | {claim["lien"]: amount})
-            if event.get("change") == "released" or _opens(event.get("fill")):
+            if event.get("change") == "released" or _opens(event.get("fill")) or _sends(event):
                 risky.add(block)
         for block in sorted(risky):
             mark, price, account = prices.at(block), prices.at(block, asset["id"]), model.at(block)
@@ -124,6 +124,10 @@ def margin_covered(facts: Facts) -> Findings:
                 needed = abs(account.size) * mark // ONE // INITIAL_MARGIN
                 if credit + account.cash + loss + 2 < needed:
                     yield f"at block {block} {owner} has {account} at {mark}, on credit of {credit}"
+
+
+def _sends(event: Json) -> bool:
+    return "with" in event.get("reason", {}) and millionths(event["change"]) < 0
 
 
 def _opens(fill: Json) -> bool:

@@ -50,7 +50,8 @@ class Decision:
     """A command, and the first answer that said whether it ran."""
 
     ledger: int
-    signer: str
+    #: Whose action it is: the signer's, or that of the sub-account for which it was signed.
+    owner: str
     action: Json
     deadline: int
     sent: int
@@ -81,6 +82,10 @@ def verdicts(command: Command) -> list[Exchange]:
     return sorted(filter(is_verdict, command.sends), key=lambda send: send.received)
 
 
+def _owners_action(signed: Json) -> Json:
+    return signed.get("action") or signed.get("upkeep") or signed
+
+
 class Facts:
     def __init__(self, record: Record) -> None:
         self.record = record
@@ -96,16 +101,23 @@ class Facts:
 
     def traders(self, *roles: str) -> list[tuple[str, int]]:
         """Each key and its home ledger: those in `roles`, or else all that use the venue."""
-        roles = roles or ("saver", "bidder", "gambler", "house")
-        return [(k, t["ledger"]) for k, t in self.record.traders.items() if t["role"] in roles]
+        return [
+            (key, trader["ledger"])
+            for key, trader in self.record.traders.items()
+            if (trader["role"] in roles if roles else trader["role"] != "bank")
+        ]
+
+    def parent(self, owner: str) -> str:
+        """The key that signs for `owner`, which may be its own."""
+        return str(self.record.traders[owner].get("parent", owner))
 
     @cached_property
     def decisions(self) -> list[Decision]:
         return [
             Decision(
                 ledger=c.command["ledger"],
-                signer=c.command["signer"],
-                action=c.command["action"],
+                owner=c.command["action"].get("account") or c.command["signer"],
+                action=_owners_action(c.command["action"]),
                 deadline=c.command["deadline"],
                 sent=c.sends[0].sent,
                 answer=next(iter(verdicts(c)), None),
@@ -114,8 +126,8 @@ class Facts:
             if c.sends and not c.flaw
         ]
 
-    def commands(self, signer: str, *types: str) -> list[Decision]:
-        return [d for d in self._by_signer[signer] if d.action["type"] in types]
+    def commands(self, owner: str, *types: str) -> list[Decision]:
+        return [d for d in self._by_owner[owner] if d.action["type"] in types]
 
     def reads(self, what: str, owner: str | None = None) -> list[Read]:
         return self._by_subject[what, owner]
@@ -183,10 +195,10 @@ class Facts:
         )
 
     @cached_property
-    def _by_signer(self) -> dict[str, list[Decision]]:
+    def _by_owner(self) -> dict[str, list[Decision]]:
         index = defaultdict(list)
         for decision in self.decisions:
-            index[decision.signer].append(decision)
+            index[decision.owner].append(decision)
         return index
 
     @cached_property

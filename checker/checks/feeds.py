@@ -9,7 +9,14 @@ from checker.record import Feed
 from checker.units import VENUE, Json, millionths
 
 #: What a feed carries and the history does not keep.
-_NOT_KEPT = ("order", "orders_voided", "balance")
+_NOT_KEPT = (
+    "order",
+    "orders_voided",
+    "balance",
+    "bracket_leg",
+    "group_cancelled",
+    "group_protected",
+)
 
 
 def coverage(feed: Feed) -> Steps[bool]:

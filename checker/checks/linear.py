@@ -58,7 +58,7 @@ def _commands(facts: Facts, ledger: int, keys: list[str]) -> list[Operation]:
             operations.append(Operation(command.sent, answer.received, command.block, change))
         elif code(answer) == "funds_short":
             available = millionths(answer.body["error"]["available"])
-            payer = keys.index(command.signer)
+            payer = keys.index(command.owner)
             # A refusal although the funds sufficed is like reading a balance that cannot be.
             saw = (payer, available if available < -change[payer] else -1)
             operations.append(Operation(command.sent, answer.received, command.block, saw=saw))
@@ -69,5 +69,5 @@ def _change(command: Decision, keys: list[str]) -> Balances:
     action = command.action
     moves = {grant["to"]: millionths(grant["amount"]) for grant in action.get("grants", [action])}
     if action["type"] == "transfer":
-        moves[command.signer] = -millionths(action["amount"])
+        moves[command.owner] = -millionths(action["amount"])
     return tuple(moves.get(key, 0) for key in keys)

@@ -25,7 +25,11 @@ class Story:
 def _stories(facts: Facts, owner: str) -> dict[str, Story]:
     stories: dict[str, Story] = defaultdict(Story)
     same = {"topped_up": "locked", "lapsed": "released"}
-    for _, event in facts.events(owner, "lien", "claim"):
+    for _, event in facts.events(owner, "lien", "claim", "lock_returned"):
+        if event["type"] == "lock_returned":  # A move can be of too little to be worth a claim.
+            for change in ("locked", "released"):
+                stories[event["claim"]["lien"]].venue[change].append(millionths(event["amount"]))
+            continue
         change, amount = same.get(event["change"], event["change"]), millionths(event["amount"])
         if amount and event["type"] == "lien":
             stories[event["lien"]["id"]].home[change].append(amount)
@@ -61,7 +65,8 @@ def dropped_only_when_asked(facts: Facts) -> Findings:
             if event["change"] == "released"
         )
         unanswered: Counter[str] = Counter()
-        for command in facts.commands(owner, "release"):
+        moves = facts.commands(facts.parent(owner), "move_collateral")
+        for command in facts.commands(owner, "release") + moves:
             if command.answer is None or (command.accepted and command.ledger == home):
                 unanswered[command.action["lien"]] += 1
             elif command.accepted and command.block and millionths(command.done["amount"]):

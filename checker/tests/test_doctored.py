@@ -11,9 +11,20 @@ from pathlib import Path
 import pytest
 
 from checker import checks
-from checker.checks import Check, answers, books, credit, feeds, linear, links, timing
+from checker.checks import (
+    Check,
+    answers,
+    books,
+    credit,
+    families,
+    feeds,
+    linear,
+    links,
+    options,
+    timing,
+)
 from checker.checks.facts import Decision, Facts, verdicts
-from checker.record import Read, Record, code
+from checker.record import Feed, Read, Record, code
 from checker.units import SECOND, VENUE, Json, decimal, millionths
 
 Doctor = Callable[[Facts], object]
@@ -202,7 +213,7 @@ def the_pool_gains_from_nowhere(facts: Facts) -> None:
 @caught_by(books.lien_commands_ran_once, books.holdings_add_up, links.locks_credited_once)
 def an_acknowledged_lock_is_lost(facts: Facts) -> None:
     lock = accepted(facts, "lock")[0]
-    history = facts.record.histories[lock.signer]
+    history = facts.record.histories[lock.owner]
     history.remove(next(item for item in history if item["event"].get("lien") == lock.done["lien"]))
 
 
@@ -218,7 +229,8 @@ def a_lock_is_credited_twice(facts: Facts) -> None:
 
 @caught_by(books.fills_saved, books.accounts_add_up)
 def an_acknowledged_fill_is_lost(facts: Facts) -> None:
-    results = (trade.done["results"][0] for trade in accepted(facts, "trade"))
+    gamblers = dict(facts.traders("gambler"))
+    results = (it.done["results"][0] for it in accepted(facts, "trade") if it.owner in gamblers)
     order = next(result["order"] for result in results if result.get("filled", "0") != "0")
     item, history = next(x for x in items(facts, "fill") if x[0]["event"]["fill"]["order"] == order)
     history.remove(item)
@@ -358,6 +370,161 @@ def lapses_take_margin_while_only_another_markets_price_is_in_doubt(facts: Facts
 @caught_by(links.payouts_arrive_once)
 def a_payout_arrives_twice(facts: Facts) -> None:
     repeat(facts, "paid")
+
+
+def a_move(facts: Facts) -> tuple[str, families.Arrival]:
+    """A parent, and a move that was locked for it and credited."""
+    return next(
+        (parent, arrival)
+        for parent, _ in facts.traders("parent")
+        for arrival in families.arrivals(facts, parent)
+        if any(event["claim"]["lien"] == arrival.lien for _, event in facts.events(parent, "claim"))
+    )
+
+
+@caught_by(families.moves_arrive_once, books.holdings_add_up)
+def a_move_never_arrives(facts: Facts) -> None:
+    parent, arrival = a_move(facts)
+    history = facts.record.histories[parent]
+    lost = (arrival.block, "transfer")
+    history[:] = [item for item in history if (item["block"], item["event"]["type"]) != lost]
+
+
+@caught_by(families.moves_arrive_once)
+def collateral_moves_unasked(facts: Facts) -> None:
+    commands = facts.record.commands
+    commands[:] = [c for c in commands if c.command["action"]["type"] != "move_collateral"]
+
+
+@caught_by(families.moved_units_back_one_account)
+def a_move_is_credited_before_its_source_is_cut(facts: Facts) -> None:
+    parent, _ = a_move(facts)
+    for item in facts.record.histories[parent]:
+        item["block"] = 1 if item["ledger"] == VENUE else item["block"]
+
+
+def cash_transfers(facts: Facts) -> list[tuple[Json, Json]]:
+    return [it for it in items(facts, "cash") if it[0]["event"]["reason"]["type"] == "transfer"]
+
+
+@caught_by(families.cash_transfers_run_once, books.accounts_add_up)
+def a_cash_transfer_has_one_side(facts: Facts) -> None:
+    item, history = cash_transfers(facts)[0]
+    history.remove(item)
+
+
+@caught_by(families.cash_transfers_run_once)
+def cash_transfers_run_many_times(facts: Facts) -> None:
+    for item, history in cash_transfers(facts):
+        history += [item] * 10
+
+
+@caught_by(families.relatives_never_trade)
+def all_who_traded_are_relatives(facts: Facts) -> None:
+    for owner, _ in facts.traders():
+        facts.record.traders[owner]["parent"], _ = facts.traders("house")[0]
+
+
+@caught_by(families.isolation_holds)
+def isolated_accounts_trade_elsewhere(facts: Facts) -> None:
+    for owner, _ in facts.traders("gambler"):
+        facts.record.traders[owner]["market"] = facts.record.market - 1
+
+
+def told(facts: Facts, kind: str, change: str | None = None) -> list[tuple[Json, Json, Feed]]:
+    """Each event of this kind in a feed, with its message and that feed."""
+    return [
+        (event, message, feed)
+        for feed in facts.record.feeds
+        for message in feed.messages
+        for event in message.get("events", [])
+        if event["type"] == kind and change in (None, event.get("change"))
+    ]
+
+
+def sent_options(facts: Facts) -> list[Json]:
+    trades = (d.action.get("instructions", []) for d in facts.decisions)
+    return [it["options"] for instructions in trades for it in instructions if "options" in it]
+
+
+@caught_by(options.options_saved)
+def a_failover_forgets_an_orders_options(facts: Facts) -> None:
+    event, _, feed = told(facts, "order", "expired")[0]
+    facts.final_reads("account", feed.owner)[0].body["value"] |= {
+        "orders": [event["order"]],
+        "order_options": [],
+    }
+
+
+@caught_by(options.legs_follow_fills)
+def a_fill_gets_no_leg(facts: Facts) -> None:
+    event, message, _ = told(facts, "bracket_leg")[0]
+    del message["events"][message["events"].index(event) :]
+
+
+@caught_by(options.legs_follow_fills)
+def legs_are_larger_than_their_fills(facts: Facts) -> None:
+    for event, message, _ in told(facts, "bracket_leg"):
+        opening = message["events"][message["events"].index(event) + 1]
+        bump(opening["order"]["order"], "size")
+
+
+def a_trip(facts: Facts) -> tuple[Json, Json, Feed]:
+    """A fill that tripped a group's protection, with its message and its feed."""
+    trip, message, feed = told(facts, "group_cancelled", "protection")[0]
+    before = message["events"][: message["events"].index(trip)]
+    return [event for event in before if event["type"] == "fill"][-1], message, feed
+
+
+@caught_by(options.ended_orders_never_fill)
+def a_quote_fills_after_its_group_has_tripped(facts: Facts) -> None:
+    fill, message, _ = a_trip(facts)
+    message["events"].append(fill)
+
+
+@caught_by(options.protection_trips_exactly)
+def a_fill_past_the_limit_trips_nothing(facts: Facts) -> None:
+    fill, message, _ = a_trip(facts)
+    message["events"].append(fill | {"fill": fill["fill"] | {"notional": "400"}})
+
+
+@caught_by(options.protection_trips_exactly)
+def a_group_trips_with_no_fill(facts: Facts) -> None:
+    trip, message, _ = told(facts, "group_cancelled", "protection")[0]
+    message["events"].append(trip)
+
+
+@caught_by(options.group_switches_fire)
+def a_quote_fills_after_its_switch_has_run_out(facts: Facts) -> None:
+    fill, message, feed = a_trip(facts)
+    stamp, place = message["at"]["stamp"], message["events"].index(fill)
+    late = {"at": message["at"] | {"stamp": stamp + 1}, "events": message["events"][place:]}
+    del message["events"][place:]
+    feed.messages.insert(feed.messages.index(message) + 1, message | late)
+    command = next(it for it in accepted(facts, "trade") if it.owner == feed.owner)
+    assert command.answer
+    command.action["instructions"].append({"type": "group_switch", "group": 1, "after": "5s"})
+    command.done["results"].append({"type": "cancelled", "orders": 0})
+    command.answer.body["stamp"] = stamp + 1 - 5 * SECOND
+
+
+@caught_by(options.orders_expire_on_time)
+def orders_expire_early(facts: Facts) -> None:
+    for sent in sent_options(facts):
+        sent["expires_at"] += 3_600 * SECOND
+
+
+@caught_by(options.orders_expire_on_time)
+def orders_fill_after_their_expiry(facts: Facts) -> None:
+    for sent in sent_options(facts):
+        sent["expires_at"] -= 20 * SECOND
+
+
+@caught_by(options.stops_trail_the_mark)
+def trailing_stops_move_back(facts: Facts) -> None:
+    for event, _, _ in told(facts, "order", "amended"):
+        order = event["order"]["order"]
+        order["trigger"]["mark"] = "1" if order["side"] == "sell" else "1000"
 
 
 @pytest.fixture(scope="module")
