@@ -94,3 +94,29 @@ fn a_refused_move_is_forgotten() {
     world.ask(rest.on_behalf_of(sub(1))).unwrap();
     assert_eq!((world.totals(), listed(&world, None)), ([1_000, 0, 0].map(usd), vec![]));
 }
+
+#[test]
+fn a_move_whose_answer_is_late_is_not_replaced() {
+    let (mut world, lien) = funded();
+    world.ask(moving(lien, sub(2), Some(HOUR))).unwrap();
+    world.home.wait(Span::seconds(120));
+    assert_eq!(code(world.ask(moving(lien, sub(3), Some(HOUR)))), "backlogged");
+
+    world.prove([Message::Drop { lien, amount: usd(60) }]);
+    assert_eq!([2, 3].map(|it| held(&world, sub(it))), [[0, 60].map(usd), [0, 0].map(usd)]);
+}
+
+#[test]
+fn a_move_that_seizures_have_left_nothing_for_can_be_replaced() {
+    let (mut world, lien) = funded();
+    world.ask(moving(lien, sub(2), Some(HOUR))).unwrap();
+    let upkeep = Upkeep::TopUp { lien, amount: usd(70), life: None };
+    world.ask(Action::FundSubAccount { account: sub(1), upkeep }).unwrap();
+    world.prove([seize(1, lien, 99)]);
+    assert_eq!(code(world.ask(moving(lien, sub(3), Some(HOUR)))), "backlogged");
+
+    world.prove([seize(2, lien, 1)]);
+    world.ask(moving(lien, sub(3), Some(HOUR))).unwrap();
+    world.prove([Message::Drop { lien, amount: usd(60) }]);
+    assert_eq!(held(&world, sub(3)), [0, 60].map(usd));
+}
