@@ -13,11 +13,15 @@ use wire::{ProofFault, Refusal};
 
 use crate::Gateway;
 use crate::limits::{JUNK_COST, UNSENT_BYTES_PAUSE};
+use crate::pacer::{Pacer, threads};
 use crate::places::{Place, Source};
 use crate::unsent::{Room, Unsent};
 
 /// The pause after failing to accept, which is usually for want of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+/// How many connections are accepted together for each thread, before other work has a turn. A crowd
+/// that arrives at once thus waits in the kernel's queue, and not ahead of those who are connected.
+const ACCEPTS_PER_THREAD: usize = 2;
 /// How often a large request that found no room looks again.
 const ROOM_PAUSE: Duration = Duration::from_millis(50);
 
@@ -27,6 +31,7 @@ pub struct Permit {
     place: Arc<Place>,
     /// Slows the connection when it sends junk, or opens subscriptions too fast.
     pub throttle: Arc<Throttle>,
+    pub(crate) pacer: Pacer,
     junk: Counter,
     unsent: Unsent,
     unfinished: Unsent,
@@ -98,6 +103,7 @@ impl Gateway {
     ) where
         F: Future<Output = io::Result<()>> + Send + 'static,
     {
+        let (at_once, mut count) = (ACCEPTS_PER_THREAD * threads(), 0);
         while let Some(accepted) = self.0.draining.run_until_cancelled(listener.accept()).await {
             match accepted {
                 Ok((stream, from)) => {
@@ -108,6 +114,7 @@ impl Gateway {
                     let permit = Permit {
                         place: Arc::new(place),
                         throttle: Arc::new(self.0.throttle.sibling()),
+                        pacer: self.0.pacer.clone(),
                         junk: self.0.metrics.junk.clone(),
                         unsent: self.0.unsent.clone(),
                         unfinished: self.0.unfinished.clone(),
@@ -125,6 +132,10 @@ impl Gateway {
                     tracing::warn!(%error, "a connection could not be accepted");
                     tokio::time::sleep(ACCEPT_PAUSE).await;
                 }
+            }
+            count = (count + 1) % at_once;
+            if count == 0 {
+                tokio::task::yield_now().await;
             }
         }
     }
