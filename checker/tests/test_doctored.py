@@ -3,6 +3,7 @@
 The record comes from `python -m checker --save FILE`, and is named by `CHECKER_RECORD`.
 """
 
+import gc
 import os
 import pickle
 from collections.abc import Callable, Iterator
@@ -525,6 +526,14 @@ def trailing_stops_move_back(facts: Facts) -> None:
     for event, _, _ in told(facts, "order", "amended"):
         order = event["order"]["order"]
         order["trigger"]["mark"] = "1" if order["side"] == "sell" else "1000"
+
+
+@pytest.fixture(autouse=True)
+def collect_garbage_afterwards() -> Iterator[None]:
+    """Otherwise the collector walks each copy of the record many times while it is being made."""
+    gc.disable()
+    yield
+    gc.enable()
 
 
 @pytest.fixture(scope="module")

@@ -269,7 +269,7 @@ impl Collateral {
         Done::Lien { lien }
     }
 
-    /// Passes the request on, and returns its deadline. Nothing is freed until the venue's `Drop` is proven here.
+    /// Passes the request on. Nothing is freed until the venue's `Drop` is proven here.
     pub(crate) fn ask_release(
         &mut self,
         context: &mut Context,
@@ -278,7 +278,7 @@ impl Collateral {
         amount: Option<Amount>,
         seize_max: Option<Usd>,
         within: Span,
-    ) -> Result<Height, Refusal> {
+    ) -> Result<(), Refusal> {
         let lien = self.lien_of(context, owner, id)?;
         self.require_room(context)?;
         funds::require(amount.unwrap_or(lien.remaining), lien.remaining)?;
@@ -289,7 +289,7 @@ impl Collateral {
             _ => Message::ReleaseRequested { lien: id, owner, amount, deadline, seize_max },
         };
         context.send(LedgerId::VENUE, request);
-        Ok(deadline)
+        Ok(())
     }
 
     fn set_asset(

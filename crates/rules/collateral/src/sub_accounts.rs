@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use imbl::OrdMap;
 use ledger::Context;
 use ledger::stored::{read_map, write_map};
-use wire::{Amount, Command, Height, Key, Lien, LienId, Outcome, Refusal, Span, Upkeep, Usd};
+use wire::{Amount, Command, Key, Lien, LienId, Outcome, Refusal, Span, Upkeep, Usd};
 
 use crate::{Collateral, funds};
 
@@ -24,8 +24,8 @@ pub(crate) struct Moves(
 pub(crate) struct Move {
     destination: Destination,
     amount_max: Amount,
-    /// The venue refuses its release after this.
-    deadline: Height,
+    /// The lien's `seized` if seizures take all that it held. Only then may the venue never answer.
+    seized_if_emptied: Amount,
 }
 
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -76,7 +76,8 @@ impl Collateral {
     ) -> Result<(), Refusal> {
         let (Destination { to, life }, now) = (destination, context.block);
         let lien = self.liens.get(id, now.height).filter(|it| command.signer.owns(&it.owner));
-        let Lien { owner, asset, remaining, .. } = lien.ok_or(Refusal::UnknownLien { lien: id })?;
+        let Lien { owner, asset, remaining, seized, .. } =
+            lien.ok_or(Refusal::UnknownLien { lien: id })?;
         command.signer.require_owner_of_both(&owner, &to)?;
         to.check_usable()?;
         let amount_max = amount.unwrap_or(remaining);
@@ -87,14 +88,16 @@ impl Collateral {
             self.check_new_lien(context, to, life)?;
         }
         let Moves(moves) = &self.totals.moves;
-        let is_moving = moves.get(&id.serial).is_some_and(|it| now.height <= it.deadline);
+        // An answer does not name its request, so a new move would take that of the one before.
+        let is_moving = moves.get(&id.serial).is_some_and(|it| seized < it.seized_if_emptied);
         if is_moving || moves.len() >= MOVES_MAX {
             return Err(Refusal::Backlogged);
         }
         let within = command.deadline.since(now.stamp);
-        let deadline = self.ask_release(context, owner, id, amount, seize_max, within)?;
+        self.ask_release(context, owner, id, amount, seize_max, within)?;
         self.funds.holders.charge_command(owner, asset, now.stamp);
-        self.totals.moves.0.insert(id.serial, Move { destination, amount_max, deadline });
+        let waiting = Move { destination, amount_max, seized_if_emptied: seized + remaining };
+        self.totals.moves.0.insert(id.serial, waiting);
         Ok(())
     }
 
