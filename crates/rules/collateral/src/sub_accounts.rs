@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use imbl::OrdMap;
 use ledger::Context;
 use ledger::stored::{read_map, write_map};
-use wire::{Amount, Command, Key, Lien, LienId, Outcome, Refusal, Span, Upkeep, Usd};
+use wire::{Amount, Command, Event, Key, Lien, LienId, Outcome, Refusal, Span, Upkeep, Usd};
 
 use crate::{Collateral, funds};
 
@@ -101,17 +101,21 @@ impl Collateral {
         Ok(())
     }
 
-    /// Passes on what has just been `dropped` from `lien`. All was checked when the move began.
+    /// Passes on what has just been `dropped` from `lien`.
     pub(crate) fn finish_move(
         &mut self,
         context: &mut Context,
-        Lien { owner, asset, .. }: Lien,
+        Lien { id: lien, owner, asset, .. }: Lien,
         dropped: Amount,
         Move { destination: Destination { to, life }, amount_max, .. }: Move,
     ) {
         let amount = dropped.min(amount_max);
         if amount == Amount::ZERO {
             return;
+        }
+        // The amount and both holdings may have changed since the move began.
+        if let Err(refusal) = self.funds.holders.check_transfer(owner, to, asset, amount) {
+            return context.emit(Event::ReleaseRefused { owner, lien, refusal });
         }
         self.funds.transfer(context, owner, to, asset, amount).expect("it was just freed");
         self.drop_keeper_if_empty(owner, asset);

@@ -1,6 +1,6 @@
 //! Moves of collateral: what a drop frees goes on only where its owner's parent asked.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use wire::*;
 
@@ -17,6 +17,8 @@ pub struct Moves {
     asked: Map<LienId, Asked>,
     /// Those that the current block's events show.
     shown: VecDeque<Shown>,
+    /// The liens whose moves it has refused for the limit on small holders, which the audit does not count.
+    too_small: BTreeSet<LienId>,
 }
 
 struct Asked {
@@ -59,6 +61,7 @@ impl Moves {
             }
         }
         self.shown.clear();
+        self.too_small.clear();
         let mut new = None;
         for event in block.record.effects.events.iter().rev() {
             match *event {
@@ -74,6 +77,9 @@ impl Moves {
                     if let Some(next) = self.shown.front_mut() {
                         next.source.get_or_insert(lien);
                     }
+                }
+                Event::ReleaseRefused { lien, refusal: Refusal::BelowMinimum { .. }, .. } => {
+                    self.too_small.insert(lien);
                 }
                 Event::Operated { ref operation }
                     if matches!(**operation, Operation::RepairLink { .. }) =>
@@ -109,7 +115,8 @@ impl Collateral {
         let Some(Shown { to, amount, new, .. }) =
             is_shown.then(|| self.moves.shown.pop_front()).flatten()
         else {
-            require!(out, asked.is_none(), WrongLien, "what lien {id} dropped was not moved");
+            let may_stay = asked.is_none() || self.moves.too_small.contains(&id);
+            require!(out, may_stay, WrongLien, "what lien {id} dropped was not moved");
             return;
         };
         let is_allowed = match &asked {

@@ -171,3 +171,21 @@ fn a_transfer_of_more_cash_than_the_account_has_is_caught() {
         }
     });
 }
+
+#[test]
+fn a_move_that_would_now_make_one_small_holder_too_many_leaves_its_units_free() {
+    let (mut world, amount) = (World::found(HOUR), Amount::whole(500));
+    world.operate(FIRST, Operation::SetMinimumBalance { asset: DOLLARS, amount }).unwrap();
+    let liens = [1, 2].map(|it| fund(&mut world, sub(it)));
+    let grant = |it: u64| Grant { to: trader(&it.to_string()).public(), amount: Amount(1) };
+    let grants = (1..collateral::SMALL_HOLDERS_MAX).map(grant).collect();
+    let issuer = fixtures::key("issuer", FIRST, 0);
+    world.run(FIRST, &issuer, Action::Mint { asset: DOLLARS, grants }).unwrap();
+
+    ask(&mut world, FIRST, moving(liens[0], sub(3))).unwrap();
+    ask(&mut world, FIRST, moving(liens[1], sub(4))).unwrap();
+    world.pass(4);
+    let claims = [1, 2, 3, 4].map(|it| claimed(&world, sub(it)));
+    assert_eq!(claims, [600, 600, 400, 0].map(Amount::whole));
+    assert_eq!(world.tape.audit().violations, []);
+}
