@@ -4,6 +4,8 @@ from checker.record import Record
 from checker.units import Json
 
 _PATHS = {
+    "a payout",
+    "a seizure in a breach",
     "a move",
     "a cash transfer",
     "a bracket's leg",
@@ -26,6 +28,10 @@ def paths_not_taken(record: Record) -> list[str]:
 
 def _path(event: Json, of_parent: bool) -> str | None:
     match event:
+        case {"type": "payout"}:
+            return "a payout"
+        case {"type": "seizure", "seizure": {"reason": "breach"}}:
+            return "a seizure in a breach"
         case {"type": "claim", "change": "locked"} if of_parent:  # It locks nothing for itself.
             return "a move"
         case {"type": "cash", "reason": {"type": "transfer"}}:

@@ -131,6 +131,7 @@ def orders_expire_on_time(facts: Facts) -> Findings:
 def _switch_times(facts: Facts, owner: str) -> list[tuple[int, int]]:
     """Each group whose switch surely ran out, since nothing can have set it again, and when."""
     settings = []
+    cuts = [fault for fault in facts.record.faults if fault.what == "power cut"]
     for command in facts.commands(owner, "trade"):
         for place, asked in enumerate(command.action["instructions"]):
             if asked["type"] != "group_switch":
@@ -138,6 +139,10 @@ def _switch_times(facts: Facts, owner: str) -> list[tuple[int, int]]:
             if command.answer is None:
                 settings.append((asked, command.deadline - DEADLINE_MAX, command.deadline))
             elif command.accepted and command.done["results"][place]["type"] != "refused":
+                # A power cut may fire a switch early, and that disarms it.
+                until = command.answer.received + span(asked["after"] or "")
+                if any(command.sent < cut.end and cut.start < until for cut in cuts):
+                    asked = asked | {"after": None}
                 settings.append((asked, command.answer.body["stamp"], command.answer.body["stamp"]))
     times = []
     for asked, start, end in settings:
