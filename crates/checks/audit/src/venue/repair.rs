@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
 use super::Venue;
-use super::account::Held;
+use super::account::{Held, UNKNOWN_EXPIRY};
 use super::links::Lean;
 use crate::report::{Findings, require};
 use crate::totals::Tally;
@@ -172,7 +172,7 @@ impl Venue {
             stated.cash_max
         );
         let mut due = self.totals_that_differ(ledger, stated, agreed);
-        let lost = self.claims_that_differ(ledger, stated, height);
+        let lost = self.claims_that_differ(ledger, stated, height, said);
         let is_sound = due.is_empty() && lost.is_empty();
         require!(
             out,
@@ -251,7 +251,13 @@ impl Venue {
         found
     }
 
-    fn claims_that_differ(&self, ledger: LedgerId, stated: &Stated, height: Height) -> Found {
+    fn claims_that_differ(
+        &self,
+        ledger: LedgerId,
+        stated: &Stated,
+        height: Height,
+        said: &[Difference],
+    ) -> Found {
         let mut found = Found::new();
         let seized_whole = self.accounts.iter().flat_map(|(owner, book)| {
             let seizures = book
@@ -270,8 +276,13 @@ impl Venue {
             let held = lien.map_or(Amount::ZERO, |(_, lien)| lien.amount);
             let is_shorter =
                 self.version >= Version::V3 && lien.is_some_and(|(_, it)| it.expiry < claim.expiry);
-            let of = (owner, claim.asset, encode(&Subject::Claim { lien: claim.lien }));
-            if claim.expiry <= height && lien.is_none() {
+            let subject = Subject::Claim { lien: claim.lien };
+            let of = (owner, claim.asset, encode(&subject));
+            let has_expired = match claim.expiry {
+                UNKNOWN_EXPIRY => said.iter().all(|it| it.subject != subject),
+                expiry => expiry <= height,
+            };
+            if has_expired && lien.is_none() {
                 continue;
             } else if claim.amount > held || is_shorter && claim.amount > Amount::ZERO {
                 found.insert(of, (claim.amount, held));

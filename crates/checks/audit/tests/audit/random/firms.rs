@@ -273,3 +273,8 @@ fn audit_firms(seed: u64) -> Result<Coverage, String> {
 fn histories_of_firms_that_use_every_feature_are_clean_and_the_same_on_every_replica() {
     audit_seeds_of(6, audit_firms);
 }
+
+#[test]
+fn a_lien_that_was_seized_whole_before_an_export_may_expire_before_a_repair() {
+    audit_disasters(75, &mut Chaos::with_firms(75, Version::V4)).unwrap();
+}
