@@ -1,4 +1,4 @@
-//! What a gateway counts and times. `docs/gateway.md` describes each metric.
+//! What a gateway counts and times. `docs/reference.md` is generated from the help strings.
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -51,20 +51,35 @@ impl Default for Metrics {
             connections: add(to, "connections", "Open connections", Gauge::default()),
             subscribers: add(to, "subscribers", "Clients' subscriptions", Gauge::default()),
             topics: add(to, "topics", "Subscriptions held at followers", Gauge::default()),
-            commands: add(to, "command_seconds", "From forwarding to the answer", seconds()),
-            queries: add(to, "query_seconds", "From asking to the answer", seconds()),
-            resnapshots: add(to, "resnapshots", "Readers that missed updates", Counter::default()),
+            commands: add(
+                to,
+                "command_seconds",
+                "How long a ledger takes to answer a command",
+                seconds(),
+            ),
+            queries: add(
+                to,
+                "query_seconds",
+                "How long a ledger takes to answer a query",
+                seconds(),
+            ),
+            resnapshots: add(
+                to,
+                "resnapshots",
+                "Readers that missed updates and were given a snapshot",
+                Counter::default(),
+            ),
             shared_proofs: add(
                 to,
                 "shared_proofs",
-                "Deliveries made only once",
+                "Deliveries that another relay had just made",
                 Counter::default(),
             ),
-            executed: add(to, "executed_block", "The follower's newest block", Family::default()),
+            executed: add(to, "executed_block", "The newest block heard of", Family::default()),
             unbacked: add(
                 to,
                 "unbacked",
-                "What the last statement found not backed",
+                "How much the last statement of backing found not backed",
                 Family::default(),
             ),
             backing_proven: add(
@@ -73,25 +88,60 @@ impl Default for Metrics {
                 "The Unix time of the last statement that compared every ledger",
                 Family::default(),
             ),
-            history_through: add(to, "history_block", "The last block stored", Family::default()),
-            history_gaps: add(to, "history_gaps", "Runs of blocks not stored", Family::default()),
+            history_through: add(
+                to,
+                "history_block",
+                "The last block that the history has stored",
+                Family::default(),
+            ),
+            history_gaps: add(
+                to,
+                "history_gaps",
+                "Runs of blocks that the history has lost",
+                Family::default(),
+            ),
             history_gap_found: add(
                 to,
                 "history_gap_found_seconds",
-                "The Unix time at which this process last found one",
+                "The Unix time at which this process last found a gap",
                 Family::default(),
             ),
-            history_behind: add(to, "history_behind_seconds", "Its lag", Family::default()),
-            history_stuck: add(to, "history_stuck", "1 while it is stuck", Family::default()),
+            history_behind: add(
+                to,
+                "history_behind_seconds",
+                "How far the history lags its ledger",
+                Family::default(),
+            ),
+            history_stuck: add(
+                to,
+                "history_stuck",
+                "1 while the history is stuck",
+                Family::default(),
+            ),
             history_damaged: add(
                 to,
                 "history_damaged",
-                "Reads that met damage",
+                "Reads that met damage, or a statement that does not add up",
                 Counter::default(),
             ),
-            history_failures: add(to, "history_failures", "Failed writes", Counter::default()),
-            history_segments: add(to, "history_segments", "Sealed segments", Family::default()),
-            history_bytes: add(to, "history_bytes", "What it takes on disk", Family::default()),
+            history_failures: add(
+                to,
+                "history_failures",
+                "Writes to the history that failed",
+                Counter::default(),
+            ),
+            history_segments: add(
+                to,
+                "history_segments",
+                "Segments that are present, dropped or missing",
+                Family::default(),
+            ),
+            history_bytes: add(
+                to,
+                "history_bytes",
+                "The size of the live file, and of the segments",
+                Family::default(),
+            ),
             history_unsealed: add(
                 to,
                 "history_unsealed_entries",

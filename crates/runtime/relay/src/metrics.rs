@@ -1,4 +1,4 @@
-//! What a relay counts. `docs/relays.md` describes each metric.
+//! What a relay counts. `docs/reference.md` is generated from the help strings.
 
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
@@ -54,9 +54,17 @@ impl Metrics {
         let mut registry = Registry::with_prefix("tidewater_relay");
         registry.register("first", "Proofs that this relay brought first", first);
         registry.register("duplicates", "Proofs that brought nothing new", duplicates);
-        registry.register("refusals", "Calls that the destination refused", refusals);
+        registry.register(
+            "refusals",
+            "Calls that the destination refused, by the refusal's code or the proof's fault",
+            refusals,
+        );
         registry.register("waiting", "Messages that the destination lacks", waiting);
-        registry.register("oldest_seconds", "How long the oldest of them has waited", oldest);
+        registry.register(
+            "oldest_seconds",
+            "How long the oldest message has waited. It reads high while acknowledgements are late",
+            oldest,
+        );
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &registry)
             .expect("writing to memory cannot fail");

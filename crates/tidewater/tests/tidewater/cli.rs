@@ -26,14 +26,15 @@ async fn every_command_has_an_example_a_completion_and_a_place_in_the_manual() {
     let listed = help.lines().skip_while(|line| *line != "Commands:").skip(1);
     let names =
         listed.map_while(|line| line.split_whitespace().next()).filter(|name| *name != "help");
-    let (manual, names) = (include_str!("../../../../docs/cli.md"), names.collect::<Vec<_>>());
+    let (manual, names) =
+        (include_str!("../../../../docs/reference.md"), names.collect::<Vec<_>>());
     assert!(names.len() > 25);
     for name in names {
         let help = shell.text(&format!("{name} --help")).await;
         let example = help.split_once("Example").map_or("", |(_, example)| example);
         assert!(example.contains(&format!("tidewater {name}")), "{name} has no example");
         assert!(completions.contains(&format!("tidewater,{name})")), "{name} has no completion");
-        assert!(manual.contains(&format!("| `{name}")), "{name} is not in docs/cli.md");
+        assert!(manual.contains(&format!("| `{name}`")), "{name} is not in docs/reference.md");
     }
 }
 

@@ -1,4 +1,4 @@
-//! What a replica counts and times. `docs/monitoring.md` describes each metric.
+//! What a replica counts and times. `docs/reference.md` is generated from the help strings.
 
 mod relays;
 mod takings;
@@ -79,28 +79,85 @@ impl Metrics {
         let add = &mut registry;
         Self {
             stages,
-            refusals: metric(add, "refusals", "Calls refused outside the log"),
+            refusals: metric(
+                add,
+                "refusals",
+                "Calls refused outside the log, such as for overload or a bad signature",
+            ),
             blocks: metric(add, "blocks", "Blocks executed"),
-            block_threads: metric(add, "block_threads", "Threads used, added up over blocks"),
+            block_threads: metric(
+                add,
+                "block_threads",
+                "Threads that executed each block, added up over all blocks",
+            ),
             commands: metric(add, "commands", "Commands executed"),
             proofs: metric(add, "proofs", "Proofs executed"),
             messages: metric(add, "messages_sent", "Messages put on lanes"),
-            certificates: metric(add, "certificates", "Checkpoints seen to become final"),
-            state_comparisons: metric(add, "state_comparisons", "State hashes that three share"),
-            divergences: metric(add, "divergences", "Times that this state differed"),
-            signature_rechecks: metric(add, "signature_rechecks", "Signatures checked again"),
-            trades_attested: metric(add, "trades_attested", "Trades checked beside the leader"),
-            attestations_missed: metric(add, "attestations_missed", "Batches that went without"),
-            forged_commands: metric(add, "forged_commands", "Bad signatures that a leader logged"),
-            connections_cut: metric(add, "connections_cut", "Connections ended to make room"),
-            record_failures: metric(add, "record_failures", "Failures to keep records"),
-            history_kept_seconds: metric(add, "history_kept_seconds", "A history's longest outage"),
+            certificates: metric(
+                add,
+                "certificates",
+                "Checkpoints seen to become final. A follower without readers of proofs sees one \
+                 a pace for each link",
+            ),
+            state_comparisons: metric(
+                add,
+                "state_comparisons",
+                "State hashes on which it agreed with two peers",
+            ),
+            divergences: metric(
+                add,
+                "divergences",
+                "Times that its state differed from three peers'",
+            ),
+            signature_rechecks: metric(
+                add,
+                "signature_rechecks",
+                "Commands whose signature it checked after the leader",
+            ),
+            trades_attested: metric(
+                add,
+                "trades_attested",
+                "Trades that it checked beside the leader, to attest them",
+            ),
+            attestations_missed: metric(
+                add,
+                "attestations_missed",
+                "Batches that it led and no follower attested in time",
+            ),
+            forged_commands: metric(
+                add,
+                "forged_commands",
+                "Committed commands with a bad signature, which only a lying leader logs",
+            ),
+            connections_cut: metric(
+                add,
+                "connections_cut",
+                "Connections ended for reading too slowly, or to make room",
+            ),
+            record_failures: metric(add, "record_failures", "Failures to write records"),
+            history_kept_seconds: metric(
+                add,
+                "history_kept_seconds",
+                "About how long a history may be away and still catch up from this replica",
+            ),
             summary_bytes: metric(add, "summary_bytes", "Summaries of old records, on disk"),
-            summary_bytes_max: metric(add, "summary_bytes_max", "Their bound"),
+            summary_bytes_max: metric(
+                add,
+                "summary_bytes_max",
+                "The most disk that summaries may take",
+            ),
             connections: metric(add, "connections", "Open client connections"),
             feeds: metric(add, "feeds", "Open feeds"),
-            waiting_bytes: metric(add, "waiting_bytes", "Commands waiting for their check"),
-            missing_keys: metric(add, "missing_keys", "Link keys needed and not held"),
+            waiting_bytes: metric(
+                add,
+                "waiting_bytes",
+                "On the leader, traders' commands that wait for their check or their block",
+            ),
+            missing_keys: metric(
+                add,
+                "missing_keys",
+                "Link keys that it should sign with and does not hold",
+            ),
             relays: Relays::default(),
             takings: Takings::default(),
             registry,

@@ -21,10 +21,14 @@ pub fn ask(state: &mut dyn LiveState) -> Option<Vec<Supply>> {
 }
 
 pub fn read(registry: &mut Registry, assets: &[Supply], takings: &Takings) {
-    let locked: Labelled = metric(registry, "locked", "The units in live liens");
-    let pooled: Labelled = metric(registry, "pool_held", "The units in the venue's pool");
-    let seizures: Units = metric(registry, "seized", "Units that the venue has seized");
-    let payouts: Units = metric(registry, "paid_out", "Units that the venue has paid out");
+    let locked: Labelled =
+        metric(registry, "locked", "On a collateral ledger, the units in live liens");
+    let pooled: Labelled =
+        metric(registry, "pool_held", "On a collateral ledger, the units in the venue's pool");
+    let seizures: Units =
+        metric(registry, "seized", "Units seized on this ledger since the replica started");
+    let payouts: Units =
+        metric(registry, "paid_out", "Units paid out on this ledger since the replica started");
     let units = |millionths: u128| millionths as f64 / 1e6;
     for supply in assets {
         let (label, Taken { seized, paid_out }) =

@@ -23,7 +23,7 @@ type ReadAsset = fn(&AssetRisk) -> Amount;
 
 const LINK_GAUGES: [Definition<ReadLink>; 5] = [
     ("link_backlog", "Messages sent and not acknowledged", |link, _| Some(link.backlog() as f64)),
-    ("link_oldest_seconds", "How long the oldest of them has waited", |link, _| {
+    ("link_oldest_seconds", "The age of the oldest unacknowledged message", |link, _| {
         Some(seconds(link.oldest_age()))
     }),
     ("link_lag_seconds", "The age of the newest echo", |link, _| link.lag.map(seconds)),
@@ -35,14 +35,16 @@ const LINK_GAUGES: [Definition<ReadLink>; 5] = [
 
 const MARKET_GAUGES: [Definition<ReadMarket>; 3] = [
     ("open_interest", "The contracts that longs hold", |it| it.open_interest.wide()),
-    ("open_interest_cap", "The most that they may hold", |it| it.market.open_interest_cap.wide()),
+    ("open_interest_cap", "The most contracts that longs may hold", |it| {
+        it.market.open_interest_cap.wide()
+    }),
     ("fund_risk_dollars", "What the fund has taken over in this interval", |it| it.fund_risk.0),
 ];
 
 const ASSET_GAUGES: [Definition<ReadAsset>; 5] = [
     ("supply_cap", "The most units that the venue counts", |it| it.supply_cap),
-    ("supply_room", "The units left under that cap", |it| it.room),
-    ("pool", "The units in the pool", |it| it.pool),
+    ("supply_room", "The units left under the supply cap", |it| it.room),
+    ("pool", "At the venue, the units in the pool", |it| it.pool),
     ("outflow_limit", "The units that may be paid out in an hour", |it| it.outflow_limit),
     ("outflow_available", "The units that may be paid out now", |it| it.outflow_available),
 ];
@@ -64,20 +66,36 @@ pub fn read(node: &Node, state: Option<(Risk, Listings)>) -> Registry {
     let active = head.as_ref().map_or(f64::NAN, |head| head.version.number().into());
     let supported = node.config.options.version_max.number().into();
     let readings = [
-        ("sound", "1 while it may sign and answer", node.require_sound().is_ok().into()),
+        (
+            "sound",
+            "1 while the replica may sign and answer, and 0 while it starts, rejoins or is rebuilt",
+            node.require_sound().is_ok().into(),
+        ),
         ("is_leader", "1 while it leads", (status.role == Role::Leader).into()),
         ("has_leader", "1 while it knows a leader", status.leader.is_some().into()),
         ("lost_data", "1 until it has replaced data that it lost", status.lost_data.into()),
-        ("disk_stalled", "1 while a write has waited over 2 s", status.is_disk_stalled().into()),
+        (
+            "disk_stalled",
+            "1 while a write to its log has waited over 2 s, so that it helps to commit nothing",
+            status.is_disk_stalled().into(),
+        ),
         ("active_version", "The version of the rules that its state runs", active),
-        ("supported_version", "The newest version that it can run", supported),
+        ("supported_version", "The newest version of the rules that it can run", supported),
         ("term", "The highest term seen", status.term as f64),
         ("height", "The height of the last block executed", status.executed.height.0 as f64),
         ("log_index", "The last entry in the log", progress.last_index as f64),
         ("executed_index", "The last block executed", status.executed.number as f64),
         ("snapshot_index", "The last entry in the snapshot", progress.snapshot_index as f64),
-        ("block_age_seconds", "Time since a block was executed", age.map_or(f64::NAN, seconds)),
-        ("clock_offset_seconds", "Ledger clock less wall clock", offset.unwrap_or(f64::NAN) / 1e6),
+        (
+            "block_age_seconds",
+            "Time since a block was executed. An idle ledger has one each pace",
+            age.map_or(f64::NAN, seconds),
+        ),
+        (
+            "clock_offset_seconds",
+            "The ledger's clock less the wall clock. It reads low while old blocks are replayed",
+            offset.unwrap_or(f64::NAN) / 1e6,
+        ),
     ];
     for (name, help, value) in readings {
         metric::<Reading>(&mut registry, name, help).set(value);
@@ -96,7 +114,11 @@ pub fn read(node: &Node, state: Option<(Risk, Listings)>) -> Registry {
         read_links(&mut registry, node, &Vec::from_iter(links.iter().filter(|it| !has_left(it))));
     }
     if status.role == Role::Leader {
-        let relays: Labelled = metric(&mut registry, "link_relays", "Relays that delivered lately");
+        let relays: Labelled = metric(
+            &mut registry,
+            "link_relays",
+            "On the leader, the relays that delivered in the last 10 s",
+        );
         let ledgers = node.deployment().ledgers;
         for peer in links.iter().filter(|link| !link.retired).map(|link| link.peer) {
             let name = ledgers[peer.index()].name.clone();
@@ -132,7 +154,8 @@ fn read_prices(registry: &mut Registry, listings: &Listings, links: &[LinkView])
     let markets = listings.markets.iter().filter(trades).map(|it| (&it.market.name, it.doubt));
     let assets = listings.assets.iter().filter(counts).map(|it| (&it.asset.name, it.doubt));
     let stale: Labelled = metric(registry, "price_stale", "1 while the price is too old");
-    let suspect: Labelled = metric(registry, "price_suspect", "1 while a jump is held back");
+    let suspect: Labelled =
+        metric(registry, "price_suspect", "1 while a jump in the price is held back");
     let doubted: Reading =
         metric(registry, "prices_in_doubt", "Prices that are too old or suspect");
     for (name, doubt) in markets.chain(assets) {
@@ -166,14 +189,18 @@ fn read_venue(registry: &mut Registry, risk: &Risk, listings: &Listings) {
         ),
         (
             "fund_total_cap_dollars",
-            "And in all markets together",
+            "What the fund may take over in all markets together",
             fund_cap(listings.fund_total_cap),
         ),
         ("paused", "1 while the venue fills nothing", risk.pause.is_some().into()),
         ("accounts_in_breach", "Accounts waiting for liquidation", risk.in_breach as f64),
         ("fund_value_dollars", "What the insurance fund is worth", dollars(risk.fund_value)),
         ("deficit_dollars", "Gains that nothing backs", dollars(risk.deficit)),
-        ("written_down_dollars", "Gains taken and not repaid", dollars(risk.written_down)),
+        (
+            "written_down_dollars",
+            "Gains written down and not yet repaid",
+            dollars(risk.written_down),
+        ),
     ];
     for (name, help, value) in readings {
         metric::<Reading>(registry, name, help).set(value);

@@ -1,4 +1,4 @@
-//! What a standby counts. `docs/monitoring.md` describes each metric.
+//! What a standby counts. `docs/reference.md` is generated from the help strings.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -44,10 +44,14 @@ impl Metrics {
 
         let mut registry = Registry::with_prefix("tidewater_standby");
         for (name, help, value) in [
-            ("lag_seconds", "The age of the newest block on disk", lag.as_secs_f64()),
-            ("block", "The number of that block", block as f64),
+            (
+                "lag_seconds",
+                "The age of the newest synced block, by this machine's clock",
+                lag.as_secs_f64(),
+            ),
+            ("block", "The newest block that is synced in its complete copy", block as f64),
             ("checked_block", "The last block whose state had the replicas' hash", checked as f64),
-            ("unchecked_bytes", "The log after that block", unchecked as f64),
+            ("unchecked_bytes", "The log that a restore would execute", unchecked as f64),
         ] {
             let gauge = Gauge::<f64, AtomicU64>::default();
             gauge.set(value);
@@ -56,7 +60,7 @@ impl Metrics {
         for (name, help, counter) in [
             ("seeds", "New copies that were completed", &self.seeds),
             ("divergences", "States that differed from the replicas'", &self.divergences),
-            ("received_bytes", "Bytes of log and snapshots", &self.received_bytes),
+            ("received_bytes", "Bytes of log and snapshots received", &self.received_bytes),
         ] {
             registry.register(name, help, counter.clone());
         }

@@ -71,7 +71,7 @@ async fn leadership_is_handed_over_and_replicas_restart_one_by_one() {
     let leader = rig.cluster.leader(SALTMARSH).await.unwrap().0;
     let successor = (leader + 3) % 5;
     run(&rig.shell, may_stop, &machine(&rig, SALTMARSH, leader)).await;
-    let hand_over = runbook("Hand over leadership").next();
+    let hand_over = runbook("Transfer leadership").next();
     enact(&rig, SALTMARSH, hand_over, &machine(&rig, SALTMARSH, successor)).await;
     // The log, because a starved machine may have held another election since.
     let log = rig.site().log(replica(SALTMARSH, successor));
