@@ -56,3 +56,10 @@ they can fail, all four fixes were switched off at once, and 100 seeds were run.
 
 One more failed in a link's repair, and was not examined. With the fixes on, seed 148 showed that a wrong state may rightly be outvoted,
 which the simulator had taken for a failure.
+
+## Past runs
+
+Of 7,100 seeds from 50,000 to 59,999, run with `--keep-going` in release builds of `c0450bed` to `95aa2911`, four failed. One was a mistake in the simulator. The faults behind the other three are fixed.
+A seed averages 12 simulated seconds, and takes about 7 s of one core of a cloud virtual machine.
+
+`fuzz/run 300` found no failure at `ad49a879`. On a busy machine, the targets got through from 6,000 inputs for `messages` to 3 million for `peers`.
