@@ -388,7 +388,7 @@ export interface paths {
         /**
          * Run a signed command
          * @description It runs at most once, and never after its deadline. The same body sent again, to any gateway,
-         *     gets the first result, which is kept until five seconds past the deadline.
+         *     gets the first result, which is kept until 22 seconds past the deadline at the venue, and five elsewhere.
          */
         post: operations["submit"];
         delete?: never;

@@ -61,7 +61,7 @@ async fn clock(State(gateway): State<Gateway>, LedgerPath(ledger): LedgerPath) -
 /// Run a signed command
 ///
 /// It runs at most once, and never after its deadline. The same body sent again, to any gateway,
-/// gets the first result, which is kept until five seconds past the deadline.
+/// gets the first result, which is kept until 22 seconds past the deadline at the venue, and five elsewhere.
 #[utoipa::path(post, path = "/v1/commands", request_body = Signed, responses(
     (status = OK, body = Accepted),
     (status = CONFLICT, body = Problem, description = "The ledger refused it, for good"),

@@ -22,16 +22,17 @@ impl AccountRef<'_> {
 }
 
 impl Traders {
-    /// The account that `signer` is trading for, or `None` if that is its own and is not open.
+    /// The account that `signer` is trading for, or `None` if it owns that and it is not open.
     pub(crate) fn authorise(
         &self,
         shared: &Shared,
         signer: &Key,
         account: Option<&Key>,
     ) -> Result<Option<AccountId>, Refusal> {
-        let Some(owner) = account.filter(|owner| *owner != signer) else {
-            return Ok(self.accounts.find(signer));
-        };
+        let owner = account.unwrap_or(signer);
+        if signer.owns(owner) {
+            return Ok(self.accounts.find(owner));
+        }
         self.accounts
             .find(owner)
             .filter(|id| self.account(shared, *id).allows(signer))

@@ -92,6 +92,13 @@ fn an_agent_chooses_only_leverage() {
 }
 
 #[test]
+fn a_parent_is_told_to_fund_a_sub_account_before_it_chooses_for_it() {
+    let account = Some(SubAccount::numbered(1).key(&key('A')));
+    let outcome = plain().run('A', Action::Prefer { account, preference: margin("0.5") });
+    assert!(outcome.unwrap_err().to_string().contains("lock some"));
+}
+
+#[test]
 fn an_account_that_empties_is_told_that_its_choices_end() {
     let mut desk = plain();
     let lien = desk.lock('A', USD, "1000");

@@ -33,7 +33,7 @@ pub struct Backup {
 /// Fill a data folder from a backup. The ledger then signs nothing until its links are repaired
 #[derive(clap::Args)]
 #[command(after_help = "\
-This is for a ledger that has lost all five disks. A lost replica needs only an empty folder.
+This is for a ledger that has lost three or more disks. A lost replica needs only an empty folder.
 
 Example:
   tidewater operator restore backup-monday --ledger saltmarsh --data data")]

@@ -211,7 +211,9 @@ impl Move {
         let arrived = has_left(&from, lien).await;
         let (asset, name) = (labels.asset_name(lien.asset), name_of(&to, &labels));
         let text = match arrived {
-            true => format!("Moved {asset} from lien {id} to {name}."),
+            true => format!(
+                "Moved {asset} from lien {id} to {name}. `tidewater sub-account list` shows what each now has."
+            ),
             false => "Asked, and it has not arrived. See `tidewater sub-account list`.".to_owned(),
         };
         output.show(&json!({ "lien": id, "to": to, "arrived": arrived }), text)
