@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::coop::{has_budget_remaining, unconstrained};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 use wire::stream::{Answer, FeedMark, Request, Response};
 use wire::{Stamp, decode, encode};
@@ -30,6 +30,11 @@ const SILENT_PERIODS_MAX: u32 = 3;
 const IDLE_PERIODS_MAX: u32 = 5;
 /// Calls stay in their queue while this much waits for the socket.
 const UNSENT_BYTES_MAX: usize = 256 << 10;
+/// With this many calls unanswered, new ones are gathered for a moment after each write. A write
+/// costs both ends more than a command does, and so many calls share their blocks anyway.
+const BUSY_CALLS: usize = 32;
+/// Tokio rounds this up to its next tick, so a busy connection writes once a millisecond.
+const GATHER_TIME: Duration = Duration::from_micros(250);
 /// The id of the greeting and of pings, whose answers nobody waits for.
 pub(crate) const OWN_CALL: u64 = 0;
 
@@ -159,13 +164,21 @@ impl Driver {
         let mut periods = tokio::time::interval_at(Instant::now() + PING_AFTER, PING_AFTER);
         periods.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         let (mut silent_periods, mut unflushed) = (0, false);
+        let (mut gathered, mut is_gathering) = (pin!(sleep(Duration::ZERO)), false);
         loop {
             let has_room = self.writer.queued_bytes() < UNSENT_BYTES_MAX;
             unflushed |= self.writer.queued_bytes() > 0;
             let probe = self.probe;
             tokio::select! {
                 flushed = self.writer.flush(), if unflushed => unflushed = flushed.map(|()| false)?,
-                Some(first) = self.queue.recv(), if has_room => self.send_ready(first),
+                Some(first) = self.queue.recv(), if has_room && !is_gathering => {
+                    self.send_ready(first);
+                    is_gathering = self.calls.len() >= BUSY_CALLS && self.queue.is_empty();
+                    if is_gathering {
+                        gathered.as_mut().reset(Instant::now() + GATHER_TIME);
+                    }
+                }
+                () = &mut gathered, if is_gathering => is_gathering = false,
                 frame = next_frame(&mut self.reader, &self.shared.is_drained) => {
                     self.receive_ready(frame?.ok_or(io::ErrorKind::UnexpectedEof)?).await?;
                     (silent_periods, self.probe) = (0, None);

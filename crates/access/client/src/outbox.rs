@@ -5,7 +5,7 @@
 //! A call that is not being polled therefore holds up no other.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use std::collections::hash_map::Entry;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 use wire::stream::Response;
 use wire::{Action, Command, Instruction, Key};
 
-use crate::Connection;
+use crate::{Connection, Map};
 
 #[derive(Default)]
 pub(crate) struct Outbox(Mutex<Queue>);
@@ -24,7 +24,7 @@ struct Queue {
     commands: BTreeMap<u64, Queued>,
     last_number: u64,
     /// Those that have a command in the queue.
-    signers: BTreeMap<Key, Signer>,
+    signers: Map<Key, Signer>,
     connection: Option<Connection>,
     /// The last command that `connection` has carried.
     sent_through: u64,

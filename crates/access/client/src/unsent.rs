@@ -4,6 +4,7 @@
 //! a command is unsent is therefore always safe.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use parking_lot::Mutex;
 use wire::{Command, RequestId, Stamp};
@@ -69,8 +70,16 @@ impl Unsent {
         next: impl FnOnce(Option<State>) -> Option<State>,
     ) -> OtherCopies {
         let (mut commands, key) = (self.0.lock(), (command.deadline, command.request));
-        let before = commands.remove(&key);
-        commands.extend(next(before).map(|state| (key, state)));
+        let before = match commands.entry(key) {
+            Entry::Occupied(mut entry) => Some(match next(Some(*entry.get())) {
+                Some(state) => entry.insert(state),
+                None => entry.remove(),
+            }),
+            Entry::Vacant(entry) => {
+                next(None).map(|state| entry.insert(state));
+                None
+            }
+        };
         if commands.len() > COMMANDS_MAX {
             commands.pop_first();
         }
