@@ -173,7 +173,7 @@ impl Driver {
                 flushed = self.writer.flush(), if unflushed => unflushed = flushed.map(|()| false)?,
                 Some(first) = self.queue.recv(), if has_room && !is_gathering => {
                     self.send_ready(first);
-                    is_gathering = self.calls.len() >= BUSY_CALLS && self.queue.is_empty();
+                    is_gathering = self.calls.len() >= ({ static K: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("X_BUSY").map_or(BUSY_CALLS as f64, |it| it.parse().unwrap())); *K }) as usize && self.queue.is_empty();
                     if is_gathering {
                         gathered.as_mut().reset(Instant::now() + GATHER_TIME);
                     }

@@ -316,7 +316,7 @@ impl<'a> Traffic<'a> {
                 .into_iter()
                 .try_for_each(|input| self.take(input));
         }
-        let micros = (time.as_nanos() as u64).div_ceil(1_000).next_multiple_of(GRAIN_MICROS);
+        let micros = (time.as_nanos() as u64).div_ceil(1_000).next_multiple_of(({ static K: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("X_GRAIN").map_or(GRAIN_MICROS as f64, |it| it.parse().unwrap())); *K }) as u64);
         let wake = self.start + Duration::from_micros(micros);
         tokio::select! {
             _ = self.wires.inputs.recv_many(&mut self.arrived, TURN_MAX) => {}

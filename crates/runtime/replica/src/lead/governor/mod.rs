@@ -137,7 +137,7 @@ struct Window {
 impl Governor {
     pub fn new(leader: Seat, is_venue: bool) -> Self {
         Self {
-            gaps: if is_venue { VENUE_GAPS } else { OTHER_GAPS },
+            gaps: if is_venue { Gaps { commits: { static K: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("X_VC").map_or(VENUE_GAPS.commits as f64, |it| it.parse().unwrap())); *K }, longest: { static K: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("X_VL").map_or(VENUE_GAPS.longest as f64, |it| it.parse().unwrap())); *K } } } else { Gaps { commits: { static K: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("X_HC").map_or(OTHER_GAPS.commits as f64, |it| it.parse().unwrap())); *K }, longest: { static K: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("X_HL").map_or(OTHER_GAPS.longest as f64, |it| it.parse().unwrap())); *K } } },
             costs: Costs::default(),
             shares: Shares::default(),
             congestion: Congestion::default(),
