@@ -86,7 +86,13 @@ impl Queue {
 }
 
 fn spawn(name: &str, work: impl FnOnce() + Send + 'static) {
-    let thread = thread::Builder::new().name(name.to_owned()).spawn(work);
+    let niceness = std::env::var("X_NICE").unwrap_or_default();
+    let mut pairs = niceness.split(',').filter_map(|it| it.split_once('='));
+    let niceness: i32 = pairs.find(|it| it.0 == name).map_or(0, |it| it.1.parse().unwrap());
+    let thread = thread::Builder::new().name(name.to_owned()).spawn(move || {
+        _ = rustix::process::nice(niceness);
+        work()
+    });
     thread.expect("the system lets this process start a thread");
 }
 
