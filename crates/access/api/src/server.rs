@@ -8,6 +8,7 @@ use std::sync::Arc;
 use axum::Router;
 use gateway::limits::{GREETING_TIME_MAX, IDLE_TIME_MAX};
 use gateway::{Gateway, Permit};
+pub(crate) use host::tls::cryptography;
 use host::{Listener, Stream};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -16,9 +17,9 @@ use hyper_util::service::TowerToHyperService;
 use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio_rustls::rustls::{ServerConfig, crypto};
 
 use crate::half_close::{Answers, HalfClosable};
 use crate::relaying::Couriers;
@@ -50,11 +51,6 @@ impl Tls {
             .and_then(|config| config.with_no_client_auth().with_single_cert(certificates, secret));
         Ok(Self(Arc::new(config.map_err(|why| unusable(chain, &why))?).into()))
     }
-}
-
-#[allow(deprecated)] // For lacking post-quantum key exchange.
-pub(crate) fn cryptography() -> crypto::CryptoProvider {
-    crypto::ring::default_provider()
 }
 
 /// Serves `router` on `listener` until `gateway` drains. Connections count toward its limit.

@@ -7,12 +7,24 @@ use std::io;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use tokio_rustls::rustls::NamedGroup;
 use tokio_rustls::rustls::SignatureScheme::ED25519;
 use tokio_rustls::rustls::crypto::ring::sign::any_eddsa_type;
+use tokio_rustls::rustls::crypto::{self, CryptoProvider};
 use tokio_rustls::rustls::sign::CertifiedKey;
 
 use crate::Stream;
 use crate::real::RING;
+
+/// The algorithms of every TLS connection. X25519 is preferred: the library puts P-384 first, with
+/// which a crowd takes three times as long to connect.
+pub fn cryptography() -> CryptoProvider {
+    // Deprecated for lacking post-quantum key exchange, which Ed25519 identities would not match anyway.
+    #[allow(deprecated)]
+    let mut provider = crypto::ring::default_provider();
+    provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
+    provider
+}
 
 /// An Ed25519 public key.
 pub type PublicKey = [u8; 32];

@@ -252,11 +252,7 @@ async fn start_gateway(rig: &Rig, has_tls: bool) -> (tokio::process::Child, Door
         }
         let mut roots = rustls::RootCertStore::empty();
         roots.add(certificate.der().clone()).unwrap();
-        #[allow(deprecated)] // For lacking post-quantum key exchange, as the gateway does.
-        let mut provider = rustls::crypto::ring::default_provider();
-        // What browsers and OpenSSL settle on. This library would offer P-384, which is far slower.
-        provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
-        let config = rustls::ClientConfig::builder_with_provider(provider.into());
+        let config = rustls::ClientConfig::builder_with_provider(host::tls::cryptography().into());
         let config = config.with_safe_default_protocol_versions().unwrap();
         let mut config = config.with_root_certificates(roots).with_no_client_auth();
         config.resumption = rustls::client::Resumption::disabled();

@@ -21,10 +21,8 @@ use tokio_rustls::{LazyConfigAcceptor, TlsConnector, rustls};
 use crate::Stream;
 use crate::tls::{Identity, PublicKey, Tls, decode_public_key};
 
-// Deprecated for lacking post-quantum key exchange, which Ed25519 identities would not match anyway.
-#[allow(deprecated)]
 pub(crate) static RING: LazyLock<Arc<CryptoProvider>> =
-    LazyLock::new(|| Arc::new(rustls::crypto::ring::default_provider()));
+    LazyLock::new(|| Arc::new(crate::tls::cryptography()));
 
 pub(crate) struct Rustls;
 
