@@ -11,7 +11,7 @@ use host::{Host, Worker};
 use ledger::{CUTS_KEPT, Chain, Cutting, Ledger, Recorder, Rules};
 use runner::Runner;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
-use wire::{Message, Payload, Span, Stamp};
+use wire::{LedgerId, Message, Payload, Span, Stamp, Version};
 
 use super::{History, Progress};
 use crate::fingerprint::{Fingerprint, Subject, starts_period};
@@ -52,6 +52,13 @@ pub struct Cutter {
     running: Option<(Cutting, Option<(Position, CutSlot)>)>,
     /// The stamp of the last cut's block.
     began: Stamp,
+}
+
+/// How much earlier than the venue's a ledger's periods begin: a half, a quarter, three quarters and so on.
+/// Ledgers that share processors or a disk thus take turns. Released programs cut all at once.
+fn head_start(ledger: LedgerId, version: Version, period: Span) -> Span {
+    let share = if version >= Version::V4 { ledger.0.reverse_bits() } else { 0 };
+    Span(((u128::from(period.0) * u128::from(share)) >> u16::BITS) as u64)
 }
 
 /// Whether a cut is due after a period in which a ledger's effort went from `before` to `after`.
@@ -146,7 +153,8 @@ impl Cutter {
         self.schedule.bytes += bytes;
         self.schedule.messages += messages;
         let now = ledger.last().stamp;
-        if !starts_period(previous, now, self.period) {
+        let ahead = head_start(ledger.gate().ledger, ledger.version(), self.period);
+        if !starts_period(previous.after(ahead), now.after(ahead), self.period) {
             return;
         }
         let is_due = self.schedule.begin_period(self.period, ledger.effort())
@@ -271,4 +279,12 @@ fn the_seizures_of_a_crash_put_no_cut_off() {
     assert_eq!(cuts(Message::Seize { seizure, lien, amount }), [1, 2, 3, 4]);
     assert_eq!(cuts(Message::SeizureResult { seizure, executed: true }), [1, 2, 3, 4]);
     assert_eq!(cuts(Message::Drop { lien, amount }), [4]);
+}
+
+#[test]
+fn ledgers_take_turns_to_cut_from_version_4() {
+    let millis = |version| {
+        [0, 1, 2, 3, 4].map(|it| head_start(LedgerId(it), version, Span::seconds(1)).0 / 1_000)
+    };
+    assert_eq!([Version::V3, Version::V4].map(millis), [[0; 5], [0, 500, 250, 750, 125]]);
 }
