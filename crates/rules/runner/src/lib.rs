@@ -17,7 +17,7 @@ use std::sync::Arc;
 pub use threads::Threads;
 
 /// The busiest account and market, and the work that is serial, leave little for more threads to gain.
-const THREADS_MAX: usize = 8;
+const THREADS_MAX: usize = 1;
 
 /// How a replica runs the shards of a phase. By default there is one, on the caller's thread.
 #[derive(Clone, Debug, Default)]
