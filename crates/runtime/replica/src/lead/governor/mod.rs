@@ -42,10 +42,10 @@ const VENUE_GAPS: Gaps = Gaps { commits: 0.75, longest: 3_000.0 };
 const OTHER_GAPS: Gaps = Gaps { commits: 2.5, longest: 6_000.0 };
 /// A commit's time of work may wait for execution, within these bounds, so that one that takes twice
 /// as long does not leave the thread idle. Under pressure no stall may, so the queue grows.
-const QUEUE_MIN: f64 = 3_000.0;
+static QUEUE_MIN: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("X_QUEUE_MIN").map_or(3_000.0, |it| it.parse().unwrap()));
 const QUEUE_MAX: f64 = 20_000.0;
 /// A block that has waited this much longer than the window allows shows that the estimates are wrong.
-const OVERDUE: f64 = 16_000.0;
+static OVERDUE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("X_OVERDUE").map_or(16_000.0, |it| it.parse().unwrap()));
 /// How far prices and proofs may run ahead of their shares, whatever room the window has.
 const LEAD_MAX: f64 = 4_000.0;
 /// No block is cut for less room than this, unless it may overdraw.
@@ -55,9 +55,9 @@ const ROOM_MIN: f64 = 1_000.0;
 const PACE: f64 = 1.5;
 /// The same while a follower outside the quorum lags, so that its feeds catch up. It rises to
 /// `PACE` as orders wait, so that none waits long for such a follower's sake.
-const LAGGING_PACE: f64 = 0.5;
+static LAGGING_PACE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("X_LAGGING_PACE").map_or(0.5, |it| it.parse().unwrap()));
 /// A smaller lag is ordinary. A follower with a larger one is not waited for, and its feeds move.
-const LAG_MIN: f64 = 10_000.0;
+static LAG_MIN: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("X_LAG_MIN").map_or(10_000.0, |it| it.parse().unwrap()));
 const LAG_MAX: f64 = 250_000.0;
 /// The same while the window is closed, as when a quorum is replaying its log. It is still enough
 /// for prices, proofs and cancels.
@@ -298,7 +298,7 @@ impl Governor {
     }
 
     fn is_overdue(&self, demand: Demand, now: u64) -> bool {
-        let allowed = self.round_trip + self.queue(demand) + OVERDUE;
+        let allowed = self.round_trip + self.queue(demand) + (*OVERDUE);
         self.running().is_some_and(|it| (now - it.at) as f64 > it.work + allowed)
     }
 
@@ -311,7 +311,7 @@ impl Governor {
         self.round_trip
             .min(QUEUE_MAX / 2.0)
             .max(QUEUE_MAX * demand.pressure)
-            .clamp(QUEUE_MIN, QUEUE_MAX)
+            .clamp((*QUEUE_MIN), QUEUE_MAX)
     }
 
     /// A checkpoint needs the signatures of a quorum, so the window is that of its slowest replica.
@@ -324,9 +324,9 @@ impl Governor {
         // Once a block has overrun by the whole queue, those behind it may be as much too long.
         let own = if ran > expected + queue { own.min(0.0) } else { own };
         let lags = self.followers.lags();
-        let is_lagging = lags[QUORUM..].iter().any(|lag| (LAG_MIN..LAG_MAX).contains(lag));
+        let is_lagging = lags[QUORUM..].iter().any(|lag| ((*LAG_MIN)..LAG_MAX).contains(lag));
         let urgency = demand.pressure.max(demand.lateness);
-        let pace = if is_lagging { LAGGING_PACE + (PACE - LAGGING_PACE) * urgency } else { PACE };
+        let pace = if is_lagging { (*LAGGING_PACE) + (PACE - (*LAGGING_PACE)) * urgency } else { PACE };
         Window { room: own - lags[QUORUM - 1], pace }
     }
 
