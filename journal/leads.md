@@ -1,6 +1,6 @@
 # Leads, and checks that are loose
 
-A lead is a suspicion from reading, or from one run. It is not yet a [bug](bugs). The README lists the bugs that are known to be open.
+A lead is a suspicion from reading, or from one run. It is not yet a [bug](bugs). [Known issues](../docs/known-issues.md) lists the bugs that are known to be open.
 
 ## Leads
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use backing::Verdict;
+use history::daily::{EXTENSION, FOLDER};
 use jiff::civil::Date;
 use tokio::time::sleep;
 use wire::Stamp;
@@ -16,7 +17,6 @@ use wire::stream::Selection;
 
 use crate::Gateway;
 
-const EXTENSION: &str = "backing";
 /// How often it looks whether a day has ended, or tries again.
 const LOOK_EVERY: Duration = Duration::from_secs(10);
 
@@ -31,7 +31,7 @@ fn day_before(time: Stamp) -> Option<Date> {
 impl DailyStatements {
     /// Those in a gateway's data folder.
     pub fn of(data: &Path) -> Self {
-        Self(data.join("backing").into())
+        Self(data.join(FOLDER).into())
     }
 
     pub fn path(&self, day: Date) -> PathBuf {

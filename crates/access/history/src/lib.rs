@@ -13,6 +13,7 @@ mod cash_statement;
 mod chain;
 mod checkpoint;
 mod collateral_statement;
+pub mod daily;
 mod ends;
 mod entry;
 mod error;

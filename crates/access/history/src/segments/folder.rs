@@ -16,7 +16,7 @@ use super::file::Summing;
 use super::{FOLDER, Segment, read_catalog, sync_folder};
 use crate::extent::Extent;
 use crate::writer::{FORMAT, LIVE_FILE, Lock};
-use crate::{Error, Period};
+use crate::{Error, Period, daily};
 
 const COPY_BYTES: usize = 1 << 20;
 
@@ -126,6 +126,7 @@ impl Folder {
             }
         }
         sync_folder(&copies)?;
+        daily::copy_missing(&self.path, target)?;
         fs::rename(draft, target.join(LIVE_FILE))?;
         sync_folder(target)?;
         Ok(outcome)
@@ -141,6 +142,9 @@ impl Folder {
             self.restore_live_file(target)?;
         }
         let (own, mut outcome) = (Self::open(target)?, Outcome::default());
+        if own.deployment == self.deployment {
+            daily::copy_missing(&self.path, target)?;
+        }
         // The newest come first, since a gateway can serve while the rest are on their way.
         for segment in own.overlapping(period.unwrap_or_default()).rev() {
             let is_wanted = match own.verified_state(segment)? {

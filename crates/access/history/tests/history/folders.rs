@@ -132,3 +132,16 @@ fn segments_with_no_live_file_are_not_taken_for_an_empty_history() {
     let writer = Writer::open(data.path(), &deployment(1)).unwrap();
     assert_same(&traffic.answers(&writer.history()), &right);
 }
+
+#[test]
+fn the_daily_statements_of_backing_are_backed_up_and_restored() {
+    let (data, _writer, _) = sealed();
+    let day = |folder: &TempDir| folder.path().join("backing/2027-01-07.backing");
+    fs::create_dir(data.path().join("backing")).unwrap();
+    fs::write(day(&data), "at midnight").unwrap();
+    let (backup, new) = (backup_of(&data), tempfile::tempdir().unwrap());
+    fs::write(day(&data), "at noon").unwrap();
+    folder(&data).back_up(backup.path()).unwrap();
+    folder(&backup).restore(new.path(), None).unwrap();
+    assert_eq!(fs::read_to_string(day(&new)).unwrap(), "at midnight");
+}

@@ -146,3 +146,17 @@ fn groups_need_a_deposit_and_do_not_outlast_it() {
     desk.release('A', lien, Some("0.4")).unwrap();
     assert_eq!(desk.account('A').groups.len(), 1);
 }
+
+/// A known issue: the book does not know an order's group, so a taker meets each cancelled one.
+#[test]
+#[should_panic = "the taker was shut out"]
+fn a_large_cancelled_group_keeps_no_taker_from_the_makers_behind_it() {
+    let mut desk = traders();
+    for _ in 0..15 {
+        desk.run('A', trade([in_group(GROUP.0, limit(Buy, "0.1", "100")); 100])).unwrap();
+    }
+    desk.place('B', limit(Buy, "1", "100")).unwrap();
+    desk.allowance = 1;
+    desk.run('A', trade([Instruction::CancelGroup { group: GROUP }])).unwrap();
+    assert_eq!(code(desk.place('C', market_order(Sell, "1"))), "ok", "the taker was shut out");
+}
