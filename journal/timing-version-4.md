@@ -1,0 +1,85 @@
+# Timing version 4 against older versions
+
+All runs are at full size, on virtual machines that ran nothing else, with 32 threads of an AMD EPYC without IFMA. Every audit was clean, and every run is listed.
+Each table is from one machine, so compare only within a table. "Host" is the time that the threads waited for other tenants, in all.
+
+## The headline
+
+`cascade` ran as written, in turn on three release builds, each with its own drill. **No run passed.** All served too few orders, and `42fdef3` also missed `seizure_max` and `traffic`.
+
+| | `235ef067` | 0.2.0, `8ab3d3f` | The first drill, `42fdef3` |
+| --- | --- | --- | --- |
+| Lock p99, ms | 79; 74; 78 | 315; 410; 334 | 3,408; 11,534; 6,619 |
+| Lock p50, ms | 24; 20; 20 | 92; 58; 62 | 367; 295; 356 |
+| Served, % | 92.2; 95.3; 95.4 | 94.8; 93.2; 93.7 | 50.2; 55.6; 49.8 |
+| Order p99, s | 0.47; 0.86; 1.01 | 14.9; 15.1; 16.1 | 24.9; 24.1; 24.2 |
+| Order p50, ms | 34; 23; 24 | 128; 63; 73 | 220; 191; 242 |
+| Cancel p99, s | 0.18; 0.39; 0.58 | 8.9; 6.9; 7.2 | Not reported |
+| Slowest seizure, s | 1.2; 1.4; 1.1 | 3.3; 2.5; 2.9 | 10.6; 7.9; 10.2 |
+| Cores of replicas and relays | 17.5; 17.6; 17.7 | 19.3; 19.4; 19.5 | 20.1; 20.9; 19.8 |
+| Cores of the drill | 4.8; 4.8; 4.8 | 5.8; 5.7; 5.7 | 4.4; 4.3; 4.4 |
+| A venue replica, MB | 1,528; 1,510; 1,592 | 1,350; 1,305; 1,320 | 1,956; 1,947; 1,979 |
+| Host, s | 40; 7; 8 | 18; 5; 2 | 42; 2; 62 |
+
+By medians, a lock's p99 is 0.23 of 0.2.0's, against a goal of a fifth. Processor time is 0.91, against a goal of two thirds. **Memory is 16% worse.**
+The shares served overlap. 0.2.0 counts orders that waited for up to 16 s as served, where this version refuses them after about a second.
+The drill and its client changed too, so a part of the gain is theirs.
+
+## Each step
+
+These are single runs of the first 50 or 51 s of `cascade`, so small differences mean nothing. A profiler ran for 12 s in the rows marked *.
+
+| With thin LTO | Served, % | Lock p50; p99, ms | Cores | Host, s |
+| --- | --- | --- | --- | --- |
+| `67a2f299` * | 80.7 | 39; 119 | 19.1 | 9 |
+| That, with no helper threads | 88.8 | 23; 111 | 17.9 | 7 |
+| No helpers, gathered writes and fewer blocks (`ce58ba60`) | 90.1 | 26; 157 | 16.5 | 49 |
+| Helpers, with proofs cut while execution is overdue (`c836ffa0`) | 83.3 | 35; 122 | 19.0 | 23 |
+
+| Without LTO, each row adding to the last | Served, % | Lock p50; p99, ms | Cores | Host, s |
+| --- | --- | --- | --- | --- |
+| `d7169046` | 75.4 | 53; 141 | 19.8 | 2 |
+| The client renews names in the background (`bfc43ba6`) | 85.0 | 44; 148 | 19.5 | 1 |
+| Smaller cuts, made between blocks (`994b1512`) | 87.0 | 26; 102 | 19.3 | 1 |
+| The new order types and a lazy search (`15cf388d`), and the leader's queues (`d2695ce8`) * | 85.7 | 28; 92 | 19.6 | 1 |
+| No helper threads | 90.7 | 19; 78 | 17.8 | 1 |
+
+Helper threads lost both times, so [they now rest on a full machine](threads.md#helpers-on-a-full-machine). That rule works only in part: in the second run of `235ef067` they still took 1.7 cores from 32 to 44 s.
+
+## What lost
+
+The leader executes blocks for only three quarters of the time while it sheds orders, so `1d031fb5` tried a deeper window. It made execution hardly busier, and locks slower.
+The host was noisy, so only the first and third rows can be compared.
+
+| Without LTO | Served, % | Lock p99, ms | Time in blocks, % | Host, s |
+| --- | --- | --- | --- | --- |
+| `dacefc2f` | 86.8 | 91 | 73 | 23 |
+| At least 12 ms of work may wait for execution, not 3 | 77.6 | 164 | 72 | 92 |
+| 20 ms may wait, blocks are overdue later, and no follower is waited for | 88.4 | 170 | 77 | 27 |
+| One arena in the allocator, which took a venue replica from 1,446 to 1,376 MB | 76.3 | 139 | 74 | 112 |
+
+## What binds
+
+These are hundredths of a core from 32 to 44 s, in the second run of `235ef067`: running, and then waiting for a processor. The venue ran 68,000 commands a second.
+
+| Threads | The venue's leader | Its four followers |
+| --- | --- | --- |
+| Execution | 66; 20 | 273; 79 |
+| Its helpers | 75; 36 | 97; 49 |
+| Checks of signatures | 146; 126 | 237; 139 |
+| The leader's queues | 44; 31 | |
+| Connections and replication | 68; 63 | 148; 174 |
+| Records and cuts | 38; 15 | 150; 63 |
+
+The collateral ledgers took 5.6 cores, and the drill 5.8. In the earlier profiles of the executing thread, no function but `memmove` had over 4.1%.
+In the three runs, the slowest 1% of locks spent 7 to 11 ms in the sender, 27 to 38 at their own ledger, 5 to 7 reaching a venue block, and 37 to 52 from there to the feed.
+
+## Other scenarios on the way
+
+Each ran once, as written.
+
+| Scenario | Code | Result |
+| --- | --- | --- |
+| `lagging-relays` | `c836ffa0` with no helpers | It passed, with `proof_p99` 1,475 ms and `order_p99` 639 ms |
+| `restart-in-crash` | The fourth row of the steps without LTO | **It failed,** with an outage of 3.36 s and 86.9% served. After the processes started, loading took 0.7 s and replay 1.2 s |
+| `flood` | The same | **It failed,** with `cancel_p99` 136 ms and 19.8% served. Every cancel was served, locks took 77 ms, and orders 86 ms |
