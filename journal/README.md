@@ -137,6 +137,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 ## Measurements
 
 - [Baselines](baselines.md)
+- [Timing version 4](timing-version-4.md)
 - [What each role needs, and what it takes](replica-roofline.md)
 - [Where the time goes on one machine](where-the-time-goes.md)
 - [Where the processors go in a crash](cores-in-a-crash.md)
