@@ -132,10 +132,12 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Scenarios that had never been run](new-scenarios.md)
 - [Checking the promises from outside](independent-check.md)
 - [Three jobs, from the docs alone](three-jobs.md)
+- [First tasks in 0.3.0, from the docs alone](first-tasks-in-0.3.0.md)
 
 ## Measurements
 
 - [Baselines](baselines.md)
+- [Timing version 4](timing-version-4.md)
 - [What each role needs, and what it takes](replica-roofline.md)
 - [Where the time goes on one machine](where-the-time-goes.md)
 - [Where the processors go in a crash](cores-in-a-crash.md)
