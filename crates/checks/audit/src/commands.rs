@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use wire::*;
 
+use crate::chain::{Chain, Known};
 use crate::observation::Fingerprint;
 use crate::report::{Findings, require};
 use crate::{Acknowledgement, Map, Moment};
@@ -129,16 +130,24 @@ impl Commands {
     }
 
     /// Whether an acknowledgement is borne out. Its block has been executed, or never will be.
-    pub fn confirm(&self, ack: &Acknowledgement, out: &mut Findings) -> bool {
+    pub fn confirm(&self, ack: &Acknowledgement, chain: &Chain, out: &mut Findings) -> bool {
         let second = ack.deadline.0 / GROUP.0;
         let group = self.groups.get(&second);
         let decided = group.and_then(|group| group.decided.get(&ack.command));
         let found = decided == Some(&ack.receipt)
             || group.is_some_and(|group| group.turned_away.contains(&(ack.command, ack.receipt)));
-        if !found && (second < self.forgotten_below || Some(ack.block) < self.first_block) {
+        // A replica that is asked about an expired command answers between blocks, so none need hold it.
+        let expiry = ack.expired_by.filter(|stamp| decided.is_none() && *stamp > ack.deadline);
+        let expiry = expiry.map(|stamp| (stamp, chain.find(ack.block)));
+        let is_forgotten = second < self.forgotten_below
+            || Some(ack.block) < self.first_block
+            || matches!(expiry, Some((_, Known::Forgotten)));
+        if !found && is_forgotten {
             out.count().unchecked += 1;
             return false;
         }
+        let found =
+            found || matches!(expiry, Some((stamp, Known::Block(it))) if it.info.stamp == stamp);
         out.count().acknowledgements += 1;
         let fate = if decided.is_some() { "has another receipt" } else { "was never committed" };
         let request = ack.request;

@@ -50,6 +50,8 @@ pub struct Acknowledgement {
     pub(crate) block: u64,
     pub(crate) command: Fingerprint,
     pub(crate) receipt: Fingerprint,
+    /// The receipt's stamp, if it says that the deadline had passed by then.
+    pub(crate) expired_by: Option<Stamp>,
 }
 
 /// What the audit needs of a command that is on its way.
@@ -138,8 +140,19 @@ impl Unacknowledged {
 
     pub fn acknowledged(self, receipt: &Receipt) -> Observation {
         let Self { ledger, request, deadline, sent, command } = self;
+        let expired_by =
+            matches!(receipt.outcome, Err(Refusal::DeadlinePassed)).then_some(receipt.stamp);
         let (block, receipt) = (receipt.block, Fingerprint::of(receipt));
-        let ack = Acknowledgement { ledger, request, deadline, sent, block, command, receipt };
+        let ack = Acknowledgement {
+            ledger,
+            request,
+            deadline,
+            sent,
+            block,
+            command,
+            receipt,
+            expired_by,
+        };
         Observation::Acknowledged(ack)
     }
 }

@@ -187,7 +187,7 @@ impl Auditor {
             for observation in ledger.early.values().flatten() {
                 match observation {
                     Observation::Acknowledged(ack) if !ledger.chain.is_broken() => {
-                        ledger.commands.confirm(ack, out.at(ack.ledger, ack.block));
+                        ledger.commands.confirm(ack, &ledger.chain, out.at(ack.ledger, ack.block));
                     }
                     _ => out.count().unchecked += 1,
                 }
@@ -397,7 +397,7 @@ impl Auditor {
             Observation::Record { .. } | Observation::State { .. } | Observation::Gone { .. } => {}
             Observation::Signed(checkpoint) => self.check_checkpoint(checkpoint),
             Observation::Acknowledged(ack) => {
-                if !ledger.commands.confirm(ack, out) || id != LedgerId::VENUE {
+                if !ledger.commands.confirm(ack, &ledger.chain, out) || id != LedgerId::VENUE {
                     return;
                 }
                 let window = self.protocol.window();

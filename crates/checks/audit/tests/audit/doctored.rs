@@ -78,6 +78,47 @@ fn an_acknowledged_command_that_is_in_no_block() {
 }
 
 #[test]
+fn an_expired_command_need_be_in_no_block_but_must_have_expired_without_running() {
+    let mut world = World::found(Span::seconds(3_600));
+    let owner = trader("owner");
+    world.mint(AssetId(0), &owner, 1_000);
+    let ran = world.tape.of(FIRST).rev().find_map(|it| it.block.commands.first()).unwrap();
+    let ran = ran.command.clone();
+    let unsent = Command { request: RequestId([9; 16]), ..ran.clone() };
+    let refusal_now = |world: &mut World| {
+        let last = world.tape.of(FIRST).next_back().unwrap();
+        Receipt {
+            block: last.number,
+            stamp: last.block.stamp,
+            outcome: Err(Refusal::DeadlinePassed),
+        }
+    };
+    let early = refusal_now(&mut world);
+    while refusal_now(&mut world).stamp <= ran.deadline {
+        world.pass(1);
+    }
+    let late = refusal_now(&mut world);
+    let verdict = |command, receipt| {
+        let mut tape = world.tape.clone();
+        tape.told.push(Observation::acknowledged(command, Moment(0), &receipt));
+        let report = tape.audit();
+        assert_eq!(report.coverage.unchecked, 0);
+        Vec::from_iter(report.violations.iter().map(|it| it.check))
+    };
+
+    assert_eq!(verdict(&unsent, late.clone()), []);
+    for (command, receipt) in [
+        (&ran, late.clone()),
+        (&unsent, early.clone()),
+        (&unsent, Receipt { stamp: late.stamp, ..early }),
+        (&unsent, Receipt { block: 1_000_000, ..late.clone() }),
+        (&unsent, Receipt { outcome: Err(Refusal::Backlogged), ..late }),
+    ] {
+        assert_eq!(verdict(command, receipt), [Check::AcknowledgementLost]);
+    }
+}
+
+#[test]
 fn an_acknowledgement_with_another_outcome() {
     caught(Check::AcknowledgementLost, |tape| {
         first_lock(tape).effects.receipts[0].outcome = Err(Refusal::Backlogged)
