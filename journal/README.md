@@ -147,6 +147,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [What separate machines showed](scale.md)
 - [Runs on separate machines, and an hour of faults](separate-machines.md)
 - [`worst-day` on separate machines](worst-day-on-separate-machines.md)
+- [Losing a zone, through gateways](losing-a-zone.md)
 - [Idling, the audit's cost, and the checks' own time](interfaces-speed.md)
 - [The figures of version 1 of the rules](figures-of-version-1.md)
 - [`cascade` just before 0.2.0](figures-of-0.2.0.md)

@@ -130,14 +130,20 @@ impl Commands {
     }
 
     /// Whether an acknowledgement is borne out. Its block has been executed, or never will be.
-    pub fn confirm(&self, ack: &Acknowledgement, chain: &Chain, out: &mut Findings) -> bool {
+    pub fn confirm(
+        &self,
+        ack: &Acknowledgement,
+        expired_by: Option<Stamp>,
+        chain: &Chain,
+        out: &mut Findings,
+    ) -> bool {
         let second = ack.deadline.0 / GROUP.0;
         let group = self.groups.get(&second);
         let decided = group.and_then(|group| group.decided.get(&ack.command));
         let found = decided == Some(&ack.receipt)
             || group.is_some_and(|group| group.turned_away.contains(&(ack.command, ack.receipt)));
         // A replica that is asked about an expired command answers between blocks, so none need hold it.
-        let expiry = ack.expired_by.filter(|stamp| decided.is_none() && *stamp > ack.deadline);
+        let expiry = expired_by.filter(|stamp| decided.is_none() && *stamp > ack.deadline);
         let expiry = expiry.map(|stamp| (stamp, chain.find(ack.block)));
         let is_forgotten = second < self.forgotten_below
             || Some(ack.block) < self.first_block

@@ -30,6 +30,8 @@ pub enum Observation {
     State { ledger: LedgerId, at: BlockInfo, page: Bytes },
     /// A retired ledger has been switched off. Whatever it signed is taken as given.
     Gone { ledger: LedgerId },
+    /// A client got a receipt with this stamp, which says that the deadline had passed by then.
+    Expired(Acknowledgement, Stamp),
 }
 
 /// An observation, and its record if it is one. Another thread than the auditor's can make this.
@@ -50,8 +52,6 @@ pub struct Acknowledgement {
     pub(crate) block: u64,
     pub(crate) command: Fingerprint,
     pub(crate) receipt: Fingerprint,
-    /// The receipt's stamp, if it says that the deadline had passed by then.
-    pub(crate) expired_by: Option<Stamp>,
 }
 
 /// What the audit needs of a command that is on its way.
@@ -79,6 +79,10 @@ pub struct Reading {
 pub(crate) struct Fingerprint(u64);
 
 impl Observation {
+    pub(crate) fn expired_by(&self) -> Option<Stamp> {
+        if let Self::Expired(_, stamp) = self { Some(*stamp) } else { None }
+    }
+
     /// For a caller that holds a record already decoded.
     pub fn record(ledger: LedgerId, at: Moment, record: &Record) -> Self {
         Self::Record { ledger, at, encoded: encode(record).into() }
@@ -96,7 +100,7 @@ impl Observation {
             Self::Record { ledger, encoded, .. } => {
                 (*ledger, encoded.first_chunk().map_or(u64::MAX, |it| u64::from_le_bytes(*it)))
             }
-            Self::Acknowledged(ack) => (ack.ledger, ack.block),
+            Self::Acknowledged(ack) | Self::Expired(ack, _) => (ack.ledger, ack.block),
             Self::Read(reading) => (reading.ledger, reading.at.number),
             Self::State { ledger, at, .. } => (*ledger, at.number),
             Self::Gone { ledger } => (*ledger, NEVER.number),
@@ -140,20 +144,13 @@ impl Unacknowledged {
 
     pub fn acknowledged(self, receipt: &Receipt) -> Observation {
         let Self { ledger, request, deadline, sent, command } = self;
-        let expired_by =
-            matches!(receipt.outcome, Err(Refusal::DeadlinePassed)).then_some(receipt.stamp);
-        let (block, receipt) = (receipt.block, Fingerprint::of(receipt));
-        let ack = Acknowledgement {
-            ledger,
-            request,
-            deadline,
-            sent,
-            block,
-            command,
-            receipt,
-            expired_by,
-        };
-        Observation::Acknowledged(ack)
+        let Receipt { block, stamp, ref outcome } = *receipt;
+        let receipt = Fingerprint::of(receipt);
+        let ack = Acknowledgement { ledger, request, deadline, sent, block, command, receipt };
+        match outcome {
+            Err(Refusal::DeadlinePassed) => Observation::Expired(ack, stamp),
+            _ => Observation::Acknowledged(ack),
+        }
     }
 }
 

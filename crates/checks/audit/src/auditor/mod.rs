@@ -186,8 +186,11 @@ impl Auditor {
             }
             for observation in ledger.early.values().flatten() {
                 match observation {
-                    Observation::Acknowledged(ack) if !ledger.chain.is_broken() => {
-                        ledger.commands.confirm(ack, &ledger.chain, out.at(ack.ledger, ack.block));
+                    Observation::Acknowledged(ack) | Observation::Expired(ack, _)
+                        if !ledger.chain.is_broken() =>
+                    {
+                        let out = out.at(ack.ledger, ack.block);
+                        ledger.commands.confirm(ack, observation.expired_by(), &ledger.chain, out);
                     }
                     _ => out.count().unchecked += 1,
                 }
@@ -396,8 +399,10 @@ impl Auditor {
         match observation {
             Observation::Record { .. } | Observation::State { .. } | Observation::Gone { .. } => {}
             Observation::Signed(checkpoint) => self.check_checkpoint(checkpoint),
-            Observation::Acknowledged(ack) => {
-                if !ledger.commands.confirm(ack, &ledger.chain, out) || id != LedgerId::VENUE {
+            Observation::Acknowledged(ack) | Observation::Expired(ack, _) => {
+                if !ledger.commands.confirm(ack, observation.expired_by(), &ledger.chain, out)
+                    || id != LedgerId::VENUE
+                {
                     return;
                 }
                 let window = self.protocol.window();
