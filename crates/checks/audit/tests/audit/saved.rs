@@ -113,7 +113,7 @@ fn a_state_is_refused_if_it_is_damaged_or_for_another_deployment() {
 /// Both were saved by version 0.1.0 from one cluster: the state while an order was half filled,
 /// and the record once the rest had filled and its buyer had been liquidated.
 #[test]
-fn a_record_and_a_state_of_the_last_release_open() {
+fn a_record_and_a_state_of_release_0_1_0_open() {
     let (deployment, observations) = load(include_bytes!("../fixtures/0.1.0.audit")).unwrap();
     let whole = crate::tape::audit(&deployment, observations.clone());
     assert_eq!((whole.violations, whole.coverage.fills, whole.coverage.views), (vec![], 8, 12));
@@ -124,6 +124,17 @@ fn a_record_and_a_state_of_the_last_release_open() {
     let rest = auditor.finish();
     assert!(rest.is_whole());
     assert_eq!((rest.violations, rest.coverage.fills, rest.coverage.views), (vec![], 6, 12));
+}
+
+/// Both were saved by version 0.2.0, just after a lock.
+#[test]
+fn a_record_and_a_state_of_release_0_2_0_open() {
+    let (deployment, observations) = load(include_bytes!("../fixtures/0.2.0.audit")).unwrap();
+    let whole = crate::tape::audit(&deployment, observations);
+    assert_eq!(whole.violations, []);
+    assert!(whole.coverage.acknowledgements > 0 && whole.coverage.views > 0);
+    let state = include_bytes!("../fixtures/0.2.0.state");
+    assert_eq!(saved::resume(&state[..], &deployment).unwrap().finish().violations, []);
 }
 
 /// Version 1 kept no totals, so a later repair's statement has none of its seizures.
