@@ -43,3 +43,13 @@ Clients and tools:
 - No planted fault has failed the tests of P5 in simulated time. `persist` and a drill's loading count no retries.
 - Drills trust their gateways, so they never check a refusal's signature.
 - No corpus case shows two branches of `ProposalsExpireOnChange`, which write only what version 2 never stores. `version_2_notes_no_changes_that_a_restart_before_the_upgrade_would_lose` covers them.
+
+## From the check of sub-accounts and order options
+
+These come from reading, and none has a test.
+
+- The audit does not catch a trailing stop that never moves, or a margin call that never comes. Only the test `histories_of_firms` checks those. Nor does it count small holders or require deposits.
+- Legs of resting entries can take an account to three times its limit on orders. Waiting moves can take an owner 10,000 liens past its limit.
+- A key whose approval as an agent is refused in a block can still hold up that account's later commands in that block.
+- A restore of the venue may forget a cash transfer, but not the payout made from it. That leaves the debt with the receiver and the cash with the sender, as a forgotten trade does.
+- Seed 200 of `histories_of_firms` ends unrepaired, because a repair rightly waits for a suspect price and the test tries no more.
