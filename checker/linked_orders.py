@@ -36,15 +36,18 @@ class LinkedOrders:
 
     async def quote(self, key: Key) -> None:
         """Quotes ahead of the house in two groups, which it cancels, protects and neglects."""
+        groups = (await self._client.read("account", VENUE, key.public)).get("groups", [])
+        is_protected = any(group["protection"] for group in groups)
         protection = {
             "window": self._random.choice(["2s", "1m"]),
             "gross_max": "400",
-            "net_max": self._random.choice(["200", None]),
+            # Any fill reaches $1, so a group trips even on a machine where few orders fill.
+            "net_max": self._random.choice(["1", "1", "200", None]),
             "freeze": self._random.choice(["1s", None]),
         }
         group, choice = self._random.choice([PROTECTED, SWITCHED]), self._random.random()
         instruction = self._order(self._side(), "post_only", self._mark(), group=group)
-        if choice < 0.1:
+        if choice < 0.1 or not is_protected:
             instruction = {"type": "protect_group", "group": PROTECTED, "protection": protection}
         elif choice < 0.15:
             instruction = {"type": "group_switch", "group": SWITCHED, "after": "5s"}
@@ -53,7 +56,6 @@ class LinkedOrders:
         # This one cannot fill, so the group is seldom empty when it ends.
         distant = self._order("buy", "post_only", 20, group=group)
         await self._client.submit_roughly(key, VENUE, trade(instruction, distant))
-        await self._client.read("account", VENUE, key.public)
 
     async def nibble(self, key: Key) -> None:
         side = self._side()
