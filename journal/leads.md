@@ -53,3 +53,7 @@ These come from reading, and none has a test.
 - A key whose approval as an agent is refused in a block can still hold up that account's later commands in that block.
 - A restore of the venue may forget a cash transfer, but not the payout made from it. That leaves the debt with the receiver and the cash with the sender, as a forgotten trade does.
 - Seed 200 of `histories_of_firms` ends unrepaired, because a repair rightly waits for a suspect price and the test tries no more.
+
+## From the check of every promise
+
+- On starved processors, a restarted gateway's history stood still on one ledger for 38 s, while that ledger kept electing. It caught up with no gap.

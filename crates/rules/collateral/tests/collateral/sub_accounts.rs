@@ -120,3 +120,16 @@ fn a_move_that_seizures_have_left_nothing_for_can_be_replaced() {
     world.prove([Message::Drop { lien, amount: usd(60) }]);
     assert_eq!(held(&world, sub(3)), [0, 60].map(usd));
 }
+
+/// A known issue: the venue's answer does not name its request.
+#[test]
+#[should_panic = "the units stayed at the source"]
+fn the_refusal_of_an_earlier_release_does_not_end_a_move() {
+    let (mut world, lien) = funded();
+    let action = Box::new(Action::Release { lien, amount: None });
+    world.ask(Action::ActFor { account: sub(1), action }).unwrap();
+    world.ask(moving(lien, sub(2), Some(HOUR))).unwrap();
+    let refused = Message::ReleaseRefused { lien, owner: sub(1), refusal: Refusal::DeadlinePassed };
+    world.prove([refused, Message::Drop { lien, amount: usd(60) }]);
+    assert_eq!(held(&world, sub(2)), [0, 60].map(usd), "the units stayed at the source");
+}
