@@ -132,6 +132,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Scenarios that had never been run](new-scenarios.md)
 - [Checking the promises from outside](independent-check.md)
 - [Checking every promise of 0.3.0](checking-every-promise.md)
+- [Seeds, fuzzing, old scripts, a soak and packages for 0.3.0](checks-of-0.3.0.md)
 - [Three jobs, from the docs alone](three-jobs.md)
 - [First tasks in 0.3.0, from the docs alone](first-tasks-in-0.3.0.md)
 

@@ -12,4 +12,7 @@
 
 **What failed on the way.** Nothing.
 
-**Test.** `a_what_if_stops_as_soon_as_nobody_waits_for_it`.
+**It came back in part** once gateways drained on SIGTERM. The caller then went on waiting, so the same script found the process alive for all 12 s of the drain.
+A drain now refuses each unfinished what-if as `unavailable`.
+
+**Tests.** `a_what_if_stops_as_soon_as_nobody_waits_for_it` and `a_gateway_that_is_stopping_refuses_a_what_if_that_it_has_started`.

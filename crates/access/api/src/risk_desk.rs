@@ -127,11 +127,19 @@ async fn what_if(
     Extension(permit): Extension<Permit>,
     Body(scenario, bytes): Body<Scenario>,
 ) -> Result<Response, Problem> {
-    let turns = &desk.queues()?.scenarios;
-    scenario.check()?;
-    let turn = {
-        let _room_while_waiting = permit.room_to_receive(bytes).await;
-        turns.take(&permit).await?
+    let forecast = async {
+        let turns = &desk.queues()?.scenarios;
+        scenario.check()?;
+        let turn = {
+            let _room_while_waiting = permit.room_to_receive(bytes).await;
+            turns.take(&permit).await?
+        };
+        desk.ask_copy(turn, move |copy, is_wanted| copy.what_if_while(&scenario, is_wanted)).await
     };
-    desk.ask_copy(turn, move |copy, is_wanted| copy.what_if_while(&scenario, is_wanted)).await
+    // It may take minutes and changes nothing, so a gateway that is stopping does not wait for it.
+    tokio::select! {
+        biased;
+        () = permit.draining() => Err(Refusal::unavailable("this gateway is stopping").into()),
+        answer = forecast => answer,
+    }
 }

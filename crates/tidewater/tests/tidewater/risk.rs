@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use client::Trader;
 use serde_json::{Value, json};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use wire::*;
 
-use crate::gateway::web::{Web, start_gateway};
+use crate::gateway::web::{GATEWAY, Web, start_gateway};
 use crate::harness::*;
 
 const FERRO: AssetId = AssetId(1);
@@ -280,6 +281,30 @@ async fn a_what_if_stops_as_soon_as_nobody_waits_for_it() {
     let blocks = std::cell::Cell::new(0);
     let stopped = copy.what_if_while(&scenario, || blocks.replace(blocks.get() + 1) < 5);
     assert_eq!((stopped.unwrap_err().code(), blocks.get()), ("unavailable", 6));
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_gateway_that_is_stopping_refuses_a_what_if_that_it_has_started() {
+    let rig = Rig::start().await;
+    let address = start_gateway(&rig).await.address;
+    let mut stream = TcpStream::connect(&address).await.unwrap();
+    let headers = format!("host: {address}\r\ncontent-length: 2\r\nexpect: 100-continue");
+    let head = format!("POST /v1/risk/what-if HTTP/1.1\r\n{headers}\r\n\r\n");
+    stream.write_all(head.as_bytes()).await.unwrap();
+    // This interim answer shows that the call has started.
+    let mut interim = [0; 25];
+    stream.read_exact(&mut interim).await.unwrap();
+    assert_eq!(&interim, b"HTTP/1.1 100 Continue\r\n\r\n");
+
+    let mut answer = String::new();
+    let finish_asking = async {
+        becomes(true, async || TcpStream::connect(&address).await.is_err()).await;
+        stream.write_all(b"{}").await.unwrap();
+        stream.read_to_string(&mut answer).await.unwrap();
+    };
+    tokio::join!(rig.cluster.stop([GATEWAY]), finish_asking);
+    assert!(answer.starts_with("HTTP/1.1 503") && answer.contains("is stopping"), "{answer}");
     rig.finish().await;
 }
 
