@@ -92,6 +92,13 @@ fn an_agent_chooses_only_leverage() {
 }
 
 #[test]
+fn a_parent_is_told_to_fund_a_sub_account_before_it_chooses_for_it() {
+    let account = Some(SubAccount::numbered(1).key(&key('A')));
+    let outcome = plain().run('A', Action::Prefer { account, preference: margin("0.5") });
+    assert!(outcome.unwrap_err().to_string().contains("lock some"));
+}
+
+#[test]
 fn an_account_that_empties_is_told_that_its_choices_end() {
     let mut desk = plain();
     let lien = desk.lock('A', USD, "1000");
@@ -189,4 +196,18 @@ fn takers_in_two_markets_cannot_share_the_margin_that_their_chosen_leverage_need
     });
     desk.run('A', trade(orders)).unwrap();
     assert_eq!((desk.account('A').positions.len(), desk.margin('A').free), (1, n("400")));
+}
+
+#[test]
+fn chosen_margins_do_not_outlast_their_deposit() {
+    let mut desk = plain();
+    let lien = desk.lock('A', USD, "1");
+    for market in [BTC, SOL] {
+        prefer(&mut desk, 'A', Preference::InitialMargin { market, rate: Some(Rate::ONE) })
+            .unwrap();
+    }
+    for (released, kept) in [("0.8", 2), ("0.1", 1), ("0.05", 0)] {
+        desk.release('A', lien, Some(released)).unwrap();
+        assert_eq!(desk.account('A').preferences.initial_margins.len(), kept);
+    }
 }
