@@ -55,4 +55,3 @@ Blocks took 74%, so it was idle for only 11%. On the busier host, a queue of 20 
 - A step of background work takes 0.9 to 3.1 µs, and is cheapest just before the next price. Pricing it by its recent peak might bound the overruns, and was not tried.
 - An order may wait 1 s before overload counts as lasting, so any crash that outruns execution has that p99.
 - In one run of `flood`, `cancel_p99` was 136 ms, against a limit of 100.
-- Cancels that name no order can still take four fifths of traders' steps.

@@ -43,6 +43,19 @@ Three rules were tried for 80 accounts that each send one order which sweeps 1,0
 The price of putting closes first: when a flood of them suddenly meets ten makers each, two thirds of the blocks in flight are costly
 instead of half. A quiet trader's one long wait went from 83 to 133 ms.
 
+## Cancels that remove nothing
+
+Cancels have four times the turns of orders, and anyone can send one that names no order. Keys with no account could thus take four fifths of traders' time.
+
+| Option | Result |
+| --- | --- |
+| Look the order up before giving the cancel its turn | Not built. The order may still be in a block, and the look costs execution nearly as much as the cancel |
+| Queue a signer's cancels as orders once they have been void | Not built. Keys are free, and a maker whose orders had just filled would lose its place when it most needs it |
+| Charge all cancels for the void ones, as a debt | Not built. The debt comes late and at once, and real cancels would wait while it was paid |
+| **A void step costs its sender 16 turns, and the cost of all cancels follows the part that is void** | Chosen. In the simulator a flood of them leaves orders over 72% of the thread, where it left 20% |
+
+The cost of all cancels rises only once half are void. So beside a flood of real cancels, void ones by very many accounts could take as many steps again.
+
 ## The edges
 
 Resending a shed order moves the queue to the client, so clients no longer do. An order that opens risk gets a deadline of 3 s.

@@ -71,6 +71,28 @@ async fn rest(rig: &Rig, hundreds: usize, instruction: Instruction) {
     }
 }
 
+/// Rests `count` batches of `size` orders, for `signers` in turn, and returns the commands that cancel them.
+async fn real_cancels<'a>(
+    rig: &Rig,
+    signers: impl Iterator<Item = &'a SecretKey> + Clone,
+    (count, size): (usize, usize),
+) -> Vec<(&'a SecretKey, Action)> {
+    let batch = |(number, signer): (usize, _)| {
+        let ids =
+            (1..=size).map(|place| ClientOrderId(((number * size + place) as u128).to_le_bytes()));
+        let place = |id| NewOrder { client_id: Some(id), ..limit(Buy, 1, 20) };
+        let places = ids.clone().map(|id| Instruction::Place { order: place(id) }).collect();
+        let cancels = ids.map(|id| Instruction::Cancel { order: OrderRef::ClientId(id) }).collect();
+        let command = |instructions| (signer, Action::Trade { account: None, instructions });
+        (command(places), command(cancels))
+    };
+    let (places, cancels): (Vec<_>, _) = signers.cycle().take(count).enumerate().map(batch).unzip();
+    for places in places.chunks(400) {
+        rig.prepare(places.to_vec()).await;
+    }
+    cancels
+}
+
 async fn go_short(rig: &Rig, traders: &[SecretKey], size: i64) {
     let (buyer, order) = (keys("buyer", 1), limit(Buy, size * traders.len() as i64, 100));
     rig.fund(&buyer, 2 * PLENTY).await;
@@ -81,11 +103,44 @@ async fn go_short(rig: &Rig, traders: &[SecretKey], size: i64) {
 #[test]
 fn floods_of_the_largest_batches_of_cancels_and_of_orders_share_four_to_one() {
     simulate(async |rig, traders| {
+        let cancels = real_cancels(rig, traders[4..].iter(), (640, INSTRUCTIONS_MAX)).await;
         rig.flood(batches(&traders[..4], 400, LOW_BID)).await;
-        rig.flood(batches(&traders[4..], 640, CANCEL_ALL)).await;
+        rig.flood(cancels).await;
         let watched = watch(rig, 700).await;
         watched.require_shares(100..700, [0, 0, 72, 18]);
         watched.require_blocks(100..700, 6);
+        watched.require_waits(WAIT_MAX);
+    });
+}
+
+#[test]
+fn cancels_that_name_no_order_leave_four_fifths_to_orders() {
+    let unknown = Instruction::Cancel { order: OrderRef::Id(OrderId(u64::MAX)) };
+    for (have_accounts, void) in [(true, CANCEL_ALL), (false, unknown)] {
+        simulate(async |rig, traders| {
+            let strangers = keys("stranger", 640);
+            let flooders = if have_accounts { &traders[4..] } else { &strangers };
+            rig.flood(batches(&traders[..4], 640, LOW_BID)).await;
+            rig.flood(batches(flooders, 640, void)).await;
+            let watched = watch(rig, 700).await;
+            watched.require_shares(100..700, [0, 0, 18, 72]);
+            watched.require_waits(WAIT_MAX);
+        });
+    }
+}
+
+#[test]
+fn real_cancels_stay_first_beside_floods_of_void_ones_and_of_orders() {
+    simulate(async |rig, traders| {
+        let cancels = real_cancels(rig, traders[..2].iter(), (640, INSTRUCTIONS_MAX)).await;
+        rig.flood(batches(&traders[2..4], 400, CANCEL_ALL)).await;
+        rig.flood(batches(&traders[4..], 400, LOW_BID)).await;
+        rig.flood(cancels).await;
+        let watched = watch(rig, 700).await;
+        let removed =
+            watched.count(|it| matches!(it, Event::Order { change: OrderChange::Cancelled, .. }));
+        // Of 70,000 steps, an equal part with the void ones would be 28,000.
+        assert!(removed >= 40_000, "{removed}");
         watched.require_waits(WAIT_MAX);
     });
 }
@@ -157,12 +212,13 @@ fn cheap_batches_that_turn_into_costly_ones_make_blocks_eleven_times_as_long_at_
 #[test]
 fn a_flood_of_expired_cancels_takes_nothing_from_live_cancels() {
     simulate(async |rig, traders| {
+        let live = real_cancels(rig, traders.iter(), (400, INSTRUCTIONS_MAX)).await;
         let old = rig.sign(batches(traders, 1, CANCEL_ALL)).await.remove(0).command;
         let old = Command { deadline: Stamp(1), ..old }.sign(&traders[0]);
         for _ in 0..8 {
             send(rig.connect().await, vec![old.clone(); 600], Duration::ZERO);
         }
-        rig.flood(batches(traders, 400, CANCEL_ALL)).await;
+        rig.flood(live).await;
         let watched = watch(rig, 500).await;
         watched.require_shares(100..500, [0, 0, 45, 0]);
         watched.require_blocks(100..500, 6);

@@ -10,7 +10,7 @@ use wire::*;
 
 use crate::rig::{PLENTY, Rig, STEP, each, keys, millis, simulate};
 use crate::watch::{wait_for, watch};
-use crate::{CANCEL_ALL, LOW_BID, WAIT_MAX, go_short, taking, trade};
+use crate::{CANCEL_ALL, LOW_BID, WAIT_MAX, go_short, real_cancels, taking, trade};
 
 /// The longest wait of a checked order, and its block's.
 const ANSWER_MAX: u64 = 60 + 20;
@@ -22,29 +22,43 @@ struct Answer {
     has_run: bool,
 }
 
-/// For that many milliseconds, offers `times` what the venue can run. Every seventh batch is of cancels.
-async fn offer(rig: &Rig, signers: &[SecretKey], times: u32, span: u64) -> Vec<Answer> {
-    let (connection, began, mut calls) = (rig.connect().await, Instant::now(), vec![]);
-    for (number, signer) in (0..).zip(signers.iter().cycle()) {
-        let (sent, is_cancel) = (STEP * 50 * number / times, number % 7 == 0);
-        if sent >= millis(span) {
-            break;
-        }
-        if began.elapsed() < sent {
-            sleep(millis(1)).await;
-        }
-        let action = trade(50, if is_cancel { CANCEL_ALL } else { taking(Sell, 1, false) });
-        let call = connection.call(&Request::Submit(rig.venue.sign(signer, action).await.unwrap()));
-        calls.push(tokio::spawn(async move {
-            let has_run = match call.await.unwrap() {
-                Response::Receipt(Receipt { outcome: Ok(_), .. }) => true,
-                Response::Refused(Refusal::Overloaded) => false,
-                other => panic!("{other:?}"),
+/// Prepares to offer `times` what the venue can run, for that many milliseconds. Every seventh batch is of cancels.
+async fn offer(
+    rig: &Rig,
+    signers: &[SecretKey],
+    times: u32,
+    span: u64,
+) -> impl Future<Output = Vec<Answer>> {
+    let count = (millis(span) * times).div_duration_f64(STEP * 50 * 7) as usize + 1;
+    let mut cancels =
+        real_cancels(rig, signers.iter().cycle().step_by(7), (count, 50)).await.into_iter();
+    async move {
+        let (connection, began, mut calls) = (rig.connect().await, Instant::now(), vec![]);
+        for (number, signer) in (0..).zip(signers.iter().cycle()) {
+            let (sent, is_cancel) = (STEP * 50 * number / times, number % 7 == 0);
+            if sent >= millis(span) {
+                break;
+            }
+            if began.elapsed() < sent {
+                sleep(millis(1)).await;
+            }
+            let action = match is_cancel {
+                true => cancels.next().unwrap().1,
+                false => trade(50, taking(Sell, 1, false)),
             };
-            Answer { sent, wait: began.elapsed() - sent, is_cancel, has_run }
-        }));
+            let call =
+                connection.call(&Request::Submit(rig.venue.sign(signer, action).await.unwrap()));
+            calls.push(tokio::spawn(async move {
+                let has_run = match call.await.unwrap() {
+                    Response::Receipt(Receipt { outcome: Ok(_), .. }) => true,
+                    Response::Refused(Refusal::Overloaded) => false,
+                    other => panic!("{other:?}"),
+                };
+                Answer { sent, wait: began.elapsed() - sent, is_cancel, has_run }
+            }));
+        }
+        join_all(calls).await.into_iter().map(Result::unwrap).collect()
     }
-    join_all(calls).await.into_iter().map(Result::unwrap).collect()
 }
 
 #[test]
@@ -56,7 +70,7 @@ fn at_three_times_capacity_orders_are_answered_at_once_and_every_cancel_runs() {
             sleep(millis(1_200)).await;
             watch(rig, 600).await
         };
-        let (answers, watched) = tokio::join!(offer(rig, &flooders, 3, 1_900), later);
+        let (answers, watched) = tokio::join!(offer(rig, &flooders, 3, 1_900).await, later);
         watched.require_shares(0..600, [0, 0, 38, 51]);
         watched.require_waits(WAIT_MAX);
         assert!(answers.iter().all(|it| it.has_run || !it.is_cancel));
@@ -80,7 +94,7 @@ fn the_smallest_account_orders_cancels_and_closes_while_the_largest_are_refused(
                 assert!(wait <= millis(WAIT_MAX), "{wait:?}");
             }
         };
-        let (answers, ()) = tokio::join!(offer(rig, traders, 3, 1_400), quiet);
+        let (answers, ()) = tokio::join!(offer(rig, traders, 3, 1_400).await, quiet);
         assert!(answers.iter().any(|it| it.sent > millis(1_300) && !it.has_run));
     });
 }
@@ -88,7 +102,7 @@ fn the_smallest_account_orders_cancels_and_closes_while_the_largest_are_refused(
 #[test]
 fn a_backlog_that_drains_within_a_second_sheds_nothing() {
     simulate(async |rig, traders| {
-        assert!(offer(rig, traders, 3, 400).await.iter().all(|it| it.has_run));
+        assert!(offer(rig, traders, 3, 400).await.await.iter().all(|it| it.has_run));
     });
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use host::shedding::{OVERLOAD_WAIT_MAX, Shedding, WAIT_MAX};
-use wire::{Action, Command, LedgerId, Refusal, Stamp};
+use wire::{Action, Command, LedgerId, Receipt, Refusal, Stamp};
 
 use super::Submission;
 use super::governor::Class;
@@ -18,6 +18,7 @@ pub use super::pipeline::Ready;
 use super::pipeline::{COMMAND_BYTES_PER_STEP, Pipeline, Unchecked};
 use super::senders::{Kind, Ticket};
 use super::traders::{COPIES, Traders};
+use super::voids::{VOID_COST, Voids};
 use crate::connection::Reply;
 use crate::execute::{Head, Reader};
 use crate::limits::{PRIVILEGED_WAITING_BYTES_MAX, WAITING_BYTES_MAX};
@@ -54,6 +55,7 @@ pub struct Intake {
     pub names: Names,
     logged: Logged,
     accounts: Traders,
+    voids: Voids,
     shedding: Shedding,
     /// It is zero while some orders are left to shed.
     next_shed: u64,
@@ -73,6 +75,7 @@ impl Intake {
             node,
             privileged: Pipeline::new(PRIVILEGED_WAITING_BYTES_MAX, 1),
             traders: Pipeline::new(WAITING_BYTES_MAX, batches),
+            voids: Voids::default(),
             shedding: Shedding::default(),
             next_shed: 0,
             swept_until: 0,
@@ -304,6 +307,35 @@ impl Intake {
             ready.senders.charge(&ticket, trader, steps);
             unchecked.senders.charge_kind(&ticket, steps);
             ready.senders.charge_kind(&ticket, steps);
+        }
+    }
+
+    /// Makes the senders of a block's cancels wait for those that turned out to be [void](super::voids).
+    pub fn charge_voids(&mut self, tickets: &[Ticket], receipts: &[Receipt]) {
+        let Pipeline { unchecked, ready, .. } = &mut self.traders;
+        let is_crowded = unchecked.takes_turns() || ready.takes_turns();
+        if is_crowded && self.node.config.ledger == LedgerId::VENUE {
+            let cancels = tickets.iter().zip(receipts).filter(|it| it.0.kind == Kind::Cancel);
+            for (ticket, receipt) in cancels {
+                if let void @ 1.. = self.voids.note(ticket.steps, &receipt.outcome) {
+                    let trader = self.accounts.get(&ticket.sender);
+                    let further = void * (VOID_COST - 1) as usize;
+                    unchecked.senders.charge(ticket, trader, further);
+                    ready.senders.charge(ticket, trader, further);
+                }
+            }
+        } else {
+            self.voids = Voids::default();
+        }
+        unchecked.senders.cancel_cost = self.voids.cancel_cost();
+        ready.senders.cancel_cost = self.voids.cancel_cost();
+    }
+
+    /// How many times a command's work counts against its [`Class`].
+    pub fn markup(&self, ticket: &Ticket) -> f64 {
+        match ticket.kind {
+            Kind::Cancel => (self.voids.cancel_cost() as f64 / Kind::Order.cost() as f64).max(1.0),
+            _ => 1.0,
         }
     }
 

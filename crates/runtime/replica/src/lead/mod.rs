@@ -14,6 +14,7 @@ mod queue;
 mod senders;
 mod term;
 mod traders;
+mod voids;
 mod weights;
 
 use std::collections::BTreeMap;

@@ -261,14 +261,15 @@ impl Term {
                 let waiting = self.inboxes.take(class, self.blocks_cut)?;
                 oldest = oldest.min(waiting.checked_at);
                 proofs.push(waiting.proof);
-                Some(Size { steps: waiting.steps, bytes: waiting.bytes })
+                Some(Size { steps: waiting.steps, bytes: waiting.bytes, markup: 1.0 })
             }
             _ => {
                 let (ticket, ready) = self.intake.take(class, is_holding)?;
                 oldest = oldest.min(ready.checked_at);
                 tickets.push(ticket);
                 taken.push(ready);
-                Some(Size { steps: ticket.steps, bytes: ticket.bytes })
+                let markup = self.intake.markup(&ticket);
+                Some(Size { steps: ticket.steps, bytes: ticket.bytes, markup })
             }
         });
         // Only now are the commands read, in short loops, where their cache misses overlap.
@@ -367,6 +368,7 @@ impl Term {
                 self.governor.matched(class, *steps);
             }
         }
+        self.intake.charge_voids(&flight.tickets, &block.effects.receipts);
         let Executed { head, work, took, .. } = &**block;
         self.governor.executed(head.block.stamp, work, *took, head.has_work, self.node.now());
         match self.node.require_sound() {

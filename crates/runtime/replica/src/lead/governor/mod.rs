@@ -96,6 +96,8 @@ pub struct Demand {
 pub struct Size {
     pub steps: usize,
     pub bytes: usize,
+    /// Its work counts this many times against its class's share.
+    pub markup: f64,
 }
 
 /// How many commits a gap lasts, and the longest that makes it.
@@ -213,11 +215,12 @@ impl Governor {
             let has_room = self.has_room(class, room - work);
             let taken = match class {
                 Class::Background => {
-                    (allowance <= wanted).then_some(BACKGROUND_TURN.min(steps_left))
+                    let steps = BACKGROUND_TURN.min(steps_left);
+                    (allowance <= wanted).then_some(Size { steps, bytes: 0, markup: 1.0 })
                 }
-                _ => take(class).inspect(|it| self.congestion.add(it.bytes)).map(|it| it.steps),
+                _ => take(class).inspect(|it| self.congestion.add(it.bytes)),
             };
-            let Some(steps) = taken else {
+            let Some(Size { steps, markup, .. }) = taken else {
                 is_empty[class as usize] = true;
                 continue;
             };
@@ -230,7 +233,7 @@ impl Governor {
             }
             let more = self.costs.of_item(class, steps);
             match has_room {
-                true => self.shares.take_turn(class, more),
+                true => self.shares.take_turn(class, more * markup),
                 false => self.shares.borrow(class, more),
             }
             work += more;

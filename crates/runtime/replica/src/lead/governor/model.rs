@@ -165,7 +165,7 @@ impl Setup {
                         if now < SETTLED { 0 } else { outcome.item_wait.max(waited) };
                 }
                 steps[class as usize] += self.item(class).0;
-                Some(Size { steps: self.item(class).0 as usize, bytes: 0 })
+                Some(Size { steps: self.item(class).0 as usize, bytes: 0, markup: 1.0 })
             });
             steps[Class::Background as usize] = if has_background { allowance.into() } else { 0 };
             let time = Class::VARIANTS.iter().map(|it| steps[*it as usize] * self.item(*it).1);
@@ -334,7 +334,7 @@ fn orders_that_each_meet_a_hundred_makers_get_no_more_time_than_cancels() {
         steps = [0; CLASSES];
         governor.cut(demand, now, |class| {
             matches!(class, Class::Cancels | Class::Orders).then(|| steps[class as usize] += 1)?;
-            Some(Size { steps: 1, bytes: 0 })
+            Some(Size { steps: 1, bytes: 0, markup: 1.0 })
         });
         let [.., cancels, orders] = steps;
         governor.committed(now);
@@ -351,11 +351,11 @@ fn orders_that_each_meet_a_hundred_makers_get_no_more_time_than_cancels() {
 fn while_execution_is_overdue_only_a_proof_calls_for_a_block() {
     let relaxed = Demand { any: true, ..Demand::default() };
     let (hurried, mut governor) = (Demand { hurried: true, ..relaxed }, Governor::new(0, true));
-    let long = Size { steps: 10_000, bytes: 0 };
+    let long = Size { steps: 10_000, bytes: 0, markup: 1.0 };
     governor.cut(relaxed, 0, |class| (class == Class::Orders).then_some(long));
     governor.committed(0);
     assert_eq!([relaxed, hurried].map(|it| governor.due(it, 100_000)), [None, Some(1_000)]);
-    let mut proof = Some(Size { steps: 10, bytes: 0 });
+    let mut proof = Some(Size { steps: 10, bytes: 0, markup: 1.0 });
     governor.cut(hurried, 100_000, |class| proof.take_if(|_| class == Class::Proofs));
     assert!(proof.is_none());
 }

@@ -18,9 +18,6 @@ use super::weights::{Place, Turn, Weights};
 const NEXT_UP: usize = 4;
 /// How many senders of a resumed connection rejoin at a time. Its next batch may well pause it again.
 const RESUMED_AT_ONCE: usize = 256;
-/// What a step of each kind costs in turns. Each kind gets twice the steps of the next.
-/// With strict priority, anyone could stop all trading by cancelling.
-const COSTS: [u64; KINDS] = [1, 2, 4];
 /// So many orders are shed at one look, which takes about a millisecond.
 const SHED_AT_ONCE: usize = 512;
 /// The cost by which one kind may lead another that waits: a batch of orders.
@@ -38,6 +35,12 @@ pub enum Kind {
 }
 
 impl Kind {
+    /// What a step costs in turns. Each kind gets twice the steps of the next. With strict priority,
+    /// anyone could stop all trading by cancelling.
+    pub const fn cost(self) -> u64 {
+        1 << self as u64
+    }
+
     pub fn of(action: &Action) -> Self {
         let places = |it: &Instruction| it.new_order().is_some();
         match action {
@@ -84,6 +87,8 @@ pub struct Senders<T> {
     /// The cost that each kind has had, and the least among those that last waited.
     served: [u64; KINDS],
     least_served: u64,
+    /// What a cancel's step costs, which is more while most are [void](super::voids).
+    pub cancel_cost: u64,
     /// The commands that may be shed, by their time and number.
     orders: BTreeMap<(u64, u64), usize>,
     /// The same for closes that have been kept from that.
@@ -133,6 +138,7 @@ impl<T> Default for Senders<T> {
             weights: Default::default(),
             served: [0; KINDS],
             least_served: 0,
+            cancel_cost: Kind::Cancel.cost(),
             orders: BTreeMap::new(),
             kept_closes: BTreeMap::new(),
             haste: 0,
@@ -374,7 +380,8 @@ impl<T> Senders<T> {
     }
 
     fn count(&mut self, kind: Kind, steps: usize) {
-        self.served[kind as usize] = self.start_of(kind) + steps as u64 * COSTS[kind as usize];
+        let cost = if kind == Kind::Cancel { self.cancel_cost } else { kind.cost() };
+        self.served[kind as usize] = self.start_of(kind) + steps as u64 * cost;
     }
 
     fn remove(&mut self, id: usize, is_served: bool) -> (Ticket, T) {
