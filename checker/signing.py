@@ -167,7 +167,7 @@ class Key:
 
 
 class SubAccount:
-    """An account that has no secret, and for which its parent signs (docs/sub-accounts.md)."""
+    """An account that has no secret, and for which its parent signs (docs/accounts.md)."""
 
     def __init__(self, parent: Key, number: int, market: int | None) -> None:
         self.parent = parent

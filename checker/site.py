@@ -101,7 +101,7 @@ class Site:
                 raise RuntimeError(f"operator {arguments[0]} failed: {errors.decode()}")
 
     def forget_witnesses(self) -> int:
-        """Does to this cluster's witnesses what a reboot would (docs/storage.md). Counts them."""
+        """Does to this cluster's witnesses what a reboot would, and counts them."""
         found = 0
         for name in REPLICAS:
             digest = hashlib.sha256(bytes(self._data(name).resolve())).hexdigest()[:32]

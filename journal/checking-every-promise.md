@@ -69,7 +69,7 @@ Counts are from the first four runs together. A name in code is a check in `chec
 | A stranger's refused command could push an account's orders and cancels into the next round | The audit reported an order that ran out of turn. Another check had just found the same, and `refuse_strangers` is its fix |
 
 A move still takes its lien's next answer, even one to an earlier release. If that is a refusal, the move's own units end up free with the source.
-[The manual](../docs/sub-accounts.md#actions) says so. To do better, the venue's answers would have to name their requests.
+[The manual](../docs/accounts.md#moving-funds) says so. To do better, the venue's answers would have to name their requests.
 
 A leader that runs 0.2.0 refuses a newer command as `malformed`, and not as `not_activated`.
 

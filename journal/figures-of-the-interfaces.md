@@ -1,6 +1,6 @@
 # The interfaces' figures in versions 1 and 2
 
-These have not been measured under version 3 of the rules. [The commands](../docs/interfaces-speed.md) still run.
+These have not been measured under version 3 of the rules. [The commands](../docs/testing.md#timing-each-interface) still run.
 
 Each figure is the median of three runs, with the worst in brackets. They are of commit `5c89f01`, which runs version 1 of the rules. One virtual machine
 with 32 threads ran the cluster and the callers, while its host was busy.

@@ -55,7 +55,7 @@ A machine that is slower still sheds orders, so that proofs and prices get throu
 | | `order_p99` | 120 ms | 113 ms | 1 | Met |
 
 Most goals are stricter than their scenarios' own expectations. Every run above passed its scenario as written, as did `smoke`.
-On a host as busy as the journal's worst, the stalls and `lagging-relays` may not. Orders are slow in `short-stall` because they [give way to the backlog](../docs/limits.md#how-a-replica-is-shared).
+On a host as busy as the journal's worst, the stalls and `lagging-relays` may not. Orders are slow in `short-stall` because they [give way to the backlog](../docs/limits.md#a-replicas-connections).
 
 From its fifth minute a drill holds the number of open positions level, where its traders would otherwise go on opening
 new ones. That lightens `ten-minute-stall`.

@@ -16,10 +16,10 @@ A name in brackets is a file in [bugs](bugs), which names the test.
 | W5, J6 | Clocks that go back hide an outage | Known issue | Narrowed to a power cut or a restore, a dark link and half a window. Ending credit after every unmeasured outage was built, harmed sound traders in six ways, and was undone (clocks-back-credit-outlives-lien, power-cut-lapses-every-claim) |
 | W6, J19 | An old file finds no ledger after a repair | Fixed | For replacements from version 3 on. Earlier ones left no signatures (founding-file-after-repair) |
 | W7, J7 | MACs split the followers | Fixed | (macs-split-the-followers) |
-| W8 | A minted asset drains a pool | [Known limit](../docs/known-limits.md#money) | Minted units look like any others, so the loss can only be capped and slowed (minted-asset-drains-a-pool) |
+| W8 | A minted asset drains a pool | [Known limit](../docs/guarantees.md#money) | Minted units look like any others, so the loss can only be capped and slowed (minted-asset-drains-a-pool) |
 | W9, J37 | A lapse counts twice | Fixed | (lapse-counted-twice) |
 | W10 | A dark link closes out a trader who renewed | Granted; fee fixed | Credit must end before the expiry that was proven (grace-outlives-lien) |
-| W11 | Write-downs and deleveraging take gains | [Known limit](../docs/known-limits.md#money) | A loss beyond the fund must fall on someone. In a sweep, hedgers now pay last (loss-beyond-the-fund-falls-on-winners) |
+| W11 | Write-downs and deleveraging take gains | [Known limit](../docs/guarantees.md#money) | A loss beyond the fund must fall on someone. In a sweep, hedgers now pay last (loss-beyond-the-fund-falls-on-winners) |
 | W12, J3 | A repair books a forgotten ledger at $0 | Fixed | The venue refuses the statement (repair-books-unpriced-units-at-nothing). A replayed lock gave no credit in two trials. Only `list-asset` guards the number (forgotten-assets-number-taken) |
 | W13, J15 | One liar leads a client to a false ledger | Fixed | (one-keeper-leads-to-a-false-ledger) |
 | W14, J45 | CI times no proof | Fixed | In simulated time, with a backlog of only 0.2 s of work (no-test-held-proofs-to-two-seconds) |
@@ -32,7 +32,7 @@ A name in brackets is a file in [bugs](bugs), which names the test.
 | W21, J28 | A dead price hides a bankruptcy | Not there | Since version 2 it is judged at the last accepted prices, as two trials showed |
 | W22 | Three old disks; a copy joins the real ledger | Granted; fixed | Only a minority of faults is promised (rehearsal-joins-real, rehearsal-folder-rolls-back-the-ledger) |
 | W23 | What a repair loses | Granted | A repair follows a lost majority, stolen keys or a suspension. For its receipts, see J36 |
-| W24 | Idle locks fill a cap | [Known limit](../docs/known-limits.md#money) | Any cap that bounds a loss can be filled (idle-locks-fill-a-cap) |
+| W24 | Idle locks fill a cap | [Known limit](../docs/guarantees.md#money) | Any cap that bounds a loss can be filled (idle-locks-fill-a-cap) |
 | W25, J44 | A lock before the first price is returned | Fixed | (lock-before-first-price) |
 | W26, J9 | A read after a sleep is old | Fixed | (read-after-sleep) |
 | W27, J8 | Damage hides receipts | Fixed | (damage-hides-rows) |
@@ -42,13 +42,13 @@ A name in brackets is a file in [bugs](bugs), which names the test.
 | W31, J25 | Work escapes a block's bound | Fixed | (restaging-escapes-a-blocks-bound) |
 | W31, J11 | A price's search starves liquidation | Not there | 3,000 breaches among 40,000 accounts took under 0.2 s. The rule is unchanged, and a venue that cuts only heights was not tried |
 | W32 | An upgrade strands three replicas | Fixed | (upgrade-strands-a-majority) |
-| W33, J47 | The long runs of seeds are of version 1 | Fixed in part | [Seeds](../docs/simulator.md) have run on version 3. The checker still has no model of the later rules |
+| W33, J47 | The long runs of seeds are of version 1 | Fixed in part | [Seeds](../docs/testing.md#the-simulator) have run on version 3. The checker still has no model of the later rules |
 | W34 | Memory climbs in a soak | **Not settled** | It [levelled off](memory.md#a-staircase) at a quarter of full size. Two [hours at a fiftieth](memory.md#two-small-soaks) do not settle it |
 | W35 | An old report counts as new | Known issue | Fixed, but for reports that are all held up for the same time. Refusing all long deadlines broke working reporters (old-report-counts-as-new, held-up-report-counts-as-new) |
 | W36 | A lien ends one `pace` early | Granted | A lien has an expiry height, and no promised time |
 | W37, J27 | The deposit for orders can be moved away | Fixed | At most half of it: `every_order_and_agent_needs_a_deposit_and_goes_when_that_does` |
 | W37, J38 | Two accounts keep a fee tier for nothing | Fixed | (fee-tier-kept-for-nothing) |
-| J38 | An agent can lose margin to itself | [Known limit](../docs/known-limits.md#money) | The venue cannot tell that from a bad trade with a stranger (agent-loses-margin-to-itself) |
+| J38 | An agent can lose margin to itself | [Known limit](../docs/guarantees.md#money) | The venue cannot tell that from a bad trade with a stranger (agent-loses-margin-to-itself) |
 | W37, J40 | Small silent answers | Fixed | (j40-filter-by-unknown-market, large-preview-has-empty-lists). A statement's ids are exact, whatever a spreadsheet makes of them |
 | W38 | Tests repeat stale refusals | Fixed in part | Most count them, against a loose bound. `persist` and a drill's loading only have a deadline. One simulated test forbids a stale link |
 | W39, J32 | A leader that stalls is replaced | Known issue | To its followers it is as silent as a dead one. One other cause is fixed (old-connection-deposes-a-leader) |

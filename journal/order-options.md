@@ -3,7 +3,7 @@
 ## The problem
 
 A trial as a market maker and as a directional trader found three faults. One command took all 40 of a maker's bids in 20 markets. One agent's heartbeat
-kept a dead agent's quotes alive. And a stop had to be sized by hand while its entry was still filling. [The manual](../docs/order-options.md) has the rules that answer them.
+kept a dead agent's quotes alive. And a stop had to be sized by hand while its entry was still filling. [The manual](../docs/orders.md) has the rules that answer them.
 
 Three things limited the design. Signed and stored types cannot gain fields. [Markets match side by side](phases.md), and only read accounts. And execution binds
 in `cascade`, so a plain order should pay nothing.

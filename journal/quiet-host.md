@@ -95,7 +95,7 @@ of three. Figures in bold miss their goals.
 | The same, with the venue's leader killed for 10 s as the 20,000 breach | Every order served. `outage_max` 254 ms, `lock_to_credit_p99` **96 ms**, `seizure_max` **1.4 s**. The killed replica took 28 s to catch up |
 | `steady` | `lock_to_credit_p99` 17.7 ms, `release_p99` 25.1 ms, `order_p99` **11.0 ms** |
 | `fivefold` | Every order served. `order_p99` **725 ms** |
-| `short-stall` | `proof_p99` 1.71 s, `drain_max` **2.40 s**, `order_p99` **877 ms**, because [orders give way](../docs/limits.md#how-a-replica-is-shared) |
+| `short-stall` | `proof_p99` 1.71 s, `drain_max` **2.40 s**, `order_p99` **877 ms**, because [orders give way](../docs/limits.md#a-replicas-connections) |
 | `ten-minute-stall` | `proof_p99` 1.72 s, `drain_max` **2.86 s**, `order_p99` 12.4 ms |
 | `lagging-relays` | `proof_p99` **2.26 s** |
 | `mass-breach` | `seizure_max` 5.47 s, and none missed |

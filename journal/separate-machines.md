@@ -139,7 +139,7 @@ two of its eight cores. Its profile near saturation is flat:
 | 7% | Claims: locks, releases and seizures |
 | 31% | Everything else |
 
-Past saturation the busiest senders are refused, and the leader [waits for its followers](../docs/limits.md#how-a-replica-is-shared),
+Past saturation the busiest senders are refused, and the leader [waits for its followers](../docs/limits.md#a-replicas-connections),
 so the links stay fresh. But from 180,000 on, over 1% of credits took tens of seconds to show on their traders' feeds,
 though their proofs landed in time. The likely cause is a [limit in those commits' client](load-generator.md#the-generator-was-the-bottleneck-and-did-not-say-so).
 

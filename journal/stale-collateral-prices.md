@@ -22,7 +22,7 @@ An independent check broke the third option twice. At first any newer majority v
 a moment newer. Each owner's last lock now has a stamp, which the majority must come near. And such a lock backed new risk, so an honest newcomer could open a
 position and be closed as bankrupt seven seconds later. It now backs nothing until it is vouched for.
 
-So a lock in a feed's first 2.5 s of silence still gets the last price. That is a [known limit](../docs/known-limits.md#money).
+So a lock in a feed's first 2.5 s of silence still gets the last price. That is a [known limit](../docs/guarantees.md#money).
 
 After an outage every price is old, and marks can come back first. Counting the added units meanwhile reopens the loss for the whole move of the outage.
 Not counting them [closed a trader with $97,980 of equity](bugs/bankruptcy-values-a-fallen-lock-at-its-old-price.md) once before. So the sweep waits while

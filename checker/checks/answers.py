@@ -9,7 +9,7 @@ from checker.checks.facts import Facts, Findings, highest_so_far, verdicts
 from checker.record import Exchange, code, is_final
 from checker.units import SECOND, Json
 
-#: How long past its deadline a result is kept (docs/protocol.md).
+#: How long past its deadline a result is kept (docs/api.md).
 RESULTS_KEPT = 5 * SECOND
 
 

@@ -1,4 +1,4 @@
-"""Brackets, trailing stops, expiry and groups do as docs/order-options.md says, through faults."""
+"""Brackets, trailing stops, expiry and groups do as docs/orders.md says, through faults."""
 
 from collections import Counter
 from dataclasses import dataclass

@@ -12,4 +12,4 @@
 
 **What failed on the way.** No rule can prevent it. Refusing fills between an agent's key and its owner is avoided with a second key, and the venue then sees a bad trade with a stranger.
 
-**Test.** It is a [known limit](../../docs/known-limits.md#money), and `an_agent_can_lose_only_locked_margin_and_at_most_the_band_on_each_trade` shows its bound.
+**Test.** It is a [known limit](../../docs/guarantees.md#money), and `an_agent_can_lose_only_locked_margin_and_at_most_the_band_on_each_trade` shows its bound.

@@ -17,4 +17,4 @@ of the cap for small locks with many small locks.
 No rule can do better. At a full cap the venue must refuse the newcomer, take credit from a holder, or pass the bound. Keys cost nothing, so one party can look
 exactly like many honest holders with spare margin, or like many honest newcomers.
 
-**Test.** It is a [known limit](../../docs/known-limits.md#money), and `shutting_newcomers_out_ties_up_half_a_cap_until_operators_raise_it` shows its bound.
+**Test.** It is a [known limit](../../docs/guarantees.md#money), and `shutting_newcomers_out_ties_up_half_a_cap_until_operators_raise_it` shows its bound.

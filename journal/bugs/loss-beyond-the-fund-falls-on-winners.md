@@ -12,4 +12,4 @@
 
 **What failed on the way.** No rule can prevent it. The winners' claims then exceed all that is locked and pooled. Leaving them whole would grant margin that nothing backs, which the brief forbids.
 
-**Test.** It is a [known limit](../../docs/known-limits.md#money), and `a_bankruptcy_beyond_the_fund_costs_a_winner_only_the_gain_that_nothing_backs` shows its bound.
+**Test.** It is a [known limit](../../docs/guarantees.md#money), and `a_bankruptcy_beyond_the_fund_costs_a_winner_only_the_gain_that_nothing_backs` shows its bound.

@@ -13,4 +13,4 @@
 **What failed on the way.** No rule can prevent it. The minted units are truly locked, and until their price falls the venue sees the same blocks as for an honest holder who loses to an honest winner.
 Paying winners only in what their own losers locked would make cash in different accounts unequal, which is a different product.
 
-**Test.** It is a [known limit](../../docs/known-limits.md#money), and `an_issuer_takes_at_most_its_supply_cap_and_a_quarter_of_a_pool_in_an_hour` shows its bound.
+**Test.** It is a [known limit](../../docs/guarantees.md#money), and `an_issuer_takes_at_most_its_supply_cap_and_a_quarter_of_a_pool_in_an_hour` shows its bound.

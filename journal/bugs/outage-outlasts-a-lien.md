@@ -14,4 +14,4 @@ expiry if no seizure is proven. The default window is 30 minutes, and a debtor's
 **What failed on the way.** Stopping expiry while the venue is silent would let a dead venue keep everyone's collateral for ever. Stopping it for a
 limited time is only a longer window, which a longer outage passes too. Seizing every loss at once would leave those that arise during the outage.
 
-**Test.** It is a [known limit](../../docs/known-limits.md#money), and `only_an_outage_longer_than_the_seizure_window_frees_a_debtor` shows its bound.
+**Test.** It is a [known limit](../../docs/guarantees.md#money), and `only_an_outage_longer_than_the_seizure_window_frees_a_debtor` shows its bound.

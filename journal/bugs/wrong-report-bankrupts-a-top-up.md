@@ -14,7 +14,7 @@ even at the reported price.
 
 **What failed on the way.** Seizing at the reported price and repaying later would still let an absurd price take a whole top-up.
 
-**What remains** is a [known limit](../../docs/known-limits.md#money). A top-up that is too small at the reported price does not save its owner. Up to the jump, the venue's blocks are the same whether the report
+**What remains** is a [known limit](../../docs/guarantees.md#money). A top-up that is too small at the reported price does not save its owner. Up to the jump, the venue's blocks are the same whether the report
 is right or wrong. If it is right, keeping the position leaves a debt with nothing behind it, and anyone could arrange that with collateral bought after the fall.
 No rule serves both, and margin must be backed.
 

@@ -1,4 +1,4 @@
-//! Every bound on what a client can make a gateway hold or do. `docs/gateway.md` explains them.
+//! Every bound on what a client can make a gateway hold or do. `docs/limits.md` explains them.
 
 use std::time::Duration;
 

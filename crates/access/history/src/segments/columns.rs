@@ -1,4 +1,4 @@
-//! The columns of a segment, as Parquet has them. `docs/segments.md` describes them for analysts.
+//! The columns of a segment, as Parquet has them. `docs/gateway.md` describes them for analysts.
 
 use std::io::Write;
 use std::ops::{Index, IndexMut};

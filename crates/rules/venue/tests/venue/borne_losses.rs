@@ -1,4 +1,4 @@
-//! The bounds of the losses that no rule can prevent. `docs/known-limits.md` states each.
+//! The bounds of the losses that no rule can prevent. `docs/guarantees.md` states each.
 
 use wire::*;
 
