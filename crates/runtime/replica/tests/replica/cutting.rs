@@ -48,7 +48,7 @@ async fn slow_venue() -> Group {
 fn cancels(count: usize) -> Action {
     Action::Trade {
         account: None,
-        instructions: vec![Instruction::CancelAll { market: None }; count],
+        instructions: vec![Instruction::Cancel { order: OrderRef::Id(OrderId(1)) }; count],
     }
 }
 

@@ -60,6 +60,18 @@ impl Notebook {
     }
 }
 
+/// Every cancel that names an order finds it.
+fn done(action: &Action) -> Done {
+    match action {
+        Action::Trade { instructions: all, .. }
+            if matches!(all[..], [Instruction::Cancel { .. }, ..]) =>
+        {
+            Done::Traded { results: vec![InstructionResult::Cancelled { orders: 1 }; all.len()] }
+        }
+        _ => Done::Accepted,
+    }
+}
+
 thread_local! {
     /// How many conversions on this thread have been prepared, and how many were finished unprepared.
     pub static PREPARED: Cell<usize> = const { Cell::new(0) };
@@ -139,7 +151,7 @@ impl Rules for Notebook {
             let peer = context.peers[0].ledger;
             context.sent.extend(std::iter::repeat_n((peer, message), count.0 as usize));
         }
-        vec![Ok(Done::Accepted); commands.len()]
+        commands.iter().map(|it| Ok(done(&it.action))).collect()
     }
 
     fn read(&mut self, context: Context, query: &Query) -> Reading<Self> {
