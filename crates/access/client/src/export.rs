@@ -33,7 +33,15 @@ type Page = (BlockInfo, Bytes);
 impl Ledger {
     /// Starts an export at a block a moment from now. A gateway serves none.
     pub async fn export(&self) -> Result<Export> {
-        let request = Request::Export { from: self.now().await?.after(NOTICE) };
+        self.start_export(Request::Export { from: self.now().await?.after(NOTICE) }).await
+    }
+
+    /// Starts an export at the first block of the latest restore that three replicas executed.
+    pub async fn restored_export(&self) -> Result<Export> {
+        self.start_export(Request::RestoredExport).await
+    }
+
+    async fn start_export(&self, request: Request) -> Result<Export> {
         let start = |endpoint| self.first_page(endpoint, &request);
         let ((at, page), sources) = agree(self, self.endpoints().into_iter().map(start)).await?;
         Ok(Export { ledger: self.clone(), at, page, sources })

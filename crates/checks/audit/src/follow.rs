@@ -2,14 +2,15 @@
 //!
 //! It reads each ledger's records twice over, from replicas drawn at random. It also sends the
 //! venue a harmless command twice a second: that is what ties the venue's blocks to real heights.
-//! Where the records do not lead on from what it has, it takes the ledger's exported state.
+//! Where the records do not lead on from what it has, it takes an exported state: the one just after
+//! the ledger's latest restore if they lead on from that, and otherwise the present one.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
-use client::{At, Client, Ledger, Records};
+use client::{At, Client, Export, Ledger, Records};
 use futures::FutureExt;
 use futures::future::try_join_all;
 use futures::stream::{self, Stream, StreamExt};
@@ -51,9 +52,9 @@ type Overview = At<Box<LedgerView>>;
 /// Where an audit takes up a ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Start {
-    /// At its founding, or at its present state if its first records are gone.
+    /// At its founding, or at an exported state if its first records are gone.
     Founding,
-    /// After this block, or at its present state if a restore has undone the block.
+    /// After this block, or at an exported state if a restore has undone the block.
     After(BlockInfo),
     /// At its present state.
     Now,
@@ -61,6 +62,17 @@ pub enum Start {
     Gone,
     /// It is not asked for anything.
     Never,
+}
+
+impl Start {
+    /// The block after which every record is wanted, if there is one.
+    fn block(self) -> Option<BlockInfo> {
+        match self {
+            Self::Founding => Some(BlockInfo::default()),
+            Self::After(last) => Some(last),
+            Self::Now | Self::Gone | Self::Never => None,
+        }
+    }
 }
 
 /// Sends `sink` all that an [`Auditor`](crate::Auditor) needs to check the deployment up to now,
@@ -117,7 +129,14 @@ fn require_every_ledger(client: &Client, overview: &Overview) -> Result<()> {
 
 /// Sends `sink` a ledger's state, as three of its replicas give it, and returns its block.
 pub async fn export(ledger: &Ledger, sink: &Sender<Observation>) -> client::Result<BlockInfo> {
-    let mut export = ledger.export().await?;
+    send_export(ledger, ledger.export().await?, sink).await
+}
+
+async fn send_export(
+    ledger: &Ledger,
+    mut export: Export,
+    sink: &Sender<Observation>,
+) -> client::Result<BlockInfo> {
     loop {
         let page = export.next().await?.unwrap_or_default();
         let is_last = page.is_empty();
@@ -164,13 +183,16 @@ struct Progress {
 impl Progress {
     async fn start(ledger: &Ledger, start: Start, sink: &Sender<Observation>) -> Result<Self> {
         let overview = ledger.overview().await?;
-        let present = overview.at;
         let newest = match last_before_records(ledger, start, &overview).await? {
             Some(last) => last,
-            None => export_patiently(ledger, sink).await?,
+            None => export_earliest(ledger, start, &overview, sink).await?,
         };
+        Ok(Self::new(newest, overview.at))
+    }
+
+    fn new(newest: BlockInfo, present: BlockInfo) -> Self {
         let (moved, traders) = (Instant::now(), VecDeque::new());
-        Ok(Self { newest, moved, present, needed: present.number, traders })
+        Self { newest, moved, present, needed: present.number, traders }
     }
 }
 
@@ -180,11 +202,7 @@ async fn last_before_records(
     start: Start,
     overview: &Overview,
 ) -> Result<Option<BlockInfo>> {
-    let last = match start {
-        Start::Founding => BlockInfo::default(),
-        Start::After(last) => last,
-        Start::Now | Start::Gone | Start::Never => return Ok(None),
-    };
+    let Some(last) = start.block() else { return Ok(None) };
     let is_restored_since = overview.value.restores.iter().any(|it| last.stamp < it.stamp);
     if is_undone(last, overview) || is_restored_since && !still_has(ledger, last).await? {
         return Ok(None);
@@ -199,6 +217,47 @@ async fn last_before_records(
         }
         Err(error) => Err(error.into()),
     }
+}
+
+/// Sends `sink` the earliest state that the audit can go on from, and returns its block.
+async fn export_earliest(
+    ledger: &Ledger,
+    start: Start,
+    overview: &Overview,
+    sink: &Sender<Observation>,
+) -> Result<BlockInfo> {
+    match export_restored(ledger, start, overview, sink).await {
+        Some(restored) => Ok(restored),
+        None => export_patiently(ledger, sink).await,
+    }
+}
+
+/// Sends `sink` the state just after the ledger's latest restore, and returns its block. There is none
+/// unless that restore came after `start`, three replicas give the state, and the records lead on from it.
+async fn export_restored(
+    ledger: &Ledger,
+    start: Start,
+    overview: &Overview,
+    sink: &Sender<Observation>,
+) -> Option<BlockInfo> {
+    let (last, restore) = (start.block()?, overview.value.restores.last()?);
+    if restore.stamp <= last.stamp {
+        return None;
+    }
+    let sent = async {
+        let export = ledger.restored_export().await?;
+        let is_usable = export.at.stamp == restore.stamp
+            && last_before_records(ledger, Start::After(export.at), overview).await?.is_some();
+        Result::<_>::Ok(if is_usable {
+            Some(send_export(ledger, export, sink).await?)
+        } else {
+            None
+        })
+    };
+    sent.await.unwrap_or_else(|error| {
+        tracing::warn!("the audit cannot start at the restore of {}: {error}", ledger.name());
+        None
+    })
 }
 
 /// Whether a restore kept this very block. It may have kept another of the same number.
@@ -248,10 +307,13 @@ impl<'a> Follower<'a> {
 
     async fn go_on_after(&mut self, interruption: Interruption) -> Result<()> {
         match interruption {
-            Interruption::Restored(id) => self.take_up(id, "was restored").await?,
+            Interruption::Restored(id) => {
+                let start = Start::After(self.progress[&id].newest);
+                self.take_up(id, start, "was restored").await?
+            }
             Interruption::Back(id) => {
                 self.gone.retain(|it| *it != id);
-                self.take_up(id, "runs again").await?
+                self.take_up(id, Start::Now, "runs again").await?
             }
             Interruption::Gone(id) => {
                 self.progress.remove(&id);
@@ -262,10 +324,12 @@ impl<'a> Follower<'a> {
         Ok(())
     }
 
-    async fn take_up(&mut self, id: LedgerId, why: &str) -> Result<()> {
+    async fn take_up(&mut self, id: LedgerId, start: Start, why: &str) -> Result<()> {
         let ledger = &self.client.ledgers()[id.index()];
         tracing::warn!("{} {why}, so the audit goes on from its state", ledger.name());
-        self.progress.insert(id, Progress::start(ledger, Start::Now, &self.sink).await?);
+        let overview = ledger.overview().await?;
+        let newest = export_earliest(ledger, start, &overview, &self.sink).await?;
+        self.progress.insert(id, Progress::new(newest, overview.at));
         Ok(())
     }
 

@@ -330,14 +330,17 @@ impl fmt::Display for Report {
         for Place { ledger, block } in &self.restores {
             writeln!(f, "{ledger} was restored, and lost whatever had followed block {block}.")?;
         }
-        for Place { ledger, block } in &self.states {
-            writeln!(f, "{ledger} was checked from its exported state at block {block}.")?;
-        }
         for ledger in &self.gone {
             writeln!(f, "{ledger} is retired and switched off, so its records were not checked.")?;
         }
         self.losses.iter().try_for_each(|loss| writeln!(f, "{loss}"))?;
         self.violations.iter().try_for_each(|violation| writeln!(f, "{violation}"))?;
+        for Place { ledger, block } in &self.states {
+            writeln!(
+                f,
+                "The state of {ledger} at block {block} was taken as given. What led to it was NOT checked."
+            )?;
+        }
         for ledger in &self.unrepaired {
             writeln!(f, "Claims on {ledger} were NOT checked: its link awaits a repair.")?;
         }

@@ -136,6 +136,9 @@ pub enum Request {
     /// this term and index, or else with a snapshot and those after it. `records_gone` means that this
     /// replica's log does not pass through that entry.
     Log { after: Option<(u64, u64)> },
+    /// To a replica. Answered like `Export`, with the state after the first block of the latest
+    /// restore that it executed.
+    RestoredExport,
 }
 
 /// What can be asked of a ledger's certified state. `docs/state-format.md` has the answers' bytes.

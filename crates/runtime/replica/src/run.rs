@@ -126,6 +126,7 @@ async fn start<R: Rules>(
     let machine = Machine::<R>::new(&host, &config, outputs);
     let (rechecks, reader, prepare) = (machine.rechecks(), machine.reader(), machine.preparer());
     tasks.spawn(machine.copy_between_blocks());
+    tasks.spawn(machine.keep_restored_state(&config));
     let exports = serve::Exports::new(machine.exporter());
     rechecks.recall().await;
     let backlog = machine.backlog_gauge();

@@ -258,6 +258,7 @@ impl Session {
             | Request::OutcomeForV2 { .. }
             | Request::Forward { .. }
             | Request::State
+            | Request::RestoredExport
             | Request::Log { .. }
             | Request::Summaries { .. } => {
                 return Err(Refusal::invalid("only a replica answers that"));

@@ -102,8 +102,8 @@ impl<R: Rules> Executor<R> {
         outputs.diverged.store(false, Relaxed);
         outputs.given_up.store(false, Relaxed);
         self.cutter.restart(state.ledger.effort(), recorder, cuts);
+        self.exports.restart(&state.ledger);
         self.state = Some(state);
-        self.exports.restart();
         Ok(())
     }
 

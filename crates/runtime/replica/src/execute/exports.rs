@@ -5,27 +5,31 @@
 
 use bytes::Bytes;
 use ledger::{Copying, Export, Ledger, Rules};
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use wire::{BlockInfo, Refusal, Stamp};
+
+use super::restored::Job;
 
 /// The size of a page of [`Wanted::State`].
 const PAGE_BYTES: usize = 1 << 20;
 
 type Turn = OwnedSemaphorePermit;
+type Rest = Box<dyn Iterator<Item = Result<Bytes, Refusal>> + Send>;
 type Reader = oneshot::Sender<(BlockInfo, Pages)>;
 
 pub type Exporter =
     Box<dyn Fn(Wanted, Turn) -> oneshot::Receiver<(BlockInfo, Pages)> + Send + Sync>;
 
 pub struct Pages {
-    pub rest: Box<dyn Iterator<Item = Result<Bytes, Refusal>> + Send>,
-    _turn: Turn,
+    pub rest: Rest,
+    _turn: Option<Turn>,
 }
 
 pub struct Order {
     pub wanted: Wanted,
     pub reader: Reader,
-    pub turn: Turn,
+    /// The export that a restore calls for needs none.
+    pub turn: Option<Turn>,
 }
 
 #[derive(Clone, Copy)]
@@ -34,14 +38,16 @@ pub enum Wanted {
     Answers { from: Stamp },
     /// The encoded state after the next block.
     State,
+    /// Answers to queries after the first block of the latest restore, if they were kept.
+    Restored,
 }
 
 impl Order {
     /// The reader's thread puts the copy together, when it asks for the first page.
     fn fill<R: Rules>(self, at: BlockInfo, copying: Copying<R>) {
         let copies = [copying].into_iter();
-        let rest: Box<dyn Iterator<Item = _> + Send> = match self.wanted {
-            Wanted::Answers { .. } => {
+        let rest: Rest = match self.wanted {
+            Wanted::Answers { .. } | Wanted::Restored => {
                 let pages = copies.flat_map(|it| Export::of(it.assemble()));
                 Box::new(pages.map(|page| page.map(Bytes::from)))
             }
@@ -51,6 +57,10 @@ impl Order {
                 starts.map(move |at| Ok(bytes.slice(at..bytes.len().min(at + PAGE_BYTES))))
             })),
         };
+        self.answer(at, rest);
+    }
+
+    pub fn answer(self, at: BlockInfo, rest: Rest) {
         _ = self.reader.send((at, Pages { rest, _turn: self.turn }));
     }
 }
@@ -59,25 +69,41 @@ pub struct Exports<R> {
     /// Those that wait for their block.
     awaited: Vec<Order>,
     running: Vec<(BlockInfo, Copying<R>, Order)>,
+    /// Where the export after a restore is kept. A standby keeps none.
+    pub keeper: Option<mpsc::UnboundedSender<Job>>,
+    /// How many restores the state had been through before its last block.
+    restores: usize,
 }
 
 impl<R: Rules> Exports<R> {
     pub fn new() -> Self {
-        Self { awaited: vec![], running: vec![] }
+        Self { awaited: vec![], running: vec![], keeper: None, restores: 0 }
     }
 
     pub fn add(&mut self, order: Order) {
-        self.awaited.push(order);
+        match (order.wanted, &self.keeper) {
+            (Wanted::Restored, Some(keeper)) => _ = keeper.send(Job::Read(order)),
+            (Wanted::Restored, None) => {}
+            _ => self.awaited.push(order),
+        }
     }
 
-    /// Gives up the copies of a state that has been replaced.
-    pub fn restart(&mut self) {
+    /// Gives up the copies of a state that has been replaced with `ledger`.
+    pub fn restart(&mut self, ledger: &Ledger<R>) {
+        self.restores = ledger.restores().len();
         self.running.clear();
     }
 
     /// `previous` is the stamp of the block before the one that `ledger` has just executed.
     pub fn after_block(&mut self, previous: Stamp, ledger: &mut Ledger<R>) {
-        let at = *ledger.last();
+        let (at, restores) = (*ledger.last(), ledger.restores().len());
+        if std::mem::replace(&mut self.restores, restores) < restores
+            && let Some(keeper) = &self.keeper
+        {
+            let (reader, exported) = oneshot::channel();
+            self.awaited.push(Order { wanted: Wanted::Restored, reader, turn: None });
+            _ = keeper.send(Job::Write(exported));
+        }
         let is_due =
             |it: &mut Order| !matches!(it.wanted, Wanted::Answers { from } if from > at.stamp);
         self.awaited.retain(|order| !order.reader.is_closed());

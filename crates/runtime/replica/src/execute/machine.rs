@@ -85,9 +85,17 @@ impl<R: Rules> Machine<R> {
         let executor = self.executor.clone();
         Box::new(move |wanted, turn| {
             let (reader, exported) = tokio::sync::oneshot::channel();
-            executor.submit(move |executor| executor.exports.add(Order { wanted, reader, turn }));
+            let order = Order { wanted, reader, turn: Some(turn) };
+            executor.submit(move |executor| executor.exports.add(order));
             exported
         })
+    }
+
+    /// The task that keeps the state after a restore beside the records, for the audit to start from.
+    pub fn keep_restored_state(&self, config: &Config) -> impl Future<Output = ()> + use<R> {
+        let (keeper, jobs) = tokio::sync::mpsc::unbounded_channel();
+        self.executor.submit(move |executor| executor.exports.keeper = Some(keeper));
+        super::restored::keep(self.host.clone(), config.folder.join("records"), jobs)
     }
 
     /// What asks execution to prepare for a version, until [`Head::prepared`](super::Head::prepared)

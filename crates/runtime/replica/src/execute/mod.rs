@@ -8,6 +8,7 @@ mod machine;
 mod preparation;
 mod reader;
 mod recheck;
+mod restored;
 mod short;
 
 use std::sync::Arc;

@@ -43,7 +43,8 @@ async fn send_pages(services: &Services, reply: &Reply, wanted: Wanted) -> Resul
     let Services { node, exports, .. } = services;
     node.require_sound()?;
     // Records and encoded states name their version, so an old reader finds out for itself.
-    if let (Wanted::Answers { .. }, Some(head)) = (&wanted, &*node.head.borrow()) {
+    if let (Wanted::Answers { .. } | Wanted::Restored, Some(head)) = (&wanted, &*node.head.borrow())
+    {
         reply.connection.outbox.dialect().require_knows(head.version)?;
     }
     if matches!(wanted, Wanted::Answers { from } if from.since(node.likely_stamp()) > NOTICE_MAX) {
@@ -52,8 +53,11 @@ async fn send_pages(services: &Services, reply: &Reply, wanted: Wanted) -> Resul
     let Ok(Ok(turn)) = timeout(TURN_WAIT, exports.turns.clone().acquire_owned()).await else {
         return Err(Refusal::unavailable("this replica is already exporting its state"));
     };
-    let passed = |_| Refusal::unavailable("this replica has passed that stamp");
-    let (at, pages) = (exports.exporter)(wanted, turn).await.map_err(passed)?;
+    let lacking = |_| match wanted {
+        Wanted::Restored => Refusal::unavailable("this replica has kept no state from a restore"),
+        _ => Refusal::unavailable("this replica has passed that stamp"),
+    };
+    let (at, pages) = (exports.exporter)(wanted, turn).await.map_err(lacking)?;
     let worker = node.host.worker("export", pages);
     loop {
         let page = worker.run(|pages| pages.rest.next()).await.transpose()?;

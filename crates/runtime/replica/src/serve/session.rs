@@ -267,6 +267,9 @@ impl Session {
             Request::State => {
                 self.stream(&reply, export(services.clone(), reply.clone(), Wanted::State));
             }
+            Request::RestoredExport => {
+                self.stream(&reply, export(services.clone(), reply.clone(), Wanted::Restored));
+            }
             Request::Log { after } => {
                 self.stream(&reply, log::ship(services.clone(), reply.clone(), after));
             }
