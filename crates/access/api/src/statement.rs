@@ -3,7 +3,6 @@
 //! A proxy may end an answer that broke off as if it were whole. So a client can ask for a mark at
 //! the end, and any other that asks in HTTP/1.0, which has no last chunk, is told the length first.
 
-use std::convert::Infallible;
 use std::io;
 use std::time::{Duration, Instant};
 
@@ -54,14 +53,17 @@ enum Ending {
 }
 
 impl<S: Sync> FromRequestParts<S> for Ending {
-    type Rejection = Infallible;
+    type Rejection = Problem;
 
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {
-        Ok(match parts.headers.get(END_MARK_HEADER) {
-            Some(value) if value == "true" => Self::Mark,
-            _ if parts.version < Version::HTTP_11 => Self::Length,
-            _ => Self::LastChunk,
-        })
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
+        match parts.headers.get(END_MARK_HEADER) {
+            Some(value) if value == "true" => Ok(Self::Mark),
+            Some(value) if value != "false" => {
+                Err(Problem::malformed(format!("{END_MARK_HEADER} must be true or false")))
+            }
+            _ if parts.version < Version::HTTP_11 => Ok(Self::Length),
+            _ => Ok(Self::LastChunk),
+        }
     }
 }
 

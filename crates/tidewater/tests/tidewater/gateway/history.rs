@@ -77,6 +77,8 @@ async fn a_statement_that_a_proxy_cuts_short_does_not_pass_for_a_whole_one() {
     let (head, body) = plain.split_once("\r\n\r\n").unwrap();
     assert!(body.len() > 64 << 10, "a short statement is sent whole");
     assert!(head.contains(&format!("content-length: {}", body.len())), "{head}");
+    let mistyped = ask("tidewater-end-mark: yes\r\n").await;
+    assert!(mistyped.contains(" 400 ") && mistyped.contains("true or false"), "{mistyped}");
 
     // This proxy ends the answer by closing, after a whole line.
     let marked = ask("tidewater-end-mark: true\r\n").await;
