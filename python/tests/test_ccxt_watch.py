@@ -113,7 +113,9 @@ def test_a_book_with_a_limit_comes_from_the_conflated_feed(run, snapshots):
         await until(lambda: taker.watch_order_book(BTC, 2), lambda it: it["bids"] == best)
         last = await until(snapshots.get, lambda it: any(bid.price == 99 for bid in it.parsed.bids))
         assert len(last.parsed.bids) == 5
-        assert len((await taker.watch_order_book(BTC, 101))["bids"]) > 5
+        # A gateway's snapshot may be a little behind, and its updates make that up.
+        whole = [[price, 1] for price in range(99, 92, -1)]
+        await until(lambda: taker.watch_order_book(BTC, 101), lambda it: it["bids"] == whole)
 
         waiting = asyncio.create_task(taker.watch_order_book(BTC, 2))
         await asyncio.sleep(0)
