@@ -13,7 +13,7 @@ These two were rejected by reasoning, and not built.
 | Divide one claim among accounts | A repair compares totals by owner and asset, so it could not tell whose a lost seizure was |
 | Let the parent lend credit to its children | One lapsed lien would put all of them in breach, which is no isolation |
 
-A sub-account is therefore an ordinary owner. No link message, seizure, repair, proof or feed changed. The price is that strategies do not
+A sub-account is therefore an ordinary owner. No seizure, repair, proof or feed changed. The price is that strategies do not
 offset each other, and that collateral moves at the speed of a link.
 
 ## Naming it
@@ -34,8 +34,8 @@ The last two bytes count up until the key is a point of prime order, so the exis
 
 A client could release, wait, and then lock. One that died halfway would leave the destination without its margin, and three clients would each
 have needed the logic. The collateral ledger instead remembers the destination, and finishes the move in the block that proves the drop.
-A drop does not name its request, and link messages were to stay as they are. So a move takes the lien's next drop, up to its amount. At worst
-that is an earlier release's, and the units still stay in the family.
+A drop does not name its request, and link messages were to stay as they are, so at first a move took the lien's next answer. That
+[was wrong](bugs/move-takes-another-answer.md) whenever another came first, and a move now has two messages of its own.
 
 ## Moving cash
 

@@ -85,7 +85,7 @@ def arrivals(facts: Facts, owner: str) -> list[Arrival]:
 
 
 def moves_arrive_once(facts: Facts) -> Findings:
-    """A move takes its lien's next drop to where it was asked to, and nothing else is passed on."""
+    """A move takes its own drop to where it was asked to, and nothing else is passed on."""
     arrived = {
         (owner, *arrival[:3], arrival.lien is not None)
         for owner in _members(facts)
@@ -106,18 +106,34 @@ def moves_arrive_once(facts: Facts) -> Findings:
         for lien, answers in _answers(facts, owner).items():
             moves = [move for move in commands if move.action["lien"] == lien]
             unanswered = [move for move in moves if move.answer is None]
-            # A block applies the venue's messages before it runs its commands.
-            for earlier, answer in pairwise([Answer(0, 0, None), *answers]):
-                between = range(earlier.block, answer.block)
-                waiting = [move for move in moves if move.accepted and move.block in between]
-                facts.judged["moves"] += len(waiting)
-                if not waiting and answer.passed_on:
-                    waiting = [move for move in unanswered if fits(owner, move, answer)][:1]
-                    unanswered = [move for move in unanswered if move not in waiting]
-                    if not waiting:
-                        yield f"nobody asked to move anything of {lien}, and there was {answer}"
-                if len(waiting) > 1 or not all(fits(owner, move, answer) for move in waiting):
-                    yield f"{[move.action for move in waiting]} ended with {answer}"
+            begun = sorted((m for m in moves if m.accepted), key=lambda move: move.block or 0)
+            blocks = [move.block or 0 for move in begun] + [FOREVER]
+            others = list(answers)
+            for move, (start, end) in zip(begun, pairwise(blocks), strict=True):
+                # A block applies the venue's messages before it runs its commands.
+                fitting = [it for it in others if start < it.block <= end and fits(owner, move, it)]
+                facts.judged["moves"] += bool(fitting)
+                if fitting:
+                    others.remove(max(fitting, key=lambda it: it.passed_on is not None))
+                elif end != FOREVER:
+                    yield f"{move.action} was replaced before it was answered"
+            for answer in (it for it in others if it.passed_on):
+                if asked := [move for move in unanswered if fits(owner, move, answer)]:
+                    unanswered.remove(asked[0])
+                else:
+                    yield f"nobody asked to move anything of {lien}, and there was {answer}"
+            kept = [it for it in others if it.dropped and not it.passed_on]
+            if len(kept) > _other_drops(facts, owner, lien):
+                yield f"the units of a move stayed with its source, in one of {kept}"
+
+
+def _other_drops(facts: Facts, owner: str, lien: str) -> int:
+    """The most drops of `lien` that are no move's: its releases, lapses and returned locks."""
+    releases = [it for it in facts.commands(owner, "release") if it.action["lien"] == lien]
+    events = facts.events(owner, "claim", "lock_returned")
+    causes = [it.get("change", it["type"]) for _, it in events if it["claim"]["lien"] == lien]
+    asked = sum(it.answer is None or it.accepted for it in releases)
+    return asked + causes.count("lapsed") + causes.count("lock_returned")
 
 
 def moved_units_back_one_account(facts: Facts) -> Findings:

@@ -392,6 +392,12 @@ def a_move_never_arrives(facts: Facts) -> None:
 
 
 @caught_by(families.moves_arrive_once)
+def moved_units_stay_with_their_source(facts: Facts) -> None:
+    for item, history in list(items(facts, "transfer")):
+        history.remove(item)
+
+
+@caught_by(families.moves_arrive_once)
 def collateral_moves_unasked(facts: Facts) -> None:
     commands = facts.record.commands
     commands[:] = [c for c in commands if c.command["action"]["type"] != "move_collateral"]

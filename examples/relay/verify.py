@@ -139,6 +139,10 @@ MESSAGES = {
     "runs": record(version=u16),
     "stated_top_ups": record(lien=lien, added=amount, epoch=u32),
     "seizures_executed": record(seizures=listed(u64)),
+    "move_requested": record(
+        lien=lien, owner=key, amount=optional(amount), deadline=u64, seize_max=optional(usd)
+    ),
+    "move_answered": record(lien=lien, deadline=u64, granted=boolean),
 }
 
 CHECKPOINT = record(

@@ -15,4 +15,6 @@ outlives that only if it has been topped up since. So a move can be replaced onc
 
 **What failed on the way:** Nothing. Forbidding every replacement would have left such a topped-up lien unable to move.
 
-**Test:** `a_move_whose_answer_is_late_is_not_replaced`, `a_move_that_seizures_have_left_nothing_for_can_be_replaced`.
+**Test:** `a_move_whose_answer_is_late_is_not_replaced`.
+
+**Since then:** the venue [answers every move by name](move-takes-another-answer.md), so none is ever replaced.

@@ -304,11 +304,14 @@ impl Lanes {
         record: &Record,
         out: &mut Findings,
     ) {
-        use Message::{CountPayouts, CountSeizures, LowerMinimum, ReleaseRefused, Runs};
+        use Message::{
+            CountPayouts, CountSeizures, LowerMinimum, MoveAnswered, ReleaseRefused, Runs,
+        };
         let moves_money = |message: &Message| {
             !matches!(
                 message,
                 ReleaseRefused { .. }
+                    | MoveAnswered { .. }
                     | LowerMinimum { .. }
                     | CountSeizures
                     | CountPayouts

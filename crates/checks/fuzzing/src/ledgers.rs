@@ -141,6 +141,8 @@ fn every_message() -> Vec<Message> {
         Message::Locked { lien: SECOND_LIEN, owner: *SUB_ACCOUNT, asset, added: amount, expiry },
         Message::ReleaseRequested { lien, owner, amount: None, deadline: expiry, seize_max: None },
         Message::StatedTopUps { lien, added: amount, epoch: 1 },
+        Message::MoveRequested { lien, owner, amount: None, deadline: expiry, seize_max: None },
+        Message::MoveAnswered { lien, deadline: expiry, granted: true },
     ]
 }
 

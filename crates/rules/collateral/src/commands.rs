@@ -270,7 +270,7 @@ impl Collateral {
     }
 
     /// Passes the request on. Nothing is freed until the venue's `Drop` is proven here.
-    pub(crate) fn ask_release(
+    fn ask_release(
         &mut self,
         context: &mut Context,
         owner: Key,
@@ -280,16 +280,28 @@ impl Collateral {
         within: Span,
     ) -> Result<(), Refusal> {
         let lien = self.lien_of(context, owner, id)?;
-        self.require_room(context)?;
-        funds::require(amount.unwrap_or(lien.remaining), lien.remaining)?;
-        Refusal::unless(seize_max.is_none_or(|it| it >= Usd::ZERO), "seize_max is negative")?;
-        let deadline = context.block.height.plus(self.protocol.heights_ceil(within));
+        let deadline = self.check_release(context, &lien, amount, seize_max, within)?;
         let request = match context.version {
             Version::V1 => Message::ReleaseAsked { lien: id, owner, amount },
             _ => Message::ReleaseRequested { lien: id, owner, amount, deadline, seize_max },
         };
         context.send(LedgerId::VENUE, request);
         Ok(())
+    }
+
+    /// Returns the deadline of the request to the venue.
+    pub(crate) fn check_release(
+        &self,
+        context: &Context,
+        lien: &Lien,
+        amount: Option<Amount>,
+        seize_max: Option<Usd>,
+        within: Span,
+    ) -> Result<Height, Refusal> {
+        self.require_room(context)?;
+        funds::require(amount.unwrap_or(lien.remaining), lien.remaining)?;
+        Refusal::unless(seize_max.is_none_or(|it| it >= Usd::ZERO), "seize_max is negative")?;
+        Ok(context.block.height.plus(self.protocol.heights_ceil(within)))
     }
 
     fn set_asset(

@@ -15,7 +15,7 @@ impl Collateral {
             Message::Drop { lien, amount } => {
                 if let Some(lien) = self.liens.get(lien, context.block.height) {
                     let (amount, moving) =
-                        (amount.min(lien.remaining), self.totals.moves.end(lien.id));
+                        (amount.min(lien.remaining), self.totals.moves.take_granted(lien.id));
                     self.take_from(context, lien, amount, LienChange::Released);
                     if let Some(moving) = moving {
                         self.finish_move(context, lien, amount, moving);
@@ -30,8 +30,10 @@ impl Collateral {
                 }
             }
             Message::ReleaseRefused { lien, owner, ref refusal } => {
-                self.totals.moves.end(lien);
                 context.emit(Event::ReleaseRefused { owner, lien, refusal: refusal.clone() });
+            }
+            Message::MoveAnswered { lien, deadline, granted } if lien.ledger == self.id => {
+                self.totals.moves.answer(lien, deadline, granted);
             }
             Message::LowerMinimum { asset, amount } => {
                 self.funds.holders.lower_default(asset, amount);

@@ -7,7 +7,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use imbl::OrdMap;
 use ledger::Context;
 use ledger::stored::{read_map, write_map};
-use wire::{Amount, Command, Event, Key, Lien, LienId, Outcome, Refusal, Span, Upkeep, Usd};
+use wire::{
+    Amount, Command, Event, Height, Key, LedgerId, Lien, LienId, Message, Outcome, Refusal, Span,
+    Upkeep, Usd, Version,
+};
 
 use crate::{Collateral, funds};
 
@@ -24,8 +27,10 @@ pub(crate) struct Moves(
 pub(crate) struct Move {
     destination: Destination,
     amount_max: Amount,
-    /// The lien's `seized` if seizures take all that it held. Only then may the venue never answer.
-    seized_if_emptied: Amount,
+    /// That of its request. The answer repeats it, which tells it from a move that a repair ended.
+    deadline: Height,
+    /// Whether the venue has said that the lien's next drop is this move's.
+    is_granted: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -36,7 +41,19 @@ pub(crate) struct Destination {
 }
 
 impl Moves {
-    /// A move ends at the venue's next answer about its lien, or with that lien.
+    pub fn answer(&mut self, lien: LienId, deadline: Height, granted: bool) {
+        match self.0.get_mut(&lien.serial).filter(|it| it.deadline == deadline) {
+            Some(waiting) if granted => waiting.is_granted = true,
+            Some(_) => _ = self.end(lien),
+            None => {}
+        }
+    }
+
+    /// Ends the move that a drop of `lien` belongs to, if there is one.
+    pub fn take_granted(&mut self, lien: LienId) -> Option<Move> {
+        if self.0.get(&lien.serial)?.is_granted { self.end(lien) } else { None }
+    }
+
     pub fn end(&mut self, lien: LienId) -> Option<Move> {
         if self.0.is_empty() { None } else { self.0.remove(&lien.serial) }
     }
@@ -76,7 +93,7 @@ impl Collateral {
     ) -> Result<(), Refusal> {
         let (Destination { to, life }, now) = (destination, context.block);
         let lien = self.liens.get(id, now.height).filter(|it| command.signer.owns(&it.owner));
-        let Lien { owner, asset, remaining, seized, .. } =
+        let lien @ Lien { owner, asset, remaining, .. } =
             lien.ok_or(Refusal::UnknownLien { lien: id })?;
         command.signer.require_owner_of_both(&owner, &to)?;
         to.check_usable()?;
@@ -88,15 +105,19 @@ impl Collateral {
             self.check_new_lien(context, to, life)?;
         }
         let Moves(moves) = &self.totals.moves;
-        // An answer does not name its request, so a new move would take that of the one before.
-        let is_moving = moves.get(&id.serial).is_some_and(|it| seized < it.seized_if_emptied);
-        if is_moving || moves.len() >= MOVES_MAX {
+        if moves.contains_key(&id.serial) || moves.len() >= MOVES_MAX {
             return Err(Refusal::Backlogged);
         }
         let within = command.deadline.since(now.stamp);
-        self.ask_release(context, owner, id, amount, seize_max, within)?;
+        let deadline = self.check_release(context, &lien, amount, seize_max, within)?;
+        Refusal::unless(
+            context.peer(LedgerId::VENUE).is_some_and(|it| it.version >= Version::V4),
+            "collateral can be moved only once the venue is known to run version 4",
+        )?;
+        let request = Message::MoveRequested { lien: id, owner, amount, deadline, seize_max };
+        context.send(LedgerId::VENUE, request);
         self.funds.holders.charge_command(owner, asset, now.stamp);
-        let waiting = Move { destination, amount_max, seized_if_emptied: seized + remaining };
+        let waiting = Move { destination, amount_max, deadline, is_granted: false };
         self.totals.moves.0.insert(id.serial, waiting);
         Ok(())
     }

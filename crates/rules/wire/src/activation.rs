@@ -153,9 +153,11 @@ impl Message {
     /// The first version that reads this. A ledger that runs an earlier one skips it.
     pub fn since(&self) -> Version {
         match self {
-            Self::Runs { .. } | Self::StatedTopUps { .. } | Self::SeizuresExecuted { .. } => {
-                Version::V4
-            }
+            Self::Runs { .. }
+            | Self::StatedTopUps { .. }
+            | Self::SeizuresExecuted { .. }
+            | Self::MoveRequested { .. }
+            | Self::MoveAnswered { .. } => Version::V4,
             Self::Locked { .. }
             | Self::ReleaseAsked { .. }
             | Self::SeizureResult { .. }

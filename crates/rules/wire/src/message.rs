@@ -70,6 +70,17 @@ pub enum Message {
     StatedTopUps { lien: LienId, added: Amount, epoch: u32 },
     /// To the venue: each of these seizures moved its amount to the pool.
     SeizuresExecuted { seizures: Vec<SeizureId> },
+    /// To the venue: a request for a release whose units are to move to another account.
+    MoveRequested {
+        lien: LienId,
+        owner: Key,
+        amount: Option<Amount>,
+        deadline: Height,
+        seize_max: Option<Usd>,
+    },
+    /// From the venue: it has judged the move with this `deadline`. If that is `granted`, the lien's
+    /// next drop is the move's. Otherwise the move is over.
+    MoveAnswered { lien: LienId, deadline: Height, granted: bool },
 }
 
 impl Message {
@@ -95,6 +106,7 @@ impl Message {
             Message::Drop { .. }
             | Message::Payout { .. }
             | Message::ReleaseRefused { .. }
+            | Message::MoveAnswered { .. }
             | Message::LowerMinimum { .. }
             | Message::CountPayouts => ORDINARY_LANE,
             _ => URGENT_LANE,

@@ -55,6 +55,8 @@ fn messages() -> Vec<Message> {
         Message::Runs { version: 4 },
         Message::StatedTopUps { lien, added: amount, epoch: 3 },
         Message::SeizuresExecuted { seizures: vec![seizure, SeizureId(9)] },
+        Message::MoveRequested { lien, owner, amount: Some(amount), deadline: height, seize_max },
+        Message::MoveAnswered { lien, deadline: height, granted: true },
     ]
 }
 

@@ -232,7 +232,9 @@ impl Collateral {
                     self.finish_move(lien, amount, out);
                 }
             }
-            Message::ReleaseRefused { lien, .. } => self.moves.end(lien),
+            Message::MoveAnswered { lien, deadline, granted } => {
+                self.moves.answer(lien, deadline, granted)
+            }
             Message::Payout { to, asset, amount, .. } => {
                 self.add_to_pool(asset, -wide(amount), out);
                 self.add_free(to, asset, wide(amount), out);
@@ -327,9 +329,13 @@ impl Collateral {
     ) {
         let owner = command.signer;
         self.owned(lien, owner, out);
-        let within = within.unwrap_or(command.deadline.since(self.changed.stamp));
-        let deadline = self.height.plus(self.protocol.heights_ceil(within));
+        let deadline = self.deadline_of(command, within);
         self.send(Message::ReleaseRequested { lien, owner, amount, deadline, seize_max });
+    }
+
+    fn deadline_of(&self, command: &Command, within: Option<Span>) -> Height {
+        let within = within.unwrap_or(command.deadline.since(self.changed.stamp));
+        self.height.plus(self.protocol.heights_ceil(within))
     }
 
     fn mint(&mut self, signer: Key, asset: AssetId, grants: &[Grant], out: &mut Findings) {

@@ -25,6 +25,8 @@ struct Asked {
     to: Key,
     most: Amount,
     life: Option<Span>,
+    deadline: Height,
+    is_granted: bool,
 }
 
 struct Shown {
@@ -42,6 +44,15 @@ impl Moves {
 
     pub fn end(&mut self, lien: LienId) {
         self.asked.remove(&lien);
+    }
+
+    pub fn answer(&mut self, lien: LienId, deadline: Height, granted: bool) {
+        if let Some(asked) = self.asked.get_mut(&lien).filter(|it| it.deadline == deadline) {
+            asked.is_granted = granted;
+            if !granted {
+                self.end(lien);
+            }
+        }
     }
 
     /// Messages run before commands, so the transfers and locks of moves come first.
@@ -101,16 +112,20 @@ impl Collateral {
         let owner = source.map_or(command.signer, |it| it.owner);
         family::require_owner(command.signer, to, out);
         let release = family::as_own(command, owner, Action::Release { lien, amount }, out);
-        self.request_release(&release, lien, amount, (seize_max, None), out);
+        self.owned(lien, release.signer, out);
+        let deadline = self.deadline_of(command, None);
+        self.send(Message::MoveRequested { lien, owner, amount, deadline, seize_max });
         let most = amount.or(source.map(|it| it.remaining)).unwrap_or_default();
-        self.moves.asked.insert(lien, Asked { to, most, life });
+        self.moves.asked.insert(lien, Asked { to, most, life, deadline, is_granted: false });
     }
 
     /// Passes on what has just been `dropped` from `source`. A move that this leaves out shows as a
     /// wrong balance.
     pub(super) fn finish_move(&mut self, source: Lien, dropped: Amount, out: &mut Findings) {
         let Lien { id, owner, asset, .. } = source;
-        let asked = self.moves.asked.remove(&id).filter(|_| dropped > Amount::ZERO);
+        let is_granted = self.moves.asked.get(&id).is_some_and(|it| it.is_granted);
+        let asked = is_granted.then(|| self.moves.asked.remove(&id)).flatten();
+        let asked = asked.filter(|_| dropped > Amount::ZERO);
         let is_shown = self.moves.shown.front().is_some_and(|it| it.source == Some(source));
         let Some(Shown { to, amount, new, .. }) =
             is_shown.then(|| self.moves.shown.pop_front()).flatten()

@@ -123,7 +123,8 @@ impl Venue {
                 deadline: None,
                 seize_max: None,
             }),
-            Message::ReleaseRequested { lien, owner, amount, deadline, seize_max } => {
+            Message::ReleaseRequested { lien, owner, amount, deadline, seize_max }
+            | Message::MoveRequested { lien, owner, amount, deadline, seize_max } => {
                 let deadline = Some(deadline);
                 self.request_release(Request { lien, owner, amount, deadline, seize_max })
             }

@@ -241,7 +241,9 @@ impl Bounds {
             }
         }
         for sent in &record.effects.sent {
-            if let Message::ReleaseRequested { lien, deadline, seize_max, .. } = sent.message {
+            if let Message::ReleaseRequested { lien, deadline, seize_max, .. }
+            | Message::MoveRequested { lien, deadline, seize_max, .. } = sent.message
+            {
                 let limits = self.requests.entry(lien).or_default();
                 let most = seize_max.map_or(f64::INFINITY, |it| real(it.0));
                 *limits = (limits.0.max(deadline), limits.1 + most);

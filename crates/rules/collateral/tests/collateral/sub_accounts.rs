@@ -19,9 +19,25 @@ fn moving(lien: LienId, to: Key, life: Option<Span>) -> Action {
     Action::MoveCollateral { lien, to, amount: Some(usd(60)), life, seize_max: None }
 }
 
-/// Alice has locked 100 for sub-account 1.
+/// Begins a move of 60, and returns what makes the venue's answer.
+fn begin(
+    world: &mut World,
+    lien: LienId,
+    to: Key,
+    life: Option<Span>,
+) -> impl Fn(bool) -> Message + use<> {
+    let command = world.home.sign(&world.alice, moving(lien, to, life));
+    let effects = world.home.commit(vec![], vec![command]);
+    let last = effects.sent.last().map(|it| &it.message);
+    let Some(&Message::MoveRequested { deadline, .. }) = last else { panic!("{effects:?}") };
+    move |granted| Message::MoveAnswered { lien, deadline, granted }
+}
+
+/// Alice has locked 100 for sub-account 1, and each ledger has heard the other's version.
 fn funded() -> (World, LienId) {
     let mut world = World::new();
+    world.home.relay_to(&mut world.venue);
+    world.prove([]);
     let Ok(Done::Lien { lien }) = world.ask(funding(sub(1), 100, HOUR)) else { panic!() };
     (world, lien.id)
 }
@@ -67,12 +83,12 @@ fn only_the_parent_acts_and_nothing_moves_out_of_the_family() {
 #[test]
 fn a_move_locks_what_the_venue_drops_and_only_once() {
     let (mut world, lien) = funded();
-    world.ask(moving(lien, sub(2), Some(HOUR))).unwrap();
+    let answer = begin(&mut world, lien, sub(2), Some(HOUR));
     assert_eq!(code(world.ask(moving(lien, sub(3), Some(HOUR)))), "backlogged");
     assert_eq!(held(&world, sub(2)), [0, 0].map(usd));
 
     let drop = |whole| Message::Drop { lien, amount: usd(whole) };
-    world.prove([seize(1, lien, 30), drop(50), drop(5)]);
+    world.prove([seize(1, lien, 30), answer(true), drop(50), drop(5)]);
     assert_eq!([1, 2].map(|it| held(&world, sub(it))), [[5, 15].map(usd), [0, 50].map(usd)]);
     assert_eq!(listed(&world, Some(sub(1))), [sub(2)]);
     assert_eq!(listed(&world, Some(Key([255; 32]))), []);
@@ -82,14 +98,13 @@ fn a_move_locks_what_the_venue_drops_and_only_once() {
 fn a_refused_move_is_forgotten() {
     let (mut world, lien) = funded();
     let alice = world.alice.public();
-    world.ask(moving(lien, sub(2), Some(HOUR))).unwrap();
-    let refusal = Message::ReleaseRefused { lien, owner: sub(1), refusal: Refusal::ReleaseExpired };
-    world.prove([refusal]);
+    let answer = begin(&mut world, lien, sub(2), Some(HOUR));
+    world.prove([answer(false)]);
     world.prove([Message::Drop { lien, amount: usd(40) }]);
     assert_eq!(held(&world, sub(1)), [40, 60].map(usd));
 
-    world.ask(moving(lien, alice, None)).unwrap();
-    world.prove([Message::Drop { lien, amount: usd(60) }]);
+    let answer = begin(&mut world, lien, alice, None);
+    world.prove([answer(true), Message::Drop { lien, amount: usd(60) }]);
     let rest = Action::Transfer { asset: USD, to: alice, amount: usd(40) };
     world.ask(rest.on_behalf_of(sub(1))).unwrap();
     assert_eq!((world.totals(), listed(&world, None)), ([1_000, 0, 0].map(usd), vec![]));
@@ -98,38 +113,35 @@ fn a_refused_move_is_forgotten() {
 #[test]
 fn a_move_whose_answer_is_late_is_not_replaced() {
     let (mut world, lien) = funded();
-    world.ask(moving(lien, sub(2), Some(HOUR))).unwrap();
+    let answer = begin(&mut world, lien, sub(2), Some(HOUR));
     world.home.wait(Span::seconds(120));
     assert_eq!(code(world.ask(moving(lien, sub(3), Some(HOUR)))), "backlogged");
 
-    world.prove([Message::Drop { lien, amount: usd(60) }]);
+    world.prove([answer(true), Message::Drop { lien, amount: usd(60) }]);
     assert_eq!([2, 3].map(|it| held(&world, sub(it))), [[0, 60].map(usd), [0, 0].map(usd)]);
 }
 
 #[test]
-fn a_move_that_seizures_have_left_nothing_for_can_be_replaced() {
+fn a_move_takes_no_answer_but_its_own() {
     let (mut world, lien) = funded();
-    world.ask(moving(lien, sub(2), Some(HOUR))).unwrap();
-    let upkeep = Upkeep::TopUp { lien, amount: usd(70), life: None };
-    world.ask(Action::FundSubAccount { account: sub(1), upkeep }).unwrap();
-    world.prove([seize(1, lien, 99)]);
-    assert_eq!(code(world.ask(moving(lien, sub(3), Some(HOUR)))), "backlogged");
-
-    world.prove([seize(2, lien, 1)]);
-    world.ask(moving(lien, sub(3), Some(HOUR))).unwrap();
+    let answer = begin(&mut world, lien, sub(2), Some(HOUR));
+    let other = |granted| Message::MoveAnswered { lien, deadline: Height(1), granted };
+    world.prove([
+        Message::ReleaseRefused { lien, owner: sub(1), refusal: Refusal::ReleaseExpired },
+        Message::Drop { lien, amount: usd(3) },
+        other(false),
+        other(true),
+        Message::Drop { lien, amount: usd(4) },
+        answer(true),
+    ]);
     world.prove([Message::Drop { lien, amount: usd(60) }]);
-    assert_eq!(held(&world, sub(3)), [0, 60].map(usd));
+    assert_eq!([1, 2].map(|it| held(&world, sub(it))), [[7, 33].map(usd), [0, 60].map(usd)]);
 }
 
-/// A known issue: the venue's answer does not name its request.
 #[test]
-#[should_panic = "the units stayed at the source"]
-fn the_refusal_of_an_earlier_release_does_not_end_a_move() {
-    let (mut world, lien) = funded();
-    let action = Box::new(Action::Release { lien, amount: None });
-    world.ask(Action::ActFor { account: sub(1), action }).unwrap();
-    world.ask(moving(lien, sub(2), Some(HOUR))).unwrap();
-    let refused = Message::ReleaseRefused { lien, owner: sub(1), refusal: Refusal::DeadlinePassed };
-    world.prove([refused, Message::Drop { lien, amount: usd(60) }]);
-    assert_eq!(held(&world, sub(2)), [0, 60].map(usd), "the units stayed at the source");
+fn a_move_is_refused_until_the_venue_is_known_to_read_its_request() {
+    let mut world = World::new();
+    let lien = world.lock(100, HOUR);
+    let refusal = world.ask(moving(lien, sub(1), Some(HOUR))).unwrap_err();
+    assert!(refusal.to_string().contains("version 4"), "{refusal}");
 }

@@ -101,7 +101,9 @@ impl Custody<'_> {
                 }
                 batch.messages.push(Routed::Result { place, seizure, executed });
             }
-            Message::ReleaseAsked { .. } | Message::ReleaseRequested { .. } => {}
+            Message::ReleaseAsked { .. }
+            | Message::ReleaseRequested { .. }
+            | Message::MoveRequested { .. } => {}
             _ => return false,
         }
         true

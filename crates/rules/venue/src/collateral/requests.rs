@@ -3,7 +3,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{Amount, Height, Key, LedgerId, LienId, Message, Refusal, Usd};
+use wire::{Amount, Done, Height, Key, LedgerId, LienId, Message, Refusal, Usd, Version};
 
 use super::release::Release;
 use crate::parts::{Shared, Traders, Treasury};
@@ -22,7 +22,15 @@ struct HomeRelease {
     lien: LienId,
     amount: Option<Amount>,
     seize_max: Option<Usd>,
-    deadline: Option<Height>,
+    kind: Kind,
+}
+
+/// With its deadline, if it has one. Version 3 stores the first two in the same way.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+enum Kind {
+    Untimed,
+    Timed(Height),
+    Move(Height),
 }
 
 /// Those that wait, by their turn.
@@ -108,11 +116,23 @@ impl Custody<'_> {
     }
 
     fn run_home_release(&mut self, context: &mut Context, request: HomeRelease) {
-        let HomeRelease { owner, lien, amount, seize_max, .. } = request;
+        let HomeRelease { owner, lien, amount, seize_max, kind } = request;
+        let sent_before = context.sent.len();
         let outcome = match is_late(&request, &self.shared.links) {
             true => Err(Refusal::ReleaseExpired),
             false => self.release(context, &owner, Release { lien, amount, seize_max }),
         };
+        // A repair makes the version unknown, and also ends every move.
+        if let Kind::Move(deadline) = kind
+            && context.peer(lien.ledger).is_some_and(|it| it.version >= Version::V4)
+        {
+            let granted =
+                matches!(outcome, Ok(Done::Released { amount, .. }) if amount > Amount::ZERO);
+            // The answer goes ahead of the drop, which may arrive in a later proof.
+            let mut of_release = context.sent.split_off(sent_before);
+            context.send(lien.ledger, Message::MoveAnswered { lien, deadline, granted });
+            context.sent.append(&mut of_release);
+        }
         if let Err(refusal) = outcome {
             // A ledger of version 3 would skip a message that holds a newer refusal.
             let refusal = wire::stream::Dialect::V2.refusal(refusal);
@@ -144,10 +164,13 @@ impl Treasury {
 fn request_in(source: LedgerId, message: &Message) -> Option<HomeRelease> {
     let request = match *message {
         Message::ReleaseAsked { lien, owner, amount } => {
-            HomeRelease { owner, lien, amount, seize_max: None, deadline: None }
+            HomeRelease { owner, lien, amount, seize_max: None, kind: Kind::Untimed }
         }
         Message::ReleaseRequested { lien, owner, amount, deadline, seize_max } => {
-            HomeRelease { owner, lien, amount, seize_max, deadline: Some(deadline) }
+            HomeRelease { owner, lien, amount, seize_max, kind: Kind::Timed(deadline) }
+        }
+        Message::MoveRequested { lien, owner, amount, deadline, seize_max } => {
+            HomeRelease { owner, lien, amount, seize_max, kind: Kind::Move(deadline) }
         }
         _ => return None,
     };
@@ -155,6 +178,6 @@ fn request_in(source: LedgerId, message: &Message) -> Option<HomeRelease> {
 }
 
 fn is_late(request: &HomeRelease, links: &Links) -> bool {
-    let upper = links.upper_on_arrival(request.lien.ledger);
-    request.deadline.zip(upper).is_some_and(|(deadline, upper)| upper > deadline)
+    let (Kind::Timed(deadline) | Kind::Move(deadline)) = request.kind else { return false };
+    links.upper_on_arrival(request.lien.ledger).is_some_and(|upper| upper > deadline)
 }

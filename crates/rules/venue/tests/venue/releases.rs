@@ -50,6 +50,22 @@ fn a_request_in_time_is_judged_at_its_blocks_prices_against_its_limit() {
 }
 
 #[test]
+fn a_move_is_answered_just_ahead_of_its_drop_or_refusal() {
+    for (amount, granted) in [("1000", true), ("1000000", false)] {
+        let (mut desk, lien) = long();
+        let (owner, deadline) = (key('A'), desk.height_in(Span::seconds(10)));
+        let (amount, seize_max) = (Some(n(amount)), None);
+        let request = Message::MoveRequested { lien, owner, amount, deadline, seize_max };
+        desk.inbox.push((lien.ledger, request));
+        desk.tick();
+        let [.., answer, last] = &desk.sent[..] else { panic!("{:?}", desk.sent) };
+        assert_eq!(*answer, Message::MoveAnswered { lien, deadline, granted });
+        assert_eq!(*last == Message::Drop { lien, amount: n("1000") }, granted);
+        assert_eq!(last_refusal(&desk).is_none(), granted);
+    }
+}
+
+#[test]
 fn a_deadline_is_met_at_its_exact_height() {
     for (slack, refusal) in [(3, None), (2, Some(Refusal::ReleaseExpired))] {
         let (mut desk, lien) = long();

@@ -3,12 +3,15 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use client::{Client, Trader, Whereabouts};
+use client::{Client, Feed, FeedItem, Trader, Whereabouts};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
-use wire::{Action, Amount, Done, Key, Lien, LienId, Refusal, Span, Usd};
+use wire::{
+    Action, Amount, Done, Event, Key, Lien, LienChange, LienId, Refusal, Span, Topic, TransferKind,
+    Usd,
+};
 
 use super::account::require_answers;
 use super::member::{Member, name_of};
@@ -207,8 +210,12 @@ impl Move {
         if self.preview {
             return preview(&from, release, output).await;
         }
+        let mut feed =
+            from.client().ledger(id.ledger)?.feed(Topic::Collateral { account: from.key() });
+        // Its snapshot must come first, or the move's events could be missed.
+        _ = timeout(READ_WAIT, feed.next()).await;
         from.move_collateral(id, to, amount, life, seize_max).await?;
-        let arrived = has_left(&from, lien).await;
+        let arrived = timeout(READ_WAIT, has_arrived(feed, id, to)).await.unwrap_or(false);
         let (asset, name) = (labels.asset_name(lien.asset), name_of(&to, &labels));
         let text = match arrived {
             true => format!(
@@ -232,6 +239,22 @@ async fn releasable(from: &Trader, release: Action) -> Outcome<Option<Amount>> {
 
 async fn find_lien(owner: &Trader, id: LienId) -> Outcome<Option<Lien>> {
     Ok(owner.holdings(id.ledger).await?.liens.into_iter().find(|it| it.id == id))
+}
+
+/// Waits for a drop from the lien `id` that is passed on `to` that account.
+async fn has_arrived(mut feed: Feed, id: LienId, to: Key) -> bool {
+    let is_the_move = |pair: &[Event]| match pair {
+        [Event::Lien { lien, change: LienChange::Released, .. }, Event::Transfer { kind, .. }] => {
+            lien.id == id && *kind == TransferKind::Sent { to }
+        }
+        _ => false,
+    };
+    while let Ok(item) = feed.next().await {
+        if matches!(item, FeedItem::Update { events, .. } if events.windows(2).any(is_the_move)) {
+            return true;
+        }
+    }
+    false
 }
 
 /// Waits a moment for the next drop from `lien`, or for its end.
