@@ -1,7 +1,7 @@
 # Sub-accounts whose key shows their parent
 
 An account was one key with one pool of margin. A firm with several strategies needed a key for each, and moving collateral between them
-took a release, a wait, a transfer and a lock. Nobody could hold an isolated position. [docs/sub-accounts.md](../docs/sub-accounts.md) has
+took a release, a wait, a transfer and a lock. Nobody could hold an isolated position. [docs/accounts.md](../docs/accounts.md#sub-accounts) has
 the rules that were built.
 
 ## One owner, or a share of one

@@ -2780,6 +2780,20 @@ export interface components {
             seizures: components["schemas"]["SeizureId"][];
             /** @enum {string} */
             type: "seizures_executed";
+        } | {
+            amount?: components["schemas"]["Amount"] | null;
+            deadline: components["schemas"]["Height"];
+            lien: components["schemas"]["LienId"];
+            owner: components["schemas"]["Key"];
+            seize_max?: components["schemas"]["Usd"] | null;
+            /** @enum {string} */
+            type: "move_requested";
+        } | {
+            deadline: components["schemas"]["Height"];
+            granted: boolean;
+            lien: components["schemas"]["LienId"];
+            /** @enum {string} */
+            type: "move_answered";
         };
         /** @description Markets and assets in the order of their ids, without their terms. */
         Names: {

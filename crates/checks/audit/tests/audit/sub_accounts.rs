@@ -116,9 +116,17 @@ fn collateral_comes_back_from_a_venue_that_still_runs_version_3() {
     let mut world = World::found_with(Version::V3, |_| {});
     world.upgrade(FIRST);
     let (lien, parent) = (fund(&mut world, sub(1)), trader("parent").public());
-    ask(&mut world, FIRST, moving(lien, parent)).unwrap();
+    let refusal = ask(&mut world, FIRST, moving(lien, parent)).unwrap_err();
+    assert!(refusal.to_string().contains("version 4"), "{refusal}");
+    let (asset, amount) = (DOLLARS, Amount::whole(400));
+    let release = Action::Release { lien, amount: Some(amount) };
+    for action in [release, Action::Transfer { asset, to: parent, amount }] {
+        ask(&mut world, FIRST, action.on_behalf_of(sub(1))).unwrap();
+        world.pass(3);
+    }
+    ask(&mut world, FIRST, Action::Lock { asset, amount, life: HOUR }).unwrap();
     world.pass(3);
-    assert_eq!(claimed(&world, parent), Amount::whole(400));
+    assert_eq!(claimed(&world, parent), amount);
 
     world.upgrade(VENUE);
     world.pass(3);
