@@ -68,7 +68,7 @@ impl Store {
                     self.shared.fail(Error::Gap { index, next: last.index + 1 });
                     break;
                 }
-                let ticket = view.index.push(entry.id, Source::Memory(entry.payload.clone()));
+                let ticket = view.index.push(entry.id, entry.payload.clone());
                 appended.push((entry, ticket));
             }
             Change::Append(appended)

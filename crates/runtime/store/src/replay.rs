@@ -9,7 +9,7 @@ use std::ops::Range;
 use host::Folder;
 
 use crate::batch::{Mark, Record, State};
-use crate::index::{Index, Source};
+use crate::index::Index;
 use crate::scan::{Scan, Write, scan_all};
 use crate::segment::{Place, Segment, Used};
 use crate::{Error, Result};
@@ -105,7 +105,7 @@ impl Replay {
         for (record, place) in records {
             match record {
                 Record::Entry { id, .. } => {
-                    self.index.push(id, Source::Disk(place.expect("an entry has a payload")));
+                    self.index.push_replayed(id, place.expect("an entry has a payload"));
                     used.holds(id.index);
                 }
                 Record::Truncate { from } => self.index.truncate(from),

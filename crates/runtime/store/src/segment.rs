@@ -63,24 +63,21 @@ impl Segment {
 /// Where a payload lies on disk.
 #[derive(Clone)]
 pub(crate) struct Place {
-    segment: Arc<Segment>,
-    offset: u64,
-    length: usize,
-    checksum: u32,
+    pub(crate) segment: Arc<Segment>,
+    pub(crate) offset: u64,
+    pub(crate) length: u32,
+    pub(crate) checksum: u32,
 }
 
 impl Place {
     pub(crate) fn of(payload: &[u8], segment: &Arc<Segment>, offset: u64) -> Self {
         let checksum = crc32fast::hash(payload);
-        Self { segment: segment.clone(), offset, length: payload.len(), checksum }
-    }
-
-    pub(crate) fn length(&self) -> usize {
-        self.length
+        let length = payload.len().try_into().expect("a payload is under 4 GiB");
+        Self { segment: segment.clone(), offset, length, checksum }
     }
 
     pub(crate) fn read(&self) -> Result<Bytes> {
-        let mut payload = vec![0; self.length];
+        let mut payload = vec![0; self.length as usize];
         self.segment.file.read_at(self.offset, &mut payload)?;
         if crc32fast::hash(&payload) != self.checksum {
             let name = Segment::name(self.segment.number);
