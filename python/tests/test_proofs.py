@@ -78,7 +78,7 @@ def venue_of(number: int):
 
 def test_a_gateway_cannot_replay_an_old_statement(monkeypatch) -> None:
     assert asyncio.run(replaying(0, 20, monkeypatch).backing(False, None)).verdict == "backed"
-    for age, why in ((3_600, "3600.0 s old"), (-60, "dated ahead")):
+    for age, why in ((3_600, r"3\d{3}\.\d s old"), (-60, "dated ahead")):
         with pytest.raises(FalseAnswer, match=why):
             asyncio.run(replaying(0, age, monkeypatch).backing(False, None))
 
@@ -86,15 +86,34 @@ def test_a_gateway_cannot_replay_an_old_statement(monkeypatch) -> None:
 def test_later_keys_outdate_a_statement_and_a_read_that_was_under_way(monkeypatch) -> None:
     reader, founding, later = replaying(0, 1, monkeypatch), venue_of(0), venue_of(6)
 
-    async def answer_late(state) -> bool:
+    async def answer_late(state, earliest: int) -> int:
         if state is founding:
             await reader._confirm_keys(later)
-        return True
+        return earliest
 
     monkeypatch.setattr(reader, "_ask_witnesses", answer_late)
     for read in (reader._confirm_keys(founding), reader.backing(False, None)):
         with pytest.raises(FalseAnswer, match="later keys"):
             asyncio.run(read)
+
+
+def test_known_keys_are_taken_only_while_a_linked_ledger_has_recent_news(monkeypatch) -> None:
+    reader = replaying(0, 1, monkeypatch)
+    check = Check(Reader(bytes.fromhex(VECTORS["statements"][0]["bytes"])), DEPLOYMENT)
+    witness, minute = check.latest[1], 60 * 10**6
+
+    async def state_of(_: int):
+        return witness, []
+
+    monkeypatch.setattr(reader, "_state", state_of)
+    monkeypatch.setattr(reads, "_now", lambda: witness.time)
+    asyncio.run(reader._confirm_keys(check.venue))
+    witness.time += minute
+    witness.links[0].lag += minute
+    with pytest.raises(FalseAnswer, match="recent news"):
+        asyncio.run(reader._confirm_keys(check.venue))
+    witness.links[0].lag -= minute
+    asyncio.run(reader._confirm_keys(check.venue))
 
 
 def test_an_answer_that_never_ends_is_refused(monkeypatch) -> None:

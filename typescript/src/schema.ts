@@ -1358,7 +1358,7 @@ export interface components {
         };
         BackingReport: {
             account?: components["schemas"]["BackingAccount"] | null;
-            /** @description The time of the oldest state in the statement. */
+            /** @description The time of the oldest state in the statement, or of the oldest confirmation of keys. */
             as_of: components["schemas"]["Stamp"];
             assets: components["schemas"]["BackingAsset"][];
             /**

@@ -13,7 +13,7 @@ use wire::stream::{Evidence, Selection};
 use wire::{LedgerId, Payload, Refusal, Span, Stamp};
 
 use crate::flight::Bracket;
-use crate::{Home, Report, STATEMENT_BYTES_MAX, Statement};
+use crate::{Doubt, Home, Report, STATEMENT_BYTES_MAX, Statement};
 
 /// How long a collateral ledger's state is waited for. A drain can put one off for four seconds, and
 /// a follower holds the others' for ten.
@@ -24,6 +24,9 @@ const TRIES: usize = 3;
 pub struct Checked {
     pub statement: Statement,
     pub report: Report,
+    /// What the statement shows offline. That is less if a link is dark, since replicas were then asked
+    /// to confirm their keys, and no file can hold their word.
+    pub offline: Report,
     /// Why each ledger that the statement lacks was left out.
     pub omissions: Vec<String>,
 }
@@ -37,28 +40,67 @@ pub async fn check(client: &Client, records: Selection) -> Result<Checked> {
             Err(Error::Refused(Refusal::Invalid { .. })) if tries_left > 0 => continue,
             gathered => gathered?,
         };
-        let (own, now) = (client.clone(), Stamp(client.venue().host().clock.wall_micros()));
-        let verify = move || (verify(&own, &statement, earliest..now), statement);
-        match client.venue().host().compute_at(Priority::Low, verify).await {
-            (Ok(report), statement) => return Ok(Checked { statement, report, omissions }),
-            (Err(Fault::RetiredKeys { .. } | Fault::OutdatedKeys(_)), _) if tries_left > 0 => {
-                from = now
-            }
-            (Err(fault), _) => return Err(client.venue().unproven(fault)),
+        let now = Stamp(client.venue().host().clock.wall_micros());
+        match judge(client, statement, earliest..now).await {
+            Ok(checked) => return Ok(Checked { omissions, ..checked }),
+            Err(Fault::RetiredKeys { .. } | Fault::OutdatedKeys(_)) if tries_left > 0 => from = now,
+            Err(fault) => return Err(client.venue().unproven(fault)),
         }
     }
     unreachable!("the last try returns")
 }
 
+/// Verifies a statement, and again if replicas confirm keys that it leaves in doubt.
+async fn judge(
+    client: &Client,
+    statement: Statement,
+    times: Range<Stamp>,
+) -> Result<Checked, Fault> {
+    let verify = |statement: Statement, known: Vec<LedgerId>| {
+        let (own, times) = (client.clone(), times.clone());
+        let verify = move || verify(&own, &statement, &known, times).map(|it| (it, statement));
+        client.venue().host().compute_at(Priority::Low, verify)
+    };
+    let (offline, statement) = verify(statement, vec![]).await?;
+    let doubted = offline.ledgers.iter().filter(|it| it.doubt == Some(Doubt::KeysUnconfirmed));
+    let asked = Vec::from_iter(doubted.map(|it| replicas_confirm(client, &statement, it.ledger)));
+    let answers = try_join_all(asked).await?;
+    let known = Vec::from_iter(answers.into_iter().flatten());
+    let (report, statement) = match known.is_empty() {
+        true => (offline.clone(), statement),
+        false => verify(statement, known).await?,
+    };
+    Ok(Checked { statement, report, offline, omissions: vec![] })
+}
+
 /// States are asked for by their stamps, which may run ahead of the clocks, so their `times` are checked too.
-fn verify(client: &Client, statement: &Statement, times: Range<Stamp>) -> Result<Report, Fault> {
-    let report = statement.verify(client.deployment())?;
-    let homes = statement.homes.iter().flatten().map(|home| &home.before);
-    for proof in homes.chain([&statement.venue]) {
-        let ledger = proof.certified.state.ledger;
-        client.require_latest_keys(&proof.certified.verify(client.deployment(), ledger)?)?;
+fn verify(
+    client: &Client,
+    statement: &Statement,
+    known: &[LedgerId],
+    times: Range<Stamp>,
+) -> Result<Report, Fault> {
+    let report = statement.verify_knowing(client.deployment(), known)?;
+    for ledger in report.ledgers.iter().map(|it| it.ledger) {
+        for certified in statement.states_of(ledger) {
+            client.require_latest_keys(&certified.verify(client.deployment(), ledger)?)?;
+            require_recent(certified.state.time(), times.end, times.end.since(times.start))?;
+        }
     }
-    require_recent(report.as_of, times.end, times.end.since(times.start)).map(|()| report)
+    Ok(report)
+}
+
+async fn replicas_confirm(
+    client: &Client,
+    statement: &Statement,
+    ledger: LedgerId,
+) -> Result<Option<LedgerId>, Fault> {
+    for certified in statement.states_of(ledger) {
+        if !client.replicas_confirm(&certified.verify(client.deployment(), ledger)?).await? {
+            return Ok(None);
+        }
+    }
+    Ok(Some(ledger))
 }
 
 async fn gather(

@@ -13,7 +13,7 @@ const PROBLEMS_SHOWN: usize = 20;
 pub struct Report {
     pub form: Form,
     pub verdict: Verdict,
-    /// The time of the oldest state in the statement.
+    /// The time of the oldest state in the statement, or of the oldest confirmation of keys.
     pub as_of: Stamp,
     pub ledgers: Vec<LedgerReport>,
     pub assets: Vec<AssetReport>,
@@ -169,7 +169,9 @@ impl std::fmt::Display for Doubt {
             Self::OutOfOrder => "its states do not bracket the venue's",
             Self::FarApart => "it is over a seizure window past the venue's bound on its height",
             Self::Ageing => "the venue is still taking credit off its lapsed claims",
-            Self::KeysUnconfirmed => "no linked ledger confirms its keys",
+            Self::KeysUnconfirmed => {
+                "no linked ledger has recent news of it, so its keys may have been retired"
+            }
         })
     }
 }

@@ -5,7 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use certified::{CertifiedState, Fault, StateProof};
 use wire::stream::Selection;
-use wire::{COLLATERAL_LEDGERS_MAX, Payload};
+use wire::{COLLATERAL_LEDGERS_MAX, LedgerId, Payload};
 
 const MAGIC: &[u8] = b"tidewater/backing/1\0";
 /// About twenty times a full statement at the size of the brief.
@@ -44,6 +44,13 @@ pub struct Home {
 }
 
 impl Statement {
+    /// The states in the place of `ledger`, which nothing has checked to be its own.
+    pub(crate) fn states_of(&self, ledger: LedgerId) -> Vec<&CertifiedState> {
+        let Some(place) = ledger.index().checked_sub(1) else { return vec![&self.venue.certified] };
+        let Some(Some(home)) = self.homes.get(place) else { return vec![] };
+        [&home.before.certified].into_iter().chain(&home.after).collect()
+    }
+
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut bytes = MAGIC.to_vec();
         wire::append(self, &mut bytes);

@@ -18,11 +18,15 @@ struct Check<'a> {
     records: Selection,
     venue: &'a Authentic<'a>,
     valuation: Valuation<'a>,
+    /// The ledgers whose keys the caller knows to be in force.
+    known: &'a [LedgerId],
+    /// The latest time at which the venue's keys are shown to have been in force.
+    venue_confirmed: Option<Stamp>,
     /// The venue first.
     ledgers: Vec<LedgerReport>,
     homes: Vec<Option<Liens>>,
-    /// The time of the oldest state so far. Only the earlier state of a home shows that its liens
-    /// were there, since the venue's keys alone can leave out the drops that came after.
+    /// The time of the oldest state or confirmation of keys so far. Only the earlier state of a home
+    /// shows that its liens were there, since the venue's keys alone can leave out later drops.
     as_of: Stamp,
     problems: Problems,
 }
@@ -30,6 +34,15 @@ struct Check<'a> {
 impl Statement {
     /// Needs no network and no clock. The caller judges the report's `as_of`.
     pub fn verify(&self, deployment: &Deployment) -> Result<Report, Fault> {
+        self.verify_knowing(deployment, &[])
+    }
+
+    /// The same for a caller that has learnt elsewhere that the keys of the `known` ledgers are in force.
+    pub fn verify_knowing(
+        &self,
+        deployment: &Deployment,
+        known: &[LedgerId],
+    ) -> Result<Report, Fault> {
         let venue = self.venue.certified.verify(deployment, LedgerId::VENUE)?;
         let peers = venue.state().links.iter().map(|link| link.peer.index());
         let count = self.homes.len();
@@ -44,6 +57,8 @@ impl Statement {
             records: self.records,
             venue: &venue,
             valuation: Valuation::of(venue.state(), deployment.protocol)?,
+            known,
+            venue_confirmed: known.contains(&LedgerId::VENUE).then(|| venue.state().time()),
             ledgers: vec![],
             homes: vec![],
             as_of: venue.state().time(),
@@ -51,6 +66,10 @@ impl Statement {
         };
         check.add_ledger(Some(venue.state()), Err(Doubt::KeysUnconfirmed));
         self.homes.iter().try_for_each(|home| check.add_home(home.as_ref()))?;
+        if let Some(time) = check.venue_confirmed {
+            check.ledgers[LedgerId::VENUE.index()].doubt = None;
+            check.as_of = check.as_of.min(time);
+        }
         check.finish(&records)
     }
 }
@@ -98,15 +117,18 @@ impl Check<'_> {
         let earlier = before.certified.verify(self.deployment, ledger)?;
         let later = after.as_ref().map(|it| it.verify(self.deployment, ledger)).transpose()?;
         let records = records_in(before, &earlier, self.records)?;
+        let (lag_max, mut is_confirmed) = (self.deployment.protocol.stale_after, true);
         for state in [&earlier].into_iter().chain(&later) {
-            self.as_of = self.as_of.min(state.state().time());
-            state.is_confirmed_by(self.venue)?;
-            if self.venue.is_confirmed_by(state)? {
-                self.ledgers[LedgerId::VENUE.index()].doubt = None;
-            }
+            let (time, by_venue) = (state.state().time(), state.confirmed_at(self.venue, lag_max)?);
+            let confirmed = self.known.contains(&ledger).then_some(time).or(by_venue);
+            is_confirmed &= confirmed.is_some();
+            self.as_of = self.as_of.min(time).min(confirmed.unwrap_or(time));
+            self.venue_confirmed =
+                self.venue_confirmed.max(self.venue.confirmed_at(state, lag_max)?);
         }
         let states = (earlier.state(), later.as_ref().unwrap_or(&earlier).state());
         let liens = match self.bracket(states) {
+            Ok(_) if !is_confirmed => Err(Doubt::KeysUnconfirmed),
             Ok(bracket) => {
                 let records = records.get(LIENS).map_or(&[][..], Vec::as_slice);
                 Ok(Liens::new(states, records, bracket.in_flight(self.records, messages)?)?)
@@ -155,12 +177,14 @@ impl Check<'_> {
         }
         let has_credit = |ledger| assets.iter().any(|it| it.ledger == ledger && it.credited.0 > 0);
         let matters = |it: &LedgerReport| match form {
-            _ if it.ledger == LedgerId::VENUE || has_credit(it.ledger) => true,
+            _ if has_credit(it.ledger) => true,
             Form::Account => false,
             Form::Short | Form::Full => !it.retired,
         };
         let surplus = cover.map_or(totals.fund_value, |it| it.surplus);
         let verdict = match self.problems.count {
+            // Retired keys must not be able to accuse the venue either.
+            _ if self.venue_confirmed.is_none() => Verdict::Unproven,
             1.. => Verdict::Unbacked,
             0 if self.ledgers.iter().any(|it| it.doubt.is_some() && matters(it)) => {
                 Verdict::Unproven

@@ -1,7 +1,8 @@
 //! Reads that rest on three link keys' signatures, whoever passed them on.
 //!
-//! The deployment file cannot show that keys were retired. So a linked ledger is asked which keys it
-//! now accepts, or else three replicas which they use, and the latest that have been seen are remembered.
+//! The deployment file cannot show that keys were retired. So a linked ledger that has recent news of
+//! the ledger is asked which keys it accepts, or else three replicas which they use. That word ages as
+//! a proof does. The latest keys that have been seen are remembered, but only to refuse older ones.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,10 +20,6 @@ use wire::*;
 
 use crate::{At, Client, Error, KeyMemory, Ledger, Result, SeenKeys};
 
-/// How long a linked ledger's word on a ledger's keys is taken before it is asked again.
-const CONFIRMED_FOR: Duration = Duration::from_secs(60);
-/// How long it is waited for, if the keys are remembered.
-const WITNESS_WAIT: Duration = Duration::from_millis(750);
 /// How long linked ledgers have to answer before the replicas are asked too, and how long those then have.
 const REPLICAS_AFTER: Duration = Duration::from_millis(250);
 const REPLICAS_WAIT: Duration = Duration::from_secs(5);
@@ -45,8 +42,8 @@ pub(crate) struct Verifier {
     provers: Vec<Ledger>,
     age_max: Span,
     memory: Arc<dyn KeyMemory>,
-    /// By ledger: the keys that a linked ledger last confirmed, and when.
-    confirmed: Mutex<Vec<Option<(KeySet, Instant)>>>,
+    /// By ledger: the keys that were last confirmed, and a time when they were in force.
+    confirmed: Mutex<Vec<Option<(KeySet, Stamp)>>>,
     /// By ledger: when three of its replicas last said that it has no proofs.
     lacked_proofs: Mutex<Vec<Option<Instant>>>,
     /// The same without the gateway, if there is one.
@@ -102,6 +99,11 @@ impl Client {
     /// Refuses a state whose keys are older than those that this client remembers.
     pub fn require_latest_keys(&self, state: &Authentic) -> Result<(), Fault> {
         self.verifier.recall(state).map(drop)
+    }
+
+    /// Whether three of a ledger's replicas, asked with no gateway, confirm the keys of its `state`.
+    pub async fn replicas_confirm(&self, state: &Authentic<'_>) -> Result<bool, Fault> {
+        self.verifier.ask_replicas(state).await.map(|time| time.is_some())
     }
 
     /// The earliest stamp that a state could have and be recent enough.
@@ -220,54 +222,60 @@ impl Verifier {
         }
     }
 
+    /// Whether keys that were in force at `time` may still be taken. A healthy link's news can be
+    /// `stale_after` older than the state that holds it.
+    fn is_recent_news(&self, time: Stamp) -> bool {
+        time.after(self.deployment.protocol.stale_after) >= self.earliest()
+    }
+
     async fn confirm_keys(&self, state: &Authentic<'_>) -> Result<(), Fault> {
-        let (ledger, signed, seen) =
-            (state.state().ledger, SeenKeys::of(state), self.recall(state)?);
+        self.recall(state)?;
+        let (ledger, signed) = (state.state().ledger, SeenKeys::of(state));
         let confirmed = self.confirmed.lock()[ledger.index()];
-        if confirmed.is_some_and(|(keys, at)| keys == signed.keys && at.elapsed() < CONFIRMED_FOR) {
+        if confirmed.is_some_and(|(keys, time)| keys == signed.keys && self.is_recent_news(time)) {
             return Ok(());
         }
-        // A trader must be able to see its collateral while the venue is down.
-        let is_known = seen.is_some_and(|seen| state.descends_from(&seen.keys));
-        let wait = if is_known { WITNESS_WAIT } else { self.provers[0].patience() };
-        if !timeout(wait, self.ask_witnesses(state)).await.unwrap_or(Ok(false))? && !is_known {
-            return Err(Fault::Unconfirmed(ledger));
-        }
+        let answer = timeout(self.provers[0].patience(), self.ask_witnesses(state)).await;
+        let time = answer.unwrap_or(Ok(None))?.ok_or(Fault::Unconfirmed(ledger))?;
         // Another read may have seen later keys meanwhile.
         let seen = self.recall(state)?;
-        self.confirmed.lock()[ledger.index()] = Some((signed.keys, Instant::now()));
+        self.confirmed.lock()[ledger.index()] = Some((signed.keys, time));
         if seen.as_ref() != Some(&signed) {
             self.memory.remember(self.deployment.id, ledger, signed);
         }
         Ok(())
     }
 
-    /// Goes by the first linked ledger that has anything to say, or by three of the ledger's replicas. A
-    /// linked ledger may be down, frozen, still on version 3, or hidden by the gateway.
-    async fn ask_witnesses(&self, state: &Authentic<'_>) -> Result<bool, Fault> {
+    /// A recent time when the state's keys were in force, by the first linked ledger that has anything
+    /// to say or by three replicas. A linked ledger may be down, cut off, frozen, still on version 3, or
+    /// hidden by the gateway.
+    async fn ask_witnesses(&self, state: &Authentic<'_>) -> Result<Option<Stamp>, Fault> {
         let ask = async |peer: LedgerId| {
             let proof = self.provers[peer.index()].state_proof(self.earliest(), Selection::None);
-            let Ok(proof) = proof.await else { return Ok(false) };
+            let Ok(proof) = proof.await else { return Ok(None) };
             let witness = self.check(&proof, peer).ok().filter(|it| self.recall(it).is_ok());
-            witness.map_or(Ok(false), |witness| state.is_confirmed_by(&witness))
+            let time = witness.map_or(Ok(None), |it| state.confirmed_at(&it, Span(u64::MAX)))?;
+            Ok(time.filter(|time| self.is_recent_news(*time)))
         };
-        let ledger = state.state().ledger;
-        let ask_replicas = async {
-            sleep(REPLICAS_AFTER).await;
-            match timeout(REPLICAS_WAIT, self.keys_of_replicas(ledger)).await {
-                Ok(Ok(Some(keys))) if state.descends_from(&keys) => Ok(true),
-                Ok(Ok(Some(_))) => Err(Fault::OutdatedKeys(ledger)),
-                _ => Ok(false),
-            }
-        };
-        let peers = self.deployment.peers_of(ledger).map(|peer| ask(peer).left_future());
+        let ask_replicas = sleep(REPLICAS_AFTER).then(|()| self.ask_replicas(state));
+        let peers = self.deployment.peers_of(state.state().ledger);
+        let peers = peers.map(|peer| ask(peer).left_future());
         let mut answers = FuturesUnordered::from_iter(peers.chain([ask_replicas.right_future()]));
-        while let Some(is_confirmed) = answers.next().await {
-            if is_confirmed? {
-                return Ok(true);
+        while let Some(answer) = answers.next().await {
+            if let Some(time) = answer? {
+                return Ok(Some(time));
             }
         }
-        Ok(false)
+        Ok(None)
+    }
+
+    async fn ask_replicas(&self, state: &Authentic<'_>) -> Result<Option<Stamp>, Fault> {
+        let (ledger, earliest) = (state.state().ledger, self.earliest());
+        match timeout(REPLICAS_WAIT, self.keys_of_replicas(ledger)).await {
+            Ok(Ok(Some(keys))) if state.descends_from(&keys) => Ok(Some(earliest)),
+            Ok(Ok(Some(_))) => Err(Fault::OutdatedKeys(ledger)),
+            _ => Ok(None),
+        }
     }
 
     /// The keys that three replicas have a recent state of, or none if three say that there are no proofs.

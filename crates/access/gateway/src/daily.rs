@@ -71,7 +71,7 @@ impl DailyStatements {
         // The short form costs little, and shows whether the full one is worth making yet.
         for records in [Selection::None, Selection::All] {
             let Ok(made) = gateway.statement(records).await else { break };
-            if made.report.verdict == Verdict::Unproven || day_before(made.report.as_of) != day {
+            if made.offline.verdict == Verdict::Unproven || day_before(made.offline.as_of) != day {
                 break;
             }
             if records == Selection::All {

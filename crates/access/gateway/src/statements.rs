@@ -27,6 +27,8 @@ const FULL_RETRY: Duration = Duration::from_secs(45);
 pub struct Statement {
     pub file: Bytes,
     pub report: Report,
+    /// What the file shows by itself.
+    pub offline: Report,
 }
 
 type Made = Result<Arc<Statement>, Refusal>;
@@ -71,10 +73,10 @@ impl Gateway {
             Selection::None | Selection::All => None,
         };
         let checked = backing::check(client, records).await.map_err(client::Error::into_refusal)?;
-        let backing::Checked { statement, report, .. } = checked;
+        let backing::Checked { statement, report, offline, .. } = checked;
         let file = self.0.host.compute_at(Priority::Low, move || statement.to_bytes()).await;
         self.note(&report);
-        Ok(Arc::new(Statement { file: file.into(), report }))
+        Ok(Arc::new(Statement { file: file.into(), report, offline }))
     }
 
     fn note(&self, report: &Report) {

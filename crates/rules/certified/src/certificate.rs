@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use link::Signers;
-use wire::{Attestation, Certificate, Deployment, Key, KeySet, LedgerId, Signed};
+use wire::{Attestation, Certificate, Deployment, Key, KeySet, LedgerId, Signed, Span, Stamp};
 
 use crate::records::trees_of;
 use crate::{Fault, Record, State, read_tree};
@@ -106,18 +106,23 @@ impl<'a> Authentic<'a> {
         self.signers.iter().any(|it| it.keys == *keys)
     }
 
-    /// Whether a linked ledger's state confirms its keys. A frozen link's end says nothing either
-    /// way, since it may have been frozen for their theft. Nor do the other keys of a witness that this
-    /// ledger has cut off, or while only one of them has made a repair. A forger gains no more from
-    /// saying so than from leaving that witness out.
-    pub fn is_confirmed_by(&self, witness: &Authentic) -> Result<bool, Fault> {
+    /// A time when its keys had not been retired, if a linked ledger had news of it that was no older
+    /// than `lag_max`. Only the witness's own clock counts, since a forger chooses this state's date.
+    ///
+    /// A frozen link's end says nothing either way, since it may have been frozen for their theft. Nor
+    /// do the other keys of a witness that this ledger has cut off, or while only one of them has made
+    /// a repair. A forger gains no more from saying so than from leaving that witness out.
+    pub fn confirmed_at(&self, witness: &Authentic, lag_max: Span) -> Result<Option<Stamp>, Fault> {
         let (ledger, witness) = (self.state.ledger, witness.state);
         let own = self.state.link(witness.ledger);
         match witness.link(ledger).filter(|link| !link.frozen) {
-            None => Ok(false),
-            Some(link) if self.descends_from(&link.peer_keys) => Ok(true),
+            None => Ok(None),
+            Some(link) if self.descends_from(&link.peer_keys) => {
+                let lag = link.lag.filter(|lag| *lag <= lag_max);
+                Ok(lag.map(|lag| Stamp(witness.time().0.saturating_sub(lag.0))))
+            }
             Some(link) if own.is_some_and(|it| it.frozen || it.lane_epoch != link.lane_epoch) => {
-                Ok(false)
+                Ok(None)
             }
             Some(_) => Err(Fault::RetiredKeys { ledger, witness: witness.ledger }),
         }

@@ -19,7 +19,10 @@ pub enum Fault {
     RetiredKeys { ledger: LedgerId, witness: LedgerId },
     #[error("the keys of ledger {0} that signed are older than some that have been seen")]
     OutdatedKeys(LedgerId),
-    #[error("no linked ledger confirms that the keys of ledger {0} are its latest")]
+    #[error(
+        "no linked ledger confirms the keys of ledger {0} with recent news of it, nor do three of \
+         its replicas"
+    )]
     Unconfirmed(LedgerId),
     #[error("the records do not lead to the root that was signed")]
     WrongRoot,

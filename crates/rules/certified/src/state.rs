@@ -39,6 +39,9 @@ pub struct LinkEnd {
     /// The epoch of the last repair, or 0.
     pub lane_epoch: u32,
     pub peer_keys: KeySet,
+    /// The age of the newest of its own stamps that the peer has echoed. The peer had not retired
+    /// `peer_keys` then, and may have since.
+    pub lag: Option<Span>,
     /// At the venue: a height that the peer cannot have passed. It is [`Height::NEVER`] for a retired
     /// ledger, and [unmeasured](Height::unmeasured) after an outage that only wall clocks timed.
     pub upper: Option<Height>,

@@ -39,6 +39,7 @@ impl<R: Rules> Ledger<R> {
             restating: view.restating,
             lane_epoch: view.lane_epoch,
             peer_keys: view.peer_keys,
+            lag: view.lag,
             upper: view.bound.and_then(|bound| bound.upper),
             sent: link.outbox().lanes().iter().map(|it| whole(it).frontier().clone()).collect(),
             applied: view.inbound,

@@ -10,28 +10,28 @@ import aiohttp
 from .. import models
 from ..deployment import Deployment
 from ..directory import Directory
-from ..errors import Refused, TidewaterError
+from ..errors import FalseAnswer, Refused, TidewaterError
 from ..transport import Transport
 from .lineage import Keys
 from .reader import Reader, require
 from .records import Record, read_trees
 from .results import Proven, ProvenAccount, Report, decimal
-from .state import VENUE, RetiredKeys, State, read_proof
+from .state import VENUE, RetiredKeys, State, read_proof, stale_after
 from .statement import Check
 from .valuation import Valuation
 
 CLOCK_SKEW_MAX = 5 * 10**6
-CONFIRMED_SECONDS = 60.0
-"""How long a linked ledger's word on a ledger's keys is taken before it is asked again."""
-WITNESS_SECONDS = 0.75
-"""How long it is waited for, if the keys are remembered."""
 SILENCE_SECONDS = 30.0
 """A gateway waits for a cut, and for several to make a statement."""
 STATEMENT_DELAYS = {"short": 30 * 10**6, "account": 30 * 10**6, "full": 180 * 10**6}
 """How much older than a proof a statement may be, since a gateway makes it and then shares it."""
 BYTES_MAX = 2 << 30
 TRIES = 3
-"""Keys may be rotated between the two ledgers' states, which a later pair then agrees on."""
+"""Keys may be rotated, or a link come back, just after a state. A later pair then agrees."""
+
+
+class _Unconfirmed(FalseAnswer):
+    """Nothing shows that the keys which signed are still in force."""
 
 
 class _Seen(NamedTuple):
@@ -39,7 +39,8 @@ class _Seen(NamedTuple):
     epoch: int
     keys: Keys
     retired: list[Keys]
-    at: float
+    at: int
+    """A time when `keys` were in force."""
 
 
 def _now() -> int:
@@ -95,8 +96,8 @@ class ProvenReads:
         require(
             (report.form, owner) == (form, account and account.lower()), "it is another statement"
         )
-        _require_recent(report.as_of, asked, self._age_max + STATEMENT_DELAYS[form])
-        for state in check.states:
+        for state in sorted(check.states, key=lambda it: it.time):
+            _require_recent(state.time, asked, self._age_max + STATEMENT_DELAYS[form])
             self._recall(state)
         return report
 
@@ -114,7 +115,7 @@ class ProvenReads:
             try:
                 await self._confirm_keys(state)
                 break
-            except RetiredKeys:
+            except (RetiredKeys, _Unconfirmed):
                 if not tries_left:
                     raise
                 since = state.block.stamp + 1
@@ -142,23 +143,19 @@ class ProvenReads:
         raise RetiredKeys(f"ledger {state.ledger} has been seen to sign with later keys")
 
     async def _confirm_keys(self, state: State) -> None:
-        seen, now = self._recall(state), time.monotonic()
-        if seen and seen.keys == state.keys[-1] and now - seen.at < CONFIRMED_SECONDS:
+        # A healthy link's news can be that much older than the state that holds it.
+        earliest = _now() - self._age_max - stale_after(await self._deployment())
+        if (seen := self._recall(state)) and seen.keys == state.keys[-1] and seen.at >= earliest:
             return
-        is_confirmed = False
-        # A trader must be able to see its collateral while the venue is down.
-        with suppress(TimeoutError):
-            async with asyncio.timeout(WITNESS_SECONDS if seen else None):
-                is_confirmed = await self._ask_witnesses(state)
-        require(
-            is_confirmed or seen, f"no linked ledger confirms the keys of ledger {state.ledger}"
-        )
+        if (at := await self._ask_witnesses(state, earliest)) is None:
+            why = f"no linked ledger with recent news of ledger {state.ledger} confirms its keys"
+            raise _Unconfirmed(why)
         self._recall(state)  # Another read may have seen later keys meanwhile.
         *retired, keys = state.keys
-        self._seen[state.ledger] = _Seen(state.lineage.peer, state.epoch, keys, retired, now)
+        self._seen[state.ledger] = _Seen(state.lineage.peer, state.epoch, keys, retired, at)
 
-    async def _ask_witnesses(self, state: State) -> bool:
-        """Goes by the first linked ledger that has anything to say."""
+    async def _ask_witnesses(self, state: State, earliest: int) -> int | None:
+        """When the state's keys were in force, by the first linked ledger with news that recent."""
 
         async def ask(peer: int) -> State | None:
             with suppress(TidewaterError):
@@ -170,9 +167,10 @@ class ProvenReads:
         tasks = [asyncio.create_task(ask(peer)) for peer in peers]
         try:
             for answer in asyncio.as_completed(tasks):
-                if (witness := await answer) and state.is_confirmed_by(witness):
-                    return True
-            return False
+                witness = await answer
+                if witness and (at := state.confirmed_at(witness)) and at >= earliest:
+                    return at
+            return None
         finally:
             for task in tasks:
                 task.cancel()

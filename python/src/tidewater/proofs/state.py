@@ -1,5 +1,6 @@
 """A ledger's certified state. Every quantity is in whole millionths."""
 
+import math
 from dataclasses import dataclass
 from hashlib import sha256
 from typing import Self
@@ -7,6 +8,7 @@ from typing import Self
 from ..deployment import Deployment
 from ..errors import FalseAnswer
 from ..models import BlockInfo
+from ..values import microseconds
 from .lineage import Attestations, Keys, Lineage, is_quorum, read_attestations
 from .reader import Reader, require
 
@@ -27,6 +29,8 @@ class LinkEnd:
     restating: bool
     lane_epoch: int
     peer_keys: Keys
+    lag: int | None
+    """The age of its last news of the peer, which may have retired `peer_keys` since."""
     upper: int | None
     sent: list[Frontier]
     applied: list[Frontier]
@@ -37,8 +41,9 @@ class LinkEnd:
             return reader.unsigned(8), reader.each(lambda: reader.take(32))
 
         status = reader.unsigned(2), reader.flag(), reader.flag(), reader.unsigned(4)
-        keys, upper = reader.keys(), reader.optional(lambda: reader.unsigned(8))
-        return cls(*status, keys, upper, reader.each(frontier), reader.each(frontier))
+        keys = reader.keys()
+        lag, upper = (reader.optional(lambda: reader.unsigned(8)) for _ in range(2))
+        return cls(*status, keys, lag, upper, reader.each(frontier), reader.each(frontier))
 
 
 @dataclass
@@ -130,16 +135,26 @@ class State:
     def link(self, peer: int) -> LinkEnd | None:
         return next((it for it in self.links if it.peer == peer), None)
 
-    def is_confirmed_by(self, witness: "State") -> bool:
-        """Raises if a linked ledger's state has keys for this one that its own do not come from."""
+    def confirmed_at(self, witness: "State", lag_max: float = math.inf) -> int | None:
+        """When its keys were in force, by a linked ledger's news of it, if no older than `lag_max`.
+
+        This raises if that ledger has keys for this one that its own do not come from.
+        """
         if (link := witness.link(self.ledger)) is None or link.frozen:
-            return False
+            return None
         if link.peer_keys in self.keys:
-            return True
+            if link.lag is None or link.lag > lag_max:
+                return None
+            return max(witness.time - link.lag, 0)
         # A witness that has been cut off, or is in the middle of a repair, cannot know.
         if (own := self.link(witness.ledger)) and (own.frozen or own.lane_epoch != link.lane_epoch):
-            return False
+            return None
         raise RetiredKeys(f"ledger {witness.ledger} has other keys for ledger {self.ledger}")
+
+
+def stale_after(deployment: Deployment) -> int:
+    """The greatest lag of a healthy link."""
+    return microseconds(deployment.protocol.get("stale_after", "2s"))
 
 
 def read_proof(reader: Reader) -> tuple[State, list[bytes]]:

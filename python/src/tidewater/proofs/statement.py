@@ -9,7 +9,7 @@ from .liens import Liens
 from .reader import Reader, require
 from .records import Record, read_trees
 from .results import AssetReport, LedgerReport, Report, decimal
-from .state import VENUE, Asset, LinkEnd, State, read_proof
+from .state import VENUE, Asset, LinkEnd, State, read_proof, stale_after
 from .valuation import NEVER, Valuation
 
 MAGIC = b"tidewater/backing/1\0"
@@ -39,6 +39,8 @@ class Check:
         self.valuation = Valuation(self.venue, deployment)
         self.latest, self.doubts = {VENUE: self.venue}, {VENUE: "keys_unconfirmed"}
         self.states = [self.venue]
+        self.confirmed: dict[State, int] = {}
+        """The latest time at which each state's keys are shown to have been in force."""
         self.homes: dict[int, Liens] = {}
         self.problems: list[str] = []
         count, founders = reader.unsigned(4), len(deployment.ledger) - len(deployment.added_links)
@@ -49,6 +51,8 @@ class Check:
             if doubt := self._add_home(reader, ledger):
                 self.doubts[ledger] = doubt
         reader.finish()
+        if self.venue in self.confirmed:
+            del self.doubts[VENUE]
 
     def _records(self, state: State, trees: list[bytes]) -> list[list[Record]]:
         if self.form != "short":
@@ -69,9 +73,8 @@ class Check:
         for state in {before, after}:
             state.verify(self.deployment, ledger)
             self.states.append(state)
-            state.is_confirmed_by(self.venue)
-            if self.venue.is_confirmed_by(state):
-                self.doubts.pop(VENUE, None)
+            self._confirm(state, self.venue)
+            self._confirm(self.venue, state)
         self.latest[ledger], records = after, self._records(before, trees)
         early, near, late = before.link(VENUE), self.venue.link(ledger), after.link(VENUE)
         if not (early and near and late):
@@ -81,9 +84,15 @@ class Check:
             return doubt
         if estimate is not None and liens.height > estimate + self.valuation.window:
             return "far_apart"
+        if before not in self.confirmed or after not in self.confirmed:
+            return "keys_unconfirmed"
         liens.catch_up((early, near, late), lanes, self.form == "short")
         self.homes[ledger] = liens
         return None
+
+    def _confirm(self, state: State, witness: State) -> None:
+        if (time := state.confirmed_at(witness, stale_after(self.deployment))) is not None:
+            self.confirmed[state] = max(time, self.confirmed.get(state, 0))
 
     def report(self) -> Report:
         sums = Sums(self.valuation, self.homes, self.problems)
@@ -95,7 +104,8 @@ class Check:
         needed |= {it.ledger for it in ledgers if self.form != "account" and not it.retired}
         surplus = cover.surplus if cover else self.venue.fund_value
         verdicts = {
-            "unbacked": self.problems,
+            # Retired keys must not be able to accuse the venue either.
+            "unbacked": self.problems and VENUE not in self.doubts,
             "unproven": needed & self.doubts.keys(),
             "deficit": self.form != "account" and surplus < 0,
             "backed": True,
@@ -103,7 +113,7 @@ class Check:
         report: dict[str, Any] = {
             "form": self.form,
             "verdict": next(verdict for verdict, applies in verdicts.items() if applies),
-            "as_of": min(it.time for it in self.states),
+            "as_of": min(min(it.time, self.confirmed.get(it, it.time)) for it in self.states),
             "ledgers": ledgers,
             "assets": assets,
             "claims": sums.claims,

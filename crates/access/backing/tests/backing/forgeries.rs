@@ -1,6 +1,6 @@
 //! What someone without three current keys can make of a statement.
 
-use certified::{Fault, Totals};
+use certified::{CertifiedState, Fault, Totals};
 use fixtures::key;
 use tidewater_backing::{Doubt, Statement, Verdict};
 use wire::stream::Selection;
@@ -121,9 +121,7 @@ fn more_parts_than_there_can_be_ledgers_are_not_read() {
     assert!(Statement::from_bytes(&statement.to_bytes()).is_err());
 }
 
-/// A state does not say when its ledger last heard from a peer. `docs/backing.md` states this limit.
 #[test]
-#[should_panic = "a forgery was accepted"]
 fn a_ledger_that_has_been_cut_off_since_a_rotation_does_not_confirm_the_retired_keys() {
     let mut world: World = World::traded();
     world.venue.rotate("second");
@@ -137,4 +135,58 @@ fn a_ledger_that_has_been_cut_off_since_a_rotation_does_not_confirm_the_retired_
     statement.homes[0] = None;
     let verdict = statement.verify(&deployment()).map(|it| it.verdict);
     assert_ne!(verdict, Ok(Verdict::Backed), "a forgery was accepted");
+}
+
+fn sign_with_founding_keys(certified: &mut CertifiedState) {
+    let ledger = certified.state.ledger;
+    certified.lineage.handovers.clear();
+    certified.attestations = attest(&certified.state, |seat| key("link", ledger, seat));
+}
+
+/// The ledger rotates its keys, no link carries anything for the time `dark`, and a thief then signs its
+/// state with the old keys. This also returns the time of the rotation.
+pub fn forged_in_the_dark(ledger: LedgerId, dark: Span, records: Selection) -> (Statement, Stamp) {
+    let mut world: World = World::traded();
+    let home = ledger.index().checked_sub(1);
+    match home {
+        None => world.venue.rotate("second"),
+        Some(home) => world.homes[home].rotate("second"),
+    }
+    let rotated = world.venue.solo.now.stamp;
+    world.pass(dark);
+    let mut statement = world.statement_now(records);
+    sign_with_founding_keys(match home {
+        None => &mut statement.venue.certified,
+        Some(home) => &mut statement.homes[home].as_mut().unwrap().before.certified,
+    });
+    (statement, rotated)
+}
+
+#[test]
+fn retired_keys_of_either_end_prove_nothing_about_any_time_after_their_rotation() {
+    for (ledger, records) in
+        [VENUE, LedgerId(1)].into_iter().flat_map(|id| forms().map(|it| (id, it)))
+    {
+        let (statement, rotated) = forged_in_the_dark(ledger, Span::seconds(1), records);
+        assert!(statement.verify(&deployment()).unwrap().as_of <= rotated);
+
+        let (statement, _) = forged_in_the_dark(ledger, Span::seconds(3), records);
+        let report = statement.verify(&deployment()).unwrap();
+        assert_eq!(
+            (report.verdict, report.ledgers[ledger.index()].doubt),
+            (Verdict::Unproven, Some(Doubt::KeysUnconfirmed))
+        );
+    }
+}
+
+#[test]
+fn retired_keys_cannot_vouch_for_their_own_links_or_accuse_the_venue() {
+    let (mut statement, _) = forged_in_the_dark(VENUE, Span::seconds(3), Selection::None);
+    let state = &mut statement.venue.certified.state;
+    state.links.iter_mut().for_each(|link| link.lag = Some(Span(0)));
+    let Totals::Venue(totals) = &mut state.totals else { panic!("not the venue") };
+    totals.assets[0].pool = Amount::whole(1_000_000);
+    sign_with_founding_keys(&mut statement.venue.certified);
+    let verdict = |known| statement.verify_knowing(&deployment(), known).unwrap().verdict;
+    assert_eq!([verdict(&[]), verdict(&[VENUE])], [Verdict::Unproven, Verdict::Unbacked]);
 }

@@ -13,6 +13,8 @@ use wire::*;
 use crate::world::{LIFE, Snapshot, VENUE, WINDOW, World, deployment, forms, trader};
 
 const TRADERS: usize = 5;
+/// A reader that is online can ask each ledger's replicas to confirm their keys.
+const ALL: [LedgerId; 3] = [VENUE, LedgerId(1), LedgerId(2)];
 
 fn report(world: &mut World) -> Report {
     world.statement_now(Selection::All).verify(&deployment()).unwrap()
@@ -49,7 +51,7 @@ fn a_debt_past_its_liens_is_a_deficit() {
     world.mark = Price::whole(98);
     // No seizure gets through before the liens expire.
     (0..25).for_each(|_| world.pass(Span::seconds(1)));
-    let report = report(&mut world);
+    let report = world.statement_now(Selection::All).verify_knowing(&deployment(), &ALL).unwrap();
     assert_eq!((report.verdict, report.cover.unwrap().debts), (Verdict::Deficit, Usd::ZERO));
     assert_eq!(report.assets[0].credit, Usd::ZERO);
 }
@@ -272,7 +274,13 @@ fn every_bracket_of_a_random_history_verifies_and_its_records_are_the_views() {
                 venue,
                 &past[step].1,
             );
-            let report = statement.verify(&deployment()).unwrap();
+            let report = statement.verify_knowing(&deployment(), &ALL).unwrap();
+            let offline = statement.verify(&deployment()).unwrap();
+            let says_why = doubts(&offline).contains(&Some(Doubt::KeysUnconfirmed));
+            assert!(
+                offline.verdict == report.verdict
+                    || offline.verdict == Verdict::Unproven && says_why
+            );
             assert!(report.verdict <= Verdict::Deficit, "seed {seed}, step {step}: {report:#?}");
             assert!(report.assets.iter().all(|it| it.backed == it.credited));
 
@@ -328,7 +336,8 @@ fn no_choice_of_honest_states_is_called_unbacked_across_repairs_and_rotations() 
                 let mut back =
                     |most| &past[past.len() - 1 - random.random_range(0..most) % past.len()];
                 let (before, venue, after) = (&back(20).1, &back(6).0, &back(3).1);
-                match world.statement(records, before, venue, after).verify(&deployment()) {
+                let statement = world.statement(records, before, venue, after);
+                match statement.verify_knowing(&deployment(), &ALL) {
                     Ok(report) => {
                         assert!(report.verdict < Verdict::Unbacked, "{seed}, {step}: {report:#?}");
                         compared += usize::from(report.verdict < Verdict::Unproven);

@@ -7,6 +7,7 @@ use tidewater_backing::Statement;
 use wire::stream::Selection;
 use wire::*;
 
+use crate::forgeries::forged_in_the_dark;
 use crate::honest::with_a_retired_ledger_left_behind;
 use crate::planted::{ONE_UNIT_MORE, Planted, with_released_liens};
 use crate::world::{VENUE, World, attest, deployment, forms, trader};
@@ -34,7 +35,7 @@ fn each_published_statement_has_its_published_report() {
         let bytes = hex::decode(vector["bytes"].as_str().unwrap()).unwrap();
         assert_eq!(outcome(&bytes, &deployment), vector["report"], "{}", vector["name"]);
     }
-    assert_eq!(statements.len(), 12);
+    assert_eq!(statements.len(), 15);
 }
 
 #[test]
@@ -70,6 +71,8 @@ fn write_the_vectors() {
     certified.attestations = attest(&certified.state, |seat| fixtures::key("link", VENUE, seat));
     unsigned.venue.certified.state.block.number += 1;
 
+    let dark =
+        |ledger, seconds| forged_in_the_dark(ledger, Span::seconds(seconds), Selection::None).0;
     let statements = [
         ("short, with messages in flight", short),
         ("an account, with messages in flight", account),
@@ -89,6 +92,9 @@ fn write_the_vectors() {
             "a retired ledger that has the venue's old keys",
             with_a_retired_ledger_left_behind().statement_now(Selection::None),
         ),
+        ("the venue's keys, retired a second ago in the dark", dark(VENUE, 1)),
+        ("the venue's keys, retired three seconds ago in the dark", dark(VENUE, 3)),
+        ("a collateral ledger's keys, retired three seconds ago in the dark", dark(LedgerId(1), 3)),
     ];
     let lines = statements.map(|(name, statement)| {
         let bytes = statement.to_bytes();

@@ -123,7 +123,7 @@ impl Export {
                 .scope
                 .check(&self.target)
                 .await
-                .map(|it| (it.statement.to_bytes(), it.report))?,
+                .map(|it| (it.statement.to_bytes(), it.offline))?,
         };
         cluster::files::write_new(&self.file, &bytes, 0o644)
             .map_err(|it| unusable(&self.file, it))?;

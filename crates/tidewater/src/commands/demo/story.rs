@@ -104,7 +104,9 @@ async fn the_backing_is_proven(stage: &Stage) -> Outcome {
     let (client, kept) = (stage.client.followers(), RefCell::new(None));
     let check = async || {
         let checked = backing::check(&client, Selection::All).await?;
-        let proven = checked.report.assets[SALT.index()].backed;
+        let is_open = checked.report.verdict == backing::Verdict::Unproven;
+        let proven =
+            if is_open { Amount::ZERO } else { checked.report.assets[SALT.index()].backed };
         *kept.borrow_mut() = Some(checked);
         Ok(proven)
     };

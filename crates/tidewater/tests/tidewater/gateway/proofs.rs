@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
+use backing::Verdict;
 use certified::{State, StateProof};
 use client::{Client, Error, Options};
 use host::Host;
@@ -212,16 +213,66 @@ async fn no_false_balance_absence_old_state_or_retired_key_is_accepted() {
     becomes(Ok(Amount::whole(7)), || free(&client, alice, rotated)).await;
     let forge = || -> Lie {
         let retired = retired.clone();
-        Box::new(move |proof| {
-            let bytes = State::signing_bytes(proof.certified.state.hash());
-            proof.certified.lineage.handovers.clear();
-            for it in &mut proof.certified.attestations {
-                it.signature = retired[it.replica.index()].sign(&bytes);
-            }
-        })
+        Box::new(move |proof| sign_with_founding_keys(proof, &retired))
     };
     is_refused(&client, NOW, forge(), "older than some that have been seen").await;
     is_refused(&connect(Span::hours(1)), NOW, forge(), "may have been retired").await;
+}
+
+fn sign_with_founding_keys(proof: &mut StateProof, keys: &[SecretKey]) {
+    let bytes = State::signing_bytes(proof.certified.state.hash());
+    proof.certified.lineage.handovers.clear();
+    for it in &mut proof.certified.attestations {
+        it.signature = keys[it.replica.index()].sign(&bytes);
+    }
+}
+
+#[tokio::test]
+async fn while_a_link_is_dark_only_a_ledgers_replicas_can_confirm_its_keys() {
+    static STOLEN: Mutex<Vec<SecretKey>> = Mutex::new(vec![]);
+    let forge = |response: &mut Response| {
+        let (Response::Evidence(bytes), keys) = (response, STOLEN.lock().unwrap()) else { return };
+        let mut proof: StateProof = decode(bytes).unwrap();
+        if proof.certified.state.ledger == SALTMARSH && !keys.is_empty() {
+            sign_with_founding_keys(&mut proof, &keys);
+            *bytes = encode(&proof).into();
+        }
+    };
+    let rig = Rig::start().await;
+    let (liar, alice) = (Liar::start(&rig, forge).await, rig.funded("alice", 7).await.key());
+    let connect = |deployment| {
+        let options = Options { gateway: liar.address.parse().ok(), ..Options::default() };
+        Client::with_options(Host::real(), deployment, options)
+    };
+    let near = || connect(Deployment::clone(rig.site().deployment()));
+    let read = async |client: &Client| match client.proven_holdings(SALTMARSH, alice, NOW).await {
+        Ok(_) => "accepted".to_owned(),
+        Err(why) => why.to_string(),
+    };
+    let gives = async |client: &Client, text: &str| {
+        becomes(true, async || read(client).await.contains(text)).await;
+    };
+    let far = connect(without_addresses(&rig));
+    gives(&far, "accepted").await;
+
+    rig.cluster.kill(RELAY);
+    let now = Stamp(Host::real().clock.wall_micros());
+    let stale = now.after(rig.site().deployment().protocol.stale_after);
+    becomes(true, async || far.earliest_provable() > stale).await;
+    gives(&far, "recent news").await;
+    gives(&near(), "accepted").await;
+    becomes(Ok([Verdict::Backed, Verdict::Unproven]), async || {
+        let checked = backing::check(&rig.client.followers(), Selection::None).await;
+        checked.map(|it| [it.report.verdict, it.offline.verdict])
+    })
+    .await;
+
+    // The venue never hears of this rotation, and one client remembers the retired keys.
+    *STOLEN.lock().unwrap() = rotate(&rig, SALTMARSH).await;
+    let newcomer = connect(without_addresses(&rig));
+    let (first, second) = tokio::join!(read(&far), read(&newcomer));
+    assert!(first != "accepted" && second != "accepted");
+    gives(&near(), "older than some").await;
 }
 
 const NO_PROOFS: Refusal = Refusal::NotActivated { needed: 4, active: 3 };

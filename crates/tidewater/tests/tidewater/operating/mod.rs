@@ -9,6 +9,7 @@ mod restored;
 mod rolling;
 mod segments;
 mod standby;
+mod statements;
 
 use std::collections::VecDeque;
 use std::fs;
