@@ -59,7 +59,7 @@ struct Block {
     began: Duration,
     steps: u32,
     is_large: bool,
-    may_have_help: bool,
+    threads_max: usize,
 }
 
 /// A task, and then its result and how long it took.
@@ -108,11 +108,11 @@ impl Threads {
         let (policy, steps) = (&mut *self.policy.lock(), steps.try_into().unwrap_or(u32::MAX));
         let began = self.started.elapsed();
         let needs_help = policy.load.add(began, gap, policy.demand.work(steps));
-        let has_cores = !policy.contention.is_full(began);
-        let wanted = if needs_help && has_cores { policy.demand.of_block(steps) } else { 1 };
-        let may_have_help = has_cores && policy.controls.allow_help(began);
-        policy.block = Some(Block { began, steps, is_large: wanted > 1, may_have_help });
-        self.ask_for(if may_have_help { wanted } else { 1 }, &mut policy.crowding);
+        let cores = policy.contention.threads(began, || self.helpers.awake());
+        let wanted = if needs_help { policy.demand.of_block(steps).min(cores) } else { 1 };
+        let threads_max = if policy.controls.allow_help(began) { cores } else { 1 };
+        policy.block = Some(Block { began, steps, is_large: wanted > 1, threads_max });
+        self.ask_for(wanted.min(threads_max), &mut policy.crowding);
     }
 
     /// Uses as many of the `wanted` threads as there are cores for.
@@ -130,9 +130,7 @@ impl Threads {
         let policy = &mut *self.policy.lock();
         let Some(Block { began, steps, is_large, .. }) = policy.block.take() else { return };
         let (took, was_helped) = (self.started.elapsed() - began, self.in_use() > 1);
-        if was_helped {
-            policy.contention.note_helped_block(took);
-        } else {
+        if !was_helped {
             policy.demand.learn(steps, took);
         }
         if is_large {
@@ -147,8 +145,8 @@ impl Threads {
         let wanted = Demand::of(Duration::from_micros(steps as u64));
         if steps >= LARGE_PHASE_STEPS && wanted > self.in_use() && self.is_caller() {
             let policy = &mut *self.policy.lock();
-            if policy.block.as_ref().is_some_and(|block| block.may_have_help) {
-                self.ask_for(wanted, &mut policy.crowding);
+            if let Some(block) = &policy.block {
+                self.ask_for(wanted.min(block.threads_max), &mut policy.crowding);
             }
         }
         let (threads, most) = (self.in_use(), steps / SHARD_STEPS_MIN);
