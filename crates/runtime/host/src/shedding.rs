@@ -20,6 +20,9 @@ pub struct Shedding {
     /// The first and last refusals of the present run of them.
     refusals: Option<(u64, u64)>,
     is_lasting: bool,
+    /// How many times the wait of lasting overload has been doubled, and whether it has shed since.
+    doublings: u32,
+    has_shed: bool,
 }
 
 impl Shedding {
@@ -30,20 +33,31 @@ impl Shedding {
         }
         if steps > BURST_STEPS_MAX {
             self.refused(now);
-            self.is_lasting = true;
+            (self.is_lasting, self.doublings) = (true, 0);
         }
     }
 
     /// An order has been refused for want of time or of room.
     pub fn refused(&mut self, now: u64) {
         let first = self.refusals.map_or(now, |(first, _)| first);
-        self.refusals = Some((first, now));
-        self.is_lasting |= now - first >= LASTING;
+        (self.refusals, self.has_shed) = (Some((first, now)), true);
+        if now - first >= LASTING {
+            (self.is_lasting, self.doublings) = (true, self.doublings.saturating_sub(1));
+            self.refusals = Some((now, now));
+        }
+    }
+
+    /// No order waits. If some have just been refused, a longer wait would have let them run.
+    pub fn drained(&mut self, now: u64) {
+        if std::mem::take(&mut self.has_shed) && self.wait_max() < WAIT_MAX {
+            self.doublings += 1;
+            self.refusals = Some((now, now));
+        }
     }
 
     /// How long an order may wait for its check.
     pub fn wait_max(&self) -> u64 {
-        if self.is_lasting { OVERLOAD_WAIT_MAX } else { WAIT_MAX }
+        if self.is_lasting { WAIT_MAX.min(OVERLOAD_WAIT_MAX << self.doublings) } else { WAIT_MAX }
     }
 }
 

@@ -43,6 +43,8 @@ const CROWDED_IF_PRESSED: u64 = 10_000;
 const SWEEP_STEPS: usize = 500;
 /// An order that has waited this many microseconds is late: half of the wait in lasting overload.
 const LATE_WAIT: u64 = OVERLOAD_WAIT_MAX / 2;
+/// In lasting overload, an order with a cancel behind it has one part in this many of the wait.
+const BEFORE_CANCEL_ONE_IN: u64 = 4;
 /// A checked order may wait this many more microseconds, so that its check is seldom wasted.
 const CHECKED_GRACE: u64 = 20_000;
 /// Microseconds between two looks for orders that have waited too long.
@@ -169,7 +171,8 @@ impl Intake {
         let (wait_max, Pipeline { unchecked, ready, .. }) =
             (self.shedding.wait_max(), &mut self.traders);
         let ago = |wait: u64| now.checked_sub(wait).filter(|it| *it > self.held_at).unwrap_or(0);
-        let haste = if wait_max < WAIT_MAX { wait_max - CROWDED_IF_PRESSED } else { 0 };
+        let haste =
+            if wait_max < WAIT_MAX { wait_max - wait_max / BEFORE_CANCEL_ONE_IN } else { 0 };
         unchecked.senders.hasten_for_cancels(haste);
         ready.senders.hasten_for_cancels(haste);
         let early = unchecked.senders.shed(ago(wait_max), ago(WAIT_MAX));
@@ -219,6 +222,9 @@ impl Intake {
             let kept = if early { 0 } else { 2 * pipeline.check_time as u64 };
             pipeline.ready.look(now, crowded(early) + kept, step_time, accounts);
             pipeline.start_checks(&self.node, stamp);
+        }
+        if self.traders.unchecked.len() == 0 {
+            self.shedding.drained(now);
         }
         let waiting = self.traders.unchecked.bytes() + self.traders.ready.bytes();
         self.node.metrics.waiting_bytes.set(waiting as i64);
