@@ -55,6 +55,8 @@ pub struct Tally {
     pub traces: Traces,
     /// The milliseconds in which some order was answered.
     answered: BTreeSet<u32>,
+    /// Those in which an order that is not reduce-only was placed.
+    placed: BTreeSet<u32>,
     /// How often each refusal or error was met, by its code.
     refusals: BTreeMap<String, u64>,
 }
@@ -79,6 +81,10 @@ impl Tally {
         self.answered.insert(time.as_millis() as u32);
     }
 
+    pub fn placed_at(&mut self, time: Duration) {
+        self.placed.insert(time.as_millis() as u32);
+    }
+
     pub fn refused(&mut self, code: &str, times: u64) {
         *self.refusals.entry(code.to_owned()).or_default() += times;
     }
@@ -88,6 +94,7 @@ impl Tally {
         other.waits.iter().for_each(|(key, it)| self.waits.entry(*key).or_default().merge(it));
         self.traces.merge(&other.traces);
         self.answered.extend(&other.answered);
+        self.placed.extend(&other.placed);
         other.refusals.iter().for_each(|(code, times)| self.refused(code, *times));
     }
 
@@ -112,11 +119,31 @@ impl Tally {
 
     /// The longest time from `from` to `until` in which no order was answered.
     pub fn longest_gap(&self, from: Duration, until: Duration) -> Duration {
-        let [from, until] = [from, until].map(|time| time.as_millis() as u32);
-        let answers = self.answered.range(from..until).copied().chain([until]);
-        let gaps = answers.scan(from, |last, at| Some(at - std::mem::replace(last, at)));
-        Duration::from_millis(gaps.max().unwrap_or(0).into())
+        gaps(&self.answered, from, until).map(|(_, length)| length).max().unwrap_or_default()
     }
+
+    /// The start and length of each time from `from` to `until` in which no new risk was taken.
+    pub fn pauses(
+        &self,
+        from: Duration,
+        until: Duration,
+    ) -> impl Iterator<Item = (Duration, Duration)> {
+        gaps(&self.placed, from, until)
+    }
+}
+
+/// The start and length of each gap between these milliseconds.
+fn gaps(
+    moments: &BTreeSet<u32>,
+    from: Duration,
+    until: Duration,
+) -> impl Iterator<Item = (Duration, Duration)> {
+    let [from, until] = [from, until].map(|time| time.as_millis() as u32);
+    let time = |ms: u32| Duration::from_millis(ms.into());
+    moments.range(from..until).copied().chain([until]).scan(from, move |last, end| {
+        let start = std::mem::replace(last, end);
+        Some((time(start), time(end - start)))
+    })
 }
 
 pub fn slot_of(time: Duration) -> u32 {
@@ -136,5 +163,17 @@ mod tests {
         first.merge(&second);
         assert_eq!(first.longest_gap(ms(0), ms(1_000)), ms(600));
         assert_eq!(first.longest_gap(ms(0), ms(2_000)), ms(1_050));
+    }
+
+    #[test]
+    fn a_pause_goes_on_while_only_cancels_and_refusals_are_answered() {
+        let ms = Duration::from_millis;
+        let [mut first, mut second] = [Tally::default(), Tally::default()];
+        (0..1_000).for_each(|at| first.answered_at(ms(at)));
+        first.placed_at(ms(10));
+        second.placed_at(ms(900));
+        first.merge(&second);
+        let pauses = Vec::from_iter(first.pauses(ms(0), ms(1_000)));
+        assert_eq!(pauses, [(ms(0), ms(10)), (ms(10), ms(890)), (ms(900), ms(100))]);
     }
 }

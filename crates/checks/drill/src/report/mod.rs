@@ -20,6 +20,8 @@ pub(crate) use progress::Progress;
 /// The traffic is not as asked if over one operation in a hundred is unsent, or signed this late.
 const UNSENT_MAX: f64 = 0.01;
 const LATE: Duration = Duration::from_secs(1);
+/// How many of the longest pauses are reported.
+const PAUSES: usize = 8;
 
 /// All that the conductor has gathered.
 #[derive(Default)]
@@ -109,6 +111,17 @@ pub struct Measured {
     pub rejoin_max_ms: Option<f64>,
     pub market_orders_filled: Option<f64>,
     pub loading_s: f64,
+    pub order_max_ms: Option<f64>,
+    /// The longest few, earliest first.
+    pub pauses: Vec<Pause>,
+}
+
+/// A time in which no order was placed, but for reduce-only ones. Unlike an outage, it goes on
+/// while a new leader serves cancels and waits for its links.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Pause {
+    pub at_s: f64,
+    pub ms: f64,
 }
 
 /// The mean time in one stage of all locks, and of the slowest 1%.
@@ -283,6 +296,8 @@ fn measure(scenario: &Scenario, findings: &Findings) -> Measured {
             tally.get(Count::MarketOrders),
         ),
         loading_s: findings.loading.as_secs_f64(),
+        order_max_ms: orders.max().map(millis),
+        pauses: pauses(scenario, tally),
     }
 }
 
@@ -293,12 +308,28 @@ fn lock_stages(tally: &Tally) -> Vec<LockStage> {
     STAGES.into_iter().zip(means).map(stage).collect()
 }
 
-/// The longest gap between answered orders, leaving out times when the scenario sends none.
-fn outage(scenario: &Scenario, tally: &Tally) -> Option<Duration> {
+/// The start and end of each time in which the scenario sends orders.
+fn trading_times(scenario: &Scenario) -> Vec<(Duration, Duration)> {
     let stretches = scenario.stretches();
     let busy = stretches.split(|it| it.traffic.orders_per_s == 0.0);
-    let gaps = busy.filter_map(|run| Some(tally.longest_gap(run.first()?.from, run.last()?.until)));
+    busy.filter_map(|run| Some((run.first()?.from, run.last()?.until))).collect()
+}
+
+/// The longest gap between answered orders.
+fn outage(scenario: &Scenario, tally: &Tally) -> Option<Duration> {
+    let gaps =
+        trading_times(scenario).into_iter().map(|(from, until)| tally.longest_gap(from, until));
     gaps.max().filter(|_| tally.get(Count::OrdersDue) > 0)
+}
+
+fn pauses(scenario: &Scenario, tally: &Tally) -> Vec<Pause> {
+    let times = trading_times(scenario).into_iter();
+    let mut pauses = Vec::from_iter(times.flat_map(|(from, until)| tally.pauses(from, until)));
+    pauses.sort_by_key(|&(_, length)| std::cmp::Reverse(length));
+    pauses.truncate(PAUSES);
+    pauses.sort();
+    let pause = |(at, length): (Duration, _)| Pause { at_s: at.as_secs_f64(), ms: millis(length) };
+    pauses.into_iter().map(pause).collect()
 }
 
 /// The longest that one event takes any of the venue's replicas away.

@@ -24,15 +24,16 @@ impl<'a> Progress<'a> {
             let is_first = then <= self.scenario.duration;
             return is_first.then(|| "waiting for what is on its way".to_owned());
         }
-        let [orders, liens] = [Count::OrdersAnswered, Count::LienOpsAnswered]
-            .map(|it| news.get(it) as f64 / (time - then).as_secs_f64());
+        let [orders, served, liens] =
+            [Count::OrdersAnswered, Count::OrdersServed, Count::LienOpsAnswered]
+                .map(|it| news.get(it) as f64 / (time - then).as_secs_f64());
         let [order, credit] =
             [Wait::Order, Wait::Credit].map(|it| text::time(news.waits(it).p99().map(millis)));
         let events = self.scenario.events.iter().filter(|it| it.at <= time && it.until > then);
         let events: String = events.map(|event| format!("  {}", event.kind())).collect();
         Some(format!(
             "{:>4}s {orders:>7.0} orders/s  p99 {order:>8} {liens:>6.0} lien ops/s  credit p99 \
-             {credit:>8} {liquidated:>6} liquidated{events}",
+             {credit:>8} {served:>7.0} served/s {liquidated:>6} liquidated{events}",
             time.as_secs()
         ))
     }

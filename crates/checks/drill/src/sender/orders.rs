@@ -337,6 +337,9 @@ fn count_result(crowd: &mut Crowd, sent: &Instruction, result: Option<&Instructi
     let is_served = result.is_some_and(is_served);
     tally.count(Count::OrdersServed, is_served.into());
     tally.count(Count::OrdersAccepted, is_accepted.into());
+    if is_accepted && matches!(sent, Instruction::Place { order } if !order.reduce_only) {
+        tally.placed_at(crowd.now);
+    }
     if is_market_order(sent) {
         let filled =
             matches!(result, Some(InstructionResult::Placed { filled, .. }) if filled.0 > 0);
