@@ -99,6 +99,19 @@ def show_steps(logs: Path, since: float) -> None:
     )
 
 
+def show_result(result: str, progress: str, logs: Path, began: float) -> None:
+    seconds = re.findall(r"orders/s +p99 +([\d.]+ m?s|\S+).* (\d+) served/s", progress)
+    shown = (f"{int(rate) // 1000}/{re.sub(r'[.]. ms| ms| ', '', p99)}" for p99, rate in seconds)
+    print("thousands of orders served each second, and their p99:", *shown)
+    show_steps(logs, began)
+    report = json.loads(result)
+    measured = report["measured"]
+    print("pauses, s:ms:", *(f"{it['at_s']:.1f}:{it['ms']:.0f}" for it in measured["pauses"]))
+    print(f"slowest order, ms: {measured['order_max_ms']:.4g}")
+    print("refused:", *(f"{code} {n}" for code, n in report["refusals"].items()), flush=True)
+    subprocess.run([FIGURES], input=result, text=True, check=True)
+
+
 def main(program: str, scenario: str, *windows: str) -> None:
     with tempfile.TemporaryDirectory() as folder:
         options = ["--json", f"--data={folder}/data", f"--plot={folder}/timeline.svg"]
@@ -119,13 +132,7 @@ def main(program: str, scenario: str, *windows: str) -> None:
                     readings.append([read_ledger(drill.pid, it) for it in deployment["ledger"]])
                 show_roles(readings[0], readings[1], end - start)
             result, progress = drill.communicate()
-        seconds = re.findall(r"^\s*\d+s +(\d+) orders/s +p99 +([\d.]+ m?s|\S+)", progress, re.M)
-        shown = (f"{int(rate) // 1000}/{re.sub(r'[.]. ms| ', '', p99)}" for rate, p99 in seconds)
-        print("thousands of orders each second, and their p99:", *shown)
-        show_steps(Path(folder, "data/logs"), began)
-    print("refused:", *(f"{code} {n}" for code, n in json.loads(result)["refusals"].items()))
-    sys.stdout.flush()
-    subprocess.run([FIGURES], input=result, text=True, check=True)
+        show_result(result, progress, Path(folder, "data/logs"), began)
 
 
 if __name__ == "__main__":
