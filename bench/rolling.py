@@ -60,7 +60,7 @@ class Cluster:
 
     def version(self, ledger: str, seat: int) -> int:
         text = DIRECT.open(f"http://127.0.0.1:{self.port(ledger, seat) + 2}/metrics").read()
-        return int(re.findall(rb"^tidewater_active_version (\d+)$", text, re.MULTILINE)[0])
+        return int(re.findall(rb"^tidewater_active_version (\d+)", text, re.MULTILINE)[0])
 
     def upgrade(self, ledger: str, program: Path, began: float) -> str:
         restarts = []
