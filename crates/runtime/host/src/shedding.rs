@@ -83,6 +83,20 @@ mod tests {
     }
 
     #[test]
+    fn the_wait_doubles_when_a_queue_that_was_shed_drains_and_halves_while_it_stands() {
+        let mut shedding = Shedding::default();
+        assert_eq!(wait_after_refusals(&mut shedding, 0..=1_000), OVERLOAD_WAIT_MAX);
+        for (now, wait) in (1_001..).zip([80, 160, 320, 640, 1_000, 1_000]) {
+            wait_after_refusals(&mut shedding, now..=now);
+            (0..2).for_each(|_| shedding.drained(now * 1_000));
+            assert_eq!(shedding.wait_max(), wait * 1_000);
+        }
+        assert_eq!(wait_after_refusals(&mut shedding, 1_007..3_500), 8 * OVERLOAD_WAIT_MAX);
+        shedding.update(BURST_STEPS_MAX + 1, 3_500_000);
+        assert_eq!(shedding.wait_max(), OVERLOAD_WAIT_MAX);
+    }
+
+    #[test]
     fn a_flood_shortens_it_at_once() {
         let mut shedding = Shedding::default();
         shedding.update(BURST_STEPS_MAX, 0);

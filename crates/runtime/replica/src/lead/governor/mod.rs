@@ -40,6 +40,10 @@ const HURRIED_GAP: f64 = 1_000.0;
 const VENUE_GAPS: Gaps = Gaps { commits: 0.75, longest: 3_000.0 };
 /// A collateral ledger's block costs more, since each makes a proof to carry and check.
 const OTHER_GAPS: Gaps = Gaps { commits: 2.5, longest: 6_000.0 };
+/// While orders are late, execution is the limit, and longer blocks take less of it for each step. So
+/// gaps then grow until a block's own cost is this part of one, but no further than `LATE_GAP_MAX`.
+const LATE_OVERHEAD: f64 = 1.0 / 64.0;
+const LATE_GAP_MAX: f64 = 7_000.0;
 /// A commit's time of work may wait for execution, within these bounds, so that one that takes twice
 /// as long does not leave the thread idle. Under pressure no stall may, so the queue grows.
 const QUEUE_MIN: f64 = 3_000.0;
@@ -86,8 +90,7 @@ pub struct Demand {
     /// How near traders' commands are to being refused, from 0 to 1. A link's backlog counts as 1,
     /// since its proofs are late already.
     pub pressure: f64,
-    /// How long orders are waiting, from 0 to 1. It ends the wait for a follower that lags. It does
-    /// not deepen the queue, which every lock would then wait for.
+    /// How long orders are waiting, from 0 to 1. It lengthens blocks, and ends the wait for a follower that lags.
     pub lateness: f64,
 }
 
@@ -108,6 +111,8 @@ struct Gaps {
 
 pub struct Governor {
     gaps: Gaps,
+    /// The least gap after the last block, for the lateness of orders then.
+    late_gap: f64,
     costs: Costs,
     shares: Shares,
     congestion: Congestion,
@@ -146,6 +151,7 @@ impl Governor {
     pub fn new(leader: Seat, is_venue: bool) -> Self {
         Self {
             gaps: if is_venue { VENUE_GAPS } else { OTHER_GAPS },
+            late_gap: 0.0,
             costs: Costs::default(),
             shares: Shares::default(),
             congestion: Congestion::default(),
@@ -242,6 +248,7 @@ impl Governor {
             steps_left = steps_left.saturating_sub(steps);
         }
         (self.cut_at, self.left) = (Some(now), room - work);
+        self.late_gap = demand.lateness * LATE_GAP_MAX.min(self.costs.of_block() / LATE_OVERHEAD);
         // A price in this block may make work that nobody knows of yet.
         let spare = self.left.clamp(0.0, ROOM_MIN) / self.costs.of_step(Class::Background);
         let allowance = (allowance + steps_left.min(spare as usize)) as u32;
@@ -306,13 +313,14 @@ impl Governor {
     }
 
     fn gap(&self, least: f64) -> f64 {
-        least.max(self.gaps.longest.min(self.round_trip * self.gaps.commits))
+        least.max(self.gaps.longest.min(self.round_trip * self.gaps.commits)).max(self.late_gap)
     }
 
     /// The work that may wait for execution.
     fn queue(&self, demand: Demand) -> f64 {
         self.round_trip
             .min(QUEUE_MAX / 2.0)
+            .max(2.0 * self.late_gap)
             .max(QUEUE_MAX * demand.pressure)
             .clamp(QUEUE_MIN, QUEUE_MAX)
     }
