@@ -82,6 +82,7 @@ def start(tls=None):
         "/v1/ledgers/0/versions": {"at": {"term": 1, "stamp": 10**15}, "value": {"active": 4}},
         "/v1/commands": {"done": {"type": "accepted"}},
         "/v1/feeds": (404, {}, b""),
+        "/v1/revoke": (404, {}, b""),
     }
     server.socket.listen(256)
     threading.Thread(target=server.serve_forever, args=[0.01]).start()

@@ -9,7 +9,7 @@ from nacl.signing import SigningKey
 from conftest import ROOT
 from stand_in import FILE, ID, KEY
 from tidewater import Client, OutcomeUnknown, Refused
-from tidewater.encoding import outcome_bytes, signing_bytes
+from tidewater.encoding import command_id_bytes, outcome_bytes, revoked_bytes, signing_bytes
 
 TABLE = json.loads((ROOT / "docs/outcome-cases.json").read_text())
 REPLICA, STRANGER = SigningKey(b"r" * 32), SigningKey(b"s" * 32)
@@ -25,12 +25,25 @@ def body(name):
     return name and TABLE["answers"][name]["body"]
 
 
-def signed_outcome(command, by, receipt):
-    id = {**command, "digest": hashlib.sha256(signing_bytes(command)).hexdigest()}
-    text, signer = json.dumps(body(receipt)), REPLICA if by == "replica" else STRANGER
-    signature = signer.sign(outcome_bytes(ID, 0, id, 1, text)).signature.hex()
+def id_of(command):
+    return {**command, "digest": hashlib.sha256(signing_bytes(command)).hexdigest()}
+
+
+def signed(by, content):
+    signature = (REPLICA if by == "replica" else STRANGER).sign(content).signature.hex()
     named = bytes((STRANGER if by == "stranger" else REPLICA).verify_key).hex()
-    return {"stamp": 1, "receipt": text, "replica": named, "signature": signature}
+    return {"replica": named, "signature": signature}
+
+
+def signed_outcome(command, by, receipt):
+    text = json.dumps(body(receipt))
+    return {"stamp": 1, "receipt": text} | signed(by, outcome_bytes(ID, 0, id_of(command), 1, text))
+
+
+def signed_lists(command, by, names):
+    id = id_of(command) | ({"request": "0" * 32} if names == "another" else {})
+    orders = [hashlib.sha256(command_id_bytes(id)).hexdigest()]
+    return {"lists": [{"orders": orders} | signed(by, revoked_bytes(ID, orders))]}
 
 
 def outcome_of(call):
@@ -52,6 +65,8 @@ def test_outcome(case, gateway, file):
     gateway.answers["/v1/ledgers/0/outcome"] = lambda: (
         signed_outcome(copies[0], **case["signed"]) if "signed" in case else answer("unavailable")
     )
+    if "revoked" in case:
+        gateway.answers["/v1/revoke"] = lambda: signed_lists(copies[0], **case["revoked"])
     # Only where the client is meant to give up does its patience run out.
     patience = 1 if case["outcome"] == "unknown" or case["copies"] is None else 60
     options = {"deployment": file, "patience": patience, "trusts_gateway": "trusted" in case}

@@ -147,6 +147,7 @@ const action: Encoder<api.Action> = choice<Exclude<api.Action, { type: "operate"
   ],
   transfer_cash: [22, { from: key, to: key, value: usd }],
   prefer: [23, { account: optional(key), preference }],
+  revoke: [24, { orders: list(record<api.Revocation>({ deadline: u64, digest: hex(8) })) }],
 }) as Encoder<api.Action>;
 
 const command = record<api.Command>({
@@ -170,16 +171,34 @@ interface Outcome {
   receipt: string;
 }
 
+const commandId = record<api.CommandId>({ signer: key, request: id, deadline: u64, digest: hex(32) });
 const outcome = record<Outcome>({
   deployment: id,
   ledger: u16,
-  command: record<api.CommandId>({ signer: key, request: id, deadline: u64, digest: hex(32) }),
+  command: commandId,
   stamp: u64,
   receipt: text,
 });
 
 export function outcomeBytes(value: Outcome): Bytes {
   return encode("tidewater/outcome/1", outcome, value);
+}
+
+export function commandIdBytes(value: api.CommandId): Bytes {
+  const out: number[] = [];
+  commandId(value, out);
+  return new Uint8Array(out);
+}
+
+interface Revoked {
+  deployment: api.DeploymentId;
+  orders: api.Hash[];
+}
+
+const revoked = record<Revoked>({ deployment: id, orders: list(hex(32)) });
+
+export function revokedBytes(value: Revoked): Bytes {
+  return encode("tidewater/revoked/1", revoked, value);
 }
 
 const keySet: Encoder<api.KeySet> = (keys, out) => {

@@ -5,13 +5,14 @@
  * both would run. So such an answer counts only once a replica has signed it.
  */
 
-import { isHarmfulTwice, leavesUndone } from "./actions.js";
-import type { Directory } from "./directory.js";
+import { isHarmfulTwice, leavesUndone, opensRisk } from "./actions.js";
+import { type Directory, VENUE } from "./directory.js";
 import { outcomeBytes, signingBytes } from "./encoding.js";
 import { OutcomeUnknown, type Reason, Refused } from "./errors.js";
 import { type Gateways, body } from "./gateways.js";
 import { sha256, verify } from "./keys.js";
 import type { Report } from "./outbox.js";
+import { Revocations } from "./revocations.js";
 import type { Command, CommandId, Done, LedgerId, Signed, SignedOutcome } from "./schema.js";
 import { ATTEMPT_MS, backoffMs, sleep } from "./time.js";
 
@@ -24,10 +25,14 @@ const SHED: Reason = {
 };
 
 export class Outcomes {
+  readonly #revocations: Revocations;
+
   constructor(
     private readonly gateways: Gateways,
     private readonly directory: Directory,
-  ) {}
+  ) {
+    this.#revocations = new Revocations(gateways, directory);
+  }
 
   /** What was done. Otherwise this throws `Refused` or `OutcomeUnknown`. */
   async decide(signed: Signed, report: Report, expires = 0): Promise<Done> {
@@ -44,7 +49,7 @@ export class Outcomes {
       receipt = await this.#receipt(command);
     } else {
       if (isBelieved && report.wasOnlyShed) throw new Refused(SHED);
-      receipt = await this.#finalReceipt(command, expires);
+      receipt = await this.#finalReceipt(command, report.wasOnlyShed, expires);
     }
     if (!receipt) {
       const claim = report.type === "refused" ? report.reason.code : "that it was not done in full";
@@ -79,18 +84,19 @@ export class Outcomes {
 
   /** There is none while the command may still run, or if no replica says. */
   async #receipt(command: Command): Promise<Receipt | null> {
-    const { ledger, signer, request, deadline } = command;
-    const digest = await sha256(signingBytes(command));
-    for await (const outcome of this.signed(ledger, { signer, request, deadline, digest })) {
+    for await (const outcome of this.signed(command.ledger, await idOf(command))) {
       const receipt = JSON.parse(outcome.receipt) as Receipt | null;
       if (receipt) return receipt;
     }
     return null;
   }
 
-  /** A gateway still has the bytes, so one that has not run gets a receipt only once it `expires`. */
-  async #finalReceipt(command: Command, expires: number): Promise<Receipt | null> {
-    let receipt = await this.#receipt(command);
+  /** A gateway still has the bytes, so one that has not run can until it is revoked or `expires`. */
+  async #finalReceipt(command: Command, wasShed: boolean, expires: number): Promise<Receipt | null> {
+    const mayRevoke = wasShed && command.ledger === VENUE && opensRisk(command.action);
+    const ask = async () =>
+      mayRevoke && (await this.#revocations.revoke(await idOf(command))) ? { error: SHED } : this.#receipt(command);
+    let receipt = await ask();
     const waitMs = expires - performance.now();
     if (receipt || waitMs > this.gateways.patienceMs) return receipt;
     await sleep(waitMs);
@@ -101,8 +107,13 @@ export class Outcomes {
       asked++
     ) {
       await sleep(backoffMs(asked));
-      receipt = await this.#receipt(command);
+      receipt = await ask();
     }
     return receipt;
   }
+}
+
+async function idOf(command: Command): Promise<CommandId> {
+  const { signer, request, deadline } = command;
+  return { signer, request, deadline, digest: await sha256(signingBytes(command)) };
 }

@@ -24,6 +24,7 @@ for (const it of TABLE.cases) {
     const [gateway, action] = [new StandIn(), TABLE.actions[it.action]!];
     gateway.answer = (copy) => it.answers[copy] ?? it.answers.at(-1);
     gateway.signed = it.signed;
+    gateway.revoked = it.revoked;
     // Only where the client is meant to give up does its patience run out.
     const patience = it.outcome === "unknown" || !it.copies ? "1s" : "60s";
     const client = await gateway.client(context, { trustsGateway: it.trusted, patience });

@@ -7,11 +7,11 @@ import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import type { TestContext } from "node:test";
 import { type WebSocket, WebSocketServer } from "ws";
-import { deploymentBytes, outcomeBytes } from "../src/encoding.js";
+import { commandIdBytes, deploymentBytes, outcomeBytes, revokedBytes } from "../src/encoding.js";
 import { Client, type Options, SecretKey } from "../src/index.js";
 import type * as api from "../src/index.js";
 import { sha256 } from "../src/keys.js";
-import { toHex } from "../src/values.js";
+import { type Bytes, toHex } from "../src/values.js";
 
 export interface Answer {
   status: number;
@@ -25,6 +25,7 @@ interface Case {
   saved?: boolean;
   answers: string[];
   signed?: { by: string; receipt: string | null };
+  revoked?: { by: string; names: string };
   outcome: string;
   copies: number | null;
 }
@@ -88,6 +89,7 @@ export class StandIn {
   /** Names an answer from the table, or `lost`. Without one, the command stays unanswered. */
   answer: (copy: number) => string | undefined = () => "placed";
   signed?: Case["signed"];
+  revoked?: Case["revoked"];
   signedStamp = 1;
   aheadSeconds = 0;
   markets: api.MarketName[] = [];
@@ -131,21 +133,26 @@ export class StandIn {
     if (path === "/v1/listings")
       return { value: { markets: this.markets.map((market) => ({ market })), assets: [] } };
     if (path.endsWith("/clock")) return { now: Date.now() * 1e3 + this.aheadSeconds * 1e6 };
+    if (path === "/v1/revoke") return this.#lists(JSON.parse(body) as api.RevocationWanted);
     if (!this.signed) return null;
     const [{ by, receipt: name }, stamp] = [this.signed, this.signedStamp];
     const { command } = JSON.parse(body) as api.OutcomeWanted;
     const receipt = JSON.stringify(name && TABLE.answers[name]!.body);
     const bytes = outcomeBytes({ deployment: DEPLOYMENT.id, ledger: 0, command, stamp, receipt });
-    const signature = await crypto.subtle.sign(
-      "Ed25519",
-      (by === "replica" ? REPLICA : STRANGER).handle,
-      bytes,
-    );
-    return {
-      stamp,
-      receipt,
-      replica: (by === "stranger" ? STRANGER : REPLICA).publicKey,
-      signature: toHex(signature),
-    };
+    return { stamp, receipt, ...(await signed(by, bytes)) };
   }
+
+  async #lists(wanted: api.RevocationWanted): Promise<object | null> {
+    if (!this.revoked) return null;
+    const change = this.revoked.names === "another" && { request: "0".repeat(32) };
+    const orders = await Promise.all(wanted.orders.map((it) => sha256(commandIdBytes({ ...it, ...change }))));
+    const bytes = revokedBytes({ deployment: DEPLOYMENT.id, orders });
+    return { lists: [{ orders, ...(await signed(this.revoked.by, bytes)) }] };
+  }
+}
+
+async function signed(by: string, bytes: Bytes): Promise<{ replica: string; signature: string }> {
+  const signer = by === "replica" ? REPLICA : STRANGER;
+  const signature = toHex(await crypto.subtle.sign("Ed25519", signer.handle, bytes));
+  return { replica: (by === "stranger" ? STRANGER : REPLICA).publicKey, signature };
 }

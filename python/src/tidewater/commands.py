@@ -138,7 +138,9 @@ class Commands:
             if (was_shed := dropped.was_shed) and is_believed:
                 raise _shed() from None
         # A gateway still has the bytes, so only the ledger can say that they will never run.
-        url, receipt = await self._outcomes.watch(command, expires or 0.0, gives_up)
+        if not (told := await self._outcomes.watch(command, was_shed, expires or 0.0, gives_up)):
+            raise _shed()
+        url, receipt = told
         if not isinstance(answer := _answer_in(receipt), Refused):
             require_readable(command, answer)
         return url, answer, was_shed

@@ -174,6 +174,7 @@ _action: Encoder = _choice(
             seize_first=_record(asset=_optional(_u16)),
         ),
     ),
+    revoke=_record(orders=_list(_record(deadline=_u64, digest=_hex(8)))),
 )
 _command = _record(
     deployment=_id, ledger=_u16, signer=_key, request=_id, deadline=_u64, action=_action
@@ -206,12 +207,16 @@ def signing_bytes(command: Json) -> bytes:
     return b"tidewater/command/1\0" + _command(command)
 
 
-_command_id = _record(signer=_key, request=_id, deadline=_u64, digest=_hex(32))
+command_id_bytes = _record(signer=_key, request=_id, deadline=_u64, digest=_hex(32))
 
 
 def outcome_bytes(deployment: str, ledger: int, command: Json, stamp: int, receipt: str) -> bytes:
-    subject, text = _id(deployment) + _u16(ledger) + _command_id(command), receipt.encode()
+    subject, text = _id(deployment) + _u16(ledger) + command_id_bytes(command), receipt.encode()
     return b"tidewater/outcome/1\0" + subject + _u64(stamp) + _integer(4)(len(text)) + text
+
+
+def revoked_bytes(deployment: str, orders: list[str]) -> bytes:
+    return b"tidewater/revoked/1\0" + _id(deployment) + _list(_hex(32))(orders)
 
 
 def _text(text: str) -> bytes:

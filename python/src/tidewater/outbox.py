@@ -101,6 +101,8 @@ class _Copy:
         self.id = 0
         """On the socket, where later copies have higher ones."""
         self.fate = _Fate.UNANSWERED
+        self.was_revoked = False
+        """Whether its gateway, which had the only copy, revoked it unasked."""
         self.error: Exception | None = None
         """Why its command needs another copy, if it does."""
 
@@ -136,6 +138,7 @@ class _Copy:
 
     def refuse(self, refusal: Refused, is_by_ledger: bool = False) -> None:
         refusal.gateway = self._url
+        self.was_revoked = refusal.code == "overloaded" and self.were_others_shed
         self.fate = _Fate.DECIDED if is_by_ledger else _Fate.TURNED_AWAY
         self.command.refused_by.add(self._url)
         if refusal.code in ELSEWHERE and not self.command.refused_by.issuperset(self._others):
@@ -218,6 +221,8 @@ class _Round:
         del self._in_flight[copy]
         self._bytes -= len(copy.command.text)
         self._last_id[copy.fate] = max(self._last_id[copy.fate], copy.id)
+        if copy.was_revoked:
+            self._transport.leave(self.url)
         if copy.error:
             self.failed.append(copy)
         self._changed.set()

@@ -19,6 +19,7 @@ from nacl.signing import VerifyKey
 from .directory import Directory
 from .encoding import outcome_bytes, signing_bytes
 from .errors import Refused, Unreachable
+from .revocations import VENUE, Revocations
 from .sub_accounts import inner_type
 from .transport import NO_ANSWER, Transport, parse_object, pauses, read_json
 from .values import Json, millionths
@@ -90,6 +91,7 @@ class Outcomes:
 
     def __init__(self, transport: Transport, directory: Directory) -> None:
         self._transport, self._directory = transport, directory
+        self._revocations = Revocations(transport, directory)
 
     def can_check(self, ledger: int) -> bool:
         """Whether only a signature counts, as it does for a ledger that the file lacks."""
@@ -98,18 +100,22 @@ class Outcomes:
     async def receipt(self, url: str, command: Json) -> Json | None:
         return (await self._ask(url, command["ledger"], _id_of(command))).receipt
 
-    async def watch(self, command: Json, expires: float, gives_up: float) -> tuple[str, Json]:
+    async def watch(
+        self, command: Json, was_shed: bool, expires: float, gives_up: float
+    ) -> tuple[str, Json] | None:
         """A gateway's address and its unchecked word of a receipt, without sending the command.
 
-        One that has not run has a receipt only once it `expires`.
+        One that has not run has a receipt only once it `expires`. But an order that `was_shed` is
+        revoked, and the result is `None` once a replica has signed that it can never run.
         """
-        ledger, waits = command["ledger"], pauses()
-        body = {"command": _id_of(command), "replicas": self._directory.identities(ledger)}
+        ledger, id, waits = command["ledger"], _id_of(command), pauses()
+        body = {"command": id, "replicas": self._directory.identities(ledger)}
 
         async def read(url: str, response: aiohttp.ClientResponse) -> tuple[str, Json]:
             return url, parse_object(str((await read_json(response, "receipt"))["receipt"]))
 
-        while True:
+        may_revoke = was_shed and ledger == VENUE and opens_risk(command["action"])
+        while not (may_revoke and await self._revocations.revoke(id)):
             try:
                 url, receipt = await self._transport.call(_route(ledger), read, body)
             except Refused as refusal:
@@ -120,6 +126,7 @@ class Outcomes:
             if max(expires, time.monotonic()) > gives_up:
                 raise Unreachable("it was not sent again, and it may still run")
             await asyncio.sleep(max(expires - time.monotonic(), 0) + next(waits))
+        return None
 
     async def stamp(self, ledger: int) -> int:
         return (await self._ask(self._transport.url, ledger, _NO_COMMAND)).stamp

@@ -22,6 +22,7 @@ pub fn routes() -> OpenApiRouter<Gateway> {
         .routes(routes!(clock))
         .routes(routes!(submit))
         .routes(routes!(outcome))
+        .routes(routes!(revoke))
         .routes(routes!(signing_bytes))
 }
 
@@ -36,6 +37,21 @@ struct OutcomeWanted {
     command: CommandId,
     /// The identities that you can check, from your deployment file. One of them signs, if any still serves.
     replicas: Vec<Key>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct RevocationWanted {
+    #[schema(max_items = 256)]
+    orders: Vec<CommandId>,
+    /// The identities that you can check, as for an outcome.
+    replicas: Vec<Key>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Revoked {
+    /// They may name other callers' orders too.
+    lists: Vec<SignedRevocations>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -97,6 +113,18 @@ async fn outcome(
 ) -> Answer<SignedOutcome> {
     let upstream = gateway.upstream(ledger)?.clone();
     Ok(Json(upstream.signed_outcome(command, replicas, stream::Dialect::Current).await?))
+}
+
+/// Make the shedding of orders final
+///
+/// An order that opens risk, and that a replica's list names, has not run and never will. One that no
+/// list names has run, or could not be revoked: ask again after its deadline, and then for its outcome.
+#[utoipa::path(post, path = "/v1/revoke", request_body = RevocationWanted, responses((status = OK, body = Revoked)))]
+async fn revoke(
+    State(gateway): State<Gateway>,
+    Body(RevocationWanted { orders, replicas }, _): Body<RevocationWanted>,
+) -> Answer<Revoked> {
+    Ok(Json(Revoked { lists: gateway.venue().revoke(&orders, &replicas).await? }))
 }
 
 /// The bytes to sign for a command

@@ -35,6 +35,8 @@ pub struct Upstream {
     survivor: Ledger,
     /// For evidence, whose answers are slow or large, and hold up no query here.
     prover: Ledger,
+    /// For revocations, which then do not wait behind the orders that are being shed.
+    revoker: Ledger,
     evidence_turns: Arc<Semaphore>,
     evidence: Batched<Vec<u8>, Result<Bytes, Refusal>>,
     pub(crate) topics: Topics,
@@ -76,6 +78,7 @@ impl Upstream {
             follower: follower.clone(),
             survivor: follower.survivor(),
             prover: follower.separate(),
+            revoker: leader.separate(),
             evidence_turns: Arc::new(Semaphore::new(QUERIES_MAX)),
             evidence: Batched::new(),
             topics: Topics::new(follower),
@@ -198,6 +201,18 @@ impl Upstream {
             signed.map_err(client::Error::into_refusal)
         })
         .await
+    }
+
+    /// Revokes `orders` together with other callers', and gives the signed lists that name any of them.
+    pub async fn revoke(
+        &self,
+        orders: &[CommandId],
+        replicas: &[Key],
+    ) -> Result<Vec<SignedRevocations>, Refusal> {
+        if self.leader.id() != LedgerId::VENUE {
+            return Err(Refusal::WrongLedger);
+        }
+        self.revoker.revoke(orders, replicas).await.map_err(client::Error::into_refusal)
     }
 
     /// A linearizable read that is not waited for long.

@@ -21,8 +21,19 @@ struct Group {
     decided: Map<Fingerprint, Fingerprint>,
     /// For each receipt that turned a copy away unconsidered, the command and that receipt.
     turned_away: foldhash::HashSet<(Fingerprint, Fingerprint)>,
+    /// The orders that have been revoked, by deadline.
+    revoked: foldhash::HashMap<u64, Vec<DigestPrefix>>,
     /// When a block first passed this group's deadlines, or last added to it after that.
     closed: Option<Moment>,
+}
+
+impl Group {
+    fn has_revoked(&self, command: &Command) -> bool {
+        self.revoked.get(&command.deadline.0).is_some_and(|prefixes| {
+            let digest = command.id().digest;
+            command.action.opens_risk() && prefixes.iter().any(|it| digest.0.starts_with(&it.0))
+        })
+    }
 }
 
 /// The receipts of one ledger's recent commands.
@@ -58,12 +69,22 @@ impl Commands {
                 && self.is_decided_here(&signed.command, receipt, record, out)
                 && let Ok(done) = &receipt.outcome
             {
-                accepted.push((signed, done));
+                match &signed.command.action {
+                    Action::Revoke { orders } => self.revoke(orders, record.block.stamp),
+                    _ => accepted.push((signed, done)),
+                }
             }
         }
         out.count().commands += record.block.commands.len() as u64;
         self.forget(record.block.stamp, seen);
         accepted
+    }
+
+    fn revoke(&mut self, orders: &[Revocation], now: Stamp) {
+        for Revocation { deadline, digest } in orders.iter().filter(|it| it.deadline >= now) {
+            let group = self.groups.entry(deadline.0 / GROUP.0).or_default();
+            group.revoked.entry(deadline.0).or_default().push(*digest);
+        }
     }
 
     fn is_first_verdict(
@@ -84,13 +105,18 @@ impl Commands {
                 | BadSignature
                 | RequestReused
                 | DeadlinePassed
+                | Overloaded
                 | DeadlineTooFar { .. }
                 | QuorumShort { .. }),
             ) => {
                 group.turned_away.insert((asked, told));
                 first.is_none() || matches!(why, OutcomeForgotten | BadSignature)
             }
-            _ if first.is_none() => return group.decided.insert(asked, told).is_none(),
+            outcome if first.is_none() => {
+                let may_run = outcome.is_err() || !group.has_revoked(command);
+                require!(out, may_run, RanLate, "request {request} of {signer} ran after it was revoked");
+                return group.decided.insert(asked, told).is_none();
+            }
             _ => first == Some(told),
         };
         let again = &receipt.outcome;

@@ -8,7 +8,7 @@ use link::{Link, Received, Unsigned};
 use runner::Runner;
 use table::Listed;
 use wire::{
-    AddedLedger, Basis, BlockInfo, Bound, Change, Command, Delivery, Deployment, Done, Downtime,
+    Action, CommandId, REVOCATIONS_MAX, Revocation, AddedLedger, Basis, BlockInfo, Bound, Change, Command, Delivery, Deployment, Done, Downtime,
     Effects, Event, KeySet, LedgerId, LedgerView, LinkView, Message, Operation, Outcome, Payload,
     Protocol, Query, Receipt, Refusal, ReplicaInfo, Restore, Span, Verified, Version, Versions,
     View, latest_keys,
@@ -21,6 +21,7 @@ use crate::funds::FundsIndex;
 use crate::gate::Gate;
 use crate::reading::Reading;
 use crate::receipts::{Found, Receipts, Seen};
+use crate::revoked::Revoked;
 use crate::rules::{Context, Peer, Rules, Uncounted, Work};
 use crate::sending::Sender;
 use crate::versions::PeerVersions;
@@ -59,8 +60,9 @@ pub struct Ledger<R> {
     pub(crate) rules: R,
     /// It is stored from version 3 on.
     pub(crate) changes: Changes,
-    /// It is stored from version 4 on.
+    /// These two are stored from version 4 on.
     pub(crate) peer_versions: PeerVersions,
+    revoked: Revoked,
 }
 
 impl<R: BorshSerialize> BorshSerialize for Ledger<R> {
@@ -82,6 +84,7 @@ impl<R: BorshSerialize> BorshSerialize for Ledger<R> {
             rules,
             changes,
             peer_versions,
+            revoked,
         } = self;
         (version, gate, protocol, replicas, last, clock_offset, effort).serialize(writer)?;
         (links, added, restores, receipts, rules).serialize(writer)?;
@@ -89,7 +92,7 @@ impl<R: BorshSerialize> BorshSerialize for Ledger<R> {
             changes.serialize(writer)?;
         }
         if *version >= Version::V4 {
-            peer_versions.serialize(writer)?;
+            (peer_versions, revoked).serialize(writer)?;
         }
         Ok(())
     }
@@ -106,9 +109,9 @@ impl<R: BorshDeserialize> BorshDeserialize for Ledger<R> {
             true => Changes::deserialize_reader(reader)?,
             false => Changes::default(),
         };
-        let peer_versions = match version >= Version::V4 {
-            true => PeerVersions::deserialize_reader(reader)?,
-            false => PeerVersions::default(),
+        let (peer_versions, revoked) = match version >= Version::V4 {
+            true => BorshDeserialize::deserialize_reader(reader)?,
+            false => Default::default(),
         };
         let backlog = Backlog::default();
         Ok(Self {
@@ -128,6 +131,7 @@ impl<R: BorshDeserialize> BorshDeserialize for Ledger<R> {
             rules,
             changes,
             peer_versions,
+            revoked,
         })
     }
 }
@@ -147,7 +151,7 @@ enum Verdict {
     Refused(Refusal),
     /// It ran before, in this block or an earlier one.
     Resent(Seen),
-    /// It is an operation on the frame itself, and has run.
+    /// It is a revocation or an operation on the frame itself, and has run.
     Operated(Outcome),
     /// It is for the rules.
     New,
@@ -179,6 +183,7 @@ impl<R: Rules> Ledger<R> {
             rules: R::found(deployment, ledger),
             changes: Changes::default(),
             peer_versions: PeerVersions::default(),
+            revoked: Revoked::default(),
         })
     }
 
@@ -245,6 +250,7 @@ impl<R: Rules> Ledger<R> {
             rules,
             changes: Changes::default(),
             peer_versions: PeerVersions::default(),
+            revoked: Revoked::default(),
         })
     }
 
@@ -369,7 +375,7 @@ impl<R: Rules> Ledger<R> {
         let Uncounted { before, after } = self.rules.time_outage(&context, &new);
         self.links.iter_mut().for_each(|link| link.correct_time(before, after));
 
-        let commands = new.iter().map(|it| it.action.steps() as u32).sum();
+        let commands = context.work.commands + new.iter().map(|it| it.action.steps() as u32).sum::<u32>();
         let work = Work { commands, messages: inbox.len() as u32, ..Work::default() };
         let mut context = self.describe_in(Context { work, ..context });
         if self.gate.ledger == LedgerId::VENUE {
@@ -452,6 +458,11 @@ impl<R: Rules> Ledger<R> {
                 let receipt = self.receipts.recall(command, stamp);
                 Ok(View::Outcome(receipt.map(|it| it.unwrap_or_else(too_late).into())))
             }
+            Query::Revoked { .. } if self.gate.ledger != LedgerId::VENUE => Err(Refusal::WrongLedger),
+            Query::Revoked { ref orders } => {
+                Refusal::unless_within("orders", orders.len(), REVOCATIONS_MAX)?;
+                Ok(View::Revoked(orders.iter().filter(|it| self.can_never_run(it)).copied().collect()))
+            }
             Query::Mandates => Ok(View::Mandates(self.mandates().to_vec())),
             Query::Versions => Ok(View::Versions(Versions {
                 active: self.version.number(),
@@ -472,6 +483,7 @@ impl<R: Rules> Ledger<R> {
             | Query::LinkKeys
             | Query::LastChange { .. }
             | Query::Outcome { .. }
+            | Query::Revoked { .. }
             | Query::Mandates
             | Query::Versions
             | Query::Handovers { .. } => Reading::now(self.query(query)),
@@ -485,6 +497,15 @@ impl<R: Rules> Ledger<R> {
                 self.rules.read(context, query).within(|ledger| &mut ledger.rules)
             }
         }
+    }
+
+    /// Whether an order that opens risk is known not to have run, and no later block can run it.
+    fn can_never_run(&self, order: &CommandId) -> bool {
+        let is_barred = match order.deadline < self.last.stamp {
+            true => self.allow_for_lost_blocks(Refusal::DeadlinePassed, order.deadline) == Refusal::DeadlinePassed,
+            false => self.revoked.contains(Revocation::of(order.deadline, order.digest)),
+        };
+        is_barred && self.receipts.has_never_seen(order)
     }
 
     /// `context`, with the last block and the state of the links.
@@ -566,6 +587,7 @@ impl<R: Rules> Ledger<R> {
             self.gate.ledger,
             block.version,
         );
+        self.revoked.advance(self.last.stamp);
         self.receipts.warm(block.commands.iter().flatten());
         let attesters = self.attesters();
         let judge = |(place, command)| self.judge(command, place, &attesters, context);
@@ -591,6 +613,9 @@ impl<R: Rules> Ledger<R> {
             Found::Seen(seen) => return Ok(Verdict::Resent(seen)),
             Found::Unseen(request) => request,
         };
+        if self.revoked.bars(command) {
+            return Err(Refusal::Overloaded);
+        }
         // Not remembered, or anyone could spend a request by stripping off a cosignature.
         self.gate.check_quorum(command.signed())?;
         if self.version > Version::V1 {
@@ -598,6 +623,13 @@ impl<R: Rules> Ledger<R> {
         }
         self.receipts.reserve(request, command, place, &self.last);
         let (signed, command) = (command.signed(), command.command());
+        if let Action::Revoke { orders } = &command.action {
+            context.work.commands += command.action.steps() as u32;
+            return Ok(Verdict::Operated(match self.gate.ledger {
+                LedgerId::VENUE => self.revoked.add(orders, self.last.stamp).map(|()| Done::Accepted),
+                _ => Err(Refusal::WrongLedger),
+            }));
+        }
         let Some(operation) = command.action.operation() else { return Ok(Verdict::New) };
         if self.version > Version::V1
             && let Err(refusal) =

@@ -23,6 +23,7 @@ mod reading;
 mod receipts;
 mod recovery;
 mod results;
+mod revoked;
 mod rules;
 mod sending;
 mod shards;

@@ -409,6 +409,7 @@ impl Venue {
             Action::Trade { .. }
             | Action::Report { .. }
             | Action::TimedReport { .. }
+            | Action::Revoke { .. }
             | Action::Operate { .. }
             | Action::Propose { .. } => unreachable!("each has its own place in a block"),
             Action::Mint { .. }

@@ -106,6 +106,9 @@ pub enum Action {
     /// At the venue, from version 4: make a choice about the account. An agent names the `account` it
     /// acts for, and may choose only initial margins.
     Prefer { account: Option<Key>, preference: Preference },
+    /// At the venue from version 4, signed by anyone: refuse these commands from now on, if they open
+    /// risk and have not run.
+    Revoke { orders: Vec<Revocation> },
 }
 
 /// One recipient of newly minted units.
@@ -196,6 +199,7 @@ impl Action {
         let items = match self {
             Action::Mint { grants, .. } => grants.len(),
             Action::Trade { instructions, .. } => instructions.len(),
+            Action::Revoke { orders } => orders.len().div_ceil(REVOCATIONS_PER_STEP),
             _ => 1,
         };
         items.max(1)
@@ -217,6 +221,7 @@ impl Action {
                 | Instruction::ProtectGroup { .. } => false,
             }),
             Action::DeadMansSwitch { .. }
+            | Action::Revoke { .. }
             | Action::Lock { .. }
             | Action::TopUp { .. }
             | Action::Extend { .. }
@@ -228,6 +233,7 @@ impl Action {
     }
 
     /// Whether it places or changes an order that may add to a position. It is worth little once late.
+    /// Only such a command can be revoked, so a change here changes the rules.
     pub fn opens_risk(&self) -> bool {
         matches!(self, Action::Trade { .. }) && !self.reduces_risk()
     }
@@ -242,6 +248,7 @@ impl Action {
             Action::Report { markets, assets } | Action::TimedReport { markets, assets, .. } => {
                 ("prices", markets.len() + assets.len(), MARKETS_MAX + ASSETS_MAX)
             }
+            Action::Revoke { orders } => ("orders", orders.len(), REVOCATIONS_MAX),
             Action::ActFor { action, .. } => return action.check_inner(),
             _ => return Ok(()),
         };

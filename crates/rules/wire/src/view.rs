@@ -62,6 +62,8 @@ pub enum Query {
     SubAccounts { parent: Key, after: Option<Key> },
     /// Venue, from version 4: only the account's choices.
     Preferences { account: Key },
+    /// Venue: those of `orders` that have not run, and are revoked or have expired.
+    Revoked { orders: Vec<CommandId> },
 }
 
 /// The answer to a [`Query`].
@@ -97,6 +99,7 @@ pub enum View {
     Versions(Versions),
     SubAccounts(Vec<Key>),
     Preferences(Preferences),
+    Revoked(Vec<CommandId>),
 }
 
 /// Roughly how many liens or claims are on a page. Reading one holds up other queries for about 1 ms.

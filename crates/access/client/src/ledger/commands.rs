@@ -5,7 +5,7 @@ use wire::stream::{Request, Response};
 use wire::*;
 
 use super::Ledger;
-use super::outcomes::{is_harmful_twice, is_inadmissible, leaves_undone};
+use super::outcomes::{Fate, is_harmful_twice, is_inadmissible, leaves_undone};
 use super::time::CONFIRMATION_TIME_MAX;
 use crate::backoff::Backoff;
 use crate::outbox::Place;
@@ -183,14 +183,13 @@ impl Ledger {
     /// The answer that a replica gives in place of a gateway's `refusal`.
     async fn confirm(&self, signed: &Signed, refusal: Refusal) -> Result<Response, Failure> {
         if refusal == Refusal::Overloaded
-            && self.0.options.resend_when_overloaded
             && signed.command.action.opens_risk()
         {
-            return match self.receipt_after_deadline(&signed.command).await {
-                Some(Receipt { outcome: Err(Refusal::DeadlinePassed), .. }) => {
+            return match self.fate_of_shed(&signed.command).await {
+                Some(Fate::NeverRuns) => {
                     Err(Failure { refusal: Some(refusal), in_doubt: false })
                 }
-                Some(receipt) => Ok(Response::Receipt(receipt)),
+                Some(Fate::Decided(receipt)) => Ok(Response::Receipt(receipt)),
                 None => Err(Failure { refusal: Some(refusal), in_doubt: true }),
             };
         }
@@ -292,11 +291,11 @@ impl Ledger {
                 return None;
             }
             match Box::pin(self.await_earlier_copies(command)).await {
-                Some(Receipt { outcome: Err(Refusal::DeadlinePassed), .. }) => {
+                Some(Fate::NeverRuns) => {
                     place.none_ran();
                     return None;
                 }
-                Some(receipt) => return Some(Response::Receipt(receipt)),
+                Some(Fate::Decided(receipt)) => return Some(Response::Receipt(receipt)),
                 None => {}
             }
             Box::pin(self.pause(&mut backoff)).await;

@@ -4,6 +4,7 @@ mod commands;
 mod numbers;
 mod outcomes;
 mod reports;
+mod revocations;
 mod time;
 
 use std::sync::Arc;
@@ -50,6 +51,7 @@ struct Inner {
     outbox: Outbox,
     /// Turns at asking what became of a command.
     inquiries: tokio::sync::Semaphore,
+    revocations: revocations::Batches,
     unsent: Arc<Unsent>,
 }
 
@@ -79,6 +81,7 @@ impl Ledger {
                 last_seen: Default::default(),
                 outbox: Outbox::default(),
                 inquiries: tokio::sync::Semaphore::new(outcomes::INQUIRIES_MAX),
+                revocations: Default::default(),
                 unsent: Arc::default(),
             }),
             None,
@@ -104,6 +107,7 @@ impl Ledger {
                 last_seen: Default::default(),
                 outbox: Outbox::default(),
                 inquiries: tokio::sync::Semaphore::new(outcomes::INQUIRIES_MAX),
+                revocations: Default::default(),
                 unsent: self.0.unsent.clone(),
             }),
             self.1.clone(),

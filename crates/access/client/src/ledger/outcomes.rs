@@ -3,6 +3,8 @@
 //! A gateway that passed a command on and called it refused would have its client sign another, and
 //! both would run. So such an answer counts only once a replica has signed it.
 
+use std::time::Duration;
+
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::SemaphorePermit;
@@ -59,6 +61,15 @@ pub(super) fn is_inadmissible(signed: &Signed) -> bool {
 /// How many refusals are being confirmed at once. In overload they come faster than replicas can sign
 /// outcomes, and the questions would otherwise pile up in the connection, ahead of later commands.
 pub(super) const INQUIRIES_MAX: usize = 1_024;
+/// How long after its deadline a shed order is asked about. The venue knows for twice as long.
+const FATE_TIME_MAX: Duration = Duration::from_secs(10);
+
+/// What a replica has signed about an order that was shed.
+pub(super) enum Fate {
+    NeverRuns,
+    /// A copy of it reached a block after all, or the ledger has forgotten whether one did.
+    Decided(Receipt),
+}
 
 impl Ledger {
     /// A turn at confirming a refusal, unless too many others wait for one.
@@ -74,31 +85,38 @@ impl Ledger {
         signed.verified_receipt(&(command.deployment, self.id(), id), &direct.identities())
     }
 
-    /// The same once its deadline has passed, after which no copy that a gateway kept can run.
-    pub(super) async fn receipt_after_deadline(&self, command: &Command) -> Option<Receipt> {
-        let left = command.deadline.since(self.now().await.ok()?).into();
+    /// What became of an order that was shed, although a copy of it may be elsewhere. It is revoked.
+    /// Failing that, it can no longer run once its deadline has passed.
+    pub(super) async fn fate_of_shed(&self, order: &Command) -> Option<Fate> {
+        if self.is_revoked(order).await {
+            return Some(Fate::NeverRuns);
+        }
+        let left = order.deadline.since(self.now().await.ok()?).into();
         sleep(self.patience().min(left)).await;
-        let _turn = self.inquiry().await?;
         let asking = async {
             let mut backoff = Backoff::default();
-            loop {
-                match self.signed_receipt(command).await {
-                    Some(receipt) => return receipt,
-                    None => self.pause(&mut backoff).await,
+            while !self.is_revoked(order).await {
+                let turn = self.0.inquiries.try_acquire();
+                match if turn.is_ok() { self.signed_receipt(order).await } else { None } {
+                    Some(Receipt { outcome: Err(Refusal::DeadlinePassed), .. }) => break,
+                    Some(receipt) => return Fate::Decided(receipt),
+                    None => drop(turn),
                 }
+                self.pause(&mut backoff).await;
             }
+            Fate::NeverRuns
         };
-        timeout(CONFIRMATION_TIME_MAX, asking).await.ok()
+        timeout(self.patience().min(FATE_TIME_MAX), asking).await.ok()
     }
 
     /// The same for a shed order that an earlier leader may have logged, if its deadline is near. A
     /// change of leader in overload leaves thousands of these, whose resends would swamp the new one.
     /// A gateway does this for its clients.
-    pub(super) async fn await_earlier_copies(&self, command: &Command) -> Option<Receipt> {
+    pub(super) async fn await_earlier_copies(&self, command: &Command) -> Option<Fate> {
         let left = command.deadline.since(self.redialer().clock().now()?);
         let is_near = left <= self.0.options.order_deadline;
         (command.action.opens_risk() && is_near && !self.uses_gateway()).then_some(())?;
-        self.receipt_after_deadline(command).await
+        self.fate_of_shed(command).await
     }
 
     /// What became of a command, signed by one of `replicas` if any of them still serves. The
@@ -131,22 +149,31 @@ impl Ledger {
         let Response::Outcome(signed) = self.ask(&request).await? else {
             return Err(Error::Protocol { expected: "a signed outcome" });
         };
-        let Access::Replicas(finder, _) = self.redialer().access() else { return Ok(signed) };
         if replicas.contains(&signed.replica) {
             return Ok(signed);
         }
-        // Whoever asks has a deployment file from before this replica took its seat.
+        match self.ask_listed(&request, replicas).await {
+            Some(Response::Outcome(by_listed)) => Ok(by_listed),
+            _ => Ok(signed),
+        }
+    }
+
+    /// The first answer from one of `replicas`, for a caller whose deployment file is from before the
+    /// usual replica took its seat.
+    pub(super) async fn ask_listed(&self, request: &Request, replicas: &[Key]) -> Option<Response> {
+        let Access::Replicas(finder, _) = self.redialer().access() else { return None };
         let identities = self.identities();
         let seats = (0..KEYS).filter(|seat| replicas.contains(&identities[*seat]));
         let mut answers: FuturesUnordered<_> =
-            seats.filter_map(|seat| Some(finder.connection(seat)?.call(&request))).collect();
-        let listed = async {
+            seats.filter_map(|seat| Some(finder.connection(seat)?.call(request))).collect();
+        let first = async {
             loop {
-                if let Some(Response::Outcome(signed)) = answers.next().await? {
-                    return Some(signed);
+                match answers.next().await? {
+                    None | Some(Response::Refused(_)) => {}
+                    answer => return answer,
                 }
             }
         };
-        Ok(timeout(CONFIRMATION_TIME_MAX, listed).await.ok().flatten().unwrap_or(signed))
+        timeout(CONFIRMATION_TIME_MAX, first).await.ok()?
     }
 }

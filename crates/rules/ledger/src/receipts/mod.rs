@@ -166,13 +166,22 @@ impl Receipts {
         if self.lacks_index() {
             return None;
         }
-        let known = [id.request_hash(), id.digest].map(|name| self.look_up(half(name)));
-        match known.into_iter().flatten().find(|known| known.command == half(id.digest)) {
+        match self.entry_of(id) {
             Some(Fresh { receipt: Seen::Earlier(receipt), .. }) => Some(Ok(*receipt)),
             Some(_) => None,
             None if self.may_have_forgotten(id.deadline) => Some(Err(Refusal::OutcomeForgotten)),
             None => (id.deadline < now).then_some(Err(Refusal::DeadlinePassed)),
         }
+    }
+
+    /// Between blocks: whether it is certain that a command has not run so far.
+    pub fn has_never_seen(&self, id: &CommandId) -> bool {
+        !self.lacks_index() && !self.may_have_forgotten(id.deadline) && self.entry_of(id).is_none()
+    }
+
+    fn entry_of(&self, id: &CommandId) -> Option<Fresh> {
+        let known = [id.request_hash(), id.digest].map(|name| self.look_up(half(name)));
+        known.into_iter().flatten().find(|known| known.command == half(id.digest))
     }
 
     fn lacks_index(&self) -> bool {

@@ -14,7 +14,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::task::JoinSet;
 use wire::stream::{Consistency, Dialect, Response};
-use wire::{BlockInfo, CommandId, Query, Refusal, SignedOutcome, Topic, View};
+use wire::{BlockInfo, CommandId, Query, Refusal, SignedOutcome, SignedRevocations, Topic, View};
 
 use super::Reply;
 use super::feeds::FeedNews;
@@ -49,6 +49,8 @@ enum Purpose {
     Check,
     /// Its answer goes out under this replica's signature.
     Outcome(Dialect),
+    /// So does this one's.
+    Revoked,
 }
 
 /// The way in. Its queues are bounded by the questions that each connection may have outstanding.
@@ -75,6 +77,11 @@ impl Reads {
         turn: OwnedSemaphorePermit,
     ) {
         let (query, purpose) = (Query::Outcome { command }, Purpose::Outcome(dialect));
+        _ = self.linearizable.send(Read { reply, query, purpose, _turn: turn });
+    }
+
+    pub fn signed_revocations(&self, reply: Reply, orders: Vec<CommandId>, turn: OwnedSemaphorePermit) {
+        let (query, purpose) = (Query::Revoked { orders }, Purpose::Revoked);
         _ = self.linearizable.send(Read { reply, query, purpose, _turn: turn });
     }
 
@@ -243,6 +250,13 @@ fn send(node: &Node, answered: impl Iterator<Item = Ready>, feeds: &UnboundedSen
                 let signed = SignedOutcome::new(&of, at.stamp, receipt.as_ref(), &config.identity);
                 read.reply.send(Response::Outcome(signed));
             }
+            (Ok((_, view)), Purpose::Revoked) => {
+                let View::Revoked(orders) = view else {
+                    unreachable!("a ledger answers the query that it was asked");
+                };
+                let (deployment, key) = (node.config.deployment.id, &node.config.identity);
+                read.reply.send(Response::Revoked(SignedRevocations::sign_all(deployment, &orders, key)));
+            }
             (Ok((at, view)), Purpose::Snapshot(topic, sequence)) => {
                 read.reply.send(Response::Snapshot { sequence, at, view });
                 started.push((topic, Subscriber { reply: read.reply, sequence, seen: at.number }));
@@ -257,7 +271,7 @@ fn send(node: &Node, answered: impl Iterator<Item = Ready>, feeds: &UnboundedSen
 impl Read {
     fn refuse(self, refusal: Refusal, feeds: &UnboundedSender<FeedNews>) {
         match self.purpose {
-            Purpose::Query | Purpose::Outcome(_) => self.reply.refuse(refusal),
+            Purpose::Query | Purpose::Outcome(_) | Purpose::Revoked => self.reply.refuse(refusal),
             _ => _ = feeds.send(FeedNews::Refused(self.reply, refusal)),
         }
     }

@@ -40,6 +40,7 @@ struct Case {
     saved: bool,
     answers: Vec<String>,
     signed: Option<SignedBy>,
+    revoked: Option<ListedBy>,
     outcome: String,
     copies: Option<usize>,
 }
@@ -48,6 +49,12 @@ struct Case {
 struct SignedBy {
     by: String,
     receipt: Option<String>,
+}
+
+#[derive(Clone, Deserialize)]
+struct ListedBy {
+    by: String,
+    names: String,
 }
 
 #[derive(Clone)]
@@ -109,6 +116,19 @@ impl Gateway {
                     outcome.replica = replica.public();
                 }
                 Response::Outcome(outcome)
+            }
+            (Request::Revoke { mut orders, .. }, _) if self.case.revoked.is_some() => {
+                let ListedBy { by, names } = self.case.revoked.as_ref()?;
+                let replica = fixtures::key("identity", LedgerId::VENUE, 0);
+                let signer = if by == "replica" { &replica } else { &gateway_key() };
+                if names == "another" {
+                    orders[0].request = RequestId([0; 16]);
+                }
+                let mut lists = SignedRevocations::sign_all(copies[0].deployment, &orders, signer);
+                if by == "forger" {
+                    lists[0].replica = replica.public();
+                }
+                Response::Revoked(lists)
             }
             _ => Response::Refused(Refusal::unavailable("no replica answers")),
         })

@@ -1,0 +1,150 @@
+//! Making the shedding of orders final, many at a time.
+//!
+//! Orders that are shed together share one request to a gateway. A gateway, or a client without one,
+//! has the venue revoke all that it has gathered with one command, and a replica then signs for them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, join_all};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep_until, timeout};
+use wire::stream::{Request, Response};
+use wire::*;
+
+use super::Ledger;
+use super::time::CONFIRMATION_TIME_MAX;
+use crate::{Error, Result};
+
+/// Batches that are not full are this far apart, so a gateway adds 50 commands a second to an overload.
+const BATCH_GAP: Duration = Duration::from_millis(20);
+/// With this many under way, more are refused. That is 30,000 orders a second even if the venue revokes none.
+const BATCHES_MAX: usize = 128;
+/// How long a batch waits for its command. Those of its orders that have expired need none.
+const COMMAND_TIME_MAX: Duration = Duration::from_secs(1);
+/// One deadline past a limit of the venue's fails a whole command, so this much is allowed for the clock.
+const CLOCK_ERROR: Span = Span::millis(500);
+
+/// Lists whose signatures are good.
+type Lists = Result<Arc<[SignedRevocations]>>;
+
+pub(super) struct Batches {
+    newest: Mutex<Option<Batch>>,
+    room: Arc<Semaphore>,
+}
+
+struct Batch {
+    /// They are taken when it `starts`.
+    orders: Arc<Mutex<Option<Vec<CommandId>>>>,
+    starts: Instant,
+    lists: Shared<BoxFuture<'static, Lists>>,
+}
+
+impl Default for Batches {
+    fn default() -> Self {
+        Self { newest: Mutex::default(), room: Arc::new(Semaphore::new(BATCHES_MAX)) }
+    }
+}
+
+impl Ledger {
+    /// Has the venue revoke `orders`, and gives the signed lists that name any of them. An order that
+    /// is in none has run, or could not be revoked in time. One of `replicas` signs, if any still serves.
+    pub async fn revoke(
+        &self,
+        orders: &[CommandId],
+        replicas: &[Key],
+    ) -> Result<Vec<SignedRevocations>> {
+        Refusal::unless_within("orders", orders.len(), REVOCATIONS_MAX)?;
+        Refusal::unless_within("replicas", replicas.len(), KEYS)?;
+        let all = self.join_batch(orders)?.await?;
+        let mut hashes = Vec::from_iter(orders.iter().map(CommandId::hash));
+        hashes.sort_unstable();
+        let names_any =
+            |list: &&SignedRevocations| list.orders.iter().any(|it| hashes.binary_search(it).is_ok());
+        let lists = Vec::from_iter(all.iter().filter(names_any).cloned());
+        if lists.iter().all(|it| replicas.contains(&it.replica)) {
+            return Ok(lists);
+        }
+        match self.ask_listed(&Request::Revoked { orders: orders.to_vec() }, replicas).await {
+            Some(Response::Revoked(by_listed)) => Ok(by_listed),
+            _ => Ok(lists),
+        }
+    }
+
+    /// Revokes an order, and says whether a replica has signed that it never ran and never can.
+    pub(super) async fn is_revoked(&self, order: &Command) -> bool {
+        if !order.action.opens_risk() || self.id() != LedgerId::VENUE {
+            return false;
+        }
+        let id = order.id();
+        let Ok(lists) = self.join_batch(&[id]) else { return false };
+        let hash = id.hash();
+        lists.await.is_ok_and(|lists| lists.iter().any(|it| it.orders.contains(&hash)))
+    }
+
+    fn join_batch(&self, orders: &[CommandId]) -> Result<Shared<BoxFuture<'static, Lists>>> {
+        let (mut newest, now) = (self.0.revocations.newest.lock(), Instant::now());
+        let starts = match &*newest {
+            Some(batch) => match &mut *batch.orders.lock() {
+                Some(gathered) if gathered.len() + orders.len() <= REVOCATIONS_MAX => {
+                    gathered.extend(orders);
+                    return Ok(batch.lists.clone());
+                }
+                Some(_) => batch.starts,
+                None => now.max(batch.starts + BATCH_GAP),
+            },
+            None => now,
+        };
+        let room = self.0.revocations.room.clone().try_acquire_owned();
+        let room = room.map_err(|_| Refusal::Overloaded)?;
+        let orders = Arc::new(Mutex::new(Some(orders.to_vec())));
+        let (ledger, gathered) = (self.clone(), orders.clone());
+        let task = tokio::spawn(async move {
+            let _room = room;
+            sleep_until(starts).await;
+            let orders = gathered.lock().take().unwrap_or_default();
+            let lists = timeout(CONFIRMATION_TIME_MAX, ledger.settle_batch(orders)).await;
+            lists.unwrap_or_else(|_| Err(ledger.unreachable(None)))
+        });
+        let lists = task.map(|it| it.map_err(Refusal::unavailable)?).boxed().shared();
+        Ok(newest.insert(Batch { orders, starts, lists }).lists.clone())
+    }
+
+    /// It is boxed because sending a command can lead back here.
+    fn settle_batch(&self, orders: Vec<CommandId>) -> BoxFuture<'_, Lists> {
+        Box::pin(async move {
+            let request = if self.uses_gateway() {
+                Request::Revoke { orders, replicas: self.identities().to_vec() }
+            } else {
+                _ = timeout(COMMAND_TIME_MAX, self.send_revocations(&orders)).await;
+                Request::Revoked { orders }
+            };
+            let Response::Revoked(mut lists) = self.ask(&request).await? else {
+                return Err(Error::Protocol { expected: "lists of revoked orders" });
+            };
+            let (replicas, deployment) = (self.identities(), self.redialer().dialer().deployment);
+            lists.truncate(REVOCATIONS_MAX);
+            lists.retain(|it| !self.uses_gateway() || it.is_signed_by_one_of(&replicas, deployment));
+            Ok(lists.into())
+        })
+    }
+
+    /// The results do not matter, since only a replica's list says which orders were stopped. Orders
+    /// with distant deadlines go apart, as the venue has less room for them.
+    async fn send_revocations(&self, orders: &[CommandId]) {
+        let Ok(now) = self.now().await else { return };
+        let is_within = |it: &Revocation, life| it.deadline.after(CLOCK_ERROR) <= now.after(life);
+        let (near, far): (Vec<_>, Vec<_>) = orders
+            .iter()
+            .map(|it| Revocation::of(it.deadline, it.digest))
+            .filter(|it| it.deadline >= now && is_within(it, REVOCATION_LIFE_MAX))
+            .partition(|it| is_within(it, REVOCATION_LIFE_SHORT));
+        let commands = [near, far].into_iter().filter(|it| !it.is_empty()).map(|orders| {
+            let key = SecretKey::from_seed(self.host().random.bytes());
+            self.forward_command(self.draft(key.public(), Action::Revoke { orders }, now).sign(&key))
+        });
+        join_all(commands).await;
+    }
+}

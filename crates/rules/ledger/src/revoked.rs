@@ -1,0 +1,76 @@
+//! The orders that may no longer run, although their deadlines have not passed.
+//!
+//! Each is kept only until its deadline, which is seconds away, so they are no table: nearly all of
+//! its rows would change between two cuts.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wire::{REVOCATION_LIFE_MAX, REVOCATION_LIFE_SHORT, Refusal, Revocation, Stamp, Verified};
+
+use crate::stored::{read_map, write_map};
+
+/// Enough for 350,000 a second with the default deadline of 3 s. They then add 16 MiB to each cut.
+const REVOKED_MAX: usize = 1 << 20;
+/// Past this many, only short lives are taken. So keeping it full takes 230,000 revocations a second.
+const REVOKED_FOR_LONG_MAX: usize = REVOKED_MAX / 8;
+/// How many more a block may forget than it adds, so that none pauses for long.
+const FORGET_PER_BLOCK: usize = 1_024;
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Revoked(
+    #[borsh(serialize_with = "write_map", deserialize_with = "read_map")]
+    imbl::OrdMap<Revocation, ()>,
+);
+
+impl Revoked {
+    /// Revokes all of `orders`, or none.
+    pub fn add(&mut self, orders: &[Revocation], now: Stamp) -> Result<(), Refusal> {
+        let life = orders.iter().map(|it| it.deadline.since(now)).max().unwrap_or_default();
+        let cause = format_args!("an order can be revoked only within {REVOCATION_LIFE_MAX} of its deadline");
+        Refusal::unless(life <= REVOCATION_LIFE_MAX, cause)?;
+        self.forget(orders.len(), now);
+        let room = if life <= REVOCATION_LIFE_SHORT { REVOKED_MAX } else { REVOKED_FOR_LONG_MAX };
+        if self.0.len() + orders.len() > room {
+            return Err(Refusal::Overloaded);
+        }
+        self.0.extend(orders.iter().filter(|it| it.deadline >= now).map(|it| (*it, ())));
+        Ok(())
+    }
+
+    /// Moves on to a block with this stamp.
+    pub fn advance(&mut self, now: Stamp) {
+        self.forget(FORGET_PER_BLOCK, now);
+    }
+
+    pub fn contains(&self, order: Revocation) -> bool {
+        self.0.contains_key(&order)
+    }
+
+    /// Only a command that opens risk is ever barred, so nobody can revoke a cancel or a payment.
+    pub fn bars(&self, command: &Verified) -> bool {
+        let order = Revocation::of(command.command().deadline, command.digest());
+        // A new order's deadline is nearly always past all of these.
+        self.0.get_max().is_some_and(|(last, ())| order <= *last)
+            && self.contains(order)
+            && command.command().action.opens_risk()
+    }
+
+    fn forget(&mut self, most: usize, now: Stamp) {
+        for _ in 0..most {
+            let Some(&(first, ())) = self.0.get_min().filter(|it| it.0.deadline < now) else { break };
+            self.0.remove(&first);
+        }
+    }
+}
+
+#[test]
+fn a_full_list_takes_no_more_until_some_have_expired() {
+    let at = |deadline: usize| Revocation::of(Stamp(deadline as u64), wire::Hash([0; 32]));
+    let mut revoked = Revoked::default();
+    revoked.add(&Vec::from_iter((0..REVOKED_FOR_LONG_MAX).map(at)), Stamp(0)).unwrap();
+    assert_eq!(revoked.add(&[at(5_000_000)], Stamp(0)), Err(Refusal::Overloaded));
+    revoked.add(&Vec::from_iter((REVOKED_FOR_LONG_MAX..REVOKED_MAX).map(at)), Stamp(0)).unwrap();
+    let more = [at(REVOKED_MAX), at(REVOKED_MAX + 1)];
+    assert_eq!(revoked.add(&more, Stamp(1)), Err(Refusal::Overloaded));
+    assert!(revoked.contains(at(1)) && !revoked.contains(more[0]));
+    assert_eq!(revoked.add(&more, Stamp(2)), Ok(()));
+}

@@ -1,0 +1,93 @@
+//! Revoking orders that were shed, so that their refusal is final before their deadline.
+//!
+//! A gateway keeps the bytes of an order that it says was shed, and could still send them. So the venue
+//! records that the order may no longer run, and a replica signs that for many orders at once.
+
+use crate::derives::*;
+use crate::text::hex_bytes;
+use crate::*;
+
+/// The most orders in one [`Action::Revoke`] or [`Query::Revoked`], which takes about 0.1 ms.
+pub const REVOCATIONS_MAX: usize = 256;
+/// The furthest ahead that a revoked order's deadline may be, since the venue keeps it until then.
+pub const REVOCATION_LIFE_MAX: Span = Span::seconds(12);
+/// Most of the venue's room is only for deadlines this near, which the default of 3 s is.
+pub const REVOCATION_LIFE_SHORT: Span = Span::seconds(4);
+/// Revoking this many orders takes about as long as running one.
+pub(crate) const REVOCATIONS_PER_STEP: usize = 16;
+/// Each caller gets the whole list that names its order, so a longer one would cost more than it saves.
+const ORDERS_PER_SIGNATURE: usize = 32;
+
+hex_bytes! {
+    /// The first eight bytes of a command's digest.
+    DigestPrefix, 8, "16"
+}
+
+/// Names an order, which only those who have seen it can do. A collision would only refuse another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Revocation {
+    pub deadline: Stamp,
+    pub digest: DigestPrefix,
+}
+
+impl Revocation {
+    pub fn of(deadline: Stamp, digest: Hash) -> Self {
+        Self { deadline, digest: DigestPrefix(*digest.0.first_chunk().expect("a hash is longer")) }
+    }
+}
+
+/// One replica's word that no command with any of these ids has run at the venue, and that none which
+/// opens risk ever can. It says nothing of other commands.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct SignedRevocations {
+    /// The SHA-256 hash of each encoded id.
+    pub orders: Vec<Hash>,
+    /// The replica's identity.
+    pub replica: Key,
+    pub signature: Signature,
+}
+
+impl CommandId {
+    /// It covers every field, since the venue finds no receipt for an id in which any is false.
+    pub fn hash(&self) -> Hash {
+        Hash::of(&[&encode(self)])
+    }
+}
+
+impl SignedRevocations {
+    pub fn sign_all(deployment: DeploymentId, orders: &[CommandId], key: &SecretKey) -> Vec<Self> {
+        let sign = |orders: &[CommandId]| {
+            let orders = Vec::from_iter(orders.iter().map(CommandId::hash));
+            let signature = key.sign(&signed_list(deployment, &orders));
+            Self { orders, replica: key.public(), signature }
+        };
+        orders.chunks(ORDERS_PER_SIGNATURE).map(sign).collect()
+    }
+
+    pub fn is_signed_by_one_of(&self, replicas: &[Key], deployment: DeploymentId) -> bool {
+        replicas.contains(&self.replica)
+            && self.replica.verifies(&signed_list(deployment, &self.orders), &self.signature)
+    }
+}
+
+fn signed_list(deployment: DeploymentId, orders: &[Hash]) -> Vec<u8> {
+    encode_tagged(b"tidewater/revoked/1\0", &(deployment, orders))
+}
+
+#[test]
+fn a_signed_list_holds_only_for_its_orders_its_deployment_and_a_listed_replica() {
+    let (replica, deployment) = (SecretKey::from_phrase("replica"), DeploymentId([4; 16]));
+    let (signer, request, digest) = (Key([1; 32]), RequestId([2; 16]), Hash([3; 32]));
+    let ids = Vec::from_iter((0..33).map(|it| CommandId { signer, request, deadline: Stamp(it), digest }));
+    let [first, last] = SignedRevocations::sign_all(deployment, &ids, &replica).try_into().unwrap();
+    let listed = [replica.public()];
+    assert_eq!((first.orders.len(), &last.orders[..]), (32, &[ids[32].hash()][..]));
+    assert!(last.is_signed_by_one_of(&listed, deployment));
+    assert!(!last.is_signed_by_one_of(&[signer], deployment));
+    assert!(!last.is_signed_by_one_of(&listed, DeploymentId([5; 16])));
+    let changed = SignedRevocations { orders: first.orders, ..last };
+    assert!(!changed.is_signed_by_one_of(&listed, deployment));
+}

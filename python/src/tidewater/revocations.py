@@ -1,0 +1,75 @@
+"""Makes the shedding of orders final, many at a time.
+
+The venue revokes them, so that no copy that a gateway has kept can run, and a replica signs for that.
+"""
+
+import asyncio
+import hashlib
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+from nacl.exceptions import CryptoError
+from nacl.signing import VerifyKey
+
+from .directory import Directory
+from .encoding import command_id_bytes, revoked_bytes
+from .errors import Refused
+from .loops import PerLoop
+from .transport import NO_ANSWER, Transport, read_json
+from .values import Json
+
+VENUE = 0
+ORDERS_MAX = 256
+GATHER_SECONDS = 0.005
+"""A leader sheds every 2 ms, so this puts a burst's orders in a few requests."""
+
+
+@dataclass(eq=False)
+class _Batch:
+    orders: list[Json] = field(default_factory=list)
+    revoked: asyncio.Task[set[str]] = field(init=False)
+
+
+class Revocations:
+    def __init__(self, transport: Transport, directory: Directory) -> None:
+        self._transport, self._directory = transport, directory
+        self._gathering = PerLoop(list[_Batch])
+
+    async def revoke(self, order: Json) -> bool:
+        """Whether a replica signs that the order with this id has not run, and never will.
+
+        It must open risk, since no other command can be revoked.
+        """
+        gathering = self._gathering.get()
+        if not gathering or len(gathering[-1].orders) == ORDERS_MAX:
+            gathering.append(batch := _Batch())
+            batch.revoked = asyncio.create_task(self._send(batch))
+        (batch := gathering[-1]).orders.append(order)
+        revoked = await asyncio.shield(batch.revoked)
+        return hashlib.sha256(command_id_bytes(order)).hexdigest() in revoked
+
+    async def _send(self, batch: _Batch) -> set[str]:
+        try:
+            await asyncio.sleep(GATHER_SECONDS)
+        finally:
+            self._gathering.get().remove(batch)
+        revoked = set[str]()
+        with suppress(Refused, *NO_ANSWER, CryptoError, LookupError, TypeError, ValueError):
+            deployment = await self._directory.deployment_id()
+            if not (known := self._directory.identities(VENUE)):
+                return revoked
+            answer = await self._transport.once(
+                self._transport.url,
+                "/v1/revoke",
+                lambda _, response: read_json(response, "lists"),
+                {"orders": batch.orders, "replicas": known},
+            )
+            for signed in answer["lists"][:ORDERS_MAX]:
+                if signed["replica"] not in known:
+                    known = self._directory.identities(VENUE, read_again=True)
+                if signed["replica"] in known:
+                    key = VerifyKey(bytes.fromhex(signed["replica"]))
+                    listed = revoked_bytes(deployment, signed["orders"])
+                    key.verify(listed, bytes.fromhex(signed["signature"]))
+                    revoked.update(signed["orders"])
+        return revoked

@@ -1,0 +1,54 @@
+/**
+ * Makes the shedding of orders final, many at a time.
+ *
+ * The venue revokes them, so that no copy that a gateway has kept can run, and a replica signs for that.
+ */
+
+import { type Directory, VENUE } from "./directory.js";
+import { commandIdBytes, revokedBytes } from "./encoding.js";
+import { type Gateways, body } from "./gateways.js";
+import { sha256, verify } from "./keys.js";
+import type { CommandId, Hash } from "./schema.js";
+import { sleep } from "./time.js";
+
+const ORDERS_MAX = 256;
+/** A leader sheds every 2 ms, so this puts a burst's orders in a few requests. */
+const GATHER_MS = 5;
+
+export class Revocations {
+  #gathering?: { orders: CommandId[]; revoked: Promise<Set<Hash>> };
+
+  constructor(
+    private readonly gateways: Gateways,
+    private readonly directory: Directory,
+  ) {}
+
+  /**
+   * Whether a replica signs that the order has not run, and never will. It must open risk, since no
+   * other command can be revoked.
+   */
+  async revoke(order: CommandId): Promise<boolean> {
+    if (!this.#gathering || this.#gathering.orders.length === ORDERS_MAX) {
+      const orders: CommandId[] = [];
+      this.#gathering = { orders, revoked: this.#send(orders).catch(() => new Set<Hash>()) };
+    }
+    this.#gathering.orders.push(order);
+    return (await this.#gathering.revoked).has(await sha256(commandIdBytes(order)));
+  }
+
+  async #send(orders: CommandId[]): Promise<Set<Hash>> {
+    await sleep(GATHER_MS);
+    if (this.#gathering?.orders === orders) this.#gathering = undefined;
+    const { id: deployment, ledger: ledgers } = this.directory.deployment;
+    const replicas = ledgers[VENUE]?.replica.map((it) => it.identity) ?? [];
+    const gateway = this.gateways.only(this.gateways.current);
+    const { lists } = await body(gateway.POST("/v1/revoke", { body: { orders, replicas } }));
+    const revoked = new Set<Hash>();
+    for (const { orders: listed, replica, signature } of lists.slice(0, ORDERS_MAX)) {
+      const bytes = revokedBytes({ deployment, orders: listed });
+      if (replicas.includes(replica) && (await verify(replica, signature, bytes)))
+        for (const it of listed) revoked.add(it);
+    }
+    return revoked;
+  }
+}
