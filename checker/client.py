@@ -11,7 +11,7 @@ from collections.abc import Coroutine
 import aiohttp
 
 from checker.record import Command, Exchange, Feed, Read, Record, is_final
-from checker.signing import Key, Owner, SubAccount
+from checker.signing import Key, Owner, SubAccount, command_id, id_hash
 from checker.units import SECOND, VENUE, Json, now
 
 PATIENCE_S = 4.0
@@ -118,6 +118,19 @@ class Client:
         if self._random.random() < 0.2:
             self._spawn(self._resend_later(entry, body, self._random.uniform(0, 15)))
         return done
+
+    async def submit_and_revoke(self, key: Owner, order: Json) -> None:
+        """Races an order that opens risk against its revocation, as a lying gateway could."""
+        entry, body = await self._sign(key, VENUE, order, 3)
+        wanted = {"orders": [command_id(entry.command)], "replicas": []}
+
+        async def send() -> None:
+            await asyncio.sleep(self._random.choice([0, 0.002, 0.005, 0.5]))
+            await self._until_final(entry, body)
+
+        _, answer = await asyncio.gather(send(), self.request("/v1/revoke", wanted))
+        lists = answer.body["lists"] if answer.status == 200 else []
+        entry.is_revoked = any(id_hash(entry.command) in it["orders"] for it in lists)
 
     async def forge(self, victim: Key, thief: Key, ledger: int, action: Json) -> None:
         entry, body = await self._sign(victim, ledger, action, 5)

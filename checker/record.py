@@ -27,6 +27,8 @@ class Command:
     #: Why it must not run: "forged" if its signature is another key's, "misaddressed" if it names
     #: another deployment, "unapproved" if it acts for a stranger, "reused" if its id was decided.
     flaw: str | None = None
+    #: Whether a replica has listed it among the orders that can never run.
+    is_revoked: bool = False
 
 
 @dataclass

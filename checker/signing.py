@@ -1,5 +1,6 @@
 """Keys, and the bytes of a command as docs/signing.md describes them."""
 
+import hashlib
 from collections.abc import Callable
 from pathlib import Path
 
@@ -143,6 +144,7 @@ _ACTION: Encoder = _choice(
     ),
     transfer_cash=_fields(**{"from": _HEX}, to=_HEX, value=_USD),
     prefer=_fields(account=_optional(_HEX), preference=_PREFERENCE),
+    revoke=_fields(orders=_list(_fields(deadline=_U64, digest=_HEX))),
 )
 _COMMAND = _fields(
     deployment=_HEX, ledger=_U16, signer=_HEX, request=_HEX, deadline=_U64, action=_ACTION
@@ -151,6 +153,17 @@ _COMMAND = _fields(
 
 def encode(command: Json) -> bytes:
     return b"tidewater/command/1\0" + _COMMAND(command)
+
+
+def command_id(command: Json) -> Json:
+    digest = hashlib.sha256(encode(command)).hexdigest()
+    return {name: command[name] for name in ("signer", "request", "deadline")} | {"digest": digest}
+
+
+def id_hash(command: Json) -> str:
+    """How a list of revoked orders names it."""
+    fields = _fields(signer=_HEX, request=_HEX, deadline=_U64, digest=_HEX)
+    return hashlib.sha256(fields(command_id(command))).hexdigest()
 
 
 class Key:

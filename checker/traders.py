@@ -222,7 +222,10 @@ class Traders:
         bid = place(
             self._record.market, "buy", ONE, "post_only", 20, client_id=os.urandom(16).hex()
         )
-        await self._at_venue(key, trade(bid))
+        if self._random.random() < 0.2:
+            await self._client.submit_and_revoke(key, trade(bid))
+        else:
+            await self._at_venue(key, trade(bid))
         if self._random.random() < 0.1:
             stranger = self._random.choice([k for k in self._keys.values() if k is not key])
             await self._client.pose_as_agent(stranger, key.public, trade({"type": "cancel_all"}))

@@ -76,3 +76,12 @@ def test_outcome(case, gateway, file):
         else:
             assert outcome_of(lambda: client.execute(0, action)) == case["outcome"]
     assert copies == [copies[0]] * (case["copies"] or len(copies))
+
+
+def test_a_gateway_that_revokes_an_order_unasked_is_left(start_gateway, file):
+    first, second = start_gateway(), start_gateway()
+    first.answers["/v1/commands"] = answer("revoked")
+    second.answers["/v1/commands"] = answer("placed")
+    with Client([first.url, second.url], KEY, deployment=file, trusts_gateway=True) as client:
+        told = [outcome_of(lambda: client.execute(0, TABLE["actions"]["order"])) for _ in range(2)]
+    assert told == ["overloaded", "placed"]

@@ -87,6 +87,8 @@ class Round {
   constructor(
     private readonly socket: Socket,
     private readonly take: () => Entry | undefined,
+    /** The gateway had the only copy of an order, and has revoked it unasked. */
+    private readonly onRevoked: () => void,
     private readonly onEnd: () => void,
   ) {}
 
@@ -127,6 +129,8 @@ class Round {
     this.#inFlight.delete(id);
     this.#bytes -= entry.text.length;
     this.#lastIdByFate[fate] = Math.max(this.#lastIdByFate[fate]!, id);
+    if (report?.type === "refused" && report.reason.code === "overloaded" && !entry.isInDoubt)
+      this.onRevoked();
     entry.isInDoubt ||= fate !== Fate.TurnedAway;
     if (report) entry.report(report);
     else this.failed.push({ id, entry, fate, cause });
@@ -206,8 +210,13 @@ export class Outbox {
   async #sendRound(url: string): Promise<string | undefined> {
     const socket = await this.sockets.open(url);
     const round = await new Promise<Round>((resolve) => {
-      const take = () => this.#first() && this.#due.pop();
-      const round: Round = new Round(socket, take, () => {
+      let hasLeft = false;
+      const take = () => (hasLeft ? undefined : this.#first() && this.#due.pop());
+      const leave = () => {
+        hasLeft = true;
+        this.gateways.leave(url);
+      };
+      const round: Round = new Round(socket, take, leave, () => {
         this.#round = undefined;
         resolve(round);
       });

@@ -33,6 +33,15 @@ test("a shed command is not resent behind the cancel that overtook it", async (c
   assert.equal(gateway.commands.length, 2);
 });
 
+test("a gateway that revokes an order unasked is left", async (context) => {
+  const [first, second] = [new StandIn(), new StandIn()];
+  first.answer = () => "revoked";
+  const client = await first.client(context, { trustsGateway: true }, [await second.start(context)]);
+  await assert.rejects(client.order(ORDER), { code: "overloaded" });
+  await client.order(ORDER);
+  assert.deepEqual([first.commands.length, second.commands.length], [1, 1]);
+});
+
 test("a call that cannot be signed holds up no later one", async (context) => {
   const client = await new StandIn().client(context);
   const calls = [[ORDER], [orders.market(0, "buy", "x")], Array(101).fill(ORDER), [], [ORDER]];

@@ -95,8 +95,8 @@ export class StandIn {
   markets: api.MarketName[] = [];
   socket?: WebSocket;
 
-  /** A client of this gateway. Both last as long as the test. */
-  async client(context: TestContext, options: Options = {}): Promise<Client> {
+  /** Serves until the test ends, and returns its address. */
+  async start(context: TestContext): Promise<string> {
     const server = createServer((request, response) => {
       void text(request)
         .then((body) => this.#route(request.url!, body))
@@ -107,9 +107,14 @@ export class StandIn {
       this.socket = socket.on("message", (data: Buffer) => this.#hear(socket, data.toString()));
     });
     await once(server.listen(0, "127.0.0.1"), "listening");
-    const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+    return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  }
+
+  /** A client of this gateway, and then of any `others`. It lasts as long as the test. */
+  async client(context: TestContext, options: Options = {}, others: string[] = []): Promise<Client> {
+    const urls = [await this.start(context), ...others];
     const fingerprint = await sha256(deploymentBytes(DEPLOYMENT));
-    const client = await Client.connect(url, {
+    const client = await Client.connect(urls, {
       key: await SecretKey.generate(),
       fingerprint,
       ...options,

@@ -160,6 +160,7 @@ class _Round:
         self._last_id = dict.fromkeys(_Fate, 0)
         """Of the copies that have met each fate."""
         self.failed: list[_Copy] = []
+        self._is_over = False
 
     def is_overtaken(self, copy: _Copy) -> bool:
         return any(fate > copy.fate and id > copy.id for fate, id in self._last_id.items())
@@ -189,7 +190,7 @@ class _Round:
         self._socket, clock = socket, asyncio.get_running_loop().time
         self._moved_at = clock()
         while True:
-            while socket.is_open and not self.failed and (command := take(self._room())):
+            while socket.is_open and not self._is_over and (command := take(self._room())):
                 copy = self._copy_of(command)
                 copy.id = socket.command(command.text, copy)
             if not self._in_flight:
@@ -223,6 +224,7 @@ class _Round:
         self._last_id[copy.fate] = max(self._last_id[copy.fate], copy.id)
         if copy.was_revoked:
             self._transport.leave(self.url)
+        self._is_over |= copy.was_revoked or copy.error is not None
         if copy.error:
             self.failed.append(copy)
         self._changed.set()

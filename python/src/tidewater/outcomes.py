@@ -16,10 +16,11 @@ import aiohttp
 from nacl.exceptions import CryptoError
 from nacl.signing import VerifyKey
 
+from .calls import VENUE
 from .directory import Directory
 from .encoding import outcome_bytes, signing_bytes
 from .errors import Refused, Unreachable
-from .revocations import VENUE, Revocations
+from .revocations import Revocations
 from .sub_accounts import inner_type
 from .transport import NO_ANSWER, Transport, parse_object, pauses, read_json
 from .values import Json, millionths

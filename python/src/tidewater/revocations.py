@@ -1,6 +1,6 @@
 """Makes the shedding of orders final, many at a time.
 
-The venue revokes them, so that no copy that a gateway has kept can run, and a replica signs for that.
+The venue revokes them, so that no copy can run, and a replica signs for that.
 """
 
 import asyncio
@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from nacl.exceptions import CryptoError
 from nacl.signing import VerifyKey
 
+from .calls import VENUE
 from .directory import Directory
 from .encoding import command_id_bytes, revoked_bytes
 from .errors import Refused
@@ -18,7 +19,6 @@ from .loops import PerLoop
 from .transport import NO_ANSWER, Transport, read_json
 from .values import Json
 
-VENUE = 0
 ORDERS_MAX = 256
 GATHER_SECONDS = 0.005
 """A leader sheds every 2 ms, so this puts a burst's orders in a few requests."""

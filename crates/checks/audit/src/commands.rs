@@ -105,7 +105,6 @@ impl Commands {
                 | BadSignature
                 | RequestReused
                 | DeadlinePassed
-                | Overloaded
                 | DeadlineTooFar { .. }
                 | QuorumShort { .. }),
             ) => {

@@ -57,7 +57,7 @@ checks! {
     AcknowledgementLost = P1 "acknowledgement_lost",
     /// A command was decided twice.
     RanTwice = P1 "ran_twice",
-    /// A command ran after its deadline.
+    /// A command ran after its deadline, or after it was revoked.
     RanLate = P1 "ran_late",
     /// A command ran without the right signature.
     Unauthorised = P1 "unauthorised",

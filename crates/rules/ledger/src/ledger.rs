@@ -151,7 +151,7 @@ enum Verdict {
     Refused(Refusal),
     /// It ran before, in this block or an earlier one.
     Resent(Seen),
-    /// It is a revocation or an operation on the frame itself, and has run.
+    /// The frame itself has decided it, and remembers that.
     Operated(Outcome),
     /// It is for the rules.
     New,
@@ -505,7 +505,7 @@ impl<R: Rules> Ledger<R> {
             true => self.allow_for_lost_blocks(Refusal::DeadlinePassed, order.deadline) == Refusal::DeadlinePassed,
             false => self.revoked.contains(Revocation::of(order.deadline, order.digest)),
         };
-        is_barred && self.receipts.has_never_seen(order)
+        is_barred && self.receipts.has_not_run(order)
     }
 
     /// `context`, with the last block and the state of the links.
@@ -613,15 +613,15 @@ impl<R: Rules> Ledger<R> {
             Found::Seen(seen) => return Ok(Verdict::Resent(seen)),
             Found::Unseen(request) => request,
         };
-        if self.revoked.bars(command) {
-            return Err(Refusal::Overloaded);
-        }
         // Not remembered, or anyone could spend a request by stripping off a cosignature.
         self.gate.check_quorum(command.signed())?;
         if self.version > Version::V1 {
             self.gate.check_new_operators(command.signed())?;
         }
         self.receipts.reserve(request, command, place, &self.last);
+        if self.revoked.bars(command) {
+            return Ok(Verdict::Operated(Err(Refusal::Overloaded)));
+        }
         let (signed, command) = (command.signed(), command.command());
         if let Action::Revoke { orders } = &command.action {
             context.work.commands += command.action.steps() as u32;

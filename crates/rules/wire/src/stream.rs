@@ -139,6 +139,11 @@ pub enum Request {
     /// To a replica. Answered like `Export`, with the state after the first block of the latest
     /// restore that it executed.
     RestoredExport,
+    /// To a gateway, at the venue. It revokes these orders, and answers as `Revoked` is answered. One of
+    /// these `replicas` signs, if any still serves.
+    Revoke { orders: Vec<CommandId>, replicas: Vec<Key> },
+    /// To a replica of the venue. Answered by `Revoked`, whose lists name those that can never run.
+    Revoked { orders: Vec<CommandId> },
 }
 
 /// What can be asked of a ledger's certified state. `docs/state-format.md` has the answers' bytes.
@@ -319,6 +324,7 @@ pub enum Response {
         shipment: Bytes,
         newest: Option<(BlockInfo, Stamp)>,
     },
+    Revoked(Vec<SignedRevocations>),
 }
 
 impl Response {

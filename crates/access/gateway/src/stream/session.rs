@@ -17,7 +17,7 @@ use host::frame::{FrameReader, FrameWriter};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use wire::stream::{Call, Dialect, Request, Response, Resume};
-use wire::{Refusal, SignedOutcome, Topic, View, decode};
+use wire::{Refusal, SignedOutcome, SignedRevocations, Topic, View, decode};
 
 use super::relay_calls::{RelayCall, RelayCalls};
 use super::streams::{Item, Streams};
@@ -32,6 +32,7 @@ enum Answered {
     /// The view is copied only to be written, so that callers who wait together hold it once.
     Query(u64, Result<Arc<At<View>>, Refusal>),
     Outcome(u64, Result<Box<SignedOutcome>, Refusal>),
+    Revoked(u64, Result<Vec<SignedRevocations>, Refusal>),
     Evidence(u64, Result<Bytes, Refusal>),
     Relay(Box<Result<Response, Refusal>>),
 }
@@ -48,6 +49,7 @@ pub(super) struct Session {
     queries: usize,
     outcomes: usize,
     outcome_turns: Arc<Semaphore>,
+    revocations: usize,
     relay_calls: RelayCalls,
     calls: FuturesUnordered<BoxFuture<'static, Answered>>,
     streams: Streams,
@@ -77,6 +79,7 @@ impl Session {
             rooms: vec![],
             queries: 0,
             outcomes: 0,
+            revocations: 0,
             outcome_turns: Arc::new(Semaphore::new(CONNECTION_QUERIES_MAX)),
             relay_calls,
             calls,
@@ -216,6 +219,14 @@ impl Session {
                 self.calls
                     .push(answer.map(move |it| Answered::Outcome(id, it.map(Box::new))).boxed());
             }
+            Request::Revoke { .. } if self.revocations == CONNECTION_QUERIES_MAX => {
+                return Err(Refusal::Overloaded);
+            }
+            Request::Revoke { orders, replicas } => {
+                self.revocations += 1;
+                let answer = async move { upstream.revoke(&orders, &replicas).await };
+                self.calls.push(answer.map(move |it| Answered::Revoked(id, it)).boxed());
+            }
             Request::Evidence(asked) => {
                 self.queries += 1;
                 self.permit.throttle.charge(SUBSCRIPTION_COST);
@@ -256,6 +267,7 @@ impl Session {
             | Request::Notices { .. }
             | Request::Export { .. }
             | Request::OutcomeForV2 { .. }
+            | Request::Revoked { .. }
             | Request::Forward { .. }
             | Request::State
             | Request::RestoredExport
@@ -318,6 +330,10 @@ impl Session {
                 Answered::Outcome(id, answer) => {
                     self.outcomes -= 1;
                     self.answer_or_refuse(id, answer.map(|it| Response::Outcome(*it)));
+                }
+                Answered::Revoked(id, answer) => {
+                    self.revocations -= 1;
+                    self.answer_or_refuse(id, answer.map(Response::Revoked));
                 }
                 Answered::Evidence(id, answer) => {
                     self.queries -= 1;

@@ -119,6 +119,23 @@ fn an_expired_command_need_be_in_no_block_but_must_have_expired_without_running(
 }
 
 #[test]
+fn an_order_that_ran_after_it_was_revoked() {
+    let (mut world, owner) = (World::found(Span::seconds(3_600)), trader("owner"));
+    let kind = OrderKind::Limit { price: Price::whole(100) };
+    let order = NewOrder::new(MARKET, Side::Buy, Size::whole(1), kind);
+    let trade = Action::Trade { account: None, instructions: vec![Instruction::Place { order }] };
+    let order = world.sign(VENUE, &owner, trade);
+    let orders = vec![Revocation::of(order.command.deadline, order.command.id().digest)];
+    world.run(VENUE, &trader("gateway"), Action::Revoke { orders }).unwrap();
+    assert_eq!(world.submit(vec![order]), Err(Refusal::Overloaded));
+    assert!(world.tape.audit().violations.is_empty());
+
+    let last = world.tape.of(VENUE).next_back().unwrap();
+    last.effects.receipts.last_mut().unwrap().outcome = Ok(Done::Traded { results: vec![] });
+    assert!(world.tape.audit().violations.iter().any(|it| it.check == Check::RanLate));
+}
+
+#[test]
 fn an_acknowledgement_with_another_outcome() {
     caught(Check::AcknowledgementLost, |tape| {
         first_lock(tape).effects.receipts[0].outcome = Err(Refusal::Backlogged)

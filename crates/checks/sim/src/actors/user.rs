@@ -6,7 +6,7 @@ use audit::{Moment, Observation, Reading};
 use client::{At, Client, Error, Ledger};
 use host::{Host, Random};
 use wire::stream::Consistency;
-use wire::{Action, Done, InstructionResult, LedgerId, Query, SecretKey, Signed, View};
+use wire::{Action, Command, Done, InstructionResult, LedgerId, Query, SecretKey, Signed, View};
 
 use super::Stage;
 
@@ -85,6 +85,15 @@ impl User {
             }
         }
         receipt.outcome.ok()
+    }
+
+    pub(super) async fn revoke(&self, order: &Command) {
+        let (venue, id) = (self.ledger(LedgerId::VENUE), order.id());
+        let lists = venue.revoke(&[id], &venue.identities()).await.unwrap_or_default();
+        if order.action.opens_risk() && lists.iter().any(|it| it.orders.contains(&id.hash())) {
+            self.stage.logbook.count("orders revoked");
+            self.stage.logbook.did_not_run(order.request);
+        }
     }
 
     /// A linearizable read.

@@ -9,6 +9,7 @@ mod keys;
 mod proofs;
 mod proposals;
 mod resends;
+mod revocations;
 mod rewinds;
 mod versions;
 

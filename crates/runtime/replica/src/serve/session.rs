@@ -217,7 +217,7 @@ impl Session {
                 services.reads.query(reply, query, consistency, self.question(bytes).await);
             }
             // A rehearsal has the real replicas' identities, and knows nothing of the real ledger's commands.
-            Request::Outcome { .. } | Request::OutcomeForV2 { .. }
+            Request::Outcome { .. } | Request::OutcomeForV2 { .. } | Request::Revoked { .. }
                 if node.config.deployment.is_rehearsal() =>
             {
                 reply.refuse(Refusal::invalid("a rehearsal signs no outcome"));
@@ -231,6 +231,10 @@ impl Session {
                 let turn = self.question(bytes).await;
                 services.reads.signed_outcome(reply, command, Dialect::V2, turn);
             }
+            Request::Revoked { orders } => {
+                services.reads.signed_revocations(reply, orders, self.question(bytes).await);
+            }
+            Request::Revoke { .. } => reply.refuse(Refusal::invalid("only a gateway answers that")),
             Request::Subscribe { topic, resume } => {
                 self.open_feed(reply, topic, resume.map(Resume::from)).await;
             }

@@ -322,6 +322,38 @@ async fn an_order_that_a_gateway_says_it_shed_is_settled_by_a_replica_after_its_
 }
 
 #[tokio::test]
+async fn orders_that_a_gateway_withholds_as_shed_are_revoked_and_cannot_be_sent_later() {
+    let rig = Rig::start().await;
+    let liar = Liar::start(&rig, |response| match response {
+        Response::Refused(refusal @ Refusal::BadSignature) => *refusal = Refusal::Overloaded,
+        Response::Outcome(_) => *response = Response::Refused(Refusal::NotAllowed),
+        _ => {}
+    })
+    .await;
+    let instructions = vec![Instruction::Place { order: limit(Side::Buy, 1, 100) }];
+    let (key, trade) = (SecretKey::from_phrase("alice"), Action::Trade { account: None, instructions });
+    // Each file still lists only one replica, which for four of them is not the leader.
+    for kept in 0..KEYS {
+        let mut file = without_addresses(&rig);
+        for (seat, it) in file.ledgers[0].replicas.iter_mut().enumerate().filter(|it| it.0 != kept) {
+            it.identity = SecretKey::from_phrase(&format!("replaced {seat}")).public();
+        }
+        let client = liar.client_of(file);
+        let withhold_and_then_send = async || {
+            let order = client.venue().sign(&key, trade.clone()).await.unwrap();
+            let withheld = Signed { signature: Signature([1; 64]), ..order.clone() };
+            let told = client.venue().submit(withheld).await;
+            let outcome = rig.client.venue().submit(order).await.map(|it| it.outcome);
+            assert!(matches!(told, Err(Error::Unknown { .. })) || !matches!(outcome, Ok(Ok(_))));
+            (told, outcome)
+        };
+        // On a busy machine an order may expire before it is revoked.
+        let revoked = (Err(Refusal::Overloaded.into()), Ok(Err(Refusal::Overloaded)));
+        becomes(revoked, withhold_and_then_send).await;
+    }
+}
+
+#[tokio::test]
 async fn a_refusal_is_signed_by_whichever_replica_the_file_still_lists() {
     let rig = Rig::start().await;
     let gateway = Liar::start(&rig, |_| {}).await;
