@@ -113,7 +113,12 @@ impl Commands {
             }
             outcome if first.is_none() => {
                 let may_run = outcome.is_err() || !group.has_revoked(command);
-                require!(out, may_run, RanLate, "request {request} of {signer} ran after it was revoked");
+                require!(
+                    out,
+                    may_run,
+                    RanLate,
+                    "request {request} of {signer} ran after it was revoked"
+                );
                 return group.decided.insert(asked, told).is_none();
             }
             _ => first == Some(told),

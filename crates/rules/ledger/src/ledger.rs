@@ -8,10 +8,10 @@ use link::{Link, Received, Unsigned};
 use runner::Runner;
 use table::Listed;
 use wire::{
-    Action, CommandId, REVOCATIONS_MAX, Revocation, AddedLedger, Basis, BlockInfo, Bound, Change, Command, Delivery, Deployment, Done, Downtime,
-    Effects, Event, KeySet, LedgerId, LedgerView, LinkView, Message, Operation, Outcome, Payload,
-    Protocol, Query, Receipt, Refusal, ReplicaInfo, Restore, Span, Verified, Version, Versions,
-    View, latest_keys,
+    Action, AddedLedger, Basis, BlockInfo, Bound, Change, Command, CommandId, Delivery, Deployment,
+    Done, Downtime, Effects, Event, KeySet, LedgerId, LedgerView, LinkView, Message, Operation,
+    Outcome, Payload, Protocol, Query, REVOCATIONS_MAX, Receipt, Refusal, ReplicaInfo, Restore,
+    Revocation, Span, Verified, Version, Versions, View, latest_keys,
 };
 
 use crate::backlog::Backlog;
@@ -375,7 +375,8 @@ impl<R: Rules> Ledger<R> {
         let Uncounted { before, after } = self.rules.time_outage(&context, &new);
         self.links.iter_mut().for_each(|link| link.correct_time(before, after));
 
-        let commands = context.work.commands + new.iter().map(|it| it.action.steps() as u32).sum::<u32>();
+        let commands =
+            context.work.commands + new.iter().map(|it| it.action.steps() as u32).sum::<u32>();
         let work = Work { commands, messages: inbox.len() as u32, ..Work::default() };
         let mut context = self.describe_in(Context { work, ..context });
         if self.gate.ledger == LedgerId::VENUE {
@@ -458,10 +459,14 @@ impl<R: Rules> Ledger<R> {
                 let receipt = self.receipts.recall(command, stamp);
                 Ok(View::Outcome(receipt.map(|it| it.unwrap_or_else(too_late).into())))
             }
-            Query::Revoked { .. } if self.gate.ledger != LedgerId::VENUE => Err(Refusal::WrongLedger),
+            Query::Revoked { .. } if self.gate.ledger != LedgerId::VENUE => {
+                Err(Refusal::WrongLedger)
+            }
             Query::Revoked { ref orders } => {
                 Refusal::unless_within("orders", orders.len(), REVOCATIONS_MAX)?;
-                Ok(View::Revoked(orders.iter().filter(|it| self.can_never_run(it)).copied().collect()))
+                Ok(View::Revoked(
+                    orders.iter().filter(|it| self.can_never_run(it)).copied().collect(),
+                ))
             }
             Query::Mandates => Ok(View::Mandates(self.mandates().to_vec())),
             Query::Versions => Ok(View::Versions(Versions {
@@ -502,7 +507,10 @@ impl<R: Rules> Ledger<R> {
     /// Whether an order that opens risk is known not to have run, and no later block can run it.
     fn can_never_run(&self, order: &CommandId) -> bool {
         let is_barred = match order.deadline < self.last.stamp {
-            true => self.allow_for_lost_blocks(Refusal::DeadlinePassed, order.deadline) == Refusal::DeadlinePassed,
+            true => {
+                self.allow_for_lost_blocks(Refusal::DeadlinePassed, order.deadline)
+                    == Refusal::DeadlinePassed
+            }
             false => self.revoked.contains(Revocation::of(order.deadline, order.digest)),
         };
         is_barred && self.receipts.has_not_run(order)
@@ -626,7 +634,9 @@ impl<R: Rules> Ledger<R> {
         if let Action::Revoke { orders } = &command.action {
             context.work.commands += command.action.steps() as u32;
             return Ok(Verdict::Operated(match self.gate.ledger {
-                LedgerId::VENUE => self.revoked.add(orders, self.last.stamp).map(|()| Done::Accepted),
+                LedgerId::VENUE => {
+                    self.revoked.add(orders, self.last.stamp).map(|()| Done::Accepted)
+                }
                 _ => Err(Refusal::WrongLedger),
             }));
         }

@@ -25,7 +25,9 @@ impl Revoked {
     /// Revokes all of `orders`, or none.
     pub fn add(&mut self, orders: &[Revocation], now: Stamp) -> Result<(), Refusal> {
         let life = orders.iter().map(|it| it.deadline.since(now)).max().unwrap_or_default();
-        let cause = format_args!("an order can be revoked only within {REVOCATION_LIFE_MAX} of its deadline");
+        let cause = format_args!(
+            "an order can be revoked only within {REVOCATION_LIFE_MAX} of its deadline"
+        );
         Refusal::unless(life <= REVOCATION_LIFE_MAX, cause)?;
         self.forget(orders.len(), now);
         let room = if life <= REVOCATION_LIFE_SHORT { REVOKED_MAX } else { REVOKED_FOR_LONG_MAX };
@@ -56,7 +58,9 @@ impl Revoked {
 
     fn forget(&mut self, most: usize, now: Stamp) {
         for _ in 0..most {
-            let Some(&(first, ())) = self.0.get_min().filter(|it| it.0.deadline < now) else { break };
+            let Some(&(first, ())) = self.0.get_min().filter(|it| it.0.deadline < now) else {
+                break;
+            };
             self.0.remove(&first);
         }
     }

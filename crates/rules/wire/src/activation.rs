@@ -64,6 +64,7 @@ impl Action {
                 instructions.iter().map(Instruction::since).fold(ALWAYS, Version::max)
             }
             Self::Prefer { .. }
+            | Self::Revoke { .. }
             | Self::TimedReport { .. }
             | Self::FundSubAccount { .. }
             | Self::MoveCollateral { .. }

@@ -81,7 +81,12 @@ fn signed_list(deployment: DeploymentId, orders: &[Hash]) -> Vec<u8> {
 fn a_signed_list_holds_only_for_its_orders_its_deployment_and_a_listed_replica() {
     let (replica, deployment) = (SecretKey::from_phrase("replica"), DeploymentId([4; 16]));
     let (signer, request, digest) = (Key([1; 32]), RequestId([2; 16]), Hash([3; 32]));
-    let ids = Vec::from_iter((0..33).map(|it| CommandId { signer, request, deadline: Stamp(it), digest }));
+    let ids = Vec::from_iter((0..33).map(|it| CommandId {
+        signer,
+        request,
+        deadline: Stamp(it),
+        digest,
+    }));
     let [first, last] = SignedRevocations::sign_all(deployment, &ids, &replica).try_into().unwrap();
     let listed = [replica.public()];
     assert_eq!((first.orders.len(), &last.orders[..]), (32, &[ids[32].hash()][..]));

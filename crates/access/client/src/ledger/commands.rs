@@ -182,13 +182,9 @@ impl Ledger {
 
     /// The answer that a replica gives in place of a gateway's `refusal`.
     async fn confirm(&self, signed: &Signed, refusal: Refusal) -> Result<Response, Failure> {
-        if refusal == Refusal::Overloaded
-            && signed.command.action.opens_risk()
-        {
+        if refusal == Refusal::Overloaded && signed.command.action.opens_risk() {
             return match self.fate_of_shed(&signed.command).await {
-                Some(Fate::NeverRuns) => {
-                    Err(Failure { refusal: Some(refusal), in_doubt: false })
-                }
+                Some(Fate::NeverRuns) => Err(Failure { refusal: Some(refusal), in_doubt: false }),
                 Some(Fate::Decided(receipt)) => Ok(Response::Receipt(receipt)),
                 None => Err(Failure { refusal: Some(refusal), in_doubt: true }),
             };

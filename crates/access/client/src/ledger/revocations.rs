@@ -61,8 +61,9 @@ impl Ledger {
         let all = self.join_batch(orders)?.await?;
         let mut hashes = Vec::from_iter(orders.iter().map(CommandId::hash));
         hashes.sort_unstable();
-        let names_any =
-            |list: &&SignedRevocations| list.orders.iter().any(|it| hashes.binary_search(it).is_ok());
+        let names_any = |list: &&SignedRevocations| {
+            list.orders.iter().any(|it| hashes.binary_search(it).is_ok())
+        };
         let lists = Vec::from_iter(all.iter().filter(names_any).cloned());
         if lists.iter().all(|it| replicas.contains(&it.replica)) {
             return Ok(lists);
@@ -126,7 +127,8 @@ impl Ledger {
             };
             let (replicas, deployment) = (self.identities(), self.redialer().dialer().deployment);
             lists.truncate(REVOCATIONS_MAX);
-            lists.retain(|it| !self.uses_gateway() || it.is_signed_by_one_of(&replicas, deployment));
+            lists
+                .retain(|it| !self.uses_gateway() || it.is_signed_by_one_of(&replicas, deployment));
             Ok(lists.into())
         })
     }
@@ -143,7 +145,9 @@ impl Ledger {
             .partition(|it| is_within(it, REVOCATION_LIFE_SHORT));
         let commands = [near, far].into_iter().filter(|it| !it.is_empty()).map(|orders| {
             let key = SecretKey::from_seed(self.host().random.bytes());
-            self.forward_command(self.draft(key.public(), Action::Revoke { orders }, now).sign(&key))
+            self.forward_command(
+                self.draft(key.public(), Action::Revoke { orders }, now).sign(&key),
+            )
         });
         join_all(commands).await;
     }

@@ -195,7 +195,9 @@ impl Trader {
     /// As a gateway might, which sends an order that it said was shed.
     async fn trade_and_revoke(&self) {
         let trade = Action::Trade { account: None, instructions: vec![self.instruction()] };
-        let Ok(signed) = self.user.ledger(LedgerId::VENUE).sign(&self.key, trade).await else { return };
+        let Ok(signed) = self.user.ledger(LedgerId::VENUE).sign(&self.key, trade).await else {
+            return;
+        };
         let sending = async {
             dawdle(&self.user.random, *self.user.random.pick(&[20, 2_000])).await;
             self.user.submit(signed.clone()).await

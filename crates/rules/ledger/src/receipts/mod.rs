@@ -176,10 +176,10 @@ impl Receipts {
 
     /// Between blocks: whether it is certain that no block has had a command, or that one found it revoked.
     pub fn has_not_run(&self, id: &CommandId) -> bool {
-        let was_revoked = |known: Fresh| {
-            matches!(known.receipt, Seen::Earlier(it) if it.outcome == Err(Refusal::Overloaded))
-        };
-        !self.lacks_index() && !self.may_have_forgotten(id.deadline) && self.entry_of(id).is_none_or(was_revoked)
+        let was_revoked = |known: Fresh| matches!(known.receipt, Seen::Earlier(it) if it.outcome == Err(Refusal::Overloaded));
+        !self.lacks_index()
+            && !self.may_have_forgotten(id.deadline)
+            && self.entry_of(id).is_none_or(was_revoked)
     }
 
     fn entry_of(&self, id: &CommandId) -> Option<Fresh> {

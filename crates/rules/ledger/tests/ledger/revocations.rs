@@ -4,7 +4,8 @@ use super::*;
 
 fn order(venue: &mut Solo<Puppet>, reduce_only: bool) -> Signed {
     let kind = OrderKind::Limit { price: Price::whole(100) };
-    let order = NewOrder { reduce_only, ..NewOrder::new(MarketId(0), Side::Buy, Size::whole(1), kind) };
+    let order =
+        NewOrder { reduce_only, ..NewOrder::new(MarketId(0), Side::Buy, Size::whole(1), kind) };
     let trade = Action::Trade { account: None, instructions: vec![Instruction::Place { order }] };
     venue.sign(&SecretKey::from_phrase("alice"), trade)
 }
@@ -99,5 +100,8 @@ fn a_revocation_is_refused_whole_if_it_reaches_too_far_or_is_not_at_the_venue() 
     assert_eq!(listed(&venue, &[near]), []);
     let astray = revocation(&mut home, &[near]);
     assert_eq!(home.submit(astray), Err(Refusal::WrongLedger));
-    assert_eq!(home.ledger.query(&Query::Revoked { orders: vec![near] }), Err(Refusal::WrongLedger));
+    assert_eq!(
+        home.ledger.query(&Query::Revoked { orders: vec![near] }),
+        Err(Refusal::WrongLedger)
+    );
 }

@@ -80,7 +80,12 @@ impl Reads {
         _ = self.linearizable.send(Read { reply, query, purpose, _turn: turn });
     }
 
-    pub fn signed_revocations(&self, reply: Reply, orders: Vec<CommandId>, turn: OwnedSemaphorePermit) {
+    pub fn signed_revocations(
+        &self,
+        reply: Reply,
+        orders: Vec<CommandId>,
+        turn: OwnedSemaphorePermit,
+    ) {
         let (query, purpose) = (Query::Revoked { orders }, Purpose::Revoked);
         _ = self.linearizable.send(Read { reply, query, purpose, _turn: turn });
     }
@@ -255,7 +260,8 @@ fn send(node: &Node, answered: impl Iterator<Item = Ready>, feeds: &UnboundedSen
                     unreachable!("a ledger answers the query that it was asked");
                 };
                 let (deployment, key) = (node.config.deployment.id, &node.config.identity);
-                read.reply.send(Response::Revoked(SignedRevocations::sign_all(deployment, &orders, key)));
+                read.reply
+                    .send(Response::Revoked(SignedRevocations::sign_all(deployment, &orders, key)));
             }
             (Ok((at, view)), Purpose::Snapshot(topic, sequence)) => {
                 read.reply.send(Response::Snapshot { sequence, at, view });

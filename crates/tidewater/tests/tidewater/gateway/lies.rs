@@ -331,11 +331,13 @@ async fn orders_that_a_gateway_withholds_as_shed_are_revoked_and_cannot_be_sent_
     })
     .await;
     let instructions = vec![Instruction::Place { order: limit(Side::Buy, 1, 100) }];
-    let (key, trade) = (SecretKey::from_phrase("alice"), Action::Trade { account: None, instructions });
+    let (key, trade) =
+        (SecretKey::from_phrase("alice"), Action::Trade { account: None, instructions });
     // Each file still lists only one replica, which for four of them is not the leader.
     for kept in 0..KEYS {
         let mut file = without_addresses(&rig);
-        for (seat, it) in file.ledgers[0].replicas.iter_mut().enumerate().filter(|it| it.0 != kept) {
+        for (seat, it) in file.ledgers[0].replicas.iter_mut().enumerate().filter(|it| it.0 != kept)
+        {
             it.identity = SecretKey::from_phrase(&format!("replaced {seat}")).public();
         }
         let client = liar.client_of(file);
