@@ -171,7 +171,12 @@ interface Outcome {
   receipt: string;
 }
 
-const commandId = record<api.CommandId>({ signer: key, request: id, deadline: u64, digest: hex(32) });
+const commandId = record<api.CommandId>({
+  signer: key,
+  request: id,
+  deadline: u64,
+  digest: hex(32),
+});
 const outcome = record<Outcome>({
   deployment: id,
   ledger: u16,

@@ -92,10 +92,16 @@ export class Outcomes {
   }
 
   /** A gateway still has the bytes, so one that has not run can until it is revoked or `expires`. */
-  async #finalReceipt(command: Command, wasShed: boolean, expires: number): Promise<Receipt | null> {
+  async #finalReceipt(
+    command: Command,
+    wasShed: boolean,
+    expires: number,
+  ): Promise<Receipt | null> {
     const mayRevoke = wasShed && command.ledger === VENUE && opensRisk(command.action);
     const ask = async () =>
-      mayRevoke && (await this.#revocations.revoke(await idOf(command))) ? { error: SHED } : this.#receipt(command);
+      mayRevoke && (await this.#revocations.revoke(await idOf(command)))
+        ? { error: SHED }
+        : this.#receipt(command);
     let receipt = await ask();
     const waitMs = expires - performance.now();
     if (receipt || waitMs > this.gateways.patienceMs) return receipt;

@@ -917,6 +917,27 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/revoke": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /**
+         * Make the shedding of orders final
+         * @description An order that opens risk, and that a replica's list names, has not run and never will. One that no
+         *     list names has run, or could not be revoked: ask again after its deadline, and then for its outcome.
+         */
+        post: operations["revoke"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/risk": {
         parameters: {
             query?: never;
@@ -1211,6 +1232,10 @@ export interface components {
             preference: components["schemas"]["Preference"];
             /** @enum {string} */
             type: "prefer";
+        } | {
+            orders: components["schemas"]["Revocation"][];
+            /** @enum {string} */
+            type: "revoke";
         };
         /** @description A collateral ledger that joined after the founding, as the venue records it. */
         AddedLedger: {
@@ -1671,6 +1696,8 @@ export interface components {
             stated: components["schemas"]["Amount"];
             subject: components["schemas"]["Subject"];
         };
+        /** @description The first eight bytes of a command's digest. */
+        DigestPrefix: string;
         /** @description What a command that was accepted did. */
         Done: {
             /** @enum {string} */
@@ -2780,6 +2807,20 @@ export interface components {
             seizures: components["schemas"]["SeizureId"][];
             /** @enum {string} */
             type: "seizures_executed";
+        } | {
+            amount?: components["schemas"]["Amount"] | null;
+            deadline: components["schemas"]["Height"];
+            lien: components["schemas"]["LienId"];
+            owner: components["schemas"]["Key"];
+            seize_max?: components["schemas"]["Usd"] | null;
+            /** @enum {string} */
+            type: "move_requested";
+        } | {
+            deadline: components["schemas"]["Height"];
+            granted: boolean;
+            lien: components["schemas"]["LienId"];
+            /** @enum {string} */
+            type: "move_answered";
         };
         /** @description Markets and assets in the order of their ids, without their terms. */
         Names: {
@@ -3901,6 +3942,20 @@ export interface components {
          * @enum {string}
          */
         ReturnCause: "supply_cap" | "unlisted_asset" | "too_many_claims" | "too_small";
+        /** @description Names an order, which only those who have seen it can do. A collision would only refuse another. */
+        Revocation: {
+            deadline: components["schemas"]["Stamp"];
+            digest: components["schemas"]["DigestPrefix"];
+        };
+        RevocationWanted: {
+            orders: components["schemas"]["CommandId"][];
+            /** @description The identities that you can check, as for an outcome. */
+            replicas: components["schemas"]["Key"][];
+        };
+        Revoked: {
+            /** @description They may name other callers' orders too. */
+            lists: components["schemas"]["SignedRevocations"][];
+        };
         /** @description One ledger's half of a repair under version 1. */
         Rewind: {
             /**
@@ -4083,6 +4138,17 @@ export interface components {
             signature: components["schemas"]["Signature"];
             /** @description Of the last block that the replica had executed. */
             stamp: components["schemas"]["Stamp"];
+        };
+        /**
+         * @description One replica's word that no command with any of these ids has run at the venue, and that none which
+         *     opens risk ever can. It says nothing of other commands.
+         */
+        SignedRevocations: {
+            /** @description The SHA-256 hash of each encoded id. */
+            orders: components["schemas"]["Hash"][];
+            /** @description The replica's identity. */
+            replica: components["schemas"]["Key"];
+            signature: components["schemas"]["Signature"];
         };
         SigningBytes: {
             /** @description In hex. */
@@ -4404,6 +4470,10 @@ export interface components {
             /** @enum {string} */
             type: "preferences";
             value: components["schemas"]["Preferences"];
+        } | {
+            /** @enum {string} */
+            type: "revoked";
+            value: components["schemas"]["CommandId"][];
         };
         /** @description The value that an account's orders have traded. The larger of the two decides its tier. */
         Volume: {
@@ -4486,6 +4556,7 @@ export type Delivered = components['schemas']['Delivered'];
 export type Deployment = components['schemas']['Deployment'];
 export type DeploymentId = components['schemas']['DeploymentId'];
 export type Difference = components['schemas']['Difference'];
+export type DigestPrefix = components['schemas']['DigestPrefix'];
 export type Done = components['schemas']['Done'];
 export type Doubt = components['schemas']['Doubt'];
 export type Echo = components['schemas']['Echo'];
@@ -4634,6 +4705,9 @@ export type Restore = components['schemas']['Restore'];
 export type Resume = components['schemas']['Resume'];
 export type Retry = components['schemas']['Retry'];
 export type ReturnCause = components['schemas']['ReturnCause'];
+export type Revocation = components['schemas']['Revocation'];
+export type RevocationWanted = components['schemas']['RevocationWanted'];
+export type Revoked = components['schemas']['Revoked'];
 export type Rewind = components['schemas']['Rewind'];
 export type Risk = components['schemas']['Risk'];
 export type Role = components['schemas']['Role'];
@@ -4651,6 +4725,7 @@ export type Side = components['schemas']['Side'];
 export type Signature = components['schemas']['Signature'];
 export type Signed = components['schemas']['Signed'];
 export type SignedOutcome = components['schemas']['SignedOutcome'];
+export type SignedRevocations = components['schemas']['SignedRevocations'];
 export type SigningBytes = components['schemas']['SigningBytes'];
 export type Size = components['schemas']['Size'];
 export type Span = components['schemas']['Span'];
@@ -8874,6 +8949,102 @@ export interface operations {
             };
             /** @description There is no such thing */
             404: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Overloaded: wait, and resend */
+            429: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The history is damaged */
+            500: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description No answer in time: wait, and resend */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    revoke: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["RevocationWanted"];
+            };
+        };
+        responses: {
+            /** @description Make the shedding of orders final */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Revoked"];
+                };
+            };
+            /** @description The request is wrong */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The Host or Origin is not this gateway's */
+            403: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description There is no such thing */
+            404: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The body came too slowly */
+            408: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The body is too large */
+            413: {
                 headers: {
                     [name: string]: unknown;
                 };

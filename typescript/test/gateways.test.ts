@@ -36,7 +36,9 @@ test("a shed command is not resent behind the cancel that overtook it", async (c
 test("a gateway that revokes an order unasked is left", async (context) => {
   const [first, second] = [new StandIn(), new StandIn()];
   first.answer = () => "revoked";
-  const client = await first.client(context, { trustsGateway: true }, [await second.start(context)]);
+  const client = await first.client(context, { trustsGateway: true }, [
+    await second.start(context),
+  ]);
   await assert.rejects(client.order(ORDER), { code: "overloaded" });
   await client.order(ORDER);
   assert.deepEqual([first.commands.length, second.commands.length], [1, 1]);

@@ -111,7 +111,11 @@ export class StandIn {
   }
 
   /** A client of this gateway, and then of any `others`. It lasts as long as the test. */
-  async client(context: TestContext, options: Options = {}, others: string[] = []): Promise<Client> {
+  async client(
+    context: TestContext,
+    options: Options = {},
+    others: string[] = [],
+  ): Promise<Client> {
     const urls = [await this.start(context), ...others];
     const fingerprint = await sha256(deploymentBytes(DEPLOYMENT));
     const client = await Client.connect(urls, {
@@ -150,7 +154,9 @@ export class StandIn {
   async #lists(wanted: api.RevocationWanted): Promise<object | null> {
     if (!this.revoked) return null;
     const change = this.revoked.names === "another" && { request: "0".repeat(32) };
-    const orders = await Promise.all(wanted.orders.map((it) => sha256(commandIdBytes({ ...it, ...change }))));
+    const orders = await Promise.all(
+      wanted.orders.map((it) => sha256(commandIdBytes({ ...it, ...change }))),
+    );
     const bytes = revokedBytes({ deployment: DEPLOYMENT.id, orders });
     return { lists: [{ orders, ...(await signed(this.revoked.by, bytes)) }] };
   }

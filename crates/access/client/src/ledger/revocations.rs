@@ -26,6 +26,8 @@ const BATCHES_MAX: usize = 128;
 const COMMAND_TIME_MAX: Duration = Duration::from_secs(1);
 /// One deadline past a limit of the venue's fails a whole command, so this much is allowed for the clock.
 const CLOCK_ERROR: Span = Span::millis(500);
+/// A gateway of 0.2.0 slows a connection for each call that it cannot read, so it is asked this seldom.
+const OLD_SERVER_PAUSE: Duration = Duration::from_secs(5);
 
 /// Lists whose signatures are good.
 type Lists = Result<Arc<[SignedRevocations]>>;
@@ -33,6 +35,7 @@ type Lists = Result<Arc<[SignedRevocations]>>;
 pub(super) struct Batches {
     newest: Mutex<Option<Batch>>,
     room: Arc<Semaphore>,
+    misunderstood_at: Mutex<Option<Instant>>,
 }
 
 struct Batch {
@@ -44,7 +47,8 @@ struct Batch {
 
 impl Default for Batches {
     fn default() -> Self {
-        Self { newest: Mutex::default(), room: Arc::new(Semaphore::new(BATCHES_MAX)) }
+        let (newest, misunderstood_at) = Default::default();
+        Self { newest, room: Arc::new(Semaphore::new(BATCHES_MAX)), misunderstood_at }
     }
 }
 
@@ -86,6 +90,10 @@ impl Ledger {
     }
 
     fn join_batch(&self, orders: &[CommandId]) -> Result<Shared<BoxFuture<'static, Lists>>> {
+        let misunderstood_at = *self.0.revocations.misunderstood_at.lock();
+        if misunderstood_at.is_some_and(|it| it.elapsed() < OLD_SERVER_PAUSE) {
+            return Err(self.unreachable(Some("it is too old to revoke orders".into())));
+        }
         let (mut newest, now) = (self.0.revocations.newest.lock(), Instant::now());
         let starts = match &*newest {
             Some(batch) => match &mut *batch.orders.lock() {
@@ -107,7 +115,13 @@ impl Ledger {
             sleep_until(starts).await;
             let orders = gathered.lock().take().unwrap_or_default();
             let lists = timeout(CONFIRMATION_TIME_MAX, ledger.settle_batch(orders)).await;
-            lists.unwrap_or_else(|_| Err(ledger.unreachable(None)))
+            match lists {
+                Ok(Err(Error::Refused(Refusal::Malformed { cause }))) => {
+                    *ledger.0.revocations.misunderstood_at.lock() = Some(Instant::now());
+                    Err(ledger.unreachable(Some(cause)))
+                }
+                lists => lists.unwrap_or_else(|_| Err(ledger.unreachable(None))),
+            }
         });
         let lists = task.map(|it| it.map_err(Refusal::unavailable)?).boxed().shared();
         Ok(newest.insert(Batch { orders, starts, lists }).lists.clone())

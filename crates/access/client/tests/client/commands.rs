@@ -392,8 +392,8 @@ async fn an_order_that_opens_risk_has_a_short_deadline_and_is_not_resent_when_sh
 
 #[tokio::test(start_paused = true)]
 async fn an_order_that_a_new_leader_sheds_is_asked_about_after_its_deadline_and_not_resent() {
-    for (old_leader, outcome) in
-        [(Mood::Mute, Ok(Done::Accepted)), (Mood::CutOff, Err(Refusal::Overloaded.into()))]
+    for (old_leader, copies, outcome) in
+        [(Mood::Mute, 2, Ok(Done::Accepted)), (Mood::CutOff, 1, Err(Refusal::Overloaded.into()))]
     {
         let (replicas, key) = (Scripted::start().await, trader());
         replicas.script().moods[0] = old_leader;
@@ -404,7 +404,10 @@ async fn an_order_that_a_new_leader_sheds_is_asked_about_after_its_deadline_and_
             replicas.kill(0);
             replicas.elect(1);
         });
-        assert_eq!((done, replicas.script().refusals.len()), (outcome, 1));
+        // Its revocation is shed too.
+        let mut sent = replicas.script().copies.clone();
+        assert!(matches!(sent.pop().unwrap().command.action, Action::Revoke { .. }));
+        assert_eq!((done, sent.len()), (outcome, copies));
     }
 }
 
