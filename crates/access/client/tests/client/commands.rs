@@ -406,7 +406,8 @@ async fn an_order_that_a_new_leader_sheds_is_asked_about_after_its_deadline_and_
         });
         // Its revocation is shed too.
         let mut sent = replicas.script().copies.clone();
-        assert!(matches!(sent.pop().unwrap().command.action, Action::Revoke { .. }));
+        assert!(matches!(sent[copies].command.action, Action::Revoke { .. }));
+        sent.retain(|it| it.command.action.opens_risk());
         assert_eq!((done, sent.len()), (outcome, copies));
     }
 }

@@ -89,8 +89,13 @@ impl User {
 
     pub(super) async fn revoke(&self, order: &Command) {
         let (venue, id) = (self.ledger(LedgerId::VENUE), order.id());
+        let asked = self.stage.logbook.now();
         let lists = venue.revoke(&[id], &venue.identities()).await.unwrap_or_default();
-        if order.action.opens_risk() && lists.iter().any(|it| it.orders.contains(&id.hash())) {
+        // A restore loses revocations with the receipts of the same blocks.
+        if self.stage.logbook.will_survive(venue.id(), asked)
+            && order.action.opens_risk()
+            && lists.iter().any(|it| it.orders.contains(&id.hash()))
+        {
             self.stage.logbook.count("orders revoked");
             self.stage.logbook.did_not_run(order.request);
         }
