@@ -29,6 +29,10 @@ impl Version {
 
     /// Refuses a command that a ledger cannot log while it runs this version.
     pub fn require_known(self, action: &Action) -> Result<(), Refusal> {
+        // Reading each instruction would be a trip to memory.
+        if self == Self::CURRENT {
+            return Ok(());
+        }
         let (needed, active) = (action.since().number(), self.number());
         if needed <= active { Ok(()) } else { Err(Refusal::NotActivated { needed, active }) }
     }
