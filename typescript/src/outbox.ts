@@ -129,7 +129,8 @@ class Round {
     this.#inFlight.delete(id);
     this.#bytes -= entry.text.length;
     this.#lastIdByFate[fate] = Math.max(this.#lastIdByFate[fate]!, id);
-    if (report?.type === "refused" && report.reason.code === "overloaded" && !entry.isInDoubt)
+    const isOverloaded = report?.type === "refused" && report.reason.code === "overloaded";
+    if (isOverloaded && !entry.isInDoubt && opensRisk(entry.signed.command.action))
       this.onRevoked();
     entry.isInDoubt ||= fate !== Fate.TurnedAway;
     if (report) entry.report(report);

@@ -138,7 +138,8 @@ class _Copy:
 
     def refuse(self, refusal: Refused, is_by_ledger: bool = False) -> None:
         refusal.gateway = self._url
-        self.was_revoked = refusal.code == "overloaded" and self.were_others_shed
+        if refusal.code == "overloaded" and self.were_others_shed:
+            self.was_revoked = opens_risk(self.command.signed["command"]["action"])
         self.fate = _Fate.DECIDED if is_by_ledger else _Fate.TURNED_AWAY
         self.command.refused_by.add(self._url)
         if refusal.code in ELSEWHERE and not self.command.refused_by.issuperset(self._others):
