@@ -17,12 +17,15 @@ pub struct Bracket<'a> {
     after: &'a LinkEnd,
 }
 
-/// A message that one ledger had seen and the other had not.
-pub struct Flying {
-    pub message: Message,
-    /// 1 if the venue had it and the earlier state did not, -1 the other way round, and 0 if only the
-    /// later state had it.
-    pub sign: i128,
+/// Messages that every state bears out. A crash brings tens of thousands, so each is decoded only as it
+/// is used. One that means nothing is passed over, as a ledger would.
+pub struct InFlight<'a> {
+    messages: &'a [Vec<Payload>; 3],
+    /// On the lane to the venue: where they begin, what the earlier state had sent, and what the venue
+    /// had applied.
+    first: u64,
+    sent: u64,
+    applied: u64,
 }
 
 impl<'a> Bracket<'a> {
@@ -85,20 +88,33 @@ impl<'a> Bracket<'a> {
     }
 
     /// Checks the `messages` against every state, and returns those to the venue and those from it.
-    pub fn in_flight(
+    pub fn in_flight<'m>(
         &self,
         records: Selection,
-        messages: &[Vec<Payload>; 3],
-    ) -> Result<[Vec<Flying>; 2], Fault> {
+        messages: &'m [Vec<Payload>; 3],
+    ) -> Result<InFlight<'m>, Fault> {
         if !self.marks(records).iter().zip(messages).all(|(marks, run)| leads_through(run, marks)) {
             return Err(Fault::WrongMessages(self.ledger));
         }
         let (sent, applied) = (self.before.sent[0].size, self.venue.applied[0].size);
-        let sign = |position| i128::from(position < applied) - i128::from(position < sent);
-        let positions = self.positions(records)[0].clone();
-        let inbound = messages[0].iter().zip(positions.map(sign));
-        let outbound = messages[1..].iter().flatten().map(|it| (it, 1));
-        Ok([read(inbound), read(outbound)])
+        Ok(InFlight { messages, first: self.positions(records)[0].start, sent, applied })
+    }
+}
+
+impl InFlight<'_> {
+    /// Gives `take` each message to the venue, with a sign: 1 if the venue had it and the earlier state
+    /// did not, -1 the other way round, and 0 if only the later state had it.
+    pub fn each_inbound(&self, mut take: impl FnMut(Message, i128)) {
+        for (place, payload) in self.messages[0].iter().enumerate() {
+            let Ok(message) = payload.message() else { continue };
+            let position = self.first + place as u64;
+            take(message, i128::from(position < self.applied) - i128::from(position < self.sent));
+        }
+    }
+
+    /// The messages that the venue had sent and the earlier state had not applied.
+    pub fn outbound(&self) -> impl Iterator<Item = Message> {
+        self.messages[1..].iter().flatten().filter_map(|payload| payload.message().ok())
     }
 }
 
@@ -114,10 +130,4 @@ fn leads_through(run: &[Payload], marks: &[&Frontier]) -> bool {
         tree.frontier() == *mark
     };
     later.iter().all(reaches) && run.next().is_none()
-}
-
-/// A message that means nothing is passed over, as a ledger would.
-fn read<'a>(messages: impl Iterator<Item = (&'a Payload, i128)>) -> Vec<Flying> {
-    let read = messages.filter_map(|(payload, sign)| Some((payload.message().ok()?, sign)));
-    read.flat_map(|(it, sign)| it.split().map(move |message| Flying { message, sign })).collect()
 }

@@ -2,9 +2,10 @@
 
 use certified::{Fault, Record, State, records};
 use foldhash::HashMap;
+use wire::stream::Selection;
 use wire::{Amount, AssetId, Height, Key, LedgerId, Message, Seizure, SeizureId};
 
-use crate::flight::Flying;
+use crate::flight::InFlight;
 
 #[derive(Default)]
 pub struct Liens {
@@ -35,11 +36,11 @@ pub struct Holding {
 }
 
 impl Liens {
-    /// `records` are the liens of the state `before`, or only some of them.
+    /// `records` are the liens of the state `before` that are in the `selection`.
     pub fn new(
         (before, after): (&State, &State),
-        records: &[Record],
-        [inbound, outbound]: [Vec<Flying>; 2],
+        (selection, records): (Selection, &[Record]),
+        in_flight: InFlight,
     ) -> Result<Self, Fault> {
         let mut liens =
             Self { height: before.block.height.max(after.block.height), ..Self::default() };
@@ -54,12 +55,16 @@ impl Liens {
                 .by_serial
                 .insert(record.id, Lien { owner, asset, expiry, left: remaining.wide() });
         }
-        inbound.into_iter().for_each(|it| liens.add_inbound(before.ledger, it));
-        outbound.into_iter().for_each(|it| liens.add_outbound(before.ledger, it.message));
+        in_flight.each_inbound(|message, sign| {
+            if bears_on(selection, &message) {
+                message.split().for_each(|it| liens.add_inbound(before.ledger, it, sign));
+            }
+        });
+        in_flight.outbound().for_each(|it| liens.add_outbound(before.ledger, it));
         Ok(liens)
     }
 
-    fn add_inbound(&mut self, ledger: LedgerId, Flying { message, sign }: Flying) {
+    fn add_inbound(&mut self, ledger: LedgerId, message: Message, sign: i128) {
         match message {
             Message::Locked { lien, owner, asset, added, expiry } if lien.ledger == ledger => {
                 let new = Lien { owner, asset, expiry, left: 0 };
@@ -125,4 +130,10 @@ impl Liens {
         lien.left -= taken;
         (taken, lien.expiry)
     }
+}
+
+/// An account's statement says nothing of pools, so of the messages to the venue it needs only its own locks.
+fn bears_on(selection: Selection, inbound: &Message) -> bool {
+    let Selection::Owner(key) = selection else { return true };
+    matches!(inbound, Message::Locked { owner, .. } if *owner == key)
 }

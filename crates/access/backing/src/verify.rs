@@ -131,7 +131,8 @@ impl Check<'_> {
             Ok(_) if !is_confirmed => Err(Doubt::KeysUnconfirmed),
             Ok(bracket) => {
                 let records = records.get(LIENS).map_or(&[][..], Vec::as_slice);
-                Ok(Liens::new(states, records, bracket.in_flight(self.records, messages)?)?)
+                let in_flight = bracket.in_flight(self.records, messages)?;
+Ok(Liens::new(states, (self.records, records), in_flight)?)
             }
             Err(doubt) => Err(doubt),
         };
