@@ -6,7 +6,7 @@ use certified::{Fault, LinkEnd, State};
 use wire::stream::Selection;
 use wire::{Frontier, LedgerId, Message, Payload};
 
-use crate::Doubt;
+use crate::{Doubt, threads};
 
 /// One link, as the venue and the two states of the other ledger have it.
 pub struct Bracket<'a> {
@@ -93,7 +93,9 @@ impl<'a> Bracket<'a> {
         records: Selection,
         messages: &'m [Vec<Payload>; 3],
     ) -> Result<InFlight<'m>, Fault> {
-        if !self.marks(records).iter().zip(messages).all(|(marks, run)| leads_through(run, marks)) {
+        let lanes = messages.iter().zip(self.marks(records));
+        if threads::map(messages, lanes, |(run, marks)| leads_through(run, &marks)).contains(&false)
+        {
             return Err(Fault::WrongMessages(self.ledger));
         }
         let (sent, applied) = (self.before.sent[0].size, self.venue.applied[0].size);

@@ -8,9 +8,11 @@
 mod cover;
 mod flight;
 mod gather;
+mod home;
 mod liens;
 mod report;
 mod statement;
+mod threads;
 mod verify;
 
 pub use gather::{Checked, check};

@@ -1,32 +1,24 @@
 //! Checking a statement. Evidence that is not genuine is a [`Fault`], and the rest gets a [`Report`].
 
-use certified::records::LIENS;
-use certified::{AssetCount, Authentic, Fault, Record, StateProof, Valuation};
+use certified::{AssetCount, Fault, Record, Valuation};
 use wire::stream::Selection;
 use wire::{AssetId, Deployment, Height, LedgerId, Stamp, Usd};
 
 use crate::cover::{AssetSums, Sums};
-use crate::flight::Bracket;
+use crate::home::{Basis, records_in};
 use crate::liens::{Holding, Liens};
 use crate::report::{Problems, amount};
 use crate::{
-    AccountReport, AssetReport, Doubt, Form, Home, LedgerReport, Report, Statement, Verdict,
+    AccountReport, AssetReport, Doubt, Form, LedgerReport, Report, Statement, Verdict, threads,
 };
 
 struct Check<'a> {
     deployment: &'a Deployment,
     records: Selection,
-    venue: &'a Authentic<'a>,
     valuation: Valuation<'a>,
-    /// The ledgers whose keys the caller knows to be in force.
-    known: &'a [LedgerId],
-    /// The latest time at which the venue's keys are shown to have been in force.
-    venue_confirmed: Option<Stamp>,
     /// The venue first.
     ledgers: Vec<LedgerReport>,
     homes: Vec<Option<Liens>>,
-    /// The time of the oldest state or confirmation of keys so far. Only the earlier state of a home
-    /// shows that its liens were there, since the venue's keys alone can leave out later drops.
     as_of: Stamp,
     problems: Problems,
 }
@@ -52,48 +44,45 @@ impl Statement {
             return Err(Fault::malformed("it does not have a part for each collateral ledger"));
         }
         let records = records_in(&self.venue, &venue, self.records)?;
-        let mut check = Check {
+        let valuation = Valuation::of(venue.state(), deployment.protocol)?;
+        let basis = Basis {
             deployment,
             records: self.records,
             venue: &venue,
-            valuation: Valuation::of(venue.state(), deployment.protocol)?,
+            valuation: &valuation,
             known,
-            venue_confirmed: known.contains(&LedgerId::VENUE).then(|| venue.state().time()),
+        };
+        let lanes = self.homes.iter().flatten().flat_map(|home| &home.messages);
+        let parts = threads::map(lanes, self.homes.iter().zip(1..), |(home, ledger)| {
+            basis.check(LedgerId(ledger), home.as_ref())
+        });
+        let parts = parts.into_iter().collect::<Result<Vec<_>, _>>()?;
+
+        let (time, by_homes) =
+            (venue.state().time(), parts.iter().flat_map(|it| it.venue_confirmed));
+        let confirmed = known.contains(&LedgerId::VENUE).then_some(time).or(by_homes.max());
+        let times = parts.iter().flat_map(|it| &it.times).copied().chain(confirmed);
+        let mut check = Check {
+            deployment,
+            records: self.records,
+            valuation,
             ledgers: vec![],
             homes: vec![],
-            as_of: venue.state().time(),
+            as_of: times.fold(time, Stamp::min),
             problems: Problems::default(),
         };
         check.add_ledger(Some(venue.state()), Err(Doubt::KeysUnconfirmed));
-        self.homes.iter().try_for_each(|home| check.add_home(home.as_ref()))?;
-        if let Some(time) = check.venue_confirmed {
+        if confirmed.is_some() {
             check.ledgers[LedgerId::VENUE.index()].doubt = None;
-            check.as_of = check.as_of.min(time);
         }
+        parts.into_iter().for_each(|part| check.add_ledger(part.latest, part.liens));
         check.finish(&records)
     }
 }
 
-fn records_in<'a>(
-    proof: &'a StateProof,
-    state: &Authentic,
-    records: Selection,
-) -> Result<Vec<Vec<Record<'a>>>, Fault> {
-    match records {
-        Selection::None if proof.trees.is_empty() => Ok(vec![]),
-        Selection::None => Err(Fault::malformed("a short statement has records")),
-        Selection::Owner(owner) => state.records(&proof.trees, Some(&owner)),
-        Selection::All => state.records(&proof.trees, None),
-    }
-}
-
 impl Check<'_> {
-    fn next_ledger(&self) -> LedgerId {
-        LedgerId(self.ledgers.len() as u16)
-    }
-
     fn add_ledger(&mut self, latest: Option<&certified::State>, liens: Result<Liens, Doubt>) {
-        let ledger = self.next_ledger();
+        let ledger = LedgerId(self.ledgers.len() as u16);
         let listed = self.deployment.ledger(ledger);
         self.ledgers.push(LedgerReport {
             ledger,
@@ -105,55 +94,6 @@ impl Check<'_> {
             doubt: liens.as_ref().err().copied(),
         });
         self.homes.push(liens.ok());
-    }
-
-    fn add_home(&mut self, home: Option<&Home>) -> Result<(), Fault> {
-        let ledger = self.next_ledger();
-        let is_listed = self.deployment.ledger(ledger).is_ok();
-        let Some(Home { before, after, messages }) = home.filter(|_| is_listed) else {
-            self.add_ledger(None, Err(if is_listed { Doubt::Missing } else { Doubt::NotInFile }));
-            return Ok(());
-        };
-        let earlier = before.certified.verify(self.deployment, ledger)?;
-        let later = after.as_ref().map(|it| it.verify(self.deployment, ledger)).transpose()?;
-        let records = records_in(before, &earlier, self.records)?;
-        let (lag_max, mut is_confirmed) = (self.deployment.protocol.stale_after, true);
-        for state in [&earlier].into_iter().chain(&later) {
-            let (time, by_venue) = (state.state().time(), state.confirmed_at(self.venue, lag_max)?);
-            let confirmed = self.known.contains(&ledger).then_some(time).or(by_venue);
-            is_confirmed &= confirmed.is_some();
-            self.as_of = self.as_of.min(time).min(confirmed.unwrap_or(time));
-            self.venue_confirmed =
-                self.venue_confirmed.max(self.venue.confirmed_at(state, lag_max)?);
-        }
-        let states = (earlier.state(), later.as_ref().unwrap_or(&earlier).state());
-        let liens = match self.bracket(states) {
-            Ok(_) if !is_confirmed => Err(Doubt::KeysUnconfirmed),
-            Ok(bracket) => {
-                let records = records.get(LIENS).map_or(&[][..], Vec::as_slice);
-                let in_flight = bracket.in_flight(self.records, messages)?;
-Ok(Liens::new(states, (self.records, records), in_flight)?)
-            }
-            Err(doubt) => Err(doubt),
-        };
-        self.add_ledger(Some(states.1), liens);
-        Ok(())
-    }
-
-    fn bracket<'s>(
-        &'s self,
-        (before, after): (&'s certified::State, &'s certified::State),
-    ) -> Result<Bracket<'s>, Doubt> {
-        let bracket = Bracket::of(self.venue.state(), before, after)?;
-        if !bracket.begins_in_time() || !bracket.ends_in_time() {
-            return Err(Doubt::OutOfOrder);
-        }
-        // A lien that gave credit then may honestly have expired by now.
-        let height = before.block.height.max(after.block.height);
-        match self.valuation.last_lapsed(before.ledger) {
-            Some(lapsed) if height > lapsed => Err(Doubt::FarApart),
-            _ => Ok(bracket),
-        }
     }
 
     fn finish(mut self, records: &[Vec<Record>]) -> Result<Report, Fault> {
@@ -185,7 +125,7 @@ Ok(Liens::new(states, (self.records, records), in_flight)?)
         let surplus = cover.map_or(totals.fund_value, |it| it.surplus);
         let verdict = match self.problems.count {
             // Retired keys must not be able to accuse the venue either.
-            _ if self.venue_confirmed.is_none() => Verdict::Unproven,
+            _ if self.ledgers[LedgerId::VENUE.index()].doubt.is_some() => Verdict::Unproven,
             1.. => Verdict::Unbacked,
             0 if self.ledgers.iter().any(|it| it.doubt.is_some() && matters(it)) => {
                 Verdict::Unproven

@@ -6,7 +6,7 @@ use tidewater_backing::{Doubt, Statement, Verdict};
 use wire::stream::Selection;
 use wire::*;
 
-use crate::world::{VENUE, World, attest, deployment, forms, trader};
+use crate::world::{LIFE, VENUE, World, attest, deployment, forms, trader};
 
 fn busy(records: Selection) -> Statement {
     <World>::busy(records)
@@ -189,4 +189,30 @@ fn retired_keys_cannot_vouch_for_their_own_links_or_accuse_the_venue() {
     sign_with_founding_keys(&mut statement.venue.certified);
     let verdict = |known| statement.verify_knowing(&deployment(), known).unwrap().verdict;
     assert_eq!([verdict(&[]), verdict(&[VENUE])], [Verdict::Unproven, Verdict::Unbacked]);
+}
+
+#[test]
+fn a_changed_message_is_found_among_enough_to_be_checked_on_several_threads() {
+    let mut world: World = World::traded();
+    let before = world.certify_homes();
+    for home in 0..2 {
+        let lien = world.lock(home, &trader(1), 500, LIFE);
+        (0..2_000).for_each(|_| _ = world.lock(home, &trader(2), 100, LIFE));
+        world.relay_from(home);
+        let release = Action::Release { lien, amount: Some(Amount::whole(50)) };
+        world.venue.run(&trader(1), release).unwrap();
+    }
+    let (venue, after) = (world.venue.certify(), world.certify_homes());
+    let honest = world.statement(Selection::Owner(trader(1).public()), &before, &venue, &after);
+    let report = honest.verify(&deployment()).unwrap();
+    assert_eq!(report.verdict, Verdict::Backed);
+    assert!(report.assets.iter().all(|it| it.backed == Amount::whole(1_450)), "{report:?}");
+    for (home, lane) in [(0, 0), (0, 2), (1, 0), (1, 2)] {
+        let mut statement = honest.clone();
+        let messages = &mut statement.homes[home].as_mut().unwrap().messages;
+        assert!(messages[0].len() > 2_000);
+        messages[lane][0] = Payload::of(&Message::CountPayouts);
+        let fault = Fault::WrongMessages(LedgerId(home as u16 + 1));
+        assert_eq!(statement.verify(&deployment()), Err(fault));
+    }
 }

@@ -4,6 +4,7 @@ mod show;
 
 use std::io::Read;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use backing::{Checked, Report, STATEMENT_BYTES_MAX, Statement, Verdict};
 use host::Host;
@@ -150,7 +151,10 @@ impl Verify {
     fn run(self, output: Output) -> Outcome {
         let bytes = std::fs::File::open(&self.file).and_then(read_bounded);
         let bytes = bytes.map_err(|why| unusable(&self.file, why))?;
-        let report = verify(&bytes, &self.deployment.read()?)?;
+        let (deployment, began) = (self.deployment.read()?, Instant::now());
+        let report = verify(&bytes, &deployment)?;
+        let milliseconds = began.elapsed().as_secs_f64() * 1e3;
+        print_aside(format_args!("Checked {} bytes in {milliseconds:.2} ms.", bytes.len()));
         if let Some(limit) = self.age_max {
             let too_old =
                 |why| Failure::new("too_old", format!("the statement is genuine, but {why}"));
