@@ -101,6 +101,8 @@ class _Copy:
         self.id = 0
         """On the socket, where later copies have higher ones."""
         self.fate = _Fate.UNANSWERED
+        self.was_revoked = False
+        """Whether its gateway, which had the only copy, revoked it unasked."""
         self.error: Exception | None = None
         """Why its command needs another copy, if it does."""
 
@@ -136,6 +138,8 @@ class _Copy:
 
     def refuse(self, refusal: Refused, is_by_ledger: bool = False) -> None:
         refusal.gateway = self._url
+        if refusal.code == "overloaded" and self.were_others_shed:
+            self.was_revoked = opens_risk(self.command.signed["command"]["action"])
         self.fate = _Fate.DECIDED if is_by_ledger else _Fate.TURNED_AWAY
         self.command.refused_by.add(self._url)
         if refusal.code in ELSEWHERE and not self.command.refused_by.issuperset(self._others):
@@ -157,6 +161,7 @@ class _Round:
         self._last_id = dict.fromkeys(_Fate, 0)
         """Of the copies that have met each fate."""
         self.failed: list[_Copy] = []
+        self._is_over = False
 
     def is_overtaken(self, copy: _Copy) -> bool:
         return any(fate > copy.fate and id > copy.id for fate, id in self._last_id.items())
@@ -186,7 +191,7 @@ class _Round:
         self._socket, clock = socket, asyncio.get_running_loop().time
         self._moved_at = clock()
         while True:
-            while socket.is_open and not self.failed and (command := take(self._room())):
+            while socket.is_open and not self._is_over and (command := take(self._room())):
                 copy = self._copy_of(command)
                 copy.id = socket.command(command.text, copy)
             if not self._in_flight:
@@ -218,6 +223,9 @@ class _Round:
         del self._in_flight[copy]
         self._bytes -= len(copy.command.text)
         self._last_id[copy.fate] = max(self._last_id[copy.fate], copy.id)
+        if copy.was_revoked:
+            self._transport.leave(self.url)
+        self._is_over |= copy.was_revoked or copy.error is not None
         if copy.error:
             self.failed.append(copy)
         self._changed.set()

@@ -166,13 +166,25 @@ impl Receipts {
         if self.lacks_index() {
             return None;
         }
-        let known = [id.request_hash(), id.digest].map(|name| self.look_up(half(name)));
-        match known.into_iter().flatten().find(|known| known.command == half(id.digest)) {
+        match self.entry_of(id) {
             Some(Fresh { receipt: Seen::Earlier(receipt), .. }) => Some(Ok(*receipt)),
             Some(_) => None,
             None if self.may_have_forgotten(id.deadline) => Some(Err(Refusal::OutcomeForgotten)),
             None => (id.deadline < now).then_some(Err(Refusal::DeadlinePassed)),
         }
+    }
+
+    /// Between blocks: whether it is certain that no block has had a command, or that one found it revoked.
+    pub fn has_not_run(&self, id: &CommandId) -> bool {
+        let was_revoked = |known: Fresh| matches!(known.receipt, Seen::Earlier(it) if it.outcome == Err(Refusal::Overloaded));
+        !self.lacks_index()
+            && !self.may_have_forgotten(id.deadline)
+            && self.entry_of(id).is_none_or(was_revoked)
+    }
+
+    fn entry_of(&self, id: &CommandId) -> Option<Fresh> {
+        let known = [id.request_hash(), id.digest].map(|name| self.look_up(half(name)));
+        known.into_iter().flatten().find(|known| known.command == half(id.digest))
     }
 
     fn lacks_index(&self) -> bool {
