@@ -22,6 +22,8 @@ const GAIN: f64 = 0.25;
 const SURPRISE_MAX: f64 = 4.0;
 /// A kind of background work that is alone may use at least this part of an allowance.
 const ALLOWANCE_USED_MIN: f64 = 1.0 / 3.0;
+/// The quickest block is forgotten by this many microseconds a block, so in a few seconds.
+const QUICKEST_FADE: f64 = 0.1;
 
 pub struct Costs {
     /// Microseconds for a command's step, a proven message, a step of background work, a block
@@ -34,6 +36,7 @@ pub struct Costs {
     /// The part of an allowance that is used while background work is left. The rules keep some
     /// back for each kind of it.
     allowance_used: f64,
+    quickest_block: f64,
 }
 
 /// A class's commands, their steps, and those of the matching that they turned out to cause.
@@ -51,6 +54,7 @@ impl Default for Costs {
             seen: [FIRST_GUESS_STEPS; 5],
             recent: Default::default(),
             allowance_used: 1.0,
+            quickest_block: 0.0,
         }
     }
 }
@@ -89,6 +93,11 @@ impl Costs {
         self.steps[3] * f64::from(STEPS_OF_BLOCK)
     }
 
+    /// The same, but no more than a recent block took in all. Blocks of one size cannot correct a guess.
+    pub fn overhead_seen(&self) -> f64 {
+        self.of_block().min(self.quickest_block)
+    }
+
     /// A block left background work undone, and `used` that much of its `allowance`.
     pub fn learn_allowance(&mut self, used: u32, allowance: u32) {
         let part = (f64::from(used) / f64::from(allowance.max(1))).clamp(ALLOWANCE_USED_MIN, 1.0);
@@ -113,5 +122,6 @@ impl Costs {
             let learned = *cost * (1.0 + gain * error * steps * *cost / expected);
             *cost = learned.clamp(COST_MIN, COST_MAX);
         }
+        self.quickest_block = (self.quickest_block + QUICKEST_FADE).min(took as f64);
     }
 }

@@ -248,7 +248,8 @@ impl Governor {
             steps_left = steps_left.saturating_sub(steps);
         }
         (self.cut_at, self.left) = (Some(now), room - work);
-        self.late_gap = demand.lateness * LATE_GAP_MAX.min(self.costs.of_block() / LATE_OVERHEAD);
+        self.late_gap =
+            demand.lateness * LATE_GAP_MAX.min(self.costs.overhead_seen() / LATE_OVERHEAD);
         // A price in this block may make work that nobody knows of yet.
         let spare = self.left.clamp(0.0, ROOM_MIN) / self.costs.of_step(Class::Background);
         let allowance = (allowance + steps_left.min(spare as usize)) as u32;

@@ -365,13 +365,13 @@ fn blocks_grow_while_orders_are_late_if_each_has_a_cost_of_its_own() {
     let gap = |block_cost: u64, lateness| {
         let mut governor = Governor::new(0, true);
         let demand = Demand { any: true, lateness, ..Demand::default() };
-        for now in (0..=100).map(|block| block * 10_000) {
+        for now in (0..=2_000).map(|block| block * 10_000) {
             governor.cut(demand, now, |_| None);
             governor.committed(now);
             governor.executed(Stamp(now), &Work::default(), block_cost, false, now);
             (1..5).for_each(|seat| governor.followers.executed(seat, Stamp(now)));
         }
-        (governor.due(demand, 1_000_000).unwrap() - 1_000_000 + 50) / 100 * 100
+        (governor.due(demand, 20_000_000).unwrap() - 20_000_000 + 50) / 100 * 100
     };
     assert_eq!([0.0, 0.5, 1.0].map(|lateness| gap(150, lateness)), [2_000, 3_500, 7_000]);
     assert_eq!([10, 50].map(|block_cost| gap(block_cost, 1.0)), [2_000, 3_200]);
