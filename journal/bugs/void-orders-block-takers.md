@@ -7,12 +7,20 @@ is lost.
 
 **Cause.** A void order stayed in its level until it was removed, and a taker removes at most 1,000.
 
-**Fix.** With each maker that it removes, a taker takes up to 127 void orders behind it out of the level. Those are removed and announced in the background, as before.
-So one taker gets past 128,000 at one price, and the fourth gets past 500,000. Each leaves the book once, and the book is never crossed.
+**First fix.** With each maker that it removed, a taker took up to 127 void orders behind it out of the level, and marked each in its account. So it got past 128,000 at one price.
+That did nothing for many prices, cancelled groups or expiries.
 
-**Cost.** A taker that meets that many takes 7 to 20 ms, where it took under 1. A level's size can leave out a void order whose `order` event has yet to come.
+**Second fix.** The book itself notes which orders have left it, as a bit for each id, and the owner is not told. Orders of one command share a word and an owner, so a run of them
+leaves without any being read. The limit is now on work and not on orders, and covers later prices, groups and expiries. One taker gets past 1.5 million orders that were placed
+in batches, 128,000 that were placed singly, 64,000 of a group or that have expired, or 16,000 prices. Each leaves the book once, and the book is never crossed.
 
-**Still open.** More than that, or void orders at over 1,000 prices, still turn a taker away. With no limit, a few million would stop the whole venue for most of a second.
+**Cost.** A level's size can leave out a void order whose `order` event has yet to come. The audit and the tests' model of feeds had to learn that groups and expiries do this too.
+
+**Still open.** More than that still turns a taker away. With no limit, ten million would stop the whole venue for most of a second.
+
+**The stall beside it.** When 30 accounts cancelled 100,000 orders each, one block took 0.29 s, against 0.03 in version 3. Two steps took time in proportion to an account's orders,
+and accounts that take turns reach them in the same block. The first write after a cut copied the account's two indexes, 4 MB in all. And an account that was down to an eighth of its room moved
+all its orders at once. Now the indexes are shared in pages of 4 KB, and room is given back a page at a time. `cargo bench -p tidewater-venue -- mass-cancel 0.1` times it.
 
 **What failed on the way.** Passing over void orders without removing them was built, and passed the test. But with 300,000 of them each taker read them
 all, which took 5 ms, or a whole block, and is charged to nobody. A bid also rested above void offers, so the book that clients see was crossed. A lower
@@ -20,4 +28,5 @@ limit on one account's orders is avoided with more keys. A queue for each accoun
 or many accounts, and was not built.
 
 **Test.** `void_orders_do_not_keep_a_taker_from_the_makers_behind_them`, `void_orders_that_have_left_the_book_are_still_removed_and_disturb_no_open_one`.
-`no_number_of_void_orders_keeps_a_taker_from_the_makers_behind_them` is expected to fail.
+`a_taker_gets_past_the_void_orders_of_several_full_accounts`, `a_taker_gets_past_void_orders_at_thousands_of_prices`, `a_large_cancelled_group_keeps_no_taker_from_the_makers_behind_it`,
+`nor_do_thousands_of_orders_that_expire_together`.

@@ -140,11 +140,15 @@ impl Venue {
         );
         // A close for a lapse passes over its account's own orders.
         let closing = self.block.closing.filter(|_| self.is_v3() && fill.kind == FillKind::Lapse);
-        if let Some(first) = self.orders.ahead_of(&order, closing.map(|(account, _)| account)) {
+        while let Some(first) = self.orders.ahead_of(&order, closing.map(|(account, _)| account)) {
+            if self.set_aside_if_ended(first) {
+                continue;
+            }
             out.violate(
                 Check::WrongMatch,
                 format_args!("order {id} filled ahead of order {first}"),
             );
+            break;
         }
         if let Some((id, _)) = self.block.maker.replace((id, left - size)) {
             out.violate(Check::WrongMatch, format_args!("order {id} filled, and did not shrink"));
@@ -269,10 +273,11 @@ impl Venue {
 
     /// An order that comes to rest must have met all that it could.
     pub(super) fn check_uncrossed(&mut self, market: MarketId, out: &mut Findings) {
-        let [bid, ask] =
-            [Side::Buy, Side::Sell].map(|side| self.orders.best_open_price(market, side));
-        if let Some((bid, ask)) = bid.zip(ask).filter(|(bid, ask)| bid >= ask) {
-            out.violate(
+        while let Some((bid, ask, earlier)) = self.orders.crossing(market) {
+            if self.set_aside_if_ended(earlier) {
+                continue;
+            }
+            return out.violate(
                 Check::WrongMatch,
                 format_args!("market {market} has a bid at {bid} and an ask at {ask}"),
             );

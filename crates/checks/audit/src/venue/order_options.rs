@@ -228,7 +228,32 @@ impl Venue {
         others.filter(|it| !it.void).map(|it| (entry, it)).collect()
     }
 
+    /// Lets others get past an order that has expired or whose group is cancelled, and returns whether it is
+    /// one. An order whose options were never seen is taken to be, and must then never fill.
+    pub(super) fn set_aside_if_ended(&mut self, id: OrderId) -> bool {
+        let (model, now) = (&self.options, self.now.stamp);
+        let Some(Open { account, .. }) = self.orders.get(id).filter(|_| self.is_v4()) else {
+            return false;
+        };
+        let has_ended = |&Asked { options, joined, .. }: &Asked| {
+            let is_cancelled = |group| {
+                let group = model.groups.get(&account).and_then(|all| all.get(&group));
+                group.is_none_or(|it| joined <= Some(it.cancelled))
+            };
+            options.expires_at.is_some_and(|at| at <= now)
+                || options.group.is_some_and(is_cancelled)
+        };
+        let is_unseen = model.first_seen.is_none_or(|first| id < first);
+        let has_ended = model.asked.get(&id).map_or(is_unseen, has_ended);
+        if has_ended {
+            self.orders.set_aside(id);
+        }
+        has_ended
+    }
+
     fn check_not_ended(&mut self, account: Key, id: OrderId, fill: &Fill, out: &mut Findings) {
+        let was_passed = self.orders.is_set_aside(id);
+        require!(out, !was_passed, WrongMatch, "order {id} filled after others had got past it");
         let (model, now) = (&mut self.options, self.now.stamp);
         let Some(&Asked { options, joined, .. }) = model.asked.get(&id) else {
             if fill.maker && model.first_seen.is_none_or(|first| id < first) {

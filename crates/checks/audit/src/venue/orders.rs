@@ -36,6 +36,9 @@ pub struct Orders {
     /// The later turn that an order has if its amendment sent it to the back, where events cannot tell.
     #[borsh(skip)]
     other_turns: Map<OrderId, u64>,
+    /// Those that others have got past, since they expired or their group was cancelled.
+    #[borsh(skip)]
+    set_aside: BTreeSet<OrderId>,
     /// How often orders have been made void.
     #[borsh(skip)]
     voidings: u64,
@@ -236,13 +239,30 @@ impl Orders {
         }
     }
 
-    pub fn best_open_price(&mut self, market: MarketId, side: Side) -> Option<Price> {
+    /// If the best bid and ask cross: their prices, and the one that came first.
+    pub fn crossing(&mut self, market: MarketId) -> Option<(Price, Price, OrderId)> {
+        let [bid, ask] = [Side::Buy, Side::Sell].map(|side| self.best_open(market, side));
+        let (bid, ask) = bid.zip(ask).filter(|(bid, ask)| bid.0 >= ask.0)?;
+        Some((bid.0, ask.0, std::cmp::min_by_key(bid.1, ask.1, |id| self.open[id].turn)))
+    }
+
+    /// Notes that an order has left the book unannounced.
+    pub fn set_aside(&mut self, id: OrderId) {
+        self.set_aside.insert(id);
+        self.voidings += 1;
+    }
+
+    pub fn is_set_aside(&self, id: OrderId) -> bool {
+        self.set_aside.contains(&id)
+    }
+
+    fn best_open(&mut self, market: MarketId, side: Side) -> Option<(Price, OrderId)> {
         let ((mut best, _), mut id) = self.queue(market, side)?.first()?;
         if slot(&mut self.heads, market.index())[side as usize] != Some((id, self.voidings)) {
             ((best, _), id) = self.first_open(market, side, None)?;
             self.heads[market.index()][side as usize] = Some((id, self.voidings));
         }
-        Some(Price(rank(side, best)))
+        Some((Price(rank(side, best)), id))
     }
 
     /// The void orders before it may have left the book unannounced, and leave the queue.
@@ -256,10 +276,11 @@ impl Orders {
         let mut passed = vec![];
         while let Some(entry @ (_, id)) = queue.first() {
             let it = marked(&self.voided, self.open[&id]);
-            if !it.void && Some(it.account) != passed_over {
+            let is_open = !it.void && !self.set_aside.contains(&id);
+            if is_open && Some(it.account) != passed_over {
                 break;
             }
-            passed.extend((!it.void).then_some(entry));
+            passed.extend(is_open.then_some(entry));
             queue.pop(is_current(&self.open));
         }
         let first = queue.first();
@@ -325,7 +346,10 @@ impl Orders {
         let new = is_open.then_some(new);
         match (known, new) {
             (known, Some(new)) => _ = known.insert_entry(new),
-            (hash_map::Entry::Occupied(known), None) => _ = known.remove(),
+            (hash_map::Entry::Occupied(known), None) => {
+                known.remove();
+                self.set_aside.remove(&id);
+            }
             (hash_map::Entry::Vacant(_), None) => {}
         }
         let [from, to] = [old, new].map(|it| it.and_then(|it| it.place()));

@@ -145,3 +145,31 @@ fn one_that_ends_a_freeze_early() {
         |tape| change!(tape, VENUE, Event::GroupProtected { protection: Some(it), .. } => it.freeze = None),
     );
 }
+
+#[test]
+fn one_that_lets_a_buyer_past_orders_that_have_not_ended() {
+    for (price, fault) in [(101, "filled ahead of order"), (100, "has a bid at")] {
+        let mut world = long_and_short(Version::CURRENT, |_| {});
+        world.lock(&trader("buyer"), DOLLARS, 50_000, Span::hours(1));
+        world.pass(2);
+        let options = OrderOptions { group: Some(GROUP), ..Default::default() };
+        let instructions = vec![Instruction::place(limit(Side::Sell, 1, 100), options); 100];
+        for _ in 0..2 {
+            let action = Action::Trade { account: None, instructions: instructions.clone() };
+            world.run(VENUE, &trader("short"), action).unwrap();
+        }
+        world.place(&trader("short"), limit(Side::Sell, 1, 101)).unwrap();
+        world.allowance = 1;
+        instruct(&mut world, Instruction::CancelGroup { group: GROUP });
+        world.place(&trader("buyer"), limit(Side::Buy, 1, price)).unwrap();
+        assert_eq!(world.tape.audit().violations, []);
+
+        for signed in world.tape.of(VENUE).flat_map(|record| &mut record.block.commands) {
+            if let Action::Trade { instructions, .. } = &mut signed.command.action {
+                instructions.iter_mut().for_each(options_of(|it| it.group = None));
+            }
+        }
+        let report = world.tape.audit();
+        assert!(report.violations.iter().any(|it| it.detail.contains(fault)), "{report}");
+    }
+}

@@ -1,6 +1,6 @@
 //! The venue alone, on generated traffic: how long its blocks and cuts take.
 //!
-//! `cargo bench -p tidewater-venue -- [tour|cascade|worst-day|falls|makers] [SCALE] [v3]`. The scale multiplies the
+//! `cargo bench -p tidewater-venue -- [tour|cascade|worst-day|falls|makers|mass-cancel] [SCALE] [v3]`. The scale multiplies the
 //! traders and the rates. Blocks are a millisecond apart, every price moves five times a second, and
 //! a cut is made each second. Times are the thread's processor time, so that a busy machine adds
 //! little to them. Builds with the same rules print the same digest of all events and results.
@@ -33,6 +33,7 @@ fn main() -> Result<(), String> {
     for argument in std::env::args().skip(1).filter(|it| it != "--bench") {
         match (argument.as_str(), argument.parse()) {
             ("makers", _) => scenario = makers::run,
+            ("mass-cancel", _) => scenario = makers::mass_cancel,
             ("tour", _) => scenario = scenarios::tour,
             ("cascade", _) => scenario = scenarios::cascade,
             ("worst-day", _) => scenario = scenarios::worst_day,

@@ -97,3 +97,17 @@ pub fn run(scale: f64, version: Version) {
     let few = Traffic { orders_per_s: 10e3, lien_ops_per_s: 0.0, ..STEADY };
     world.phase("small blocks beside it", 5, few, CALM);
 }
+
+/// Thirty accounts cancel 99,000 orders each at once, which rest behind the crowd's at 5,000 prices.
+pub fn mass_cancel(scale: f64, version: Version) {
+    let (world, makers) = (&mut World::load(BRIEF, scale, version), 30);
+    (1..=makers).for_each(|maker| world.lock(maker, 0, 1e6));
+    time(world, "placing", makers, 990, |block| {
+        (100 * block..100 * (block + 1)).map(|it| bid(it, 0, it % 5_000)).collect()
+    });
+    let few = Traffic { orders_per_s: 1e3, lien_ops_per_s: 0.0, ..STEADY };
+    world.phase("beside them", 2, few, CALM);
+    time(world, "cancelling", makers, 1, |_| vec![Instruction::CancelAll { market: None }]);
+    world.allowance *= 5;
+    world.phase("removing them", 4, few, CALM);
+}

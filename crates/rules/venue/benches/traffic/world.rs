@@ -176,7 +176,7 @@ impl World {
         self.send(key(0), Action::Operate { operation: Box::new(operation) });
     }
 
-    fn lock(&mut self, trader: usize, asset: u16, credit: f64) {
+    pub fn lock(&mut self, trader: usize, asset: u16, credit: f64) {
         let lien = LienId { ledger: LedgerId(asset + 1), serial: self.serial };
         let expiry = Height(self.crowd.random.random_range(LIFE / 12..LIFE));
         self.serial += 1;

@@ -241,7 +241,7 @@ impl Account {
     pub fn quote_for(&self, market: MarketId, purpose: Purpose) -> Quote {
         let found = match purpose {
             Purpose::Trade => self.quotes.get(market),
-            _ => self.find_exit(market, purpose).ok().map(|place| &self.exits[place]),
+            _ => find_exit(&self.exits, market, purpose).ok().map(|place| &self.exits[place]),
         };
         found.copied().unwrap_or_else(|| {
             Quote::empty(market, purpose)
@@ -272,10 +272,6 @@ impl Account {
     #[inline]
     pub fn why_void(&self, order: &Order) -> Option<OrderChange> {
         self.quote_of(order).why_void(order.arrival)
-    }
-
-    fn find_exit(&self, market: MarketId, purpose: Purpose) -> Result<usize, usize> {
-        self.exits.binary_search_by_key(&(market, purpose), |it| (it.market, it.purpose))
     }
 
     #[inline]
@@ -321,9 +317,14 @@ impl Account {
         quote.open -= was_open;
         self.open_orders -= was_open;
         self.set_quote(quote, listings);
-        if self.orders.is_sparse() {
-            self.pack_orders();
-        }
+        self.orders.trim(|order, slot, neighbours| {
+            let (market, purpose) = (order.terms.market, order.purpose());
+            let (place, quotes) = match purpose {
+                Purpose::Trade => (self.quotes.find(market), self.quotes.items_mut()),
+                _ => (find_exit(&self.exits, market, purpose), &mut self.exits[..]),
+            };
+            quotes[place.expect("each order is in a quote")].orders.follow(slot, neighbours);
+        });
     }
 
     /// Makes its order of that id what `order` is, whether or not it has one.
@@ -342,16 +343,6 @@ impl Account {
         }
     }
 
-    /// Gives back the room of orders that have gone.
-    fn pack_orders(&mut self) {
-        let old = std::mem::take(&mut self.orders);
-        for quote in self.quotes.items_mut().iter_mut().chain(&mut self.exits) {
-            for order in old.walk(std::mem::take(&mut quote.orders)) {
-                self.orders.insert(&mut quote.orders, *order);
-            }
-        }
-    }
-
     #[inline]
     fn set_quote(&mut self, quote: Quote, listings: &Listings) {
         if quote.purpose != Purpose::Trade {
@@ -364,7 +355,7 @@ impl Account {
     }
 
     fn set_exit(&mut self, quote: Quote) {
-        match (self.find_exit(quote.market, quote.purpose), quote.is_empty()) {
+        match (find_exit(&self.exits, quote.market, quote.purpose), quote.is_empty()) {
             (Ok(place), false) => self.exits[place] = quote,
             (Ok(place), true) => _ = self.exits.remove(place),
             (Err(place), false) => self.exits.insert(place, quote),
@@ -458,6 +449,10 @@ impl Account {
         let reserved = unquoted + self.quotes.iter().map(reserved).sum();
         Exposure { reserved, ..self.add_up_positions(listings) }
     }
+}
+
+fn find_exit(exits: &[Quote], market: MarketId, purpose: Purpose) -> Result<usize, usize> {
+    exits.binary_search_by_key(&(market, purpose), |it| (it.market, it.purpose))
 }
 
 /// The open accounts. Only a proven lock opens one, and it is closed when it is empty.

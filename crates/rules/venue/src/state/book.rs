@@ -13,7 +13,6 @@ use super::trades::Trades;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Book {
-    #[borsh(skip)]
     pub depth: Depth,
     pub stops: Stops,
     pub open_interest: Size,

@@ -7,7 +7,7 @@ use wire::{MarketId, NewOrder, Size};
 use super::account::{AccountId, Accounts};
 use super::book::Book;
 use super::collections::Sorted;
-use super::depth::{Depth, Maker};
+use super::depth::Maker;
 use super::holders::{Holders, Payers};
 use super::stops::{Due, Soonest};
 
@@ -48,9 +48,9 @@ impl Books {
 
     /// Forgets what [`index`](Self::index) lists.
     pub fn drop_indexes(&mut self) {
-        let depth = Depth::default();
         for book in &mut self.markets {
-            (book.depth, book.holders) = (depth.clone(), Holders::default());
+            book.depth.index(vec![]);
+            book.holders = Holders::default();
         }
     }
 
@@ -80,8 +80,7 @@ impl Books {
         in_parallel(hands, |hand| {
             for (index, book) in hand {
                 book.holders = Holders::join(shares.iter().map(|share| &share.0[index]));
-                book.depth =
-                    Depth::of(shares.iter().flat_map(|it| &it.1[index]).copied().collect());
+                book.depth.index(shares.iter().flat_map(|it| &it.1[index]).copied().collect());
             }
         });
         Ok(())

@@ -1,23 +1,32 @@
 //! The orders that rest in one market, in price-time order.
 //!
-//! It follows from the accounts' orders, and is rebuilt on loading.
+//! It is rebuilt on loading, from the accounts' orders and the ids of those that are set aside.
 
+use std::num::NonZeroU64;
+
+use borsh::{BorshDeserialize, BorshSerialize};
 use triomphe::Arc;
-use wire::{Price, Side, Size};
+use wire::{NewOrder, Price, Side, Size};
 
 use super::account::AccountId;
 use super::ladder::Ladder;
 use super::level::{Level, Resting};
 use super::orders::Order;
+use super::set_aside::SetAside;
 
 /// It has a line of memory to itself, which every core reads and which changes only with the best prices.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 #[repr(align(64))]
 pub(crate) struct Depth {
     /// The bids and the asks. A clone shares each until it is written.
+    #[borsh(skip)]
     sides: [Arc<Levels>; 2],
-    best: [Option<Price>; 2],
+    #[borsh(skip)]
+    best: [Option<NonZeroU64>; 2],
+    set_aside: SetAside,
 }
+
+const _: () = assert!(size_of::<Depth>() == 64);
 
 #[derive(Clone, Default)]
 struct Levels {
@@ -46,23 +55,24 @@ impl Maker {
     /// An account's `order`, if that belongs on the book.
     #[inline]
     pub fn of(account: AccountId, order: &Order) -> Option<Self> {
-        let resting =
-            Resting { arrival: order.arrival, id: order.id, size: order.terms.size, account };
-        Some(Self { side: order.terms.side, price: order.resting_price()?, order: resting })
+        let NewOrder { side, size, reduce_only, .. } = order.terms;
+        let resting = Resting { arrival: order.arrival, id: order.id, size, account, reduce_only };
+        Some(Self { side, price: order.resting_price()?, order: resting })
     }
 }
 
 impl Depth {
-    pub fn of(mut makers: Vec<Maker>) -> Self {
+    /// Lists `makers` in place of what it had, but for those that are set aside.
+    pub fn index(&mut self, mut makers: Vec<Maker>) {
+        makers.retain(|it| !self.set_aside.contains(it.order.id));
         makers.sort_unstable_by_key(|it| (rank(it.side, it.price.0), it.order.arrival));
-        let mut depth = Self::default();
-        makers.iter().for_each(|maker| _ = depth.add(maker));
-        depth
+        (self.sides, self.best) = Default::default();
+        makers.iter().for_each(|maker| _ = self.add(maker));
     }
 
     #[inline]
     pub fn best_price(&self, side: Side) -> Option<Price> {
-        self.best[side as usize]
+        self.best[side as usize].map(|it| Price(it.get()))
     }
 
     /// The oldest order at the best price.
@@ -74,14 +84,15 @@ impl Depth {
     /// The order that would be met after `maker`, which need not be there any more.
     pub fn after(&self, maker: &Maker) -> Option<Maker> {
         let (side, key) = (maker.side, rank(maker.side, maker.price.0));
-        let next = self.behind(maker).next();
+        let next =
+            self.level(side, maker.price).and_then(|it| it.from(maker.order.arrival + 1).next());
+        let next = next.map(|order| Maker { order: *order, ..*maker });
         next.or_else(|| first_at(side, self.ladder(side).first_from(key + 1)?))
     }
 
-    /// The orders after `maker` at its price.
-    pub fn behind(&self, maker: &Maker) -> impl Iterator<Item = Maker> {
-        let orders = self.level(maker.side, maker.price).map(|it| it.after(maker.order.arrival));
-        orders.into_iter().flatten().map(|order| Maker { order: *order, ..*maker })
+    /// `first`, which must be on the book, and the orders after it at its price.
+    pub fn queue_from(&self, first: &Maker) -> impl Iterator<Item = &Resting> {
+        self.level(first.side, first.price).expect("it rests here").from(first.order.arrival)
     }
 
     pub fn levels(&self, side: Side) -> impl Iterator<Item = wire::Level> {
@@ -99,13 +110,29 @@ impl Depth {
     /// Puts an order in its place, and returns the size at its price.
     #[inline]
     pub fn add(&mut self, maker: &Maker) -> Size {
-        self.change(maker, maker.order.size, |level| level.insert(maker.order))
+        self.change(maker, |level| level.insert(maker.order))
     }
 
-    /// Makes an order smaller `by` so much, and returns the size at its price.
+    /// Makes an order smaller `by` so much, and returns the size at its price, unless it was set aside.
     #[inline]
-    pub fn shrink(&mut self, maker: &Maker, by: Size) -> Size {
-        self.change(maker, -by, |level| level.shrink(maker.order.arrival, by))
+    pub fn shrink(&mut self, maker: &Maker, by: Size) -> Option<Size> {
+        if !self.set_aside.contains(maker.order.id) {
+            return Some(self.change(maker, |level| level.shrink(maker.order.arrival, by)));
+        }
+        if by == maker.order.size {
+            self.set_aside.remove(maker.order.id);
+        }
+        None
+    }
+
+    /// Takes orders out of a level, from `first` on, as long as each `goes`. Returns the size that is left.
+    pub fn set_aside(&mut self, first: &Maker, mut goes: impl FnMut(&Resting) -> bool) -> Size {
+        let mut ids = vec![];
+        let size = self.change(first, |level| {
+            level.remove_from(first.order.arrival, |it| goes(it).then(|| ids.push(it.id)).is_some())
+        });
+        self.set_aside.add(&ids);
+        size
     }
 
     /// Warms what finding a level reads. Each of these follows the pointers that the last fetched.
@@ -138,15 +165,17 @@ impl Depth {
     }
 
     #[inline]
-    fn change(&mut self, maker: &Maker, by: Size, change: impl FnOnce(&mut Level)) -> Size {
+    fn change(&mut self, maker: &Maker, change: impl FnOnce(&mut Level)) -> Size {
         let (levels, mut size) = (Arc::make_mut(&mut self.sides[maker.side as usize]), Size::ZERO);
-        levels.total += by.wide();
         levels.by_rank.update(rank(maker.side, maker.price.0), |level| {
+            let before = level.size;
             change(level);
             size = level.size;
+            levels.total += (size - before).wide();
             size > Size::ZERO
         });
-        let best = levels.by_rank.first_key().map(|key| Price(rank(maker.side, key)));
+        let best =
+            levels.by_rank.first_key().and_then(|key| NonZeroU64::new(rank(maker.side, key)));
         if self.best[maker.side as usize] != best {
             self.best[maker.side as usize] = best;
         }

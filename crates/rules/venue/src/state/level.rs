@@ -19,6 +19,7 @@ pub(crate) struct Resting {
     pub id: OrderId,
     pub size: Size,
     pub account: AccountId,
+    pub reduce_only: bool,
 }
 
 type Run = VecDeque<Resting>;
@@ -39,13 +40,13 @@ impl Level {
         self.run(0).front()
     }
 
-    /// Those that arrived after `arrival`.
+    /// Those that came at `arrival` or later.
     #[inline]
-    pub fn after(&self, arrival: u64) -> impl Iterator<Item = &Resting> {
+    pub fn from(&self, arrival: u64) -> impl Iterator<Item = &Resting> {
         let place = self.place_of(arrival);
         let run = self.run(place);
         let later = (place + 1..=self.older_len()).flat_map(|place| self.run(place));
-        run.range(run.partition_point(|it| it.arrival <= arrival)..).chain(later)
+        run.range(run.partition_point(|it| it.arrival < arrival)..).chain(later)
     }
 
     #[inline]
@@ -84,6 +85,26 @@ impl Level {
             Arc::make_mut(older).remove(place);
             self.older.take_if(|older| older.is_empty());
         }
+    }
+
+    /// Removes the order that came at `arrival` and those after it, as long as each `goes`.
+    pub fn remove_from(&mut self, arrival: u64, mut goes: impl FnMut(&Resting) -> bool) {
+        let (mut place, mut goes_on) = (self.place_of(arrival), true);
+        while goes_on {
+            let is_older = place < self.older_len();
+            let run = self.run_mut(place);
+            let start = run.partition_point(|it| it.arrival < arrival);
+            let end = start + run.range(start..).take_while(|it| goes(it)).count();
+            goes_on = is_older && end == run.len();
+            let (removed, is_empty) =
+                (run.drain(start..end).map(|it| it.size).sum::<Size>(), run.is_empty());
+            self.size -= removed;
+            match self.older.as_mut().filter(|_| is_older && is_empty) {
+                Some(older) => _ = Arc::make_mut(older).remove(place),
+                None => place += 1,
+            }
+        }
+        self.older.take_if(|older| older.is_empty());
     }
 
     /// Warms both ends of the queue.
@@ -138,17 +159,17 @@ mod tests {
                 let (arrival, keep) = (random.random_range(1..600), random.random_bool(share_kept));
                 if keep && kept.insert(arrival) {
                     let (id, size, account) = (OrderId(arrival), Size(2), AccountId(1));
-                    level.insert(Resting { arrival, id, size, account });
+                    level.insert(Resting { arrival, id, size, account, reduce_only: false });
                 } else if !keep && kept.remove(&arrival) {
                     (0..2).for_each(|_| level.shrink(arrival, Size(1)));
                 }
                 assert_eq!(level.first().map(|it| &it.arrival), kept.first());
                 assert_eq!(
-                    level.after(arrival).next().map(|it| &it.arrival),
+                    level.from(arrival + 1).next().map(|it| &it.arrival),
                     kept.range(arrival + 1..).next()
                 );
             }
-            assert!(level.after(0).map(|it| &it.arrival).eq(&kept));
+            assert!(level.from(0).map(|it| &it.arrival).eq(&kept));
             assert_eq!(level.size, Size(2 * kept.len() as i64));
             runs.push(level.older_len() > 0);
         }

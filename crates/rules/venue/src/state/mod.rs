@@ -63,6 +63,7 @@ pub(crate) mod pricing;
 pub(crate) mod queue;
 pub(crate) mod quiet;
 pub(crate) mod reporting;
+pub(crate) mod set_aside;
 mod slots;
 pub(crate) mod stake;
 mod staleness;

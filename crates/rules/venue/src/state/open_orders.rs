@@ -45,10 +45,25 @@ pub(crate) struct Chain {
     pub last: Option<Slot>,
 }
 
+impl Chain {
+    /// Follows an order of its list, which has these `neighbours`, to another `slot`.
+    pub(super) fn follow(&mut self, slot: Slot, neighbours: Chain) {
+        self.first = neighbours.first.map_or(Some(slot), |_| self.first);
+        self.last = neighbours.last.map_or(Some(slot), |_| self.last);
+    }
+}
+
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 enum Cell {
-    Taken { order: Order, neighbours: Chain },
-    Vacant { next: Option<Slot> },
+    Taken {
+        order: Order,
+        neighbours: Chain,
+    },
+    /// The first vacant cell's `previous` means nothing, so that filling a cell writes to no other.
+    Vacant {
+        previous: Option<Slot>,
+        next: Option<Slot>,
+    },
 }
 
 /// It is encoded as a list of its cells, and the first that is vacant.
@@ -144,14 +159,17 @@ impl OpenOrders {
 
     /// Keeps an order on a list, which is in order of arrival.
     pub(super) fn insert(&mut self, ends: &mut Chain, order: Order) {
-        let slot = self.vacant.unwrap_or_else(|| self.grow());
-        let taken = Cell::Taken { order, neighbours: Chain::default() };
-        let Cell::Vacant { next } = std::mem::replace(self.cell_mut(slot), taken) else {
-            unreachable!("the list of vacant cells holds no order")
-        };
-        self.vacant = next;
+        let slot = self.fill_vacant(Cell::Taken { order, neighbours: Chain::default() });
         self.enlist(ends, slot, order.arrival);
         self.count(&order, slot);
+    }
+
+    #[inline]
+    fn fill_vacant(&mut self, cell: Cell) -> Slot {
+        let slot = self.vacant.unwrap_or_else(|| self.grow());
+        self.vacant = *self.vacant_mut(slot).1;
+        *self.cell_mut(slot) = cell;
+        slot
     }
 
     /// Puts `order`, which has the same names, in `slot`.
@@ -165,7 +183,9 @@ impl OpenOrders {
     }
 
     pub(super) fn remove(&mut self, ends: &mut Chain, slot: Slot) {
-        let vacant = Cell::Vacant { next: self.vacant.replace(slot) };
+        let next = self.vacant.replace(slot);
+        next.inspect(|next| *self.vacant_mut(*next).0 = Some(slot));
+        let vacant = Cell::Vacant { previous: None, next };
         let Cell::Taken { order, neighbours } = std::mem::replace(self.cell_mut(slot), vacant)
         else {
             unreachable!("the order is gone")
@@ -177,13 +197,42 @@ impl OpenOrders {
         }
     }
 
-    /// Whether so much room is vacant that the orders should be moved to a new set.
+    /// Gives back one page if most of its room is vacant, so that no removal takes long. `moved` is told of
+    /// each order that has another slot now, with its neighbours.
     #[inline]
-    pub(super) fn is_sparse(&self) -> bool {
-        self.len == 0 || self.rest.is_some() && 8 * (self.len as usize) < self.room()
+    pub(super) fn trim(&mut self, moved: impl FnMut(&Order, Slot, Chain)) {
+        if self.len == 0 {
+            *self = Self::default();
+        } else if self.rest.is_some() && 8 * (self.len as usize) < self.room() {
+            self.drop_last_page(moved);
+        }
     }
 
-    pub fn walk(&self, ends: Chain) -> impl Iterator<Item = &Order> {
+    #[cold]
+    fn drop_last_page(&mut self, mut moved: impl FnMut(&Order, Slot, Chain)) {
+        let page = (self.room() - PAGE..self.room()).map(Slot::at);
+        for slot in page.clone() {
+            let Cell::Vacant { previous, next } = *self.cell(slot) else { continue };
+            next.inspect(|next| *self.vacant_mut(*next).0 = previous);
+            match previous.filter(|_| self.vacant != Some(slot)) {
+                Some(previous) => *self.vacant_mut(previous).1 = next,
+                None => self.vacant = next,
+            }
+        }
+        for old in page {
+            let cell @ Cell::Taken { order, neighbours } = *self.cell(old) else { continue };
+            let new = self.fill_vacant(cell);
+            neighbours.first.inspect(|before| self.taken_mut(*before).1.last = Some(new));
+            neighbours.last.inspect(|after| self.taken_mut(*after).1.first = Some(new));
+            self.pages_mut().reindex(&order, |index, hash| index.replace(hash, old, new));
+            moved(&order, new, neighbours);
+        }
+        self.pages_mut().pages.pop();
+        self.rest.take_if(|rest| rest.pages.is_empty());
+    }
+
+    #[cfg(test)]
+    fn walk(&self, ends: Chain) -> impl Iterator<Item = &Order> {
         std::iter::successors(ends.first, |slot| self.neighbours(*slot).last).map(|it| &self[it])
     }
 
@@ -266,10 +315,12 @@ impl OpenOrders {
                 );
                 self.first.extend(old);
             }
-            self.first.push(Cell::Vacant { next: None });
+            self.first.push(Cell::Vacant { previous: None, next: None });
         } else {
-            let next = |place| (place + 1 < PAGE).then(|| Slot::at(room + place + 1));
-            let page = std::array::from_fn(|place| Cell::Vacant { next: next(place) });
+            let page = std::array::from_fn(|place| Cell::Vacant {
+                previous: (place > 0).then(|| Slot::at(room + place - 1)),
+                next: (place + 1 < PAGE).then(|| Slot::at(room + place + 1)),
+            });
             let rest = self.rest.get_or_insert_with(|| {
                 let (mut rest, cells) = (Pages::default(), self.first.iter().enumerate());
                 let orders =
@@ -326,6 +377,15 @@ impl OpenOrders {
             unreachable!("the order is gone")
         };
         (order, neighbours)
+    }
+
+    /// The vacant cells before and after one.
+    #[inline]
+    fn vacant_mut(&mut self, slot: Slot) -> (&mut Option<Slot>, &mut Option<Slot>) {
+        let Cell::Vacant { previous, next } = self.cell_mut(slot) else {
+            unreachable!("the list of vacant cells holds no order")
+        };
+        (previous, next)
     }
 
     #[inline]
@@ -400,15 +460,7 @@ mod tests {
         let order = NewOrder::new(MarketId(0), Side::Buy, Size(1), kind);
         let order = NewOrder { client_id: Some(client_id(arrival)), ..order };
         let (id, filled) = (OrderId(arrival), Size::ZERO);
-        Order {
-            id,
-            arrival,
-            terms: order,
-            filled,
-            retry_at: None,
-            is_set_aside: false,
-            tags: Default::default(),
-        }
+        Order { id, arrival, terms: order, filled, retry_at: None, tags: Default::default() }
     }
 
     #[test]
@@ -435,6 +487,26 @@ mod tests {
             assert!(orders.walk(ends).map(|it| &it.arrival).eq(kept.keys()));
             assert!(orders.walk_back(ends).map(|it| &it.arrival).eq(kept.keys().rev()));
             assert_eq!(orders.len() as usize, kept.len());
+        }
+    }
+
+    #[test]
+    fn room_is_given_back_a_page_at_a_time_and_no_order_is_lost() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(2);
+        let (mut orders, mut ends, mut kept) = (OpenOrders::default(), Chain::default(), vec![]);
+        for step in 0..6_000 {
+            if kept.is_empty() || random.random_bool([0.9, 0.1][step as usize / 1_000 % 2]) {
+                orders.insert(&mut ends, order(step));
+                kept.push(step);
+                continue;
+            }
+            let (gone, room) = (kept.remove(random.random_range(0..kept.len())), orders.room());
+            orders.remove(&mut ends, orders.find(OrderRef::ClientId(client_id(gone))).unwrap());
+            orders.trim(|_, slot, neighbours| ends.follow(slot, neighbours));
+            assert!(orders.room() + PAGE >= room && orders.room() <= 8 * kept.len());
+            assert!(orders.walk(ends).map(|it| &it.arrival).eq(&kept));
+            assert!(orders.walk_back(ends).map(|it| &it.arrival).eq(kept.iter().rev()));
+            assert!(kept.iter().all(|id| orders.get(OrderId(*id)).is_some()));
         }
     }
 }

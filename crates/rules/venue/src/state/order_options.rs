@@ -93,8 +93,16 @@ impl Options {
             let switch = is_past(group.cancel_at).then_some(OrderChange::DeadMansSwitch);
             group.why_cancelled(id).or(switch)
         });
-        let expired = tags.is_attached && is_past(self.attached[&id].options.expires_at);
-        with_group.or(expired.then_some(OrderChange::Expired))
+        with_group.or(self.has_expired(id, tags, now).then_some(OrderChange::Expired))
+    }
+
+    pub fn is_cancelled_or_expired(&self, id: OrderId, tags: Tags, now: Stamp) -> bool {
+        let group = tags.group.and_then(|group| self.group(group));
+        group.is_some_and(|it| it.why_cancelled(id).is_some()) || self.has_expired(id, tags, now)
+    }
+
+    fn has_expired(&self, id: OrderId, tags: Tags, now: Stamp) -> bool {
+        tags.is_attached && self.attached[&id].options.expires_at.is_some_and(|at| at <= now)
     }
 }
 

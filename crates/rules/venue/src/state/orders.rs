@@ -16,8 +16,6 @@ pub(crate) struct Order {
     /// When it is next tried, if its trigger has fired and it is still held. A reduce-only order keeps
     /// it on the book too, where it only shows that the order has fired.
     pub retry_at: Option<Stamp>,
-    /// Whether it is void, and has left the book ahead of its removal.
-    pub is_set_aside: bool,
     pub tags: Tags,
 }
 
@@ -82,7 +80,7 @@ impl Ticket {
 impl Order {
     pub fn new(ticket: Ticket, arrival: u64, retry_at: Option<Stamp>) -> Self {
         let Ticket { id, order: terms, filled, tags, .. } = ticket;
-        Self { id, arrival, terms, filled, retry_at, is_set_aside: false, tags }
+        Self { id, arrival, terms, filled, retry_at, tags }
     }
 
     pub fn ticket(&self) -> Ticket {
@@ -113,7 +111,7 @@ impl Order {
     /// Its price, if it is on the book.
     #[inline]
     pub fn resting_price(&self) -> Option<Price> {
-        limit_of(self.terms.kind).filter(|_| self.terms.trigger.is_none() && !self.is_set_aside)
+        limit_of(self.terms.kind).filter(|_| self.terms.trigger.is_none())
     }
 }
 

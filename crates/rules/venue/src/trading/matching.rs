@@ -153,8 +153,8 @@ impl Matcher<'_> {
         change: OrderChange,
     ) -> Result<(), Refusal> {
         self.require_not_spared(maker.order.account, change)?;
-        self.set_aside_void_after(maker);
         self.cancel_order(maker.order.account, order, change);
+        self.set_aside_void_after(maker);
         Ok(())
     }
 

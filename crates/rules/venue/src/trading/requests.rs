@@ -150,7 +150,7 @@ impl Edit {
     ) {
         match self {
             Self::Shrink { maker, by } => {
-                let size = book.depth.shrink(maker, *by);
+                let Some(size) = book.depth.shrink(maker, *by) else { return };
                 events.push(Event::Level { market, side: maker.side, price: maker.price, size });
             }
             Self::Hold(key, held) => {

@@ -15,13 +15,19 @@ use crate::budget::Budget;
 use crate::scopes::{AccountMut, Exchange};
 use crate::state::account::AccountId;
 use crate::state::depth::Maker;
+use crate::state::level::Resting;
 use crate::state::orders::Order;
+use crate::state::set_aside::word_of;
 use crate::state::stake::Quote;
 
 /// How many orders an account has removed in one turn. Its pages are warm after the first.
 pub(super) const REMOVALS_PER_TURN: u32 = 16;
-/// How many void orders leave the book with each maker that an incoming order removes.
-const SET_ASIDE_MAX: usize = 127;
+/// The work that goes into setting void orders aside, with each maker that an incoming order removes.
+/// The unit is an order that follows one of the same command, and so is not looked up.
+const SET_ASIDE_WORK: usize = 2_048;
+/// The work for any other order, and for each price, whose size is announced.
+const LOOKUP_WORK: usize = 16;
+const LEVEL_WORK: usize = 96;
 
 impl AccountMut<'_> {
     /// Voids the account's orders in one market or in all, and returns how many were open. The caller
@@ -134,21 +140,51 @@ impl Exchange<'_> {
 }
 
 impl Matcher<'_> {
-    /// Takes the void orders that follow `maker` out of its level. The caller must then remove that
-    /// one, which announces the level's size.
+    /// Takes the void orders that followed `maker` out of the book.
     pub(super) fn set_aside_void_after(&mut self, maker: &Maker) {
-        let behind = self.book.depth.behind(maker).take(SET_ASIDE_MAX);
-        let behind = behind.map(|it| (it, self.order_of(&it)));
-        let is_voided =
-            |(it, order): &(Maker, Order)| self.why_voided(it.order.account, order).is_some();
-        for (maker, order) in Vec::from_iter(behind.take_while(is_voided)) {
-            self.book.depth.shrink(&maker, maker.order.size);
-            self.put_order(
-                maker.order.account,
-                Some(&order),
-                Order { is_set_aside: true, ..order },
-            );
+        let mut work = 0;
+        while work < SET_ASIDE_WORK
+            && let Some(first @ Maker { side, price, .. }) = self.book.depth.after(maker)
+            && let Some(last) = self.last_void_from(&first, &mut work)
+        {
+            let size = self.book.depth.set_aside(&first, |it| it.arrival <= last.arrival);
+            self.sheet.events.push(Event::Level { market: self.id(), side, price, size });
+            work += LEVEL_WORK;
         }
+    }
+
+    /// The last of the orders that are void from `first` on at its price, as far as `work` goes.
+    fn last_void_from(&self, first: &Maker, work: &mut usize) -> Option<Resting> {
+        let (mut last, mut quote) = (None::<Resting>, Quote::default());
+        for order in self.book.depth.queue_from(first) {
+            let run = |it: &Resting| (it.account, word_of(it.id));
+            if last.is_some_and(|last| run(&last) == run(order)) {
+                *work += 1;
+            } else {
+                quote = self.traders.accounts[order.account].quote(self.id());
+                *work += LOOKUP_WORK;
+            }
+            if order.reduce_only || quote.why_void(order.arrival).is_none() {
+                *work += LOOKUP_WORK;
+                if !self.can_never_fill(order) {
+                    break;
+                }
+            }
+            last = Some(*order);
+            if *work >= SET_ASIDE_WORK {
+                break;
+            }
+        }
+        last
+    }
+
+    /// A switch that is due does not count until it has fired.
+    fn can_never_fill(&self, &Resting { account, id, .. }: &Resting) -> bool {
+        let order = self.order(account, id).expect("its owner has it");
+        let options = self.traders.accounts[account].options.as_ref();
+        self.why_voided(account, &order).is_some()
+            || options.is_some_and(|it| it.is_cancelled_or_expired(id, order.tags, self.shared.now))
+            || self.has_tripped(account, order.tags.group)
     }
 
     /// Why an account's order must not fill, if it is only waiting to be removed.

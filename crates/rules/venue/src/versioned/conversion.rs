@@ -209,7 +209,8 @@ fn market(old: &v3::listings::MarketState) -> MarketState {
 }
 
 fn book(old: &v3::listings::MarketState, orders: &v3::orders::Orders) -> Book {
-    same(&(stops(&old.book.stops, orders), old.open_interest, &old.trades, old.fund_risk))
+    let stops = stops(&old.book.stops, orders);
+    same(&(Depth::default(), stops, old.open_interest, &old.trades, old.fund_risk))
 }
 
 fn stops(old: &v3::stops::Stops, orders: &v3::orders::Orders) -> Stops {
@@ -306,15 +307,7 @@ pub(super) fn claimed(old: v3::claims::Claimed) -> Claimed {
 
 fn order(orders: &v3::orders::Orders, slot: v3::orders::Slot) -> Order {
     let v3::orders::Order { id, arrival, terms, filled, retry_at, .. } = orders[slot];
-    Order {
-        id,
-        arrival,
-        terms,
-        filled,
-        retry_at,
-        is_set_aside: orders.is_set_aside(slot),
-        tags: Tags::default(),
-    }
+    Order { id, arrival, terms, filled, retry_at, tags: Tags::default() }
 }
 
 fn repairs(old: &venue_v3::collateral::statement::Repairs) -> Repairs {

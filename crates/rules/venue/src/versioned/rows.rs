@@ -90,6 +90,13 @@ impl Part for AccountRows {
             self.depths.resize_with(self.depths.len().max(market + 1), Depth::default);
             self.depths[market].add(&maker);
         }
+        let slots = |it: &v3::stake::Quote| orders.walk(v3::orders::List::Account, it.orders);
+        let slots = accounts.list[row].quotes.iter().flat_map(slots);
+        for slot in slots.filter(|it| orders.is_set_aside(*it)) {
+            let order = account.orders().get(orders[slot].id).expect("it has been converted");
+            let maker = Maker::of(id, order).expect("only a resting order is set aside");
+            self.depths[order.terms.market.index()].set_aside(&maker, |it| it.id == order.id);
+        }
         None
     }
 }

@@ -76,10 +76,10 @@ fn a_large_group_stops_filling_at_once_and_is_removed_within_the_allowance() {
     assert!((380..=400).contains(&groups(&desk).len()));
     desk.instruct('A', quote(BTC, Buy, "99.5")).unwrap();
     desk.instruct('B', taker(BTC, Sell, "2")).unwrap();
-    assert_eq!(
-        (desk.trades(), groups(&desk)),
-        (vec![(FillKind::Order, n("1"), n("99.5"))], vec![])
-    );
+    assert_eq!(desk.trades(), [(FillKind::Order, n("1"), n("99.5"))]);
+    assert_eq!(desk.book(BTC).bids, []);
+    desk.finish_work();
+    assert_eq!(groups(&desk), []);
 }
 
 #[test]
@@ -147,9 +147,7 @@ fn groups_need_a_deposit_and_do_not_outlast_it() {
     assert_eq!(desk.account('A').groups.len(), 1);
 }
 
-/// A known issue: the book does not know an order's group, so a taker meets each cancelled one.
 #[test]
-#[should_panic = "the taker was shut out"]
 fn a_large_cancelled_group_keeps_no_taker_from_the_makers_behind_it() {
     let mut desk = traders();
     for _ in 0..15 {
@@ -159,4 +157,22 @@ fn a_large_cancelled_group_keeps_no_taker_from_the_makers_behind_it() {
     desk.allowance = 1;
     desk.run('A', trade([Instruction::CancelGroup { group: GROUP }])).unwrap();
     assert_eq!(code(desk.place('C', market_order(Sell, "1"))), "ok", "the taker was shut out");
+}
+
+#[test]
+fn nor_do_thousands_of_orders_that_expire_together() {
+    let mut desk = traders();
+    let expires_at = Some(desk.now.after(Span::seconds(10)));
+    let options = OrderOptions { expires_at, ..OrderOptions::default() };
+    for _ in 0..15 {
+        desk.run('A', trade([Instruction::place(limit(Buy, "0.1", "100"), options); 100])).unwrap();
+    }
+    desk.place('B', limit(Buy, "1", "100")).unwrap();
+    desk.allowance = 1;
+    desk.wait(Span::seconds(10));
+    assert!(desk.risk().open_orders > 1_100);
+    assert_eq!(code(desk.place('C', market_order(Sell, "1"))), "ok", "the taker was shut out");
+    (desk.venue, desk.allowance) = (reload(&desk.venue), 1_000);
+    desk.finish_work();
+    assert_eq!((desk.book(BTC).bids, desk.risk().open_orders), (vec![], 0));
 }

@@ -40,6 +40,10 @@ struct Rebuilt {
     orders: BTreeMap<OrderId, NewOrder>,
     void: BTreeSet<OrderId>,
     protective: BTreeSet<OrderId>,
+    /// The groups that this block cancelled, each with every order that the account had then.
+    cancelled: BTreeSet<(Option<GroupId>, OrderId)>,
+    /// The orders that have expired or were cancelled with their group.
+    ended: BTreeSet<OrderId>,
     announced: bool,
     /// What it held of each asset before it locked more at a price in doubt.
     before_fall: BTreeMap<AssetId, i128>,
@@ -59,6 +63,7 @@ impl Shadow {
         for (key, rebuilt) in &mut self.accounts {
             let account = desk.account_of(*key);
             rebuilt.check(&account, &listings, &self.fallen);
+            rebuilt.note_ended(&account.order_options, desk.now);
             if *key == Key::FUND {
                 fund_balance = account.margin.balance;
                 continue;
@@ -166,6 +171,10 @@ impl Shadow {
                     |id: &OrderId| change == OrderChange::DeadMansSwitch && protective.contains(id);
                 void.extend(voided.map(|(id, _)| *id).filter(|id| !stays(id)));
             }
+            Event::GroupCancelled { account, group, .. } => {
+                let Rebuilt { orders, cancelled, .. } = self.of(account);
+                cancelled.extend(orders.keys().map(|id| (Some(group), *id)));
+            }
             Event::Level { market, side, price, size } => {
                 self.levels.remove(&(market, side, price));
                 self.levels.extend((size > Size::ZERO).then_some(((market, side, price), size)));
@@ -268,7 +277,11 @@ impl Shadow {
                 let level = (market, order.side, price);
                 *all.entry(level).or_default() += order.size;
                 *open.entry(level).or_default() +=
-                    if account.void.contains(id) { Size::ZERO } else { order.size };
+                    if account.void.contains(id) || account.ended.contains(id) {
+                        Size::ZERO
+                    } else {
+                        order.size
+                    };
             }
         }
         let book = desk.book(market);
@@ -289,6 +302,15 @@ impl Shadow {
 }
 
 impl Rebuilt {
+    fn note_ended(&mut self, all: &[OpenOptions], now: Stamp) {
+        let cancelled = std::mem::take(&mut self.cancelled);
+        let ended = all.iter().filter(|it| {
+            cancelled.contains(&(it.options.group, it.order))
+                || it.options.expires_at.is_some_and(|at| at <= now)
+        });
+        self.ended.extend(ended.map(|it| it.order));
+    }
+
     fn fill(&mut self, fill: &Fill) {
         assert!(fill.order.is_none_or(|id| !self.void.contains(&id)), "a void order filled");
         self.cash += fill.realised - fill.fee;

@@ -46,7 +46,7 @@ fn cancel_all_takes_effect_at_once_and_removes_only_so_many_orders_a_block() {
 
     desk.place('B', limit(Sell, "1", "102")).unwrap();
     desk.place('C', market_order(Buy, "1")).unwrap();
-    assert_eq!(desk.work.matching, 15);
+    assert_eq!(desk.work.matching, 3);
     assert_eq!((desk.position('A'), desk.position('B')), (n("0"), n("-1")));
 }
 
@@ -252,18 +252,31 @@ fn void_orders_do_not_keep_a_taker_from_the_makers_behind_them() {
     assert_eq!(code(desk.place('A', market_order(Buy, "1"))), "ok", "the taker was shut out");
 }
 
-/// A known issue: an order takes only so many void ones out of the book.
 #[test]
-#[should_panic = "the taker was shut out"]
-fn no_number_of_void_orders_keeps_a_taker_from_the_makers_behind_them() {
+fn a_taker_gets_past_the_void_orders_of_several_full_accounts() {
     let mut desk = behind_void_orders(&['C', 'D'], 700);
-    let first = code(desk.place('A', market_order(Buy, "1")));
-    if first != "ok" {
-        assert_eq!((first, desk.work.matching), ("market_busy", 1_000));
-        desk.place('A', market_order(Buy, "1")).unwrap();
-    }
+    assert_eq!(code(desk.place('A', market_order(Buy, "1"))), "ok", "the taker was shut out");
     assert_eq!(['B', 'C', 'D'].map(|name| desk.position(name)), ["-1", "0", "0"].map(n));
-    assert_eq!(first, "ok", "the taker was shut out");
+    assert!(desk.work.matching < 140, "it would get past a million");
+}
+
+#[test]
+fn a_taker_gets_past_void_orders_at_thousands_of_prices() {
+    let mut desk = Desk::with(|it| it.markets[BTC.index()].tick = n("0.0001"));
+    ['A', 'B', 'C'].into_iter().for_each(|name| _ = desk.lock(name, USD, "1000000"));
+    let ask = |ticks: u64| {
+        let kind = OrderKind::Limit { price: Price(100_000_000 + 100 * ticks) };
+        Instruction::Place { order: NewOrder::new(BTC, Sell, n("1"), kind) }
+    };
+    for hundred in 0..30 {
+        desk.run('C', trade((100 * hundred..100 * (hundred + 1)).map(ask))).unwrap();
+    }
+    desk.place('B', limit(Sell, "2", "101")).unwrap();
+    assert_eq!(desk.risk().open_orders, 3_001);
+    desk.allowance = 1;
+    desk.run('C', trade([CANCEL_ALL])).unwrap();
+    assert_eq!(code(desk.place('A', market_order(Buy, "1"))), "ok", "the taker was shut out");
+    assert_eq!(desk.book(BTC).asks, [Level { price: n("101"), size: n("1") }]);
 }
 
 #[test]
