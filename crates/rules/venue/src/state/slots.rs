@@ -108,7 +108,7 @@ impl Slots {
 
     #[inline]
     fn put(&mut self, entry: (u32, Slot)) {
-        let free = self.places_from(entry.0 as usize).find(|place| *self.entry(*place).is_none());
+        let free = self.places_from(entry.0 as usize).find(|place| self.entry(*place).is_none());
         self.set(free.expect("half are free"), Some(entry));
     }
 
