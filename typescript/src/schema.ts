@@ -1358,7 +1358,7 @@ export interface components {
         };
         BackingReport: {
             account?: components["schemas"]["BackingAccount"] | null;
-            /** @description The time of the oldest state in the statement. */
+            /** @description The time of the oldest state in the statement, or of the oldest confirmation of keys. */
             as_of: components["schemas"]["Stamp"];
             assets: components["schemas"]["BackingAsset"][];
             /**
@@ -2780,6 +2780,20 @@ export interface components {
             seizures: components["schemas"]["SeizureId"][];
             /** @enum {string} */
             type: "seizures_executed";
+        } | {
+            amount?: components["schemas"]["Amount"] | null;
+            deadline: components["schemas"]["Height"];
+            lien: components["schemas"]["LienId"];
+            owner: components["schemas"]["Key"];
+            seize_max?: components["schemas"]["Usd"] | null;
+            /** @enum {string} */
+            type: "move_requested";
+        } | {
+            deadline: components["schemas"]["Height"];
+            granted: boolean;
+            lien: components["schemas"]["LienId"];
+            /** @enum {string} */
+            type: "move_answered";
         };
         /** @description Markets and assets in the order of their ids, without their terms. */
         Names: {
