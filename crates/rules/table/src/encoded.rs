@@ -28,6 +28,8 @@ pub(crate) struct Encoder<T> {
     table: u16,
     /// Returns how many bytes are left free, if the row fits.
     encode: fn(&T, &mut [u8]) -> Option<usize>,
+    /// Copies a row that does not fit, to be encoded later.
+    copy: fn(&T) -> T,
     full: Vec<Vec<u8>>,
     buffer: Vec<u8>,
     used: usize,
@@ -66,12 +68,12 @@ impl<const IS_SHORT: bool> io::Write for Room<'_, IS_SHORT> {
 }
 
 impl<T> Encoder<T> {
-    pub fn new(table: u16, is_short: bool) -> Self
+    pub fn new(table: u16, is_short: bool, copy: fn(&T) -> T) -> Self
     where
         T: BorshSerialize,
     {
         let encode = if is_short { encode_in::<true, T> } else { encode_in::<false, T> };
-        Self { table, encode, full: vec![], buffer: vec![], used: 0 }
+        Self { table, encode, copy, full: vec![], buffer: vec![], used: 0 }
     }
 
     /// An empty one for the same table.
@@ -80,7 +82,7 @@ impl<T> Encoder<T> {
     }
 
     /// Returns false, and adds nothing, if `item` is too large.
-    pub fn push(&mut self, row: u32, item: &T) -> bool {
+    fn push(&mut self, row: u32, item: &T) -> bool {
         if self.buffer.len() - self.used < HEADER_BYTES + ROW_BYTES_MAX {
             self.seal();
             self.buffer = vec![0; BUFFER_BYTES];
@@ -103,6 +105,19 @@ impl<T> Encoder<T> {
 
     pub fn take_full(&mut self) -> Vec<Vec<u8>> {
         std::mem::take(&mut self.full)
+    }
+}
+
+/// Has the first of `encoders` take a row. Returns a copy if there is none, or the row is too large.
+#[inline]
+pub(crate) fn encode_or_copy<T: Clone>(
+    encoders: &mut [Encoder<T>],
+    row: u32,
+    item: &T,
+) -> Option<(u32, T)> {
+    match encoders.first_mut() {
+        Some(encoder) => (!encoder.push(row, item)).then(|| (row, (encoder.copy)(item))),
+        None => Some((row, item.clone())),
     }
 }
 

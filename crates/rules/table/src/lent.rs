@@ -7,7 +7,7 @@
 use std::ops::{Index, IndexMut};
 
 use crate::bits::Bits;
-use crate::encoded::Encoder;
+use crate::encoded::{Encoder, encode_or_copy};
 use crate::table::CHUNK;
 use crate::{Row, prefetch};
 
@@ -117,8 +117,8 @@ impl<'a, T: Row> Lent<'a, T> {
         }
         let encoders = std::mem::take(&mut self.encoders);
         (self.duties.warm_lists)(&self[row]);
-        if !encoders.first_mut().is_some_and(|encoder| encoder.push(row, &self[row])) {
-            self.writes.old.push((row, self[row].clone()));
+        if let Some(old) = encode_or_copy(encoders, row, &self[row]) {
+            self.writes.old.push(old);
         }
         self.encoders = encoders;
     }

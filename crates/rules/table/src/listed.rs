@@ -196,7 +196,8 @@ impl<T: Row + Sync + BorshSerialize + BorshDeserialize> StoredTable for Table<T>
     }
 
     fn owe_changes(&mut self, ticket: &Ticket, number: u16, part: Part) -> Bits {
-        Table::owe_changes(self, ticket, Encoder::new(number, self.is_short), part)
+        let copy = self.copy_for_cut.unwrap_or(T::clone);
+        Table::owe_changes(self, ticket, Encoder::new(number, self.is_short, copy), part)
     }
 
     fn encode(

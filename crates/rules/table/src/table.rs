@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use runner::Runner;
 
 use crate::bits::{Bits, NO_ROWS, Part};
-use crate::encoded::Encoder;
+use crate::encoded::{Encoder, encode_or_copy};
 use crate::lent::{Duties, Owed};
 use crate::{Lent, Writes, prefetch};
 
@@ -35,6 +35,7 @@ pub struct Table<T> {
     pub(crate) warm_lists: fn(&T),
     /// Whether a cut holds its rows with [short](crate::Short) integers.
     pub(crate) is_short: bool,
+    pub(crate) copy_for_cut: Option<fn(&T) -> T>,
 }
 
 /// Who must hear of a table's writes.
@@ -80,9 +81,7 @@ impl<T: Row> Reader<T> {
     }
 
     fn copy(&mut self, row: u32, item: &T) {
-        if !self.encoders.first_mut().is_some_and(|encoder| encoder.push(row, item)) {
-            self.copied.push((row, item.clone()));
-        }
+        self.copied.extend(encode_or_copy(&mut self.encoders, row, item));
     }
 }
 
@@ -134,7 +133,14 @@ impl<T: Row> Tracking<T> {
 impl<T> Default for Table<T> {
     fn default() -> Self {
         let tracking = Tracking::default();
-        Self { chunks: vec![], len: 0, tracking, warm_lists: |_| (), is_short: false }
+        Self {
+            chunks: vec![],
+            len: 0,
+            tracking,
+            warm_lists: |_| (),
+            is_short: false,
+            copy_for_cut: None,
+        }
     }
 }
 
@@ -191,6 +197,12 @@ impl<T: Row> Table<T> {
 
     pub fn iter(&self) -> impl Iterator<Item = &T> {
         self.chunks.iter().flat_map(|chunk| chunk.iter()).take(self.len as usize)
+    }
+
+    /// Has cuts `copy` a row that is too large to encode at once, in place of cloning it. The copy need only
+    /// have the same encoding.
+    pub fn copy_for_cuts_with(&mut self, copy: fn(&T) -> T) {
+        self.copy_for_cut = Some(copy);
     }
 
     /// Starts fetching a row from memory.
@@ -320,7 +332,7 @@ impl<T: Row> Table<T> {
             runner.run(rows.chunks(share).zip(encoders.iter_mut()).collect(), |(rows, encoder)| {
                 let mut large = vec![];
                 read_rows(chunks, rows, warm_lists, |row, item| {
-                    large.extend((!encoder.push(row, item)).then(|| (row, item.clone())));
+                    large.extend(encode_or_copy(std::slice::from_mut(encoder), row, item));
                 });
                 large
             });

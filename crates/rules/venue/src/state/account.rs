@@ -471,6 +471,8 @@ pub(crate) struct Accounts {
 
 impl Accounts {
     pub fn tables(&mut self) -> [Listed<'_>; 2] {
+        self.list
+            .copy_for_cuts_with(|it| Account { orders: it.orders.without_indexes(), ..it.clone() });
         [Listed::stored_with_lists(&mut self.list, Account::warm_lists), self.ids.listed()]
     }
 

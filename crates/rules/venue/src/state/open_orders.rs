@@ -139,6 +139,13 @@ impl OpenOrders {
         self.len
     }
 
+    /// A copy that can only be encoded. If it shared the indexes, the next write would have to copy them.
+    pub(super) fn without_indexes(&self) -> Self {
+        let bare =
+            |it: &Arc<Pages>| Arc::new(Pages { pages: it.pages.clone(), ..Pages::default() });
+        Self { first: self.first.clone(), rest: self.rest.as_ref().map(bare), ..*self }
+    }
+
     /// In no particular order.
     pub fn iter(&self) -> impl Iterator<Item = &Order> {
         self.cells().filter_map(Cell::order)
