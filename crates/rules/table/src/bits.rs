@@ -36,6 +36,12 @@ impl Bits {
         self.0.get((row / WORD) as usize).is_some_and(|word| word & bit(row) != 0)
     }
 
+    #[inline]
+    pub fn warm(&self, row: u32) {
+        self.0.get((row / WORD) as usize).inspect(|word| crate::prefetch(*word));
+    }
+
+    #[inline]
     pub fn insert(&mut self, row: u32) {
         self.0[(row / WORD) as usize] |= bit(row);
     }

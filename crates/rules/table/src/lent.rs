@@ -11,6 +11,9 @@ use crate::encoded::{Encoder, encode_or_copy};
 use crate::table::CHUNK;
 use crate::{Row, prefetch};
 
+/// Room for this many first writes is made at once, which is enough for most shards.
+const WRITES_ROOM: usize = 128;
+
 /// The rows from one number up to another.
 pub struct Lent<'a, T> {
     first: u32,
@@ -96,6 +99,18 @@ impl<'a, T: Row> Lent<'a, T> {
     #[inline]
     pub fn warm(&self, row: u32) {
         prefetch(&self[row]);
+        self.duties.settled.inspect(|settled| settled.warm(row));
+        if let Owed::Rows(owed) = self.duties.owed {
+            owed.warm(row);
+        }
+    }
+
+    /// Starts fetching a row's lists if a write would copy them, after [`warm`](Self::warm).
+    #[inline]
+    pub fn warm_owed(&self, row: u32) {
+        if matches!(self.duties.owed, Owed::Rows(owed) if owed.contains(row)) {
+            (self.duties.warm_lists)(&self[row]);
+        }
     }
 
     pub fn writes(self) -> Writes<T> {
@@ -109,6 +124,7 @@ impl<'a, T: Row> Lent<'a, T> {
         let Err(place) = (if is_last { Err(rows.len()) } else { rows.binary_search(&row) }) else {
             return;
         };
+        rows.reserve(if rows.is_empty() { WRITES_ROOM } else { 1 });
         rows.insert(place, row);
         match self.duties.owed {
             Owed::Nothing => return,

@@ -8,11 +8,19 @@ const PREFETCH_BYTES_MAX: usize = 3_072;
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {
     let start = std::ptr::from_ref(value).cast::<u8>();
-    let skew = start.addr() % LINE_BYTES;
     let bytes = size_of_val(value).min(PREFETCH_BYTES_MAX);
-    for offset in (0..if bytes > 0 { skew + bytes } else { 0 }).step_by(LINE_BYTES) {
-        prefetch_line(start.wrapping_add(offset).wrapping_sub(skew));
+    // The count depends only on the size, so most types need no loop and no branch.
+    (0..bytes.div_ceil(LINE_BYTES))
+        .for_each(|line| prefetch_line(start.wrapping_add(line * LINE_BYTES)));
+    if bytes > align_of_val(value) && align_of_val(value) < LINE_BYTES {
+        prefetch_line(start.wrapping_add(bytes - 1));
     }
+}
+
+/// The same for only its first line.
+#[inline]
+pub fn prefetch_start<T>(value: &T) {
+    prefetch_line(value);
 }
 
 #[inline]

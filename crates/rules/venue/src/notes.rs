@@ -15,7 +15,6 @@ pub(crate) enum Queued<'a> {
 }
 
 /// A shard's changes to the queues.
-#[derive(Default)]
 pub(crate) struct Notes {
     touched: Vec<AccountId>,
     others: Vec<(AccountId, Note)>,
@@ -56,6 +55,11 @@ impl Queued<'_> {
 }
 
 impl Notes {
+    /// With room for a shard of so many `items`.
+    pub fn with_room(items: usize) -> Self {
+        Self { touched: Vec::with_capacity(items), others: Vec::with_capacity(2 * items) }
+    }
+
     pub fn apply(mut self, queues: &mut Queues) {
         queues.touched.append(&mut self.touched);
         self.others.into_iter().for_each(|(id, note)| note(queues, id));

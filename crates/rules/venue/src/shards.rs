@@ -109,7 +109,7 @@ impl Traders {
         let runs =
             context.runner.split(items, T::steps, |one, next| one.account() == next.account());
         if runs.len() == 1 {
-            let (mut rows, mut notes) = (accounts.rows().lend(1), Notes::default());
+            let (mut rows, mut notes) = (accounts.rows().lend(1), Notes::with_room(items.len()));
             let (own_rows, own_notes) = (&mut rows, &mut notes);
             let mut shard =
                 Shard { shared, accounts: own_rows, claims, queues, notes: own_notes, totals };
@@ -129,7 +129,7 @@ impl Traders {
         });
         let before = totals.for_shard();
         let done = context.in_shards(shards.collect(), |context, (items, mut rows, mut claims)| {
-            let (mut notes, mut totals) = (Notes::default(), before.clone());
+            let (mut notes, mut totals) = (Notes::with_room(items.len()), before.clone());
             let mut shard = Shard {
                 shared,
                 accounts: &mut rows,
@@ -204,6 +204,12 @@ impl Shard<'_, '_> {
         self.accounts.warm(id.0);
     }
 
+    /// Warms what a cut must copy before the account is written, after [`warm_row`](Self::warm_row).
+    #[inline]
+    pub fn warm_owed(&self, id: AccountId) {
+        self.accounts.warm_owed(id.0);
+    }
+
     /// One stage of fetching what judging an account and changing its claims will read.
     #[inline]
     pub fn warm_with_claims(&self, stage: usize, id: AccountId) {
@@ -219,6 +225,7 @@ impl Shard<'_, '_> {
             self.warm_row(id);
         } else {
             self.accounts[id.0].warm_standing(&self.shared.listings);
+            self.warm_owed(id);
         }
     }
 }

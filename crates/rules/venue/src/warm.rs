@@ -3,7 +3,7 @@
 //! The state is far larger than any cache, so execution would mostly wait for memory. Each step of an
 //! order needs the one before. So while one item runs, each of the next few follows one more pointer.
 
-use wire::{Instruction, MarketId, NewOrder, OrderId, OrderRef, Price, Side, Size};
+use wire::{Instruction, MarketId, OrderId, OrderRef, Price, Side, Size};
 
 use crate::parts::{Shared, Traders};
 use crate::shards::Shard;
@@ -11,7 +11,6 @@ use crate::state::account::{Account, AccountId};
 use crate::state::book::Book;
 use crate::state::books::Books;
 use crate::state::depth::Maker;
-use crate::state::listings::is_within;
 use crate::state::orders::limit_of;
 
 /// How many pointers lead to all that an instruction changes in its account.
@@ -61,6 +60,7 @@ impl Shard<'_, '_> {
         if stage > 1 {
             return instructions.for_each(|(it, id)| account.warm_instruction(stage, it, id));
         }
+        self.warm_owed(id);
         let (mut is_judged, mut is_searched) = (false, false);
         for (instruction, _) in instructions {
             is_judged |= !matches!(instruction, Instruction::Cancel { .. });
@@ -116,42 +116,14 @@ impl Book {
     pub(crate) fn warm(&self, stage: usize, side: Side, price: Price) {
         match stage {
             0 => self.depth.warm_side(side),
-            1 => self.depth.warm_level(side, price),
-            2 => self.depth.warm_queue(side, price),
-            _ => {}
+            1 => self.depth.warm_prices(side, price),
+            2 => self.depth.warm_level(side, price),
+            _ => self.depth.warm_queue(side, price),
         }
     }
 }
 
 impl Traders {
-    /// One stage of warming the place where an order would rest, or else the maker that it would meet.
-    #[inline(always)]
-    pub(crate) fn warm_order(
-        &self,
-        shared: &Shared,
-        stage: usize,
-        book: &Book,
-        owner: AccountId,
-        order: &NewOrder,
-        limit: Price,
-    ) {
-        let side = order.side.opposite();
-        let best = book.depth.best_price(side).filter(|best| is_within(order.side, *best, limit));
-        let Some(best) = best else { return book.warm(stage, order.side, limit) };
-        book.warm(stage, side, best);
-        let maker = || book.depth.best(side).map(|it| it.order);
-        match stage {
-            1 => self.accounts.warm_row(owner),
-            2 => self.accounts[owner].warm_position(order.market),
-            3 if let Some(maker) = maker() => self.accounts.warm_row(maker.account),
-            4 if let Some(maker) = maker() => self.warm_stake(shared, maker.account, order.market),
-            5 if let Some(maker) = maker() => {
-                self.accounts[maker.account].orders().warm_name(OrderRef::Id(maker.id));
-            }
-            _ => {}
-        }
-    }
-
     /// Starts on the order after `maker`, if `wanted` would reach it.
     #[inline]
     pub(crate) fn warm_next_maker(&self, book: &Book, maker: &Maker, wanted: Size) {

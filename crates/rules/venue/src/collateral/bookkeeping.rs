@@ -63,6 +63,13 @@ pub(crate) enum Entry {
 #[derive(Default)]
 pub(crate) struct Journal(Vec<(AssetId, Entry)>);
 
+impl Journal {
+    /// With room for so many locks or seizures.
+    pub fn with_room(changes: usize) -> Self {
+        Self(Vec::with_capacity(5 * changes))
+    }
+}
+
 impl Bookkeeping for Treasury {
     #[inline]
     fn post(&mut self, asset: AssetId, entry: Entry) {

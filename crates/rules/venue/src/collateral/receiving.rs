@@ -121,7 +121,7 @@ impl Custody<'_> {
                 self.shared,
                 messages,
                 |shard, context, messages| {
-                    let mut journal = Journal::default();
+                    let mut journal = Journal::with_room(messages.len());
                     shard.each_account(messages, Shard::warm_with_claims, |owner, own| {
                         own.iter()
                             .for_each(|message| owner.receive(context, &mut journal, *message));

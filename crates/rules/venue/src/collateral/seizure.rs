@@ -238,7 +238,7 @@ impl Custody<'_> {
             Vec::from_iter(plans.iter().map(|(id, plan)| Weighed(*id, ISSUE_STEPS, plan)));
         let journals =
             self.traders.in_shards(context, self.shared, &mut plans, |shard, context, plans| {
-                let mut journal = Journal::default();
+                let mut journal = Journal::with_room(plans.len());
                 shard.each_account(plans, Shard::warm_with_claims, |owner, own| {
                     owner.change(|owner| owner.carry_out(context, &mut journal, own[0].2));
                     owner.review_if_touched(context);

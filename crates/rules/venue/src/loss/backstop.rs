@@ -16,16 +16,19 @@ use crate::math::{
     FINE_UNIT, coarse_floor, fine, fine_value_floor, lots_floor, magnitude, mul_div_floor,
     share_floor,
 };
-use crate::parts::Shared;
+use crate::parts::{Shared, Traders};
 use crate::scopes::Exchange;
-use crate::state::WARM_BATCH;
 use crate::state::account::{AccountId, FUND};
+use crate::state::book::Book;
 use crate::state::listings::MarketState;
 use crate::state::stake::NetPosition;
 use crate::trading::fills::{Deal, Party};
 use crate::trading::matcher::Matcher;
 use crate::trading::pass::Job;
 use crate::warm::ahead;
+
+/// The trades of one job, which are fetched ahead together.
+const HANDOVERS_MAX: usize = 2;
 
 /// A position, or part of one, that is being closed off the book.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -79,9 +82,6 @@ struct Handovers<'a> {
 impl Handovers<'_> {
     /// Any fee goes to whoever takes the position.
     fn run(&self, matcher: &mut Matcher) {
-        let ids = self.takings.iter().flat_map(|it| [self.closings[it.closing].id, it.holder]);
-        ids.clone().for_each(|id| table::prefetch(matcher.account(id).account));
-        ids.for_each(|id| matcher.account(id).account.warm_position(matcher.id()));
         for &Taking { closing, kind, holder, size, .. } in self.takings {
             let closing @ &Closing { id, market, side, cause, .. } = &self.closings[closing];
             let (price, notional) =
@@ -101,12 +101,25 @@ impl Handovers<'_> {
 }
 
 impl Job for Handovers<'_> {
+    const WARM_STAGES: usize = 2;
+
     fn market(&self) -> MarketId {
         self.closings[self.takings[0].closing].market
     }
 
     fn steps(&self) -> u8 {
         (3 * self.takings.len()) as u8
+    }
+
+    fn warm(&self, stage: usize, _: u8, book: &Book, traders: &Traders) {
+        let ids = self.takings.iter().flat_map(|it| [self.closings[it.closing].id, it.holder]);
+        if stage == 0 {
+            table::prefetch(&book.holders);
+            ids.for_each(|id| traders.accounts.warm_row(id));
+        } else {
+            book.holders.warm();
+            ids.for_each(|id| traders.accounts[id].warm_position(self.market()));
+        }
     }
 }
 
@@ -144,7 +157,7 @@ impl Exchange<'_> {
         if self.shared.current_move.has_begun {
             self.limit_to_gains(closings, &mut markets);
         }
-        let runs = markets.iter().flat_map(|takings| takings.chunks(WARM_BATCH));
+        let runs = markets.iter().flat_map(|takings| takings.chunks(HANDOVERS_MAX));
         let mut jobs = Vec::from_iter(runs.map(|takings| Handovers { closings, takings }));
         self.match_markets(context, &mut jobs, |matcher, job| {
             job.run(matcher);
@@ -202,7 +215,6 @@ impl Exchange<'_> {
             let market = closings[places[0]].market;
             let book = books.nth(market.index() - next).expect("a book for each market");
             next = market.index() + 1;
-            let payers = self.books.payers.remove(&market).unwrap_or_default();
             let share = Budget::new((budget.left() * places.len() / closings.len()) as u32);
             let market = &self.shared.listings[market];
             let pairing = Pairing::new(
@@ -210,7 +222,7 @@ impl Exchange<'_> {
                 self.traders,
                 market,
                 &mut book.holders,
-                payers,
+                &mut book.payers,
                 &in_round,
                 share,
             );
@@ -232,10 +244,9 @@ impl Exchange<'_> {
                 }
             },
         );
-        let finish = |(places, pairing): (&[usize], Pairing)| {
-            budget.spend(pairing.budget.spent() as usize);
-            self.books.payers.insert(closings[places[0]].market, pairing.payers);
-            pairing.takings
+        let finish = |(_, it): (_, Pairing)| {
+            budget.spend(it.budget.spent() as usize);
+            it.takings
         };
         markets.into_iter().map(finish).collect()
     }

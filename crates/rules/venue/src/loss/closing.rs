@@ -15,6 +15,7 @@ use crate::standing::Standing;
 use crate::state::book::Book;
 use crate::state::books::Books;
 use crate::state::listings::{MarketState, is_within};
+use crate::state::marks::Mark;
 use crate::state::stake::NetPosition;
 use crate::trading::clearing::NEAR_MARK;
 use crate::trading::matching::Taker;
@@ -275,7 +276,7 @@ fn band_edge(market: &MarketState, book: &Book, side: Side) -> Option<Price> {
 
 #[inline]
 fn rank(position: &NetPosition, market: &MarketState) -> Rank {
-    let narrow = position.narrow_exposure(market).map(|it| Usd(it.maintenance.into()));
+    let narrow = position.narrow_exposure(Mark::of(market)).map(|it| Usd(it.maintenance.into()));
     (narrow.unwrap_or_else(|| position.maintenance(market)), Reverse(position.market))
 }
 

@@ -100,7 +100,7 @@ pub(super) struct Pairing<'a> {
     has_ranked: bool,
     /// For each side, whether it has gone back to the first holder.
     has_restarted: [bool; 2],
-    pub payers: Payers,
+    payers: &'a mut Payers,
     pub budget: Budget,
     pub takings: Vec<Taking>,
 }
@@ -111,7 +111,7 @@ impl<'a> Pairing<'a> {
         traders: &'a Traders,
         market: &'a MarketState,
         holders: &'a mut Holders,
-        mut payers: Payers,
+        payers: &'a mut Payers,
         in_round: &'a HashSet<AccountId>,
         budget: Budget,
     ) -> Self {
@@ -121,7 +121,7 @@ impl<'a> Pairing<'a> {
             (then, now) => then == now,
         };
         if !is_current {
-            payers = Payers { at_mark, ..Payers::default() };
+            *payers = Payers { at_mark, ..Payers::default() };
         }
         let (taken, has_ranked, has_restarted, takings) = Default::default();
         Self {

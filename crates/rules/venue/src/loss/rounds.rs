@@ -5,20 +5,17 @@
 //! others beat to the bids plans again at once, and ends off the book if it may not wait.
 
 use ledger::Context;
-use wire::{
-    FeeTier, FillKind, MarketId, NewOrder, OrderKind, Price, Rate, Refusal, Side, Size, Usd,
-};
+use wire::{FeeTier, FillKind, MarketId, Price, Rate, Refusal, Side, Size, Usd};
 
 use super::closing::{Close, Goal};
 use crate::budget::Budget;
 use crate::math::magnitude;
-use crate::parts::{Shared, Traders};
 use crate::scopes::Exchange;
 use crate::shards::ForAccount;
 use crate::state::account::{AccountId, FUND};
-use crate::state::book::Book;
 use crate::state::listings::MarketState;
 use crate::trading::fees::Rates;
+use crate::trading::lookahead::Demand;
 use crate::trading::matcher::{Contested, Matcher};
 use crate::trading::matching::{Taken, Taker};
 use crate::trading::pass::Job;
@@ -65,9 +62,6 @@ impl ForcedOrders<'_> {
 }
 
 impl Job for ForcedOrders<'_> {
-    /// All of [`Traders::warm_order`].
-    const WARM_STAGES: usize = 6;
-
     fn market(&self) -> MarketId {
         self.takers[self.orders[0].0].market
     }
@@ -76,10 +70,11 @@ impl Job for ForcedOrders<'_> {
         (ORDER_STEPS * self.orders.len()).try_into().unwrap_or(u8::MAX)
     }
 
-    fn warm(&self, stage: usize, book: &Book, traders: &Traders, shared: &Shared) {
-        let &Taker { id, market, side, size, limit, .. } = &self.takers[self.orders[0].0];
-        let order = NewOrder::new(market, side, size, OrderKind::Limit { price: limit });
-        traders.warm_order(shared, stage, book, id, &order, limit);
+    fn list_demands(&self, demands: &mut Vec<Demand>) {
+        demands.extend(self.orders[self.done..].iter().map(|(place, _)| {
+            let Taker { id: account, market, side, size, limit, .. } = self.takers[*place];
+            Demand { account, market, side, size, limit }
+        }));
     }
 }
 

@@ -282,7 +282,8 @@ impl Venue {
         if !self.shared.current_move.is_unfinished && self.shared.current_move.has_begun {
             self.shared.listings.markets.iter_mut().for_each(|it| it.anchor = fine(it.mark()));
             self.shared.listings.pricings().for_each(|pricing| pricing.before = pricing.price);
-            (self.sweep, self.shared.current_move, self.books.payers) = Default::default();
+            (self.sweep, self.shared.current_move) = Default::default();
+            self.books.markets.iter_mut().for_each(|it| it.payers = Default::default());
             let recovering = std::mem::take(&mut self.traders.queues.swept).recovering;
             recovering.keys().for_each(|id| self.account_mut(*id).touch());
             self.review_touched(context);

@@ -185,6 +185,7 @@ impl Account {
     #[inline]
     pub fn warm_quote(&self, market: MarketId) {
         self.quotes.get(market).inspect(|quote| table::prefetch(*quote));
+        self.positions.warm_size(market);
     }
 
     /// Warms what adding an order in `market` changes, after [`warm_quote`](Self::warm_quote).
@@ -196,6 +197,15 @@ impl Account {
     #[inline]
     pub fn warm_position(&self, market: MarketId) {
         self.positions.warm_in(market);
+    }
+
+    /// Warms what [`set_position`](Self::set_position) changes.
+    #[inline]
+    pub fn warm_change(&self, to: NetPosition) {
+        match to.size == Size::ZERO || self.net(to.market).size == Size::ZERO {
+            true => self.positions.warm_from(to.market),
+            false => self.positions.warm_in(to.market),
+        }
     }
 
     /// Whether it has positions or orders.
@@ -544,12 +554,13 @@ impl Accounts {
         self.ids.guess(key)
     }
 
-    /// Warms what finding each of `keys` reads.
-    pub fn warm_keys<'a>(&self, keys: impl Iterator<Item = &'a Key> + Clone) {
-        keys.clone().for_each(|key| self.warm_key(key));
-        keys.filter_map(|key| self.guess(key)).for_each(|id| table::prefetch(&self[id].key));
+    /// Warms the rest of what finding `key` reads, after [`warm_key`](Self::warm_key).
+    #[inline]
+    pub fn warm_found(&self, key: &Key) {
+        self.guess(key).inspect(|id| table::prefetch(&self[*id].key));
     }
 
+    #[inline]
     pub fn warm_key(&self, key: &Key) {
         self.ids.warm(key);
     }

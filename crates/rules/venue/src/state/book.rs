@@ -6,7 +6,7 @@ use wire::{OrderId, Side, Size, Usd};
 
 use super::account::AccountId;
 use super::depth::Depth;
-use super::holders::Holders;
+use super::holders::{Holders, Payers};
 use super::stake::Position;
 use super::stops::Stops;
 use super::trades::Trades;
@@ -18,6 +18,8 @@ pub(crate) struct Book {
     pub open_interest: Size,
     #[borsh(skip)]
     pub holders: Holders,
+    /// Since the last sweep ended.
+    pub payers: Payers,
     pub trades: Trades,
     /// What the fund held here at the last settlement, and has taken over since.
     pub fund_risk: Usd,

@@ -6,9 +6,8 @@ use wire::{MarketId, NewOrder, Size};
 
 use super::account::{AccountId, Accounts};
 use super::book::Book;
-use super::collections::Sorted;
 use super::depth::Maker;
-use super::holders::{Holders, Payers};
+use super::holders::Holders;
 use super::stops::{Due, Soonest};
 
 /// How many threads rebuild the books, which is the slowest part of indexing a loaded state.
@@ -19,8 +18,6 @@ pub(crate) struct Books {
     pub markets: Vec<Book>,
     /// The market whose stops are next served first.
     pub next_to_fire: u16,
-    /// For each market that has deleveraged since the last sweep ended.
-    pub payers: Sorted<MarketId, Payers>,
     /// By market, where it is known: its stops have no turn sooner than this. So most blocks read no book for them.
     #[borsh(skip)]
     pub soonest: Vec<Soonest>,

@@ -8,6 +8,12 @@ use ledger::stored::{read_map, write_map};
 use smallvec::SmallVec;
 use wire::MarketId;
 
+/// Builds an item in its place. `push` would build a large one on the stack, in case the list must grow.
+#[inline(always)]
+pub(crate) fn push_with<T>(list: &mut Vec<T>, item: impl FnOnce() -> T) {
+    list.extend(std::iter::once_with(item));
+}
+
 /// An ordered map, or without a value a set, that has an encoding and is cheap to clone.
 #[derive(Clone)]
 pub(crate) struct Sorted<K, V = ()>(imbl::OrdMap<K, V>);
@@ -236,6 +242,12 @@ impl<T: PerMarket, const N: usize> ByMarket<T, N> {
     #[inline]
     pub fn warm(&self) {
         self.items.warm();
+    }
+
+    /// Whether the items are outside their owner's row.
+    #[inline]
+    pub fn is_spilled(&self) -> bool {
+        self.items.0.spilled()
     }
 
     /// Their markets must stay as they are.

@@ -112,6 +112,12 @@ impl Holders {
         self.0[side as usize].places_from(from)
     }
 
+    /// Warms where the next moves are noted.
+    #[inline]
+    pub fn warm(&self) {
+        self.0.iter().filter_map(|side| side.moves.last()).for_each(table::prefetch);
+    }
+
     pub fn count(&self) -> u64 {
         self.0.iter().map(|side| side.count).sum()
     }

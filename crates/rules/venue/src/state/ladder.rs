@@ -46,8 +46,13 @@ impl<V: Clone + Default> Ladder<V> {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (u64, &V)> {
-        let near = self.near.iter().zip(&self.values).rev();
-        near.chain(self.far.iter()).map(|(key, value)| (*key, value))
+        self.least().chain(self.far.iter()).map(|(key, value)| (*key, value))
+    }
+
+    /// The first entries, as far as they are in the list.
+    #[inline]
+    pub fn least(&self) -> impl Iterator<Item = (&u64, &V)> {
+        self.near.iter().zip(&self.values).rev()
     }
 
     /// The value at `key`, if that is among the least.

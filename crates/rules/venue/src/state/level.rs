@@ -40,6 +40,11 @@ impl Level {
         self.run(0).front()
     }
 
+    #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = &Resting> {
+        (0..self.older_len() + 1).flat_map(|place| self.run(place))
+    }
+
     /// Those that came at `arrival` or later.
     #[inline]
     pub fn from(&self, arrival: u64) -> impl Iterator<Item = &Resting> {

@@ -7,6 +7,7 @@ use wire::{
 };
 
 use super::funding::Funding;
+use super::marks::Marks;
 use super::pricing::Pricing;
 use super::quiet::Quiet;
 use crate::math::{clamp_unsigned, fine, mul_div_ceil, share_floor, worth_floor};
@@ -21,6 +22,8 @@ pub(crate) struct Listings {
     /// The epoch at which funding was last charged, or the first.
     pub funded_at: u64,
     pub quiet: Quiet,
+    #[borsh(skip)]
+    pub marks: Marks,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -48,6 +51,7 @@ impl Listings {
             epoch: 1,
             funded_at: 1,
             quiet: Quiet::default(),
+            marks: Marks::default(),
         }
     }
 

@@ -7,10 +7,11 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{FinePrice, MICRO, MarketId, Rate, Size, Usd};
+use wire::{FinePrice, MICRO, MarketId, Size, Usd};
 
 use super::collections::{ByMarket, Inline, PerMarket};
 use super::listings::{Listings, MarketState};
+use super::marks::Mark;
 #[cfg(test)]
 use super::pricing::Pricing;
 use super::stake::{Exposure, NetPosition, Position};
@@ -107,10 +108,9 @@ impl Positions {
         let mut sum = Exposure { unrealised: -self.cost, funding, ..Exposure::default() };
         let mut narrow = NarrowExposure::default();
         for position in self.nets() {
-            let market = &listings[position.market];
-            match position.narrow_exposure(market) {
+            match position.narrow_exposure(listings.mark(position.market)) {
                 Some(own) => narrow.add(own),
-                None => add_wide(&mut sum, position, market),
+                None => add_wide(&mut sum, position, &listings[position.market]),
             }
         }
         narrow.add_to(&mut sum);
@@ -126,19 +126,29 @@ impl Positions {
         self.sizes.warm();
     }
 
+    #[inline]
+    pub(super) fn warm_size(&self, market: MarketId) {
+        if self.sizes.is_spilled() {
+            self.sizes.get(market).inspect(|it| table::prefetch(*it));
+        }
+    }
+
     pub(super) fn warm_bases(&self) {
         self.bases.warm();
     }
 
-    /// Warms the position in `market`, or the place where it would go.
+    /// Warms all that opening or closing a position in `market` would move.
+    #[inline]
+    pub(super) fn warm_from(&self, market: MarketId) {
+        let (Ok(index) | Err(index)) = self.sizes.find(market);
+        table::prefetch(&self.bases[index..]);
+    }
+
     #[inline]
     pub(super) fn warm_in(&self, market: MarketId) {
-        match self.sizes.find(market) {
-            Ok(index) => {
-                table::prefetch(&self.sizes[index]);
-                table::prefetch(&self.bases[index]);
-            }
-            Err(index) => table::prefetch(&self.bases[index..]),
+        if let Ok(index) = self.sizes.find(market) {
+            table::prefetch(&self.sizes[index]);
+            table::prefetch(&self.bases[index]);
         }
     }
 }
@@ -156,17 +166,17 @@ pub(crate) struct NarrowExposure {
 impl NetPosition {
     /// There is none if the mark is in doubt, or the position is worth over $18 million.
     #[inline(always)]
-    pub fn narrow_exposure(&self, market: &MarketState) -> Option<NarrowExposure> {
+    pub fn narrow_exposure(&self, mark: Mark) -> Option<NarrowExposure> {
         const UNIT: u64 = MICRO as u64;
         let scale_ceil = |product: u64| Some(product.checked_add(UNIT - 1)? / UNIT);
-        let product = self.size.0.unsigned_abs().checked_mul(market.mark().0)?;
-        let notional = scale_ceil(product).filter(|_| !market.pricing.in_doubt())?;
-        let share = |rate: Rate| scale_ceil(notional.checked_mul(rate.0.try_into().ok()?)?);
+        let product = self.size.0.unsigned_abs().checked_mul(mark.price)?;
+        let notional = scale_ceil(product).filter(|_| mark.price > 0)?;
+        let share = |rate: u32| scale_ceil(notional.checked_mul(rate.into())?);
         Some(NarrowExposure {
             value: if self.size.0 < 0 { -(notional as i64) } else { (product / UNIT) as i64 },
             notional,
-            maintenance: share(market.terms.maintenance_margin)?,
-            initial: share(market.terms.initial_margin)?,
+            maintenance: share(mark.maintenance)?,
+            initial: share(mark.initial)?,
         })
     }
 }
@@ -241,7 +251,7 @@ mod tests {
             {
                 let position = Position { size: Size(size), cost: Usd(7), ..Position::default() };
                 let market = &listings.markets[0];
-                widths.insert(position.net().narrow_exposure(market).is_some());
+                widths.insert(position.net().narrow_exposure(Mark::of(market)).is_some());
                 let exposure = Positions::from_iter([position]).exposure(&listings, Usd::ZERO);
                 assert_eq!(exposure, position.exposure(market));
             }

@@ -22,6 +22,15 @@ impl Trades {
         trades.push_back(trade);
     }
 
+    /// One of two stages of warming what a push changes.
+    #[inline]
+    pub fn warm(&self, stage: usize) {
+        match stage {
+            0 => table::prefetch::<VecDeque<_>>(&self.0),
+            _ => self.0.front().into_iter().for_each(table::prefetch),
+        }
+    }
+
     pub fn to_vec(&self) -> Vec<Trade> {
         self.0.iter().copied().collect()
     }

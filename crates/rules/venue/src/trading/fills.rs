@@ -6,6 +6,7 @@ use wire::{
 
 use super::matcher::Matcher;
 use crate::state::account::{AccountId, FUND};
+use crate::state::collections::push_with;
 use crate::state::holders::entry_rank;
 
 /// A trade that both sides have been cleared for. `size` and `notional` are not negative.
@@ -66,8 +67,16 @@ impl Matcher<'_> {
         let Deal { market, kind, side, size, price, .. } = *deal;
         let places = deal.legs().map(|(party, _)| self.join(party.id));
         places.into_iter().for_each(|place| self.pay_funding(place));
+        self.book.trades.warm(0);
         self.sheet.trades.push(self.sheet.events.len() as u32);
-        self.sheet.events.push(Event::Trade { id: None, market, side, price, size, kind });
+        push_with(&mut self.sheet.events, || Event::Trade {
+            id: None,
+            market,
+            side,
+            price,
+            size,
+            kind,
+        });
         for (place, (party, side)) in places.into_iter().zip(deal.legs()) {
             self.sheet.fees += party.fee;
             self.fill(place, deal, party, side);
@@ -119,7 +128,7 @@ impl Matcher<'_> {
         }
 
         let (account, cash) = self.move_cash(place, realised - party.fee);
-        let fill = Fill {
+        let fill = || Fill {
             market: deal.market,
             kind: deal.kind,
             order: party.order.map(|(id, _)| id),
@@ -134,6 +143,6 @@ impl Matcher<'_> {
             position,
             cash,
         };
-        self.sheet.events.push(Event::Fill { account, fill });
+        push_with(&mut self.sheet.events, || Event::Fill { account, fill: fill() });
     }
 }

@@ -13,6 +13,7 @@ use super::own_orders::OwnOrders;
 use super::requests::{Incoming, Reply};
 use crate::budget::Budget;
 use crate::state::account::AccountId;
+use crate::state::collections::push_with;
 use crate::state::listings::is_within;
 use crate::state::orders::{Order, Ticket};
 
@@ -77,7 +78,11 @@ impl Matcher<'_> {
             // Its account has recorded it, and given its result.
             self.list_order(account, &Order::new(ticket, arrival, None));
             let (order, change) = (ticket.view(), OrderChange::Opened);
-            self.sheet.events.push(Event::Order { account: incoming.key, order, change });
+            push_with(&mut self.sheet.events, || Event::Order {
+                account: incoming.key,
+                order,
+                change,
+            });
             return Ok(());
         }
         self.receive_slowly(incoming)

@@ -9,6 +9,7 @@ use foldhash::HashMap;
 use wire::{Event, MarketId, OrderId, Usd};
 
 use super::clearing::{Grant, Start};
+use super::lookahead::Lookahead;
 use super::options::Sequel;
 use super::participant::Participant;
 use super::protection::Tallies;
@@ -20,9 +21,13 @@ use crate::scopes::AccountRef;
 use crate::standing::Standing;
 use crate::state::account::AccountId;
 use crate::state::book::Book;
+use crate::state::collections::push_with;
 use crate::state::listings::MarketState;
 use crate::state::orders::Order;
 use crate::state::stake::NetPosition;
+
+/// Searching this many is quicker than keeping an index.
+const SEARCHED_MAX: usize = 8;
 
 /// What a market cannot decide while others are matching. It is tried again once it is alone.
 #[derive(Debug)]
@@ -63,10 +68,12 @@ pub(super) struct Sheet {
     pub participants: Vec<Participant>,
     /// The accounts and places of those that must settle, so that sorting them reads little.
     pub changed: Vec<(AccountId, u32)>,
+    /// The current market's first few participants, which are searched, and the places of all later ones.
+    ids: Vec<AccountId>,
     by_account: HashMap<(MarketId, AccountId), u32>,
     /// How the current market's participants stood, for those that it has judged.
     pub starts: Vec<Start>,
-    /// Where each changed order is among its participant's.
+    /// Where each changed order is among its participant's, but for the first few.
     by_order: HashMap<OrderId, u32>,
     /// The places of the trades' events, which are not numbered yet.
     pub trades: Vec<u32>,
@@ -81,6 +88,7 @@ pub(super) struct Sheet {
     pub replies: Vec<Reply>,
     pub sequels: Vec<(AccountId, Sequel)>,
     pub tallies: Tallies,
+    pub lookahead: Lookahead,
 }
 
 impl Sheet {
@@ -142,8 +150,12 @@ impl<'a> Matcher<'a> {
     /// Ends the market's part in the pass.
     #[inline]
     pub(super) fn finish(self) {
-        let Sheet { participants, changed, starts, .. } = self.sheet;
+        let Sheet { participants, changed, starts, ids, .. } = self.sheet;
         starts.clear();
+        if !ids.is_empty() {
+            self.book.trades.warm(1);
+        }
+        ids.clear();
         let own =
             participants[self.first_participant..].iter().zip(self.first_participant as u32..);
         changed.extend(own.filter(|it| it.0.has_changed()).map(|(it, place)| (it.id, place)));
@@ -159,22 +171,32 @@ impl<'a> Matcher<'a> {
 
     #[inline]
     pub(super) fn participant(&self, id: AccountId) -> Option<&Participant> {
-        if self.sheet.participants.len() == self.first_participant {
-            return None;
+        Some(&self.sheet.participants[self.place_of(id)?])
+    }
+
+    #[inline]
+    fn place_of(&self, id: AccountId) -> Option<usize> {
+        match self.sheet.ids.iter().position(|it| *it == id) {
+            Some(place) => Some(self.first_participant + place),
+            None if self.sheet.ids.len() < SEARCHED_MAX => None,
+            None => self.sheet.by_account.get(&(self.id(), id)).map(|place| *place as usize),
         }
-        let place = self.sheet.by_account.get(&(self.id(), id))?;
-        Some(&self.sheet.participants[*place as usize])
     }
 
     /// The place on the sheet of an account, which is added if it has none.
     #[inline]
     pub(super) fn join(&mut self, id: AccountId) -> usize {
-        let (market, Sheet { participants, by_account, .. }) = (self.id(), &mut *self.sheet);
-        let place = by_account.entry((market, id)).or_insert_with(|| {
-            participants.push(Participant::new(id, &self.traders.accounts[id], market));
-            participants.len() as u32 - 1
-        });
-        *place as usize
+        self.place_of(id).unwrap_or_else(|| self.add_participant(id))
+    }
+
+    fn add_participant(&mut self, id: AccountId) -> usize {
+        let (market, Sheet { participants, ids, by_account, .. }) = (self.id(), &mut *self.sheet);
+        match ids.len() < SEARCHED_MAX {
+            true => ids.push(id),
+            false => _ = by_account.insert((market, id), participants.len() as u32),
+        }
+        push_with(participants, || Participant::new(id, &self.traders.accounts[id], market));
+        participants.len() - 1
     }
 
     #[inline]
@@ -193,8 +215,8 @@ impl<'a> Matcher<'a> {
 
     #[inline]
     pub(super) fn changed_order(&self, account: AccountId, id: OrderId) -> Option<&Order> {
-        let place = self.sheet.by_order.get(&id)?;
-        Some(&self.participant(account)?.orders[*place as usize])
+        let orders = &self.participant(account)?.orders;
+        Some(&orders[find_order(orders, &self.sheet.by_order, id)?])
     }
 
     /// Notes that an account's order, which was `old` if it had it, is now `new`. The book is not told.
@@ -207,11 +229,14 @@ impl<'a> Matcher<'a> {
         let Participant { stake, orders, .. } = &mut self.sheet.participants[place];
         old.inspect(|old| stake.quote.discount(old));
         stake.quote.count(&new);
-        let place = *self.sheet.by_order.entry(new.id).or_insert(orders.len() as u32);
-        match orders.get_mut(place as usize) {
-            Some(order) => *order = new,
-            None => orders.push(new),
+        if let Some(place) = find_order(orders, &self.sheet.by_order, new.id) {
+            orders[place] = new;
+            return;
         }
+        if orders.len() >= SEARCHED_MAX {
+            self.sheet.by_order.insert(new.id, orders.len() as u32);
+        }
+        orders.push(new);
     }
 
     /// The makers that an account's next order may meet. Unless it is alone, it may need more.
@@ -237,5 +262,13 @@ impl<'a> Matcher<'a> {
                 self.sheet.charges.push((id, budget));
             }
         }
+    }
+}
+
+#[inline]
+fn find_order(orders: &[Order], later: &HashMap<OrderId, u32>, id: OrderId) -> Option<usize> {
+    match orders.iter().take(SEARCHED_MAX).position(|it| it.id == id) {
+        None if orders.len() > SEARCHED_MAX => later.get(&id).map(|place| *place as usize),
+        place => place,
     }
 }

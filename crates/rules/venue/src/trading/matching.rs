@@ -89,8 +89,9 @@ impl Matcher<'_> {
                 break;
             }
             let wanted = taker.size - taken.filled;
-            self.traders.warm_next_maker(self.book, &maker, wanted);
-            if taken.filled > Size::ZERO {
+            if !self.sheet.lookahead.reach(self.traders, self.shared, taker.market, maker.order.id)
+            {
+                self.traders.warm_next_maker(self.book, &maker, wanted);
                 self.traders.warm_stake(self.shared, maker.order.account, self.id());
             }
             let order = self.order_of(&maker);

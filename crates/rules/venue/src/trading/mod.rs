@@ -24,6 +24,7 @@ pub(crate) mod fills;
 mod form;
 mod groups;
 mod incoming;
+pub(crate) mod lookahead;
 pub(crate) mod matcher;
 pub(crate) mod matching;
 mod options;

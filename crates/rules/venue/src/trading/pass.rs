@@ -9,6 +9,7 @@ use ledger::Context;
 use wire::MarketId;
 
 use super::clearing::Grant;
+use super::lookahead::Demand;
 use super::matcher::{Company, Contested, Matcher, Sheet};
 use super::requests::Reply;
 use crate::budget::Allowance;
@@ -17,8 +18,6 @@ use crate::scopes::Exchange;
 use crate::state::book::Book;
 use crate::warm::ahead;
 
-/// How many stages of fetching reach a level's queue, which is as far as a job of one step goes.
-const LEVEL_STAGES: usize = 3;
 /// So many jobs take about as long as a trip to memory.
 const WARM_GAP: usize = 2;
 /// The runner counts in microseconds, which are about this many of a job's steps.
@@ -40,7 +39,10 @@ pub(crate) trait Job: Send {
     }
 
     /// Starts fetching from memory what it will use.
-    fn warm(&self, _stage: usize, _: &Book, _: &Traders, _: &Shared) {}
+    fn warm(&self, _stage: usize, _steps: u8, _: &Book, _: &Traders) {}
+
+    /// Lists its orders that are likely to fill. Only one of several steps is asked.
+    fn list_demands(&self, _: &mut Vec<Demand>) {}
 }
 
 /// Where a job goes, and its turn there, which no other job of the pass has.
@@ -254,6 +256,14 @@ fn do_jobs<J: Job>(
     later: &[Book],
     work: &impl Fn(&mut Matcher, &mut J) -> Result<(), Contested>,
 ) -> Result<(), Contested> {
+    if own.start == 0 {
+        let (lookahead, takers) =
+            (&mut matcher.sheet.lookahead, jobs.iter().filter(|it| it.0.steps > 1));
+        let depth = |market| &book_of(market, (matcher.market.terms.id, matcher.book), later).depth;
+        takers.clone().for_each(|(_, job)| table::prefetch::<J>(job));
+        takers.for_each(|(_, job)| job.list_demands(&mut lookahead.demands));
+        lookahead.list(depth);
+    }
     // Jobs are fetched ahead while the early ones run, unless there are none.
     let has_early = jobs[own.clone()].iter().any(|it| it.0.is_early);
     for is_early in [true, false].into_iter().skip(usize::from(!has_early)) {
@@ -275,7 +285,6 @@ fn do_jobs<J: Job>(
 
 #[inline(always)]
 fn warm_ahead<J: Job>(jobs: &[Routed<J>], place: usize, matcher: &Matcher, later: &[Book]) {
-    let next_market = matcher.id().index() + 1;
     ahead(
         place,
         jobs.len(),
@@ -284,21 +293,20 @@ fn warm_ahead<J: Job>(jobs: &[Routed<J>], place: usize, matcher: &Matcher, later
         #[inline(always)]
         |stage, place| {
             let (route, job) = &jobs[place];
-            if stage > LEVEL_STAGES && route.steps <= 1 {
-                return;
-            }
-            let book = route
-                .market
-                .index()
-                .checked_sub(next_market)
-                .map_or(&*matcher.book, |it| &later[it]);
+            let book = book_of(route.market, (matcher.id(), matcher.book), later);
             match stage {
                 0 => {
                     table::prefetch::<J>(job);
                     table::prefetch(&book.depth);
                 }
-                _ => job.warm(stage - 1, book, matcher.traders, matcher.shared),
+                _ => job.warm(stage - 1, route.steps, book, matcher.traders),
             }
         },
     );
+}
+
+/// The book of the `current` market, or of one of the `later` ones.
+#[inline(always)]
+fn book_of<'a>(market: MarketId, current: (MarketId, &'a Book), later: &'a [Book]) -> &'a Book {
+    market.index().checked_sub(current.0.index() + 1).map_or(current.1, |it| &later[it])
 }

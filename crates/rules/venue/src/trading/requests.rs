@@ -3,16 +3,18 @@
 use std::mem::ManuallyDrop;
 
 use ledger::Context;
-use wire::{Event, InstructionResult, Key, MarketId, OrderChange, Price, Size, Usd};
+use wire::{Event, InstructionResult, Key, MarketId, NewOrder, OrderChange, Price, Size, Usd};
 
 use super::amendment::Resize;
 use super::incoming::Progress;
+use super::lookahead::Demand;
 use super::matcher::Matcher;
 use super::pass::{Job, Route};
 use crate::parts::{Shared, Traders};
 use crate::scopes::{AccountMut, Exchange};
 use crate::state::account::AccountId;
 use crate::state::book::Book;
+use crate::state::collections::push_with;
 use crate::state::depth::Maker;
 use crate::state::open_orders::Slot;
 use crate::state::orders::{Order, Ticket};
@@ -92,7 +94,7 @@ impl Requests {
     #[inline]
     pub fn edit(&mut self, market: MarketId, edit: Edit) {
         self.routes.push(Route { market, steps: 1, is_early: true, turn: 0 });
-        self.list.push(Request::Edit(market, edit));
+        push_with(&mut self.list, || Request::Edit(market, edit));
     }
 
     #[inline]
@@ -105,7 +107,7 @@ impl Requests {
 }
 
 impl Job for Request {
-    const WARM_STAGES: usize = 6;
+    const WARM_STAGES: usize = 4;
 
     fn market(&self) -> MarketId {
         match self {
@@ -127,12 +129,26 @@ impl Job for Request {
         true
     }
 
+    #[inline]
+    fn list_demands(&self, demands: &mut Vec<Demand>) {
+        if let &Self::Incoming(Incoming { account, ticket, limit, .. }) = self {
+            let NewOrder { market, side, size, .. } = ticket.order;
+            demands.push(Demand { account, market, side, size, limit });
+        }
+    }
+
     #[inline(always)]
-    fn warm(&self, stage: usize, book: &Book, traders: &Traders, shared: &Shared) {
+    fn warm(&self, stage: usize, steps: u8, book: &Book, traders: &Traders) {
         match self {
             Self::Edit(_, Edit::Shrink { maker, .. }) => book.warm(stage, maker.side, maker.price),
+            Self::Incoming(it) if steps == TAKER_STEPS => match stage {
+                0 => traders.accounts.warm_row(it.account),
+                1 => traders.accounts[it.account].warm_position(it.ticket.order.market),
+                2 => table::prefetch(&book.holders),
+                _ => book.holders.warm(),
+            },
             Self::Incoming(it) if it.ticket.order.trigger.is_none() => {
-                traders.warm_order(shared, stage, book, it.account, &it.ticket.order, it.limit);
+                book.warm(stage, it.ticket.order.side, it.limit);
             }
             _ => {}
         }
@@ -151,7 +167,12 @@ impl Edit {
         match self {
             Self::Shrink { maker, by } => {
                 let Some(size) = book.depth.shrink(maker, *by) else { return };
-                events.push(Event::Level { market, side: maker.side, price: maker.price, size });
+                push_with(events, || Event::Level {
+                    market,
+                    side: maker.side,
+                    price: maker.price,
+                    size,
+                });
             }
             Self::Hold(key, held) => {
                 let due = Due::at(shared.listings[market].mark(), shared.now);

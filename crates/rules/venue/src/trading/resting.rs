@@ -5,6 +5,7 @@ use wire::{Event, NewOrder, OpenOrder, OrderChange, Size};
 use super::matcher::Matcher;
 use super::requests::Edit;
 use crate::state::account::AccountId;
+use crate::state::collections::push_with;
 use crate::state::depth::Maker;
 use crate::state::orders::{Order, Ticket};
 use crate::state::stops::Held;
@@ -26,7 +27,8 @@ impl Matcher<'_> {
         match Maker::of(id, order) {
             Some(maker @ Maker { side, price, .. }) => {
                 let size = self.book.depth.add(&maker);
-                self.sheet.events.push(Event::Level { market: self.id(), side, price, size });
+                let market = self.id();
+                push_with(&mut self.sheet.events, || Event::Level { market, side, price, size });
             }
             None => self.edit(&Edit::Hold(Held::key_of(id, order), Held::of(order))),
         }
@@ -46,7 +48,7 @@ impl Matcher<'_> {
 
     #[inline]
     pub(super) fn announce_order(&mut self, id: AccountId, order: OpenOrder, change: OrderChange) {
-        self.sheet.events.push(Event::Order {
+        push_with(&mut self.sheet.events, || Event::Order {
             account: self.traders.accounts[id].key,
             order,
             change,

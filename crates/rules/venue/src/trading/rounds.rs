@@ -17,6 +17,9 @@ use crate::state::WARM_BATCH;
 use crate::state::account::AccountId;
 use crate::warm::{SENDER_STAGES, ahead};
 
+/// Finding this many accounts takes about as long as a trip to memory.
+const KEYS_AHEAD: usize = 12;
+
 /// A command, and what has come of it so far.
 pub(crate) struct Pending<'a> {
     pub signer: &'a Key,
@@ -116,17 +119,23 @@ impl Venue {
         commands: &mut [Pending<'a>],
     ) -> (Vec<Queued<'a>>, u32) {
         let (mut queued, mut place) = (Vec::with_capacity(commands.len()), 0);
-        for (batch, first) in commands.chunks_mut(WARM_BATCH).zip((0..).step_by(WARM_BATCH)) {
-            self.traders.accounts.warm_keys(batch.iter().map(Pending::owner));
-            for (it, command) in batch.iter_mut().zip(first..).filter(|it| it.0.outcome.is_none()) {
-                let Pending { signer, action, .. } = *it;
-                match self.traders.accounts.find(it.owner()) {
-                    Some(account) => {
-                        queued.push(Queued { account, command, place, signer, action });
-                        place += instruction_count(action);
-                    }
-                    None => self.run_alone(context, it),
+        for command in 0..commands.len() {
+            ahead(command, commands.len(), 3, KEYS_AHEAD, |stage, it| match stage {
+                0 => {
+                    table::prefetch_start(commands[it].action);
+                    table::prefetch(commands[it].signer);
                 }
+                1 => self.traders.accounts.warm_key(commands[it].owner()),
+                _ => self.traders.accounts.warm_found(commands[it].owner()),
+            });
+            let (it, command) = (&mut commands[command], command as u32);
+            let Pending { signer, action, outcome: None, .. } = *it else { continue };
+            match self.traders.accounts.find(it.owner()) {
+                Some(account) => {
+                    queued.push(Queued { account, command, place, signer, action });
+                    place += instruction_count(action);
+                }
+                None => self.run_alone(context, it),
             }
         }
         queued.sort_unstable_by_key(|it| u64::from(it.account.0) << 32 | u64::from(it.command));

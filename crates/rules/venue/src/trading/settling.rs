@@ -175,12 +175,15 @@ impl Shard<'_, '_> {
     ) {
         if stage == 0 {
             table::prefetch(participant);
-            return self.warm_row(id);
+            return self.warm(0, id);
         }
         let account = self.account(id).account;
         if stage == 1 {
             account.warm_standing(&self.shared.listings);
-            account.warm_position(participant.stake.position.market);
+            self.warm_owed(id);
+            if participant.has_filled() {
+                account.warm_change(participant.stake.position.net());
+            }
         } else if let Some(order) = participant.orders.first() {
             account
                 .orders()

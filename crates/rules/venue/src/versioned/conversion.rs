@@ -22,7 +22,7 @@ use crate::state::breaches::Breaches;
 use crate::state::claims::{Claimed, Claims, Place};
 use crate::state::collections::Sorted;
 use crate::state::depth::Depth;
-use crate::state::holders::Holders;
+use crate::state::holders::{Holders, Payers};
 use crate::state::holding::Holding;
 use crate::state::hourly::HourlyCount;
 use crate::state::links::Links;
@@ -194,6 +194,7 @@ fn listings(old: &v3::listings::Listings) -> Listings {
         epoch: old.epoch,
         funded_at: old.funded_at,
         quiet: Default::default(),
+        marks: Default::default(),
     }
 }
 
@@ -210,7 +211,14 @@ fn market(old: &v3::listings::MarketState) -> MarketState {
 
 fn book(old: &v3::listings::MarketState, orders: &v3::orders::Orders) -> Book {
     let stops = stops(&old.book.stops, orders);
-    same(&(Depth::default(), stops, old.open_interest, &old.trades, old.fund_risk))
+    same(&(
+        Depth::default(),
+        stops,
+        old.open_interest,
+        Payers::default(),
+        &old.trades,
+        old.fund_risk,
+    ))
 }
 
 fn stops(old: &v3::stops::Stops, orders: &v3::orders::Orders) -> Stops {
