@@ -78,6 +78,9 @@ pub trait Rules: Clone + Send + Sync + BorshSerialize + BorshDeserialize + 'stat
         None
     }
 
+    /// Starts fetching from memory what [`trader`](Self::trader) reads of these accounts.
+    fn warm_traders(&self, _accounts: &[wire::Key]) {}
+
     fn tables(&mut self) -> Vec<Listed<'_>> {
         vec![]
     }

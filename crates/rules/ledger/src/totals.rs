@@ -26,6 +26,11 @@ impl TotalsByOwner {
         self.counts.reindex()
     }
 
+    /// For a shell, which is only encoded.
+    pub fn drop_index(&mut self) {
+        self.counts.drop_index();
+    }
+
     pub fn add_seized(&mut self, owner: Key, asset: AssetId, amount: Amount) {
         self.add_seized_near(owner, asset, amount, &mut RowHint::default());
     }

@@ -124,6 +124,11 @@ impl<K: Key, V: Entry> Map<K, V> {
         self.entries.listed()
     }
 
+    /// For a shell that is only encoded, so that the live map need not copy what they share.
+    pub fn drop_index(&mut self) {
+        self.index.0.clear();
+    }
+
     /// Finds the entries again, after its table has been loaded.
     pub fn reindex(&mut self) -> io::Result<()> {
         self.entries.reindex().map(|()| self.index = MapIndex::of(&self.entries))

@@ -107,7 +107,7 @@ impl<T: Row> Tracking<T> {
     #[inline(never)]
     fn before_write(&mut self, row: u32, old: &T) {
         self.keep_old(row, old);
-        self.note_write(row);
+        self.note_writes(&[row]);
     }
 
     fn keep_old(&mut self, row: u32, old: &T) {
@@ -122,11 +122,12 @@ impl<T: Row> Tracking<T> {
         }
     }
 
-    fn note_write(&mut self, row: u32) {
+    fn note_writes(&mut self, rows: &[u32]) {
         self.followers.retain(|(ticket, _)| ticket.strong_count() > 0);
-        self.followers.iter_mut().for_each(|(_, written)| written.insert(row));
-        self.dirty.insert(row);
-        self.settled.insert(row);
+        let followed = self.followers.iter_mut().map(|(_, written)| written);
+        for bits in followed.chain([&mut self.dirty, &mut self.settled]) {
+            rows.iter().for_each(|row| bits.insert(*row));
+        }
     }
 }
 
@@ -236,10 +237,10 @@ impl<T: Row> Table<T> {
         for (row, old) in writes.old {
             self.tracking.keep_old(row, &old);
         }
-        for row in writes.rows {
-            self.tracking.readers.iter_mut().for_each(|reader| _ = reader.owed.remove(row));
-            self.tracking.note_write(row);
+        for reader in &mut self.tracking.readers {
+            writes.rows.iter().for_each(|row| _ = reader.owed.remove(*row));
         }
+        self.tracking.note_writes(&writes.rows);
     }
 
     pub(crate) fn begin_trial(&mut self) {

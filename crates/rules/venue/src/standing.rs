@@ -192,7 +192,7 @@ impl AccountRef<'_> {
                 standing.stale_fetch += fetch;
             }
             if asset.pricing.in_doubt() {
-                self.add_doubt(&mut standing, holding);
+                standing = self.with_doubt(standing, holding);
             } else if self.before_fall(asset).is_some() {
                 standing.unreported_fetch += asset.fetch(self.added_units(holding));
             }
@@ -201,7 +201,7 @@ impl AccountRef<'_> {
     }
 
     #[cold]
-    fn add_doubt(&self, standing: &mut Standing, holding: &Holding) {
+    fn with_doubt(&self, mut standing: Standing, holding: &Holding) -> Standing {
         let (asset, live) = (self.asset(holding), holding.live());
         let claimed = live + holding.lapsed();
         standing.in_doubt |= asset.unpriced(claimed) > Usd::ZERO;
@@ -222,6 +222,7 @@ impl AccountRef<'_> {
         if self.shared.links[asset.terms.ledger].is_fresh() {
             standing.fetch_at_risk += asset.at_risk(claimed, asset.terms.conversion_fee);
         }
+        standing
     }
 
     /// The lapsed claims of `holding` that a grace excuses.

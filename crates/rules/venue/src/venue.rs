@@ -93,7 +93,6 @@ impl Rules for Venue {
             context,
             if self.was_stopped(context, elapsed) { Span(0) } else { elapsed },
         );
-        self.shared.listings.copy_marks();
         let rechecked = self.recheck(context, before != self.conditions());
         self.run_task(Task::Breaches, |it, budget| {
             it.traders.continue_round(context, &it.shared, budget)

@@ -7,6 +7,7 @@
 //!
 //! `threads=N` gives the venue so many threads, and times are then by the clock. `ms=N` makes
 //! blocks that long, as a leader does when execution is behind. The scenario `loading` times a restart.
+//! `shards=N` divides every phase without threads, so that a profile shows what is serial.
 //! `v3` runs the frozen rules of version 3. The scenario `activation` times the move from those to version 4.
 
 mod activation;
@@ -45,6 +46,10 @@ fn main() -> Result<(), String> {
                 let count =
                     count.parse().map_err(|_| format!("{count} is no number of threads"))?;
                 timings::use_threads(count).map_err(|error| error.to_string())?;
+            }
+            (named, _) if let Some(count) = named.strip_prefix("shards=") => {
+                let count = count.parse().map_err(|_| format!("{count} is no number of shards"))?;
+                timings::use_shards(count).map_err(|error| error.to_string())?;
             }
             (named, _) if let Some(millis) = named.strip_prefix("ms=") => {
                 let millis = millis.parse().ok().filter(|it| [1, 2, 4, 5, 10].contains(it));

@@ -15,6 +15,11 @@ pub fn use_threads(count: usize) -> io::Result<()> {
     RUNNER.set(runner).map_err(|_| io::Error::other("the threads were given twice"))
 }
 
+pub fn use_shards(count: usize) -> io::Result<()> {
+    let runner = Runner::default().with_shards(count);
+    RUNNER.set(runner).map_err(|_| io::Error::other("shards run on one thread"))
+}
+
 pub fn runner() -> Runner {
     RUNNER.get().cloned().unwrap_or_default()
 }

@@ -8,6 +8,7 @@ use wire::{Amount, Done, Height, Key, LedgerId, LienId, Message, Refusal, Usd, V
 use super::release::Release;
 use crate::parts::{Shared, Traders, Treasury};
 use crate::scopes::{AccountRef, Custody};
+use crate::state::WARM_BATCH;
 use crate::state::collections::Sorted;
 use crate::state::links::Links;
 
@@ -67,7 +68,12 @@ impl Custody<'_> {
         if rechecked && self.shared.permits().release && !is_due(self) {
             self.overtake_waiting_releases(context);
         }
-        for request in inbox.iter().filter_map(|(source, message)| request_in(*source, message)) {
+        let requests =
+            Vec::from_iter(inbox.iter().filter_map(|(source, it)| request_in(*source, it)));
+        for (place, &request) in requests.iter().enumerate() {
+            if place % WARM_BATCH == 0 {
+                self.warm_releases(&requests[place..requests.len().min(place + WARM_BATCH)]);
+            }
             let must_wait = self.treasury.must_wait(self.shared, self.traders, &request)
                 || !self.treasury.home_releases.0.is_empty();
             if !must_wait || is_late(&request, &self.shared.links) {
@@ -79,6 +85,14 @@ impl Custody<'_> {
                 self.resume_oldest(context);
             }
         }
+    }
+
+    fn warm_releases(&self, requests: &[HomeRelease]) {
+        let Traders { accounts, claims, .. } = &*self.traders;
+        requests.iter().for_each(|it| claims.warm_lien(it.lien));
+        let owners = accounts.guess_all(&Vec::from_iter(requests.iter().map(|it| it.owner)));
+        accounts.warm(&owners, &self.shared.listings);
+        claims.warm(&owners);
     }
 
     /// Runs those that wait only because another owner's is ahead of them.

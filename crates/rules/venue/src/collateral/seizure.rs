@@ -33,7 +33,7 @@ const ISSUE_STEPS: usize = 3;
 
 /// Seizures from one account that are worked out. They get their ids as they are issued.
 pub(crate) struct Plan {
-    pub seizures: Vec<(Place, Seizure)>,
+    pub seizures: SmallVec<[(Place, Seizure); 1]>,
     reason: SeizureReason,
     /// What they leave to raise.
     owed: Usd,
@@ -45,7 +45,7 @@ pub(crate) struct Plan {
 
 impl Plan {
     pub fn new(owed: Usd, reason: SeizureReason) -> Self {
-        Self { seizures: vec![], reason, owed, fallen: Usd::ZERO, ends_a_breach: false }
+        Self { seizures: SmallVec::new(), reason, owed, fallen: Usd::ZERO, ends_a_breach: false }
     }
 
     pub fn is_complete(&self) -> bool {

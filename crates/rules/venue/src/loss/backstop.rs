@@ -18,6 +18,7 @@ use crate::math::{
 };
 use crate::parts::{Shared, Traders};
 use crate::scopes::Exchange;
+use crate::sorting::sort_by_number;
 use crate::state::account::{AccountId, FUND};
 use crate::state::book::Book;
 use crate::state::listings::MarketState;
@@ -207,7 +208,7 @@ impl Exchange<'_> {
     ) -> Vec<Vec<Taking>> {
         let in_round = HashSet::from_iter(closings.iter().map(|it| it.id));
         let mut places = Vec::from_iter(0..closings.len());
-        places.sort_by_key(|place| closings[*place].market);
+        sort_by_number(&mut places, |place| closings[*place].market.0);
         let (mut books, mut next) = (self.books.markets.iter_mut(), 0);
         let mut markets = vec![];
         for places in places.chunk_by(|one, other| closings[*one].market == closings[*other].market)

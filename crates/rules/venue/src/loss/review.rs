@@ -18,6 +18,7 @@ use crate::budget::Budget;
 use crate::parts::{Queues, Shared, Traders};
 use crate::scopes::AccountMut;
 use crate::shards::ACCOUNTS_AHEAD;
+use crate::sorting::sort_by_number;
 use crate::standing::Standing;
 use crate::state::WARM_BATCH;
 use crate::state::account::{Account, AccountId, FUND};
@@ -86,6 +87,7 @@ impl Venue {
     /// Rechecks when something has `changed`, and once a `pace` for those who wait for the book.
     /// Returns whether it did. A pause puts it off, as the end of one counts as a change.
     pub(crate) fn recheck(&mut self, context: &Context, changed: bool) -> bool {
+        self.shared.listings.copy_marks();
         // A search is charged for all that it finds, so it must find the same with any watch.
         self.traders.queues.touched.iter().for_each(|id| self.traders.queues.watch.suspect(*id));
         let due = changed
@@ -267,7 +269,7 @@ impl Traders {
             return;
         }
         let mut touched = std::mem::take(&mut self.queues.touched);
-        touched.sort_unstable();
+        sort_by_number(&mut touched, |id| id.0);
         touched.dedup();
         self.each_account(context, shared, &mut touched, |owner, context, _| {
             owner.review(context);

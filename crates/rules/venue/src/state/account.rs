@@ -249,14 +249,18 @@ impl Account {
 
     #[inline]
     pub fn quote_for(&self, market: MarketId, purpose: Purpose) -> Quote {
-        let found = match purpose {
-            Purpose::Trade => self.quotes.get(market),
-            _ => find_exit(&self.exits, market, purpose).ok().map(|place| &self.exits[place]),
-        };
-        found.copied().unwrap_or_else(|| {
+        self.find_quote(market, purpose).copied().unwrap_or_else(|| {
             Quote::empty(market, purpose)
                 .with_chosen_margin(self.preferences().initial_margin(market))
         })
+    }
+
+    #[inline(always)]
+    fn find_quote(&self, market: MarketId, purpose: Purpose) -> Option<&Quote> {
+        match purpose {
+            Purpose::Trade => self.quotes.get(market),
+            _ => find_exit(&self.exits, market, purpose).ok().map(|place| &self.exits[place]),
+        }
     }
 
     #[inline]
@@ -281,7 +285,7 @@ impl Account {
 
     #[inline]
     pub fn why_void(&self, order: &Order) -> Option<OrderChange> {
-        self.quote_of(order).why_void(order.arrival)
+        self.find_quote(order.terms.market, order.purpose())?.why_void(order.arrival)
     }
 
     #[inline]
@@ -342,8 +346,8 @@ impl Account {
         if let Some(slot) = self.orders.find(OrderRef::Id(order.id)) {
             let old = self.orders[slot];
             let is_alike =
-                old.purpose() == order.purpose() && self.why_void(&old) == self.why_void(&order);
-            if is_alike && order.terms.size > Size::ZERO {
+                || old.purpose() == order.purpose() && self.why_void(&old) == self.why_void(&order);
+            if order.terms.size > Size::ZERO && is_alike() {
                 return self.change_order(slot, order, listings);
             }
             self.change_order(slot, old.with_size(Size::ZERO), listings);
@@ -552,6 +556,12 @@ impl Accounts {
     /// Nearly always what [`find`](Self::find) would give, without reading the account.
     pub fn guess(&self, key: &Key) -> Option<AccountId> {
         self.ids.guess(key)
+    }
+
+    /// The same for many keys, which are fetched together.
+    pub fn guess_all(&self, keys: &[Key]) -> Vec<AccountId> {
+        keys.iter().for_each(|key| self.warm_key(key));
+        keys.iter().filter_map(|key| self.guess(key)).collect()
     }
 
     /// Warms the rest of what finding `key` reads, after [`warm_key`](Self::warm_key).

@@ -90,12 +90,16 @@ impl<T, const N: usize> Inline<T, N> {
         if self.0.len() == self.0.capacity() {
             self.move_to(self.0.len() + 1 + self.0.len() / 4);
         }
-        self.0.insert(index, item);
+        match index == self.0.len() {
+            true => self.0.push(item),
+            false => self.0.insert(index, item),
+        }
     }
 
     /// A list that is down to a quarter of its room gives the rest back, and may return to the row.
     pub fn remove(&mut self, index: usize) -> T {
-        let item = self.0.remove(index);
+        let last = if index + 1 == self.0.len() { self.0.pop() } else { None };
+        let item = last.unwrap_or_else(|| self.0.remove(index));
         if self.0.spilled() && self.0.len() <= self.0.capacity() / 4 {
             self.move_to(self.0.len());
         }

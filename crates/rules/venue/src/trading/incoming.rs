@@ -3,7 +3,7 @@
 use std::mem::ManuallyDrop;
 
 use wire::{
-    Event, FillKind, InstructionResult, NewOrder, OrderChange, OrderKind, Price, Refusal, Size,
+    Event, FillKind, InstructionResult, NewOrder, OrderChange, OrderKind, Price, Refusal, Size, Usd,
 };
 
 use super::form::{RESTING_MAX, can_rest, check_value};
@@ -96,7 +96,9 @@ impl Matcher<'_> {
             .map_or(Progress { steps: 0, running: None }, |it| *ManuallyDrop::into_inner(it));
         let mut budget = self.budget_for(account);
         budget.spend(steps as usize);
-        self.participant_mut(account).granted += grant;
+        if grant != Usd::ZERO {
+            self.participant_mut(account).granted += grant;
+        }
         let result = match self.answer(incoming, &mut running, &mut budget) {
             Ok(result) => result,
             Err(Halt::Refused(refusal)) => InstructionResult::Refused { refusal },

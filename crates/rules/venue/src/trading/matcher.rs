@@ -92,16 +92,17 @@ pub(super) struct Sheet {
 }
 
 impl Sheet {
-    /// Empties all but its events, and keeps its room. Its replies and sequels must have been taken.
+    /// Forgets the last pass, and keeps its room. The thread that fills it next does this, since most of it is likely
+    /// to be in that thread's cache.
     pub fn clear(&mut self) {
         if self.participants.capacity().max(self.by_order.capacity()) > KEPT_MAX {
-            *self = Self { events: std::mem::take(&mut self.events), ..Self::default() };
+            let Self { markets, events, .. } = std::mem::take(self);
+            *self = Self { markets, events, ..Self::default() };
         }
         self.participants.clear();
         self.changed.clear();
         self.by_account.clear();
         self.by_order.clear();
-        self.trades.clear();
         self.funding_dust.clear();
         self.holding.clear();
         self.charges.clear();

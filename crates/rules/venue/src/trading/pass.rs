@@ -15,6 +15,7 @@ use super::requests::Reply;
 use crate::budget::Allowance;
 use crate::parts::{Shared, Traders, Treasury};
 use crate::scopes::Exchange;
+use crate::sorting::sort_by_number;
 use crate::state::book::Book;
 use crate::warm::ahead;
 
@@ -76,7 +77,7 @@ fn steps_of<J>(jobs: &[Routed<J>]) -> usize {
 }
 
 fn sort<J>(jobs: &mut [Routed<J>]) {
-    jobs.sort_unstable_by_key(|(route, _)| u64::from(route.market.0) << 32 | u64::from(route.turn));
+    sort_by_number(jobs, |(route, _)| u64::from(route.market.0) << 32 | u64::from(route.turn));
 }
 
 fn is_same_market<J>(one: &Routed<J>, next: &Routed<J>) -> bool {
@@ -106,6 +107,7 @@ impl Exchange<'_> {
     ) -> T {
         self.traders.orders.arrivals += 1;
         let mut sheet = self.scratch.sheet_for(market.index()..market.index() + 1);
+        sheet.clear();
         std::mem::swap(&mut sheet.events, &mut context.events);
         let mut matcher = Matcher {
             shared: self.shared,
@@ -221,6 +223,7 @@ impl Pass<'_> {
         work: impl Fn(&mut Matcher, &mut J) -> Result<(), Contested>,
     ) {
         let Self { shared, treasury, traders, allowance, grants, markets, .. } = *self;
+        sheet.clear();
         sort(jobs);
         let (mut later, mut first, mut start) = (books, sheet.markets.start, 0);
         while let Some((Route { market, .. }, _)) = jobs.get(start) {

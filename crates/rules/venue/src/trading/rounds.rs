@@ -13,6 +13,7 @@ use super::requests::{Reply, Request, Source};
 use crate::Venue;
 use crate::scopes::Exchange;
 use crate::shards::{ForAccount, Shard};
+use crate::sorting::sort_by_number;
 use crate::state::WARM_BATCH;
 use crate::state::account::AccountId;
 use crate::warm::{SENDER_STAGES, ahead};
@@ -138,7 +139,7 @@ impl Venue {
                 None => self.run_alone(context, it),
             }
         }
-        queued.sort_unstable_by_key(|it| u64::from(it.account.0) << 32 | u64::from(it.command));
+        sort_by_number(&mut queued, |it| it.account.0);
         (queued, place)
     }
 

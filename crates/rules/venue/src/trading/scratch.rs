@@ -12,7 +12,7 @@ use crate::state::account::AccountId;
 /// A list that has grown beyond this many entries is given back. An ordinary block has far fewer.
 pub(super) const KEPT_MAX: usize = 1 << 12;
 
-/// All that it holds is empty between blocks, so it is no part of the state, and a clone starts with nothing.
+/// Nothing that it holds is read in a later block, so it is no part of the state, and a clone starts with nothing.
 #[derive(Default)]
 pub(crate) struct Scratch {
     /// The last is for a pass's first shard, so each shard tends to get the one that it had before.

@@ -1,5 +1,7 @@
 //! Accounts take over what the markets have done, in the order of the markets' events.
 
+use std::mem::take;
+
 use ledger::Context;
 use wire::{Event, OrderChange, OrderRef, Side, Size, Stamp, Trade, TradeId, Usd};
 
@@ -9,6 +11,7 @@ use super::scratch::KEPT_MAX;
 use crate::change::Changing;
 use crate::scopes::{AccountMut, Exchange};
 use crate::shards::{ForAccount, Shard};
+use crate::sorting::sort_by_number;
 use crate::state::account::{AccountId, FUND};
 use crate::state::book::Book;
 use crate::state::orders::Purpose;
@@ -26,6 +29,9 @@ struct Correction {
     event: u32,
     cash: Usd,
 }
+
+/// A sheet's events, and the places of the trades among them.
+type Tape = (Vec<Event>, Vec<u32>);
 
 /// What settling has found.
 #[derive(Default)]
@@ -45,28 +51,41 @@ impl Exchange<'_> {
     /// is left touched, unless `reviews` are due.
     pub(super) fn settle(&mut self, context: &mut Context, mut sheets: Vec<Sheet>, reviews: bool) {
         sheets.iter_mut().for_each(|sheet| self.scratch.sequels.append(&mut sheet.sequels));
-        let corrections = self.settle_accounts(context, &sheets, reviews);
-        let mut books = &mut self.books.markets[sheets[0].markets.start..];
-        let (trades, now) = (&mut self.traders.orders.trades, self.shared.now);
-        let shards = Vec::from_iter(sheets.into_iter().zip(0..).map(|(sheet, place)| {
-            let books = books.split_off_mut(..sheet.markets.len()).expect("each market has a book");
-            let last_trade = std::mem::replace(trades, *trades + sheet.trades.len() as u64);
-            (sheet, place, books, last_trade)
-        }));
-        // Each sheet's events and books are still in the cache of the thread that wrote them.
-        let mut done = context.runner.run(shards, |(mut sheet, place, books, last_trade)| {
-            corrections.iter().filter(|it| it.sheet == place).for_each(|it| sheet.correct(it));
-            sheet.number_trades(books, last_trade, now);
-            sheet.clear();
-            sheet
-        });
-        // The first sheet gets its own list back, with the events of the reviews.
-        std::mem::swap(&mut done[0].events, &mut context.events);
-        for place in (1..done.len()).chain([0]) {
-            context.events.append(&mut done[place].events);
-            done[place].events.shrink_to(KEPT_MAX);
+        let mut tapes = Vec::from_iter(
+            sheets.iter_mut().map(|it| (take(&mut it.events), take(&mut it.trades))),
+        );
+        let (last, now) = (self.traders.orders.trades, self.shared.now);
+        self.traders.orders.trades +=
+            tapes.iter().map(|(_, trades)| trades.len() as u64).sum::<u64>();
+        sheets.iter().flat_map(|it| &it.holding).for_each(|market| self.books.note_stops(*market));
+
+        // Accounts settle without the books and the markets' events, so a helper joins those meanwhile.
+        let (mut books, mut starts) = (take(&mut self.books.markets), vec![]);
+        let mut join = || starts = join_events(&mut tapes, &mut books, last, now);
+        let corrections = if sheets.len() == 1 {
+            join();
+            self.settle_accounts(context, &sheets, reviews)
+        } else {
+            context.runner.clone().beside(join, || self.settle_accounts(context, &sheets, reviews))
+        };
+        self.books.markets = books;
+
+        let events = &mut tapes[0].0;
+        for Correction { sheet, event, cash: more } in corrections {
+            match &mut events[starts[sheet as usize] + event as usize] {
+                Event::Fill { fill, .. } => fill.cash += more,
+                Event::Cash { cash, .. } => *cash += more,
+                _ => unreachable!("no other event names cash"),
+            }
         }
-        self.scratch.sheets.extend(done.into_iter().rev());
+        // The first sheet gets its own list back, which has the events of the reviews.
+        events.append(&mut context.events);
+        std::mem::swap(events, &mut context.events);
+        for (mut sheet, tape) in sheets.into_iter().zip(tapes).rev() {
+            (sheet.events, sheet.trades) = tape;
+            sheet.events.shrink_to(KEPT_MAX);
+            self.scratch.sheets.push(sheet);
+        }
     }
 
     fn settle_accounts(
@@ -88,7 +107,7 @@ impl Exchange<'_> {
             }
             self.add_up(sheet);
         }
-        all.sort_by_key(|it| it.account);
+        sort_by_number(&mut all, |it| it.account.0);
         let settle = |shard: &mut Shard, context: &mut Context, all: &mut [Settlement]| {
             let (mut settled, mut place) = (Settled::default(), 0);
             for own in all.chunk_by(|a, b| a.account == b.account) {
@@ -131,39 +150,39 @@ impl Exchange<'_> {
         for (&(_, id, group), &(fills, has_tripped)) in &sheet.tallies {
             self.account_mut(id).add_to_tally(group, fills, has_tripped);
         }
-        sheet.holding.iter().for_each(|market| self.books.note_stops(*market));
         self.allowance.count_matching(sheet.single_steps);
         sheet.charges.iter().for_each(|(id, budget)| self.allowance.charge_account(*id, budget));
     }
 }
 
-impl Sheet {
-    fn correct(&mut self, correction: &Correction) {
-        match &mut self.events[correction.event as usize] {
-            Event::Fill { fill, .. } => fill.cash += correction.cash,
-            Event::Cash { cash, .. } => *cash += correction.cash,
-            _ => unreachable!("no other event names cash"),
-        }
-    }
-
-    /// Gives the ids after `last` to its trades and their fills. `books` are its markets'.
-    fn number_trades(&mut self, books: &mut [Book], last: u64, stamp: Stamp) {
-        for (place, number) in self.trades.iter().zip(last + 1..) {
+/// Moves the events of all sheets to the first's list, and returns where each sheet's begin. Trades and
+/// their fills get the ids after `last`.
+fn join_events(tapes: &mut [Tape], books: &mut [Book], mut last: u64, stamp: Stamp) -> Vec<usize> {
+    let mut all = take(&mut tapes[0].0);
+    let join = |(sheet, (events, trades)): (usize, &mut Tape)| {
+        let start = if sheet == 0 { 0 } else { all.len() };
+        all.append(events);
+        for place in trades.drain(..) {
             let [
                 Event::Trade { id, market, side, price, size, kind },
                 Event::Fill { fill: taker, .. },
                 Event::Fill { fill: maker, .. },
                 ..,
-            ] = &mut self.events[*place as usize..]
+            ] = &mut all[start + place as usize..]
             else {
                 unreachable!("a trade is followed by its fills")
             };
-            [*id, taker.trade, maker.trade] = [Some(TradeId(number)); 3];
+            last += 1;
+            [*id, taker.trade, maker.trade] = [Some(TradeId(last)); 3];
             let trade =
                 Trade { id: *id, stamp, side: *side, price: *price, size: *size, kind: *kind };
-            books[market.index() - self.markets.start].trades.push(trade);
+            books[market.index()].trades.push(trade);
         }
-    }
+        start
+    };
+    let starts = tapes.iter_mut().enumerate().map(join).collect();
+    tapes[0].0 = all;
+    starts
 }
 
 impl Shard<'_, '_> {

@@ -159,6 +159,13 @@ impl Rules for Versioned {
         }, _ => None)
     }
 
+    fn warm_traders(&self, keys: &[Key]) {
+        if let Self::V4(venue) = self {
+            let accounts = &venue.traders.accounts;
+            accounts.guess_all(keys).into_iter().for_each(|id| accounts.warm_row(id));
+        }
+    }
+
     fn read(&mut self, context: Context, query: &Query) -> Reading<Self> {
         match self {
             Self::V1(_) => Reading::now(self.query(context, query)),
@@ -188,6 +195,7 @@ impl Rules for Versioned {
     fn drop_indexes(&mut self) {
         if let Self::V4(venue) = self {
             venue.books.drop_indexes();
+            venue.treasury.repairs.all_totals().for_each(|totals| totals.drop_index());
         }
     }
 

@@ -15,6 +15,7 @@ pub trait LiveState: Any {
     fn block(&self) -> BlockInfo;
     fn read(&mut self, query: &Query) -> Reading<dyn LiveState>;
     fn trader(&self, signer: &Key, account: Option<&Key>) -> Option<Trader>;
+    fn warm_traders(&self, accounts: &[Key]);
 }
 
 impl<R: Rules> LiveState for Ledger<R> {
@@ -29,6 +30,10 @@ impl<R: Rules> LiveState for Ledger<R> {
 
     fn trader(&self, signer: &Key, account: Option<&Key>) -> Option<Trader> {
         self.rules().trader(signer, account)
+    }
+
+    fn warm_traders(&self, accounts: &[Key]) {
+        self.rules().warm_traders(accounts);
     }
 }
 

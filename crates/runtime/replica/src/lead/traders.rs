@@ -60,6 +60,10 @@ impl Traders {
         if let Some(reader) = self.reader.as_ref().filter(|_| !self.questions.is_empty()) {
             let (reader, questions) = (reader.clone(), std::mem::take(&mut self.questions));
             let read = move |state: Option<&mut (dyn LiveState + 'static)>| {
+                let accounts = Vec::from_iter(
+                    questions.iter().map(|(_, signer, account)| account.unwrap_or(*signer)),
+                );
+                state.as_ref().inspect(|it| it.warm_traders(&accounts));
                 let answer = |(sender, signer, account): (Sender, Key, Option<Key>)| {
                     (sender, state.as_ref().and_then(|it| it.trader(&signer, account.as_ref())))
                 };
