@@ -82,6 +82,10 @@ impl<R: Rules> Rules for InFaultyMemory<R> {
         self.rules.reporters()
     }
 
+    fn warm_traders(&self, accounts: &[Key]) {
+        self.rules.warm_traders(accounts);
+    }
+
     fn trader(&self, signer: &Key, account: Option<&Key>) -> Option<ledger::Trader> {
         self.rules.trader(signer, account)
     }
