@@ -143,14 +143,15 @@ impl Depth {
 
     #[inline]
     pub fn warm_prices(&self, side: Side, price: Price) {
-        if self.best_price(side) != Some(price) {
-            self.ladder(side).warm();
+        match self.best_price(side) == Some(price) {
+            true => self.ladder(side).warm_first_key(),
+            false => self.ladder(side).warm(),
         }
     }
 
     #[inline]
     pub fn warm_level(&self, side: Side, price: Price) {
-        self.ladder(side).get_near(rank(side, price.0)).inspect(|level| table::prefetch(*level));
+        self.ladder(side).warm_value(rank(side, price.0));
     }
 
     #[inline]
@@ -158,16 +159,14 @@ impl Depth {
         self.ladder(side).get_near(rank(side, price.0)).inspect(|level| level.warm());
     }
 
-    /// One of three stages of warming the first orders on a side.
+    /// One of four stages of warming the first orders on a side.
     #[inline]
     pub fn warm_best(&self, stage: usize, side: Side) {
         let levels = || self.ladder(side).least().take(2);
         match stage {
             0 => self.warm_side(side),
-            1 => levels().for_each(|(key, level)| {
-                table::prefetch(key);
-                table::prefetch(level);
-            }),
+            1 => self.ladder(side).warm_first_key(),
+            2 => levels().for_each(|(_, level)| table::prefetch(level)),
             _ => levels().filter_map(|(_, level)| level.first()).for_each(table::prefetch),
         }
     }
@@ -176,7 +175,7 @@ impl Depth {
     #[inline]
     pub fn nearest(&self, side: Side) -> impl Iterator<Item = (Price, &Resting)> {
         self.ladder(side).least().flat_map(move |(key, level)| {
-            level.iter().map(move |order| (Price(rank(side, *key)), order))
+            level.iter().map(move |order| (Price(rank(side, key)), order))
         })
     }
 

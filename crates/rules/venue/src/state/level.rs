@@ -22,11 +22,12 @@ pub(crate) struct Resting {
     pub reduce_only: bool,
 }
 
-type Run = VecDeque<Resting>;
+type Run = super::run::Run<Resting>;
 /// A run, and a bound on its arrivals that is below the next run's first.
 type Bounded = (u64, Arc<Run>);
 
 #[derive(Clone, Default)]
+#[repr(align(64))]
 pub(super) struct Level {
     pub size: Size,
     newest: Run,
@@ -34,15 +35,17 @@ pub(super) struct Level {
     older: Option<Arc<VecDeque<Bounded>>>,
 }
 
+const _: () = assert!(size_of::<Level>() == 128);
+
 impl Level {
     #[inline]
     pub fn first(&self) -> Option<&Resting> {
-        self.run(0).front()
+        self.run(0).first()
     }
 
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = &Resting> {
-        (0..self.older_len() + 1).flat_map(|place| self.run(place))
+        (0..self.older_len() + 1).flat_map(|place| self.run(place).iter())
     }
 
     /// Those that came at `arrival` or later.
@@ -50,8 +53,8 @@ impl Level {
     pub fn from(&self, arrival: u64) -> impl Iterator<Item = &Resting> {
         let place = self.place_of(arrival);
         let run = self.run(place);
-        let later = (place + 1..=self.older_len()).flat_map(|place| self.run(place));
-        run.range(run.partition_point(|it| it.arrival < arrival)..).chain(later)
+        let later = (place + 1..=self.older_len()).flat_map(|place| self.run(place).iter());
+        run[run.partition_point(|it| it.arrival < arrival)..].iter().chain(later)
     }
 
     #[inline]
@@ -59,12 +62,13 @@ impl Level {
         self.size += order.size;
         let place = self.place_of(order.arrival);
         let run = self.run_mut(place);
-        match run.back().is_some_and(|last| last.arrival > order.arrival) {
-            true => run.insert(run.partition_point(|it| it.arrival < order.arrival), order),
-            false => run.push_back(order),
-        }
+        let is_early = run.last().is_some_and(|last| last.arrival > order.arrival);
+        let turn = is_early.then(|| run.partition_point(|it| it.arrival < order.arrival));
+        run.push(order);
+        turn.inspect(|turn| run[*turn..].rotate_right(1));
         if run.len() > RUN_MAX {
-            let front = Run::from_iter(run.drain(..RUN_MAX / 2));
+            let front = Run::of(&run[..RUN_MAX / 2]);
+            run.remove(0..RUN_MAX / 2);
             let bound = front[front.len() - 1].arrival;
             Arc::make_mut(self.older.get_or_insert_default()).insert(place, (bound, front.into()));
         }
@@ -82,7 +86,7 @@ impl Level {
         };
         run[index].size -= by;
         if run[index].size == Size::ZERO {
-            run.remove(index);
+            run.remove(index..index + 1);
         }
         if run.is_empty()
             && let Some(older) = &mut self.older
@@ -99,10 +103,11 @@ impl Level {
             let is_older = place < self.older_len();
             let run = self.run_mut(place);
             let start = run.partition_point(|it| it.arrival < arrival);
-            let end = start + run.range(start..).take_while(|it| goes(it)).count();
+            let end = start + run[start..].iter().take_while(|it| goes(it)).count();
             goes_on = is_older && end == run.len();
-            let (removed, is_empty) =
-                (run.drain(start..end).map(|it| it.size).sum::<Size>(), run.is_empty());
+            let removed: Size = run[start..end].iter().map(|it| it.size).sum();
+            run.remove(start..end);
+            let is_empty = run.is_empty();
             self.size -= removed;
             match self.older.as_mut().filter(|_| is_older && is_empty) {
                 Some(older) => _ = Arc::make_mut(older).remove(place),
@@ -115,7 +120,7 @@ impl Level {
     /// Warms both ends of the queue.
     #[inline]
     pub fn warm(&self) {
-        [self.first(), self.newest.back()].into_iter().flatten().for_each(table::prefetch);
+        [self.first(), self.newest.last()].into_iter().flatten().for_each(table::prefetch);
     }
 
     #[inline]

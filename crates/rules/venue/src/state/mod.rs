@@ -64,6 +64,7 @@ pub(crate) mod pricing;
 pub(crate) mod queue;
 pub(crate) mod quiet;
 pub(crate) mod reporting;
+mod run;
 pub(crate) mod set_aside;
 mod slots;
 pub(crate) mod stake;

@@ -50,7 +50,7 @@ impl Lookahead {
             let best = depth(it.market).best_price(it.side.opposite());
             best.is_some_and(|best| is_within(it.side, best, it.limit))
         });
-        for stage in 0..3 {
+        for stage in 0..4 {
             self.demands
                 .iter()
                 .for_each(|it| depth(it.market).warm_best(stage, it.side.opposite()));
