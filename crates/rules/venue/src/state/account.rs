@@ -12,7 +12,8 @@ use wire::{
 };
 
 use super::breaches::Breaches;
-use super::collections::{ByMarket, PerMarket, Sorted, Thin};
+use super::by_market::{ByMarket, PerMarket};
+use super::collections::{Sorted, Thin};
 use super::holding::{Holding, Holdings};
 use super::hourly::HourlyCount;
 use super::listings::Listings;

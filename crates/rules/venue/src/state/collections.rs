@@ -6,7 +6,6 @@ use std::ops::{Deref, DerefMut};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::stored::{read_map, write_map};
 use smallvec::SmallVec;
-use wire::MarketId;
 
 /// Builds an item in its place. `push` would build a large one on the stack, in case the list must grow.
 #[inline(always)]
@@ -203,82 +202,5 @@ impl<T: BorshSerialize> BorshSerialize for Thin<T> {
 impl<T: BorshDeserialize> BorshDeserialize for Thin<T> {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         Vec::deserialize_reader(reader).map(Self::from)
-    }
-}
-
-/// Something that an account has at most one of in each market.
-pub(crate) trait PerMarket: Copy {
-    fn market(&self) -> MarketId;
-
-    /// Whether it is the same as having none.
-    fn is_empty(&self) -> bool;
-}
-
-/// A short list in order of market. A bitmap finds the first 64 markets without a search, each
-/// step of which would miss the cache.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-#[borsh(init = index_markets)]
-pub(crate) struct ByMarket<T: PerMarket, const N: usize> {
-    items: Inline<T, N>,
-    #[borsh(skip)]
-    present: u64,
-}
-
-impl<T: PerMarket, const N: usize> ByMarket<T, N> {
-    fn index_markets(&mut self) {
-        self.present = self.items.iter().fold(0, |present, item| present | bit(item.market()));
-    }
-
-    #[inline]
-    pub fn find(&self, market: MarketId) -> Result<usize, usize> {
-        if bit(market) == 0 {
-            return self.items.binary_search_by_key(&market, T::market);
-        }
-        let before = (self.present & (bit(market) - 1)).count_ones() as usize;
-        if self.present & bit(market) != 0 { Ok(before) } else { Err(before) }
-    }
-
-    #[inline]
-    pub fn get(&self, market: MarketId) -> Option<&T> {
-        self.find(market).ok().map(|index| &self.items[index])
-    }
-
-    #[inline]
-    pub fn warm(&self) {
-        self.items.warm();
-    }
-
-    /// Whether the items are outside their owner's row.
-    #[inline]
-    pub fn is_spilled(&self) -> bool {
-        self.items.0.spilled()
-    }
-
-    /// Their markets must stay as they are.
-    pub fn items_mut(&mut self) -> &mut [T] {
-        &mut self.items
-    }
-
-    /// Returns what a search for its market gave before.
-    #[inline]
-    pub fn set(&mut self, item: T) -> Result<usize, usize> {
-        let (market, item) = (item.market(), Some(item).filter(|it| !it.is_empty()));
-        let place = self.find(market);
-        self.present = self.present & !bit(market) | item.map_or(0, |_| bit(market));
-        self.items.put(place, item);
-        place
-    }
-}
-
-#[inline]
-fn bit(market: MarketId) -> u64 {
-    1_u64.checked_shl(market.0.into()).unwrap_or(0)
-}
-
-impl<T: PerMarket, const N: usize> Deref for ByMarket<T, N> {
-    type Target = [T];
-
-    fn deref(&self) -> &[T] {
-        &self.items
     }
 }

@@ -1,27 +1,22 @@
 //! Who holds each side of a market, best entry price first.
 //!
 //! That is the order of profit ratios whatever the mark is, so prices never reorder it. Every other fill
-//! moves a holder, and the order is seldom read. So moves are noted, and made a batch at a time.
+//! moves a holder, and the order is seldom read.
 //!
 //! It follows from the positions, and is rebuilt on loading.
 
-use std::collections::BTreeMap;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use roaring::RoaringBitmap;
-use triomphe::Arc;
 use wire::{MICRO, Side, Size, Stamp};
 
 use super::account::AccountId;
-use super::collections::Sorted;
 use super::stake::Position;
+use super::toggles::Toggles;
 use crate::math::{clamp_unsigned, mul_div_floor};
 
 /// Entry prices are ranked to this many bits, about 0.1%, so that most fills move nobody.
 const RANK_BITS: u32 = 10;
-/// Enough moves for many to share a rank, and few enough to make in some tens of microseconds.
-const BATCH: usize = 512;
 
 /// The shorts and the longs, each under the side that closes them.
 #[derive(Clone, Default)]
@@ -29,12 +24,13 @@ pub(crate) struct Holders([Ranking; 2]);
 
 #[derive(Clone, Default)]
 struct Ranking {
-    /// The accounts of each rank, but for `moves`.
-    ranks: Sorted<u32, Arc<RoaringBitmap>>,
-    /// Each is the taking of a place, or the leaving of one that was taken.
-    moves: Vec<Place>,
+    places: Toggles,
     count: u64,
 }
+
+/// Some of the places on each side.
+#[derive(Clone, Default)]
+pub(crate) struct Unsorted([Vec<u64>; 2]);
 
 /// A holder's place in the order of one side.
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -67,42 +63,23 @@ impl Place {
     pub fn next(self) -> Self {
         Self { account: AccountId(self.account.0 + 1), ..self }
     }
+
+    #[inline]
+    fn number(self) -> u64 {
+        u64::from(self.rank) << 32 | u64::from(self.account.0)
+    }
 }
 
 impl Ranking {
+    #[inline]
     fn note(&mut self, place: Place) {
-        self.moves.push(place);
-        if self.moves.len() == BATCH {
-            self.make_moves();
-        }
-    }
-
-    fn make_moves(&mut self) {
-        self.moves.sort_unstable_by_key(|it| u64::from(it.rank) << 32 | u64::from(it.account.0));
-        for moves in self.moves.chunk_by(|one, other| one.rank == other.rank) {
-            let rank = moves[0].rank;
-            let ids = Arc::make_mut(match self.ranks.get_mut(&rank) {
-                Some(ids) => ids,
-                None => self.ranks.entry(rank).or_default(),
-            });
-            for same in moves.chunk_by(Place::eq).filter(|same| same.len() % 2 == 1) {
-                if !ids.insert(same[0].account.0) {
-                    ids.remove(same[0].account.0);
-                }
-            }
-            if ids.is_empty() {
-                self.ranks.remove(&rank);
-            }
-        }
-        self.moves.clear();
+        self.places.toggle(place.number());
     }
 
     fn places_from(&mut self, from: Place) -> impl Iterator<Item = Place> {
-        self.make_moves();
-        self.ranks.range(from.rank..).flat_map(move |(&rank, ids)| {
-            let first = if rank == from.rank { from.account.0 } else { 0 };
-            ids.range(first..).map(move |id| Place { rank, account: AccountId(id) })
-        })
+        let place =
+            |number| Place { rank: (number >> 32) as u32, account: AccountId(number as u32) };
+        self.places.from(from.number()).map(place)
     }
 }
 
@@ -115,7 +92,7 @@ impl Holders {
     /// Warms where the next moves are noted.
     #[inline]
     pub fn warm(&self) {
-        self.0.iter().filter_map(|side| side.moves.last()).for_each(table::prefetch);
+        self.0.iter().for_each(|side| side.places.warm());
     }
 
     pub fn count(&self) -> u64 {
@@ -130,27 +107,22 @@ impl Holders {
     pub fn of(
         markets: usize,
         all: impl Iterator<Item = (AccountId, Position)>,
-    ) -> io::Result<Vec<Self>> {
-        let mut markets = vec![Self::default(); markets];
+    ) -> io::Result<Vec<Unsorted>> {
+        let mut markets = vec![Unsorted::default(); markets];
         for (account, position) in all {
             table::require(position.market.index() < markets.len(), "a position is in no market")?;
             let ranking =
                 &mut markets[position.market.index()].0[position.net().closing_side() as usize];
-            ranking.moves.push(Place { rank: position.rank, account });
+            ranking.push(Place { rank: position.rank, account }.number());
         }
         Ok(markets)
     }
 
     /// Joins what [`of`](Self::of) found in one market, for consecutive ranges of accounts.
-    pub fn join<'a>(shares: impl Iterator<Item = &'a Self> + Clone) -> Self {
+    pub fn join<'a>(shares: impl Iterator<Item = &'a Unsorted> + Clone) -> Self {
         Self([0, 1].map(|side| {
-            let mut ranks = BTreeMap::<u32, RoaringBitmap>::new();
-            for place in shares.clone().flat_map(|share| &share.0[side].moves) {
-                ranks.entry(place.rank).or_default().insert(place.account.0);
-            }
-            let count = ranks.values().map(RoaringBitmap::len).sum();
-            let ranks = ranks.into_iter().map(|(rank, ids)| (rank, Arc::new(ids))).collect();
-            Ranking { ranks, moves: vec![], count }
+            let all = Vec::from_iter(shares.clone().flat_map(|share| &share.0[side]).copied());
+            Ranking { count: all.len() as u64, places: Toggles::of(all) }
         }))
     }
 
@@ -204,7 +176,7 @@ mod tests {
     fn holders_come_best_entry_first_however_many_moves_are_waiting() {
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         let (mut holders, mut positions) = (Holders::default(), [Position::default(); 40]);
-        for moves in [1, 2, BATCH - 1, BATCH, 20 * BATCH] {
+        for moves in [1, 2, 511, 512, 10_240] {
             for _ in 0..moves {
                 let id = random.random_range(0..positions.len());
                 let (size, entry) = (random.random_range(-1..=1), random.random_range(99..102));

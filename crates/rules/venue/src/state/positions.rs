@@ -9,7 +9,8 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{FinePrice, MICRO, MarketId, Size, Usd};
 
-use super::collections::{ByMarket, Inline, PerMarket};
+use super::by_market::{ByMarket, PerMarket};
+use super::collections::Inline;
 use super::listings::{Listings, MarketState};
 use super::marks::Mark;
 #[cfg(test)]
@@ -266,7 +267,7 @@ mod tests {
         let mut counts = vec![];
         for share_open in [0.05, 0.9, 0.0] {
             for rank in 0..1_000 {
-                let market = MarketId(3 * random.random_range(0..50));
+                let market = MarketId(13 * random.random_range(0..50));
                 let size =
                     Size(if random.random_bool(share_open) { -1 - i64::from(rank) } else { 0 });
                 let (cost, funded_to) = (Usd(7 * size.wide()), FinePrice(rank.into()));

@@ -6,7 +6,7 @@ use std::ops::{Add, Sub};
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{FinePrice, MarketId, OrderChange, Price, Rate, Side, Size, Usd};
 
-use super::collections::PerMarket;
+use super::by_market::PerMarket;
 use super::listings::MarketState;
 use super::open_orders::Chain;
 use super::orders::{Order, Purpose};
