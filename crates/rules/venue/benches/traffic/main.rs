@@ -1,12 +1,13 @@
 //! The venue alone, on generated traffic: how long its blocks and cuts take.
 //!
-//! `cargo bench -p tidewater-venue -- [tour|cascade|worst-day|falls|makers] [SCALE] [v3]`. The scale multiplies the
+//! `cargo bench -p tidewater-venue -- [tour|cascade|worst-day|falls|makers|mass-cancel] [SCALE] [v3]`. The scale multiplies the
 //! traders and the rates. Blocks are a millisecond apart, every price moves five times a second, and
 //! a cut is made each second. Times are the thread's processor time, so that a busy machine adds
 //! little to them. Builds with the same rules print the same digest of all events and results.
 //!
 //! `threads=N` gives the venue so many threads, and times are then by the clock. `ms=N` makes
 //! blocks that long, as a leader does when execution is behind. The scenario `loading` times a restart.
+//! `shards=N` divides every phase without threads, so that a profile shows what is serial.
 //! `v3` runs the frozen rules of version 3. The scenario `activation` times the move from those to version 4.
 
 mod activation;
@@ -33,6 +34,7 @@ fn main() -> Result<(), String> {
     for argument in std::env::args().skip(1).filter(|it| it != "--bench") {
         match (argument.as_str(), argument.parse()) {
             ("makers", _) => scenario = makers::run,
+            ("mass-cancel", _) => scenario = makers::mass_cancel,
             ("tour", _) => scenario = scenarios::tour,
             ("cascade", _) => scenario = scenarios::cascade,
             ("worst-day", _) => scenario = scenarios::worst_day,
@@ -44,6 +46,10 @@ fn main() -> Result<(), String> {
                 let count =
                     count.parse().map_err(|_| format!("{count} is no number of threads"))?;
                 timings::use_threads(count).map_err(|error| error.to_string())?;
+            }
+            (named, _) if let Some(count) = named.strip_prefix("shards=") => {
+                let count = count.parse().map_err(|_| format!("{count} is no number of shards"))?;
+                timings::use_shards(count).map_err(|error| error.to_string())?;
             }
             (named, _) if let Some(millis) = named.strip_prefix("ms=") => {
                 let millis = millis.parse().ok().filter(|it| [1, 2, 4, 5, 10].contains(it));

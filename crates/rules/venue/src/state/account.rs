@@ -185,6 +185,7 @@ impl Account {
     #[inline]
     pub fn warm_quote(&self, market: MarketId) {
         self.quotes.get(market).inspect(|quote| table::prefetch(*quote));
+        self.positions.warm_size(market);
     }
 
     /// Warms what adding an order in `market` changes, after [`warm_quote`](Self::warm_quote).
@@ -196,6 +197,15 @@ impl Account {
     #[inline]
     pub fn warm_position(&self, market: MarketId) {
         self.positions.warm_in(market);
+    }
+
+    /// Warms what [`set_position`](Self::set_position) changes.
+    #[inline]
+    pub fn warm_change(&self, to: NetPosition) {
+        match to.size == Size::ZERO || self.net(to.market).size == Size::ZERO {
+            true => self.positions.warm_from(to.market),
+            false => self.positions.warm_in(to.market),
+        }
     }
 
     /// Whether it has positions or orders.
@@ -239,14 +249,18 @@ impl Account {
 
     #[inline]
     pub fn quote_for(&self, market: MarketId, purpose: Purpose) -> Quote {
-        let found = match purpose {
-            Purpose::Trade => self.quotes.get(market),
-            _ => self.find_exit(market, purpose).ok().map(|place| &self.exits[place]),
-        };
-        found.copied().unwrap_or_else(|| {
+        self.find_quote(market, purpose).copied().unwrap_or_else(|| {
             Quote::empty(market, purpose)
                 .with_chosen_margin(self.preferences().initial_margin(market))
         })
+    }
+
+    #[inline(always)]
+    fn find_quote(&self, market: MarketId, purpose: Purpose) -> Option<&Quote> {
+        match purpose {
+            Purpose::Trade => self.quotes.get(market),
+            _ => find_exit(&self.exits, market, purpose).ok().map(|place| &self.exits[place]),
+        }
     }
 
     #[inline]
@@ -271,11 +285,7 @@ impl Account {
 
     #[inline]
     pub fn why_void(&self, order: &Order) -> Option<OrderChange> {
-        self.quote_of(order).why_void(order.arrival)
-    }
-
-    fn find_exit(&self, market: MarketId, purpose: Purpose) -> Result<usize, usize> {
-        self.exits.binary_search_by_key(&(market, purpose), |it| (it.market, it.purpose))
+        self.find_quote(order.terms.market, order.purpose())?.why_void(order.arrival)
     }
 
     #[inline]
@@ -321,9 +331,14 @@ impl Account {
         quote.open -= was_open;
         self.open_orders -= was_open;
         self.set_quote(quote, listings);
-        if self.orders.is_sparse() {
-            self.pack_orders();
-        }
+        self.orders.trim(|order, slot, neighbours| {
+            let (market, purpose) = (order.terms.market, order.purpose());
+            let (place, quotes) = match purpose {
+                Purpose::Trade => (self.quotes.find(market), self.quotes.items_mut()),
+                _ => (find_exit(&self.exits, market, purpose), &mut self.exits[..]),
+            };
+            quotes[place.expect("each order is in a quote")].orders.follow(slot, neighbours);
+        });
     }
 
     /// Makes its order of that id what `order` is, whether or not it has one.
@@ -331,24 +346,14 @@ impl Account {
         if let Some(slot) = self.orders.find(OrderRef::Id(order.id)) {
             let old = self.orders[slot];
             let is_alike =
-                old.purpose() == order.purpose() && self.why_void(&old) == self.why_void(&order);
-            if is_alike && order.terms.size > Size::ZERO {
+                || old.purpose() == order.purpose() && self.why_void(&old) == self.why_void(&order);
+            if order.terms.size > Size::ZERO && is_alike() {
                 return self.change_order(slot, order, listings);
             }
             self.change_order(slot, old.with_size(Size::ZERO), listings);
         }
         if order.terms.size > Size::ZERO {
             self.add_order(order, listings);
-        }
-    }
-
-    /// Gives back the room of orders that have gone.
-    fn pack_orders(&mut self) {
-        let old = std::mem::take(&mut self.orders);
-        for quote in self.quotes.items_mut().iter_mut().chain(&mut self.exits) {
-            for order in old.walk(std::mem::take(&mut quote.orders)) {
-                self.orders.insert(&mut quote.orders, *order);
-            }
         }
     }
 
@@ -364,7 +369,7 @@ impl Account {
     }
 
     fn set_exit(&mut self, quote: Quote) {
-        match (self.find_exit(quote.market, quote.purpose), quote.is_empty()) {
+        match (find_exit(&self.exits, quote.market, quote.purpose), quote.is_empty()) {
             (Ok(place), false) => self.exits[place] = quote,
             (Ok(place), true) => _ = self.exits.remove(place),
             (Err(place), false) => self.exits.insert(place, quote),
@@ -460,6 +465,10 @@ impl Account {
     }
 }
 
+fn find_exit(exits: &[Quote], market: MarketId, purpose: Purpose) -> Result<usize, usize> {
+    exits.binary_search_by_key(&(market, purpose), |it| (it.market, it.purpose))
+}
+
 /// The open accounts. Only a proven lock opens one, and it is closed when it is empty.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Accounts {
@@ -476,6 +485,8 @@ pub(crate) struct Accounts {
 
 impl Accounts {
     pub fn tables(&mut self) -> [Listed<'_>; 2] {
+        self.list
+            .copy_for_cuts_with(|it| Account { orders: it.orders.without_indexes(), ..it.clone() });
         [Listed::stored_with_lists(&mut self.list, Account::warm_lists), self.ids.listed()]
     }
 
@@ -547,12 +558,19 @@ impl Accounts {
         self.ids.guess(key)
     }
 
-    /// Warms what finding each of `keys` reads.
-    pub fn warm_keys<'a>(&self, keys: impl Iterator<Item = &'a Key> + Clone) {
-        keys.clone().for_each(|key| self.warm_key(key));
-        keys.filter_map(|key| self.guess(key)).for_each(|id| table::prefetch(&self[id].key));
+    /// The same for many keys, which are fetched together.
+    pub fn guess_all(&self, keys: &[Key]) -> Vec<AccountId> {
+        keys.iter().for_each(|key| self.warm_key(key));
+        keys.iter().filter_map(|key| self.guess(key)).collect()
     }
 
+    /// Warms the rest of what finding `key` reads, after [`warm_key`](Self::warm_key).
+    #[inline]
+    pub fn warm_found(&self, key: &Key) {
+        self.guess(key).inspect(|id| table::prefetch(&self[*id].key));
+    }
+
+    #[inline]
     pub fn warm_key(&self, key: &Key) {
         self.ids.warm(key);
     }

@@ -6,19 +6,20 @@ use wire::{OrderId, Side, Size, Usd};
 
 use super::account::AccountId;
 use super::depth::Depth;
-use super::holders::Holders;
+use super::holders::{Holders, Payers};
 use super::stake::Position;
 use super::stops::Stops;
 use super::trades::Trades;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Book {
-    #[borsh(skip)]
     pub depth: Depth,
     pub stops: Stops,
     pub open_interest: Size,
     #[borsh(skip)]
     pub holders: Holders,
+    /// Since the last sweep ended.
+    pub payers: Payers,
     pub trades: Trades,
     /// What the fund held here at the last settlement, and has taken over since.
     pub fund_risk: Usd,
