@@ -141,7 +141,7 @@ impl Venue {
         // A close for a lapse passes over its account's own orders.
         let closing = self.block.closing.filter(|_| self.is_v3() && fill.kind == FillKind::Lapse);
         while let Some(first) = self.orders.ahead_of(&order, closing.map(|(account, _)| account)) {
-            if self.set_aside_if_ended(first) {
+            if self.set_aside_if_ended(first, out) {
                 continue;
             }
             out.violate(
@@ -274,7 +274,7 @@ impl Venue {
     /// An order that comes to rest must have met all that it could.
     pub(super) fn check_uncrossed(&mut self, market: MarketId, out: &mut Findings) {
         while let Some((bid, ask, earlier)) = self.orders.crossing(market) {
-            if self.set_aside_if_ended(earlier) {
+            if self.set_aside_if_ended(earlier, out) {
                 continue;
             }
             return out.violate(

@@ -229,8 +229,8 @@ impl Venue {
     }
 
     /// Lets others get past an order that has expired or whose group is cancelled, and returns whether it is
-    /// one. An order whose options were never seen is taken to be, and must then never fill.
-    pub(super) fn set_aside_if_ended(&mut self, id: OrderId) -> bool {
+    /// one. An order whose options were never seen is taken to be, and must then never fill or change.
+    pub(super) fn set_aside_if_ended(&mut self, id: OrderId, out: &mut Findings) -> bool {
         let (model, now) = (&self.options, self.now.stamp);
         let Some(Open { account, .. }) = self.orders.get(id).filter(|_| self.is_v4()) else {
             return false;
@@ -238,7 +238,7 @@ impl Venue {
         let has_ended = |&Asked { options, joined, .. }: &Asked| {
             let is_cancelled = |group| {
                 let group = model.groups.get(&account).and_then(|all| all.get(&group));
-                group.is_none_or(|it| joined <= Some(it.cancelled))
+                group.is_some_and(|it| joined <= Some(it.cancelled))
             };
             options.expires_at.is_some_and(|at| at <= now)
                 || options.group.is_some_and(is_cancelled)
@@ -246,6 +246,7 @@ impl Venue {
         let is_unseen = model.first_seen.is_none_or(|first| id < first);
         let has_ended = model.asked.get(&id).map_or(is_unseen, has_ended);
         if has_ended {
+            out.count().unchecked += u64::from(is_unseen);
             self.orders.set_aside(id);
         }
         has_ended
@@ -257,7 +258,10 @@ impl Venue {
         let (model, now) = (&mut self.options, self.now.stamp);
         let Some(&Asked { options, joined, .. }) = model.asked.get(&id) else {
             if fill.maker && model.first_seen.is_none_or(|first| id < first) {
-                model.forget_groups(account);
+                let groups = model.groups.get_mut(&account).into_iter().flatten();
+                groups.for_each(|(_, it)| {
+                    *it = Group { cancelled: it.cancelled, ..Group::default() }
+                });
             }
             return;
         };
@@ -290,6 +294,8 @@ impl Venue {
         change: OrderChange,
         out: &mut Findings,
     ) {
+        let is_revived = order.size > Size::ZERO && self.orders.is_set_aside(id);
+        require!(out, !is_revived, WrongMatch, "order {id} changed after others had got past it");
         let (model, old) = (&mut self.options, || self.orders.get(id));
         let is_venues = |model: &Options| match change {
             OrderChange::Amended => {
