@@ -121,9 +121,10 @@ impl Options {
             .map_or(self.first_seen.is_none_or(|first| id < first), |it| it.options.group.is_some())
     }
 
-    /// The venue may have closed the account, and that has no event.
+    /// The venue may have closed the account, and that has no event. What was cancelled stays so.
     pub fn forget_groups(&mut self, account: Key) {
-        self.groups.remove(&account);
+        let groups = self.groups.get_mut(&account).into_iter().flatten();
+        groups.for_each(|(_, it)| *it = Group { cancelled: it.cancelled, ..Group::default() });
     }
 
     pub fn add_leg(&mut self, leg: OrderId, entry: OrderId) {
@@ -258,10 +259,7 @@ impl Venue {
         let (model, now) = (&mut self.options, self.now.stamp);
         let Some(&Asked { options, joined, .. }) = model.asked.get(&id) else {
             if fill.maker && model.first_seen.is_none_or(|first| id < first) {
-                let groups = model.groups.get_mut(&account).into_iter().flatten();
-                groups.for_each(|(_, it)| {
-                    *it = Group { cancelled: it.cancelled, ..Group::default() }
-                });
+                model.forget_groups(account);
             }
             return;
         };
