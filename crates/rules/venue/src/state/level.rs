@@ -19,13 +19,15 @@ pub(crate) struct Resting {
     pub id: OrderId,
     pub size: Size,
     pub account: AccountId,
+    pub reduce_only: bool,
 }
 
-type Run = VecDeque<Resting>;
+type Run = super::run::Run<Resting>;
 /// A run, and a bound on its arrivals that is below the next run's first.
 type Bounded = (u64, Arc<Run>);
 
 #[derive(Clone, Default)]
+#[repr(align(64))]
 pub(super) struct Level {
     pub size: Size,
     newest: Run,
@@ -33,19 +35,26 @@ pub(super) struct Level {
     older: Option<Arc<VecDeque<Bounded>>>,
 }
 
+const _: () = assert!(size_of::<Level>() == 128);
+
 impl Level {
     #[inline]
     pub fn first(&self) -> Option<&Resting> {
-        self.run(0).front()
+        self.run(0).first()
     }
 
-    /// Those that arrived after `arrival`.
     #[inline]
-    pub fn after(&self, arrival: u64) -> impl Iterator<Item = &Resting> {
+    pub fn iter(&self) -> impl Iterator<Item = &Resting> {
+        (0..self.older_len() + 1).flat_map(|place| self.run(place).iter())
+    }
+
+    /// Those that came at `arrival` or later.
+    #[inline]
+    pub fn from(&self, arrival: u64) -> impl Iterator<Item = &Resting> {
         let place = self.place_of(arrival);
         let run = self.run(place);
-        let later = (place + 1..=self.older_len()).flat_map(|place| self.run(place));
-        run.range(run.partition_point(|it| it.arrival <= arrival)..).chain(later)
+        let later = (place + 1..=self.older_len()).flat_map(|place| self.run(place).iter());
+        run[run.partition_point(|it| it.arrival < arrival)..].iter().chain(later)
     }
 
     #[inline]
@@ -53,12 +62,13 @@ impl Level {
         self.size += order.size;
         let place = self.place_of(order.arrival);
         let run = self.run_mut(place);
-        match run.back().is_some_and(|last| last.arrival > order.arrival) {
-            true => run.insert(run.partition_point(|it| it.arrival < order.arrival), order),
-            false => run.push_back(order),
-        }
+        let is_early = run.last().is_some_and(|last| last.arrival > order.arrival);
+        let turn = is_early.then(|| run.partition_point(|it| it.arrival < order.arrival));
+        run.push(order);
+        turn.inspect(|turn| run[*turn..].rotate_right(1));
         if run.len() > RUN_MAX {
-            let front = Run::from_iter(run.drain(..RUN_MAX / 2));
+            let front = Run::of(&run[..RUN_MAX / 2]);
+            run.remove(0..RUN_MAX / 2);
             let bound = front[front.len() - 1].arrival;
             Arc::make_mut(self.older.get_or_insert_default()).insert(place, (bound, front.into()));
         }
@@ -76,7 +86,7 @@ impl Level {
         };
         run[index].size -= by;
         if run[index].size == Size::ZERO {
-            run.remove(index);
+            run.remove(index..index + 1);
         }
         if run.is_empty()
             && let Some(older) = &mut self.older
@@ -86,10 +96,31 @@ impl Level {
         }
     }
 
+    /// Removes the order that came at `arrival` and those after it, as long as each `goes`.
+    pub fn remove_from(&mut self, arrival: u64, mut goes: impl FnMut(&Resting) -> bool) {
+        let (mut place, mut goes_on) = (self.place_of(arrival), true);
+        while goes_on {
+            let is_older = place < self.older_len();
+            let run = self.run_mut(place);
+            let start = run.partition_point(|it| it.arrival < arrival);
+            let end = start + run[start..].iter().take_while(|it| goes(it)).count();
+            goes_on = is_older && end == run.len();
+            let removed: Size = run[start..end].iter().map(|it| it.size).sum();
+            run.remove(start..end);
+            let is_empty = run.is_empty();
+            self.size -= removed;
+            match self.older.as_mut().filter(|_| is_older && is_empty) {
+                Some(older) => _ = Arc::make_mut(older).remove(place),
+                None => place += 1,
+            }
+        }
+        self.older.take_if(|older| older.is_empty());
+    }
+
     /// Warms both ends of the queue.
     #[inline]
     pub fn warm(&self) {
-        [self.first(), self.newest.back()].into_iter().flatten().for_each(table::prefetch);
+        [self.first(), self.newest.last()].into_iter().flatten().for_each(table::prefetch);
     }
 
     #[inline]
@@ -138,17 +169,17 @@ mod tests {
                 let (arrival, keep) = (random.random_range(1..600), random.random_bool(share_kept));
                 if keep && kept.insert(arrival) {
                     let (id, size, account) = (OrderId(arrival), Size(2), AccountId(1));
-                    level.insert(Resting { arrival, id, size, account });
+                    level.insert(Resting { arrival, id, size, account, reduce_only: false });
                 } else if !keep && kept.remove(&arrival) {
                     (0..2).for_each(|_| level.shrink(arrival, Size(1)));
                 }
                 assert_eq!(level.first().map(|it| &it.arrival), kept.first());
                 assert_eq!(
-                    level.after(arrival).next().map(|it| &it.arrival),
+                    level.from(arrival + 1).next().map(|it| &it.arrival),
                     kept.range(arrival + 1..).next()
                 );
             }
-            assert!(level.after(0).map(|it| &it.arrival).eq(&kept));
+            assert!(level.from(0).map(|it| &it.arrival).eq(&kept));
             assert_eq!(level.size, Size(2 * kept.len() as i64));
             runs.push(level.older_len() > 0);
         }
