@@ -15,6 +15,8 @@ const SAMPLE: Duration = Duration::from_secs(1);
 /// This part of the processors is shared out among processes, by what each uses. The last idle ones
 /// are the second threads of busy cores, and every replica on the machine sees the same ones.
 const SHARED_PART: f64 = 1.0 / 3.0;
+/// A processor counts as idle if no more than this part of it is used.
+const NEARLY_IDLE: f64 = 0.25;
 
 /// Times so far, on the processors that this thread may use.
 #[derive(Clone, Copy, Debug, Default)]
@@ -73,7 +75,7 @@ impl Reading {
         let (all, helpers) = (f64::from(self.processors), cores(|it| it.helpers));
         let free = cores(|it| it.idle) + helpers;
         let own_part = ((cores(|it| it.own) - helpers) / (all - free)).clamp(0.0, 1.0);
-        (free - free.min(all * SHARED_PART) * (1.0 - own_part)) as usize
+        (free - free.min(all * SHARED_PART) * (1.0 - own_part) + NEARLY_IDLE) as usize
     }
 }
 
@@ -117,6 +119,8 @@ fn a_replica_has_all_the_idle_processors_of_its_own_machine_and_a_part_of_a_shar
     assert_eq!(spare(8, [0.8, 7.0, 2.5]), 3, "its own helpers do not fill the machine");
     assert_eq!(spare(32, [6.0, 4.5, 0.0]), 1);
     assert_eq!(spare(32, [24.0, 1.0, 0.0]), 14);
+    assert_eq!(spare(6, [4.9, 1.0, 0.0]), 4);
+    assert_eq!(spare(6, [4.95, 1.02, 0.0]), 5);
     assert_eq!(spare(2, [0.0, 2.0, 0.0]), 0);
 }
 
