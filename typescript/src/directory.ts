@@ -10,6 +10,8 @@ import { SharedReads } from "./time.js";
 export const VENUE = 0;
 /** How long an id from after the founding is believed. A restore and a new listing take longer. */
 const KEPT_MS = 1_000;
+/** Only a restore changes what an id names, and it skips a thousand times as many terms as this. */
+const ELECTIONS_MAX = 1_000;
 
 type Kind = "market" | "asset";
 /** A market's `ledger` is the venue. */
@@ -18,6 +20,7 @@ type Names = Record<Kind, AssetName[]>;
 export class Directory {
   readonly #names: Names;
   readonly #current = new SharedReads(KEPT_MS, (ledger: LedgerId) => this.#readNames(ledger));
+  #listed?: { names: Names; term: number };
 
   private constructor(
     private readonly gateways: Gateways,
@@ -93,10 +96,24 @@ export class Directory {
 
   async #readNames(ledger: LedgerId): Promise<Names> {
     const { api } = this.gateways;
-    if (ledger === VENUE) return namesIn((await body(api.GET("/v1/listings"))).value);
+    if (ledger === VENUE) return this.#venueNames();
     const params = { path: { ledger: String(ledger) } };
     const supplies = await body(api.GET("/v1/ledgers/{ledger}/supply", { params }));
     return { market: [], asset: supplies.value.map((it) => it.asset) };
+  }
+
+  /** The listings are long, so they are read again only if a small read's term shows a restore. */
+  async #venueNames(): Promise<Names> {
+    const { api } = this.gateways;
+    if (this.#listed) {
+      const params = { path: { account: "0".repeat(64) } };
+      const { at } = await body(api.GET("/v1/accounts/{account}/margin", { params }));
+      const elections = at.term - this.#listed.term;
+      if (elections >= 0 && elections < ELECTIONS_MAX) return this.#listed.names;
+    }
+    const { at, value } = await body(api.GET("/v1/listings"));
+    this.#listed = { names: namesIn(value), term: at.term };
+    return this.#listed.names;
   }
 }
 

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client, FalseAnswer, OutcomeUnknown, SecretKey, orders } from "../src/index.js";
+import { sleep } from "../src/time.js";
 import { eventually } from "./cluster.js";
 import { StandIn } from "./stand-in.js";
 
@@ -96,6 +97,22 @@ test("no id is signed for another name than was meant", async (context) => {
     /no longer GOLD/,
   );
   assert.deepEqual(gateway.commands, []);
+});
+
+test("the listings are read again after a restore, but not after an election", async (context) => {
+  const gateway = new StandIn();
+  gateway.markets = [{ id: 1, name: "GOLD" }];
+  const client = await gateway.client(context);
+  const orderIn = async (term: number) => {
+    gateway.term = term;
+    await sleep(1_100);
+    return client.order(orders.limit(1, "buy", "1", "100"));
+  };
+  await orderIn(1);
+  await orderIn(2);
+  assert.equal(gateway.listingsRead, 1);
+  gateway.markets = [{ id: 1, name: "LEAD" }];
+  await assert.rejects(orderIn(1_000_001), /no longer GOLD/);
 });
 
 test("a client that signs must say whom it trusts", async (context) => {

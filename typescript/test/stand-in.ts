@@ -92,6 +92,8 @@ export class StandIn {
   revoked?: Case["revoked"];
   signedStamp = 1;
   aheadSeconds = 0;
+  term = 1;
+  listingsRead = 0;
   markets: api.MarketName[] = [];
   socket?: WebSocket;
 
@@ -139,8 +141,12 @@ export class StandIn {
 
   async #route(path: string, body: string): Promise<object | null> {
     if (path === "/v1/deployment") return DEPLOYMENT;
-    if (path === "/v1/listings")
-      return { value: { markets: this.markets.map((market) => ({ market })), assets: [] } };
+    const at = { term: this.term };
+    if (path === "/v1/listings") {
+      this.listingsRead++;
+      return { at, value: { markets: this.markets.map((market) => ({ market })), assets: [] } };
+    }
+    if (path.endsWith("/margin")) return { at };
     if (path.endsWith("/clock")) return { now: Date.now() * 1e3 + this.aheadSeconds * 1e6 };
     if (path === "/v1/revoke") return this.#lists(JSON.parse(body) as api.RevocationWanted);
     if (!this.signed) return null;

@@ -21,6 +21,9 @@ ANSWER_SECONDS = 3.0
 """How long to wait for a ledger when another can answer in its place."""
 KEPT_SECONDS = 1.0
 """How long an id from after the founding is believed. A restore and a new listing take longer."""
+ELECTIONS_MAX = 1_000
+"""Only a restore changes what an id names, and it skips a thousand times as many terms as this."""
+SMALL_READ = f"/v1/accounts/{'0' * 64}/margin"
 
 Listed = TypeVar("Listed", Market, Asset)
 
@@ -37,6 +40,8 @@ class Directory:
         self._gateways_copy: Deployment | None = None
         self._listings = Listings(markets=[], assets=[])
         self._listed_at = 0.0
+        self._listed_in: int | None = None
+        """The venue's term when the listings were read."""
         self._names: dict[int, tuple[float, dict[tuple[Kind, int], str]]] = {}
         """When each ledger was last asked what its ids are called, and what it said."""
         self._first_names: dict[tuple[Kind, int], str] = {}
@@ -98,6 +103,7 @@ class Directory:
         if file := await self.file():
             file.check_listings(listings)
         self._listings, self._listed_at = listings, asked
+        self._listed_in = answer.get("at", {}).get("term")
         markets, assets = (
             [it.market for it in listings.markets],
             [it.asset for it in listings.assets],
@@ -205,9 +211,19 @@ class Directory:
         await self._shared.refresh(
             ledger,
             lambda: ledger not in self._names or _is_old(self._names[ledger][0]),
-            lambda: self._supplied(ledger) if ledger else self.listings(),
+            lambda: self._supplied(ledger) if ledger else self._confirm_listings(),
         )
         return self._names[ledger][1]
+
+    async def _confirm_listings(self) -> None:
+        """They are long, so they are read again only if a small read's term shows a restore."""
+        if self._listed_in is not None:
+            asked = time.monotonic()
+            term = (await self._transport.json(SMALL_READ, "at"))["at"]["term"]
+            if 0 <= term - self._listed_in < ELECTIONS_MAX:
+                self._names[0] = asked, self._names[0][1]
+                return
+        await self.listings()
 
     async def _is_founding(self, kind: Kind, id: int) -> bool:
         deployment = self._file.deployment if self._file else await self._deployment()

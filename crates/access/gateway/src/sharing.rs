@@ -8,9 +8,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
+use futures::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
-use tokio::time::Instant;
 
 /// An answer that is on its way, or has arrived.
 pub(crate) type Answer<V> = Shared<BoxFuture<'static, V>>;
@@ -60,30 +59,42 @@ pub(crate) async fn to_its_end<V: Send + 'static>(
     }
 }
 
-/// The last answer to one question, and when it was asked for.
-type LastAnswer<V> = Arc<tokio::sync::Mutex<Option<(Instant, V)>>>;
+struct Question<V> {
+    /// Held while it is being asked.
+    turn: Arc<tokio::sync::Mutex<()>>,
+    /// The answer that has yet to be asked for.
+    next: Mutex<Option<WeakShared<BoxFuture<'static, V>>>>,
+}
 
 /// Asks each question once at a time, whether or not its callers wait. Callers who wait together share
 /// the next answer, so every caller's answer was asked for after it arrived.
-pub(crate) struct Batched<K: Eq + Hash, V>(Live<K, LastAnswer<V>>);
+pub(crate) struct Batched<K: Eq + Hash, V>(Live<K, Question<V>>);
 
-impl<K: Clone + Eq + Hash + Send + Sync + 'static, V: Clone + Send + 'static> Batched<K, V> {
+impl<K: Clone + Eq + Hash + Send + Sync + 'static, V: Clone + Send + Sync + 'static> Batched<K, V> {
     pub fn new() -> Self {
         Self(Live::default())
     }
 
-    pub async fn get(&self, key: K, ask: impl Future<Output = V> + Send + 'static) -> V {
-        let arrived = Instant::now();
-        let Ok(question) = self.0.get(key, || Ok::<_, Infallible>(Default::default()));
-        let mut last = Arc::clone(&question.value).lock_owned().await;
-        if let Some((_, answer)) = last.as_ref().filter(|(asked, _)| *asked > arrived) {
-            return answer.clone();
+    pub fn get(&self, key: K, ask: impl Future<Output = V> + Send + 'static) -> Answer<V> {
+        let open =
+            || Ok::<_, Infallible>(Question { turn: Arc::default(), next: Mutex::default() });
+        let Ok(question) = self.0.get(key, open);
+        let (mut next, question) = (question.next.lock(), question.clone());
+        if let Some(answer) = next.as_ref().and_then(WeakShared::upgrade) {
+            return answer;
         }
-        to_its_end(async move {
-            let _question = question;
-            last.insert((Instant::now(), ask.await)).1.clone()
-        })
-        .await
+        let answer = async move {
+            let turn = question.turn.clone().lock_owned().await;
+            question.next.lock().take();
+            to_its_end(async move {
+                let _held = (turn, question);
+                ask.await
+            })
+            .await
+        };
+        let answer = answer.boxed().shared();
+        *next = answer.downgrade();
+        answer
     }
 }
 

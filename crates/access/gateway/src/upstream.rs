@@ -132,16 +132,23 @@ impl Upstream {
     }
 
     /// The same without a copy. However many ask for one long list, the follower builds it once at
-    /// a time, and other queries pass between.
+    /// a time, and other queries pass between. So it does what clients ask before they sign.
     pub async fn query_shared(
         self: &Arc<Self>,
         query: Query,
         consistency: Consistency,
     ) -> Result<Arc<At<View>>, Refusal> {
-        use Query::{Account, Book, Claims, Holdings, Liens};
+        use Query::{Account, Book, Claims, Holdings, Liens, Listings, Margin, Supply};
         if !matches!(
             query,
-            Account { .. } | Holdings { .. } | Book { .. } | Claims { .. } | Liens { .. }
+            Account { .. }
+                | Holdings { .. }
+                | Book { .. }
+                | Claims { .. }
+                | Liens { .. }
+                | Listings
+                | Supply
+                | Margin { .. }
         ) {
             return self.clone().ask(query, consistency).await;
         }

@@ -1,5 +1,6 @@
 //! Checking, before it is signed, that a number still names what the program means by it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -7,7 +8,7 @@ use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use wire::stream::Consistency;
-use wire::{Action, LedgerId, Query};
+use wire::{Action, Key, LedgerId, Query};
 
 use super::Ledger;
 use crate::Result;
@@ -18,9 +19,13 @@ const NAMES_KEPT: Duration = Duration::from_secs(1);
 /// Names that are used at this age are read again in the background. Otherwise a busy client's
 /// commands would all wait for a read once a second, and then leave in a burst.
 const RENEWAL_AGE: Duration = Duration::from_millis(500);
+/// Only a restore changes what a number names, and it skips a thousand times as many terms as this.
+const ELECTIONS_MAX: u64 = 1_000;
 
 pub(super) struct Reading {
-    names: Named,
+    names: Arc<Named>,
+    /// Of the block at which they were last known to hold.
+    term: u64,
     read_at: Instant,
     renewal: Option<AbortOnDropHandle<Result<Reading>>>,
 }
@@ -41,7 +46,7 @@ impl Ledger {
         if self.confirms(&mut kept, &numbers) {
             return Ok(());
         }
-        if let Some(renewal) = kept.take().and_then(|it| it.renewal) {
+        if let Some(renewal) = kept.as_mut().and_then(|it| it.renewal.as_mut()) {
             *kept = renewal.await.ok().and_then(Result::ok);
             if self.confirms(&mut kept, &numbers) {
                 return Ok(());
@@ -64,8 +69,9 @@ impl Ledger {
             *reading = renewed;
         }
         let age = reading.read_at.elapsed();
-        if (RENEWAL_AGE..NAMES_KEPT).contains(&age) && reading.renewal.is_none() {
-            reading.renewal = Some(AbortOnDropHandle::new(tokio::spawn(self.clone().read_names())));
+        if age >= RENEWAL_AGE && reading.renewal.is_none() {
+            let renewal = self.clone().renew(reading.names.clone(), reading.term);
+            reading.renewal = Some(AbortOnDropHandle::new(tokio::spawn(renewal)));
         }
         let is_as_meant = |number: &Number| {
             reading.names.get(number).is_some_and(|it| self.meanings().check(*number, it).is_ok())
@@ -73,9 +79,21 @@ impl Ledger {
         age < NAMES_KEPT && numbers.iter().all(is_as_meant)
     }
 
+    /// The listings of 500 markets take 60 kB, so it first asks a small question, for its block's term.
+    async fn renew(self, names: Arc<Named>, known_in: u64) -> Result<Reading> {
+        if self.id() == LedgerId::VENUE {
+            let term = self.checked_by(None).margin(Key([0; 32])).await?.at.term;
+            if term.checked_sub(known_in).is_some_and(|elections| elections < ELECTIONS_MAX) {
+                return Ok(Reading { names, term, read_at: Instant::now(), renewal: None });
+            }
+        }
+        self.read_names().await
+    }
+
     async fn read_names(self) -> Result<Reading> {
         let query = if self.id() == LedgerId::VENUE { Query::Listings } else { Query::Supply };
-        let view = self.query(query, Consistency::Linearizable).await?.value;
-        Ok(Reading { names: named_in(&view), read_at: Instant::now(), renewal: None })
+        let read = self.query(query, Consistency::Linearizable).await?;
+        let (names, term) = (named_in(&read.value).into(), read.at.term);
+        Ok(Reading { names, term, read_at: Instant::now(), renewal: None })
     }
 }

@@ -502,6 +502,14 @@ async fn a_busy_trader_never_waits_for_names_and_still_learns_within_a_second_th
         sleep(50 * MS).await;
         sign().now_or_never().expect("it waited").unwrap();
     }
+    // Neither an election nor a pause in its trading makes it read them again.
+    replicas.kill(0);
+    replicas.elect(1);
+    sleep(5_000 * MS).await;
+    sign().await.unwrap();
+    assert_eq!(replicas.script().listings_questions, 1);
+
+    replicas.script().skipped_terms = 1_000_000;
     replicas.script().markets = vec![Market::standard(market, "SECOND")];
     let changed = Instant::now();
     while sign().await.is_ok() {

@@ -57,6 +57,7 @@ pub struct Script {
     pub markets: Vec<Market>,
     pub unacknowledged: Vec<Queued>,
     pub status_questions: usize,
+    pub listings_questions: usize,
     /// The newest block. Each has one record and one feed update, whose sequence is its number.
     pub block: u64,
     /// Each replica has pruned the records up to this block.
@@ -221,10 +222,15 @@ impl Scripted {
             Request::Query { query: Query::Account { .. }, .. } => {
                 Response::View { at, view: View::Account(Box::default()) }
             }
+            Request::Query { query: Query::Margin { .. }, .. } => Response::View {
+                at: BlockInfo { term: script.term + script.skipped_terms, ..at },
+                view: View::Margin(Margin::default()),
+            },
             Request::Query { query: Query::Unacknowledged { .. }, .. } => {
                 Response::View { at, view: View::Unacknowledged(script.unacknowledged.clone()) }
             }
             Request::Query { query: Query::Listings, .. } => {
+                script.listings_questions += 1;
                 let listed = |market: &Market| ListedMarket {
                     market: market.clone(),
                     mark: None,
