@@ -182,7 +182,11 @@ impl Ledger {
 
     /// The answer that a replica gives in place of a gateway's `refusal`.
     async fn confirm(&self, signed: &Signed, refusal: Refusal) -> Result<Response, Failure> {
-        if refusal == Refusal::Overloaded && signed.command.action.opens_risk() {
+        // A caller that resends its own exits must hear of their shedding at once.
+        let (action, options) = (&signed.command.action, &self.0.options);
+        let is_given_up = action.opens_risk()
+            || (options.resend_when_overloaded && matches!(action, Action::Trade { .. }));
+        if refusal == Refusal::Overloaded && is_given_up {
             return match self.fate_of_shed(&signed.command).await {
                 Some(Fate::NeverRuns) => Err(Failure { refusal: Some(refusal), in_doubt: false }),
                 Some(Fate::Decided(receipt)) => Ok(Response::Receipt(receipt)),

@@ -85,8 +85,8 @@ impl Ledger {
         signed.verified_receipt(&(command.deployment, self.id(), id), &direct.identities())
     }
 
-    /// What became of an order that was shed, although a copy of it may be elsewhere. It is revoked.
-    /// Failing that, it can no longer run once its deadline has passed.
+    /// What became of an order that was shed, although a copy of it may be elsewhere. It is revoked
+    /// if it opens risk. Failing that, it can no longer run once its deadline has passed.
     pub(super) async fn fate_of_shed(&self, order: &Command) -> Option<Fate> {
         if self.is_revoked(order).await {
             return Some(Fate::NeverRuns);
