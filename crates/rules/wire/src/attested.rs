@@ -78,13 +78,19 @@ fn root(members: &[Hash]) -> Hash {
 }
 
 impl AttestedBatch<Hash> {
-    /// Whether two different replicas have signed it.
-    fn is_signed(&self) -> bool {
-        let ([(first, _), (second, _)], root) = (self.signatures, root(&self.members));
-        let signed = self.signatures.map(|(by, it)| (by.identity, by.signing_bytes(root), it));
-        first.replica != second.replica
-            && first.identity != second.identity
-            && all_verify(signed.iter().map(|(key, bytes, it)| (*key, &bytes[..], *it)))
+    /// Whether two different replicas have signed each. A block's batches share their few keys, so
+    /// together they cost little more than one.
+    fn are_signed<'a>(batches: impl IntoIterator<Item = &'a Self>) -> bool {
+        let mut signed = vec![];
+        for batch in batches {
+            let ([(first, _), (second, _)], root) = (batch.signatures, root(&batch.members));
+            if first.replica == second.replica || first.identity == second.identity {
+                return false;
+            }
+            signed
+                .extend(batch.signatures.map(|(by, it)| (by.identity, by.signing_bytes(root), it)));
+        }
+        all_verify(signed.iter().map(|(key, bytes, it)| (*key, &bytes[..], *it)))
     }
 
     /// The members of the batch that these `good` commands make.
@@ -172,8 +178,10 @@ impl Sifted {
 
         let hashes = verdicts.iter().map(|it| it.as_ref().ok().map(Verified::attested_hash));
         let hashes = Vec::from_iter(hashes);
-        for logged in batches {
-            let signed = logged.resolve(&hashes).filter(AttestedBatch::is_signed);
+        let resolved = Vec::from_iter(batches.iter().map(|it| it.resolve(&hashes)));
+        let are_all_signed = AttestedBatch::are_signed(resolved.iter().flatten());
+        for (logged, batch) in batches.iter().zip(resolved) {
+            let signed = batch.filter(|it| are_all_signed || AttestedBatch::are_signed([it]));
             let Some(batch) = signed.map(Arc::new) else { continue };
             for (index, place) in logged.present() {
                 let command = verdicts[place].as_mut().expect("it has a hash");
