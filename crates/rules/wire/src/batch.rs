@@ -1,8 +1,11 @@
 //! Checks many Ed25519 signatures at once, by the batch equation of ZIP-215:
 //!
 //! ```text
-//! 8 · (Σ zᵢ·Rᵢ + Σ zᵢ·kᵢ·Aᵢ − (Σ zᵢ·sᵢ)·B) = 0, for random 128-bit weights zᵢ
+//! 8 · (Σ zᵢ·Rᵢ + Σ zᵢ·kᵢ·Aᵢ − (Σ zᵢ·sᵢ)·B) = 0, for random 64-bit weights zᵢ
 //! ```
+//!
+//! A bad batch passes once in 2⁶⁴ checks. Each check draws secret weights of its own, so nobody can
+//! search for such a batch offline. They must never be derived from the batch or from a seed.
 //!
 //! `ed25519-zebra` has the same equation, and the tests hold this one to its verdicts. It decodes
 //! every public key anew, which is about a sixth of its time, and this remembers them. All the
@@ -46,7 +49,7 @@ fn weighted_sum(items: &[(Key, &[u8], Signature)]) -> Option<EdwardsPoint> {
             let (r, s) = (signature.0.first_chunk()?, signature.0.last_chunk()?);
             let k = Sha512::new().chain_update(r).chain_update(key.0).chain_update(message);
             // The weights never change the verdict, so replicas and replays still agree.
-            let z = Scalar::from(rand::random::<u128>());
+            let z = Scalar::from(rand::random::<u64>());
             base_weight -= z * Scalar::from_canonical_bytes(*s).into_option()?;
             key_weight += z * Scalar::from_bytes_mod_order_wide(&k.finalize().into());
             terms.push((z, CompressedEdwardsY(*r).decompress()?));
