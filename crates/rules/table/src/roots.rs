@@ -17,10 +17,29 @@ pub(crate) struct Root {
     /// In a map, whose rows' numbers mean nothing: the row hashes, sorted, and each bucket's hash.
     buckets: Vec<Vec<Digest>>,
     bucket_hashes: Vec<Digest>,
+    /// The hashes that are to enter or leave them.
+    moves: Vec<(Digest, Move)>,
     /// The rows or buckets that have changed.
     stale: Vec<u32>,
     /// From the leaves' parents up.
     levels: [Vec<Digest>; DEPTH],
+}
+
+/// A hash may enter and leave between two refreshes, so those that enter come first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Move {
+    Enters,
+    Leaves,
+}
+
+/// Sorts as the bytes do, without a call to compare them.
+fn words(hash: &Digest) -> (u128, u128) {
+    let halves = hash.as_chunks().0;
+    (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
+}
+
+fn bucket_of(hash: &Digest) -> u16 {
+    u16::from_be_bytes([hash[0], hash[1]]) >> (u16::BITS - BUCKET_BITS)
 }
 
 impl Root {
@@ -36,39 +55,39 @@ impl Root {
             return self.stale.push(row);
         }
         let is_used = |hash: &Digest| ![shape.blank, ZERO].contains(hash);
-        if is_used(&old) {
-            let (bucket, place) = self.find(&old);
-            bucket.remove(place);
-        }
-        if is_used(&new) {
-            let (bucket, place) = self.find(&new);
-            bucket.insert(place, new);
-        }
+        let moves = [(old, Move::Leaves), (new, Move::Enters)];
+        self.moves.extend(moves.into_iter().filter(|(hash, _)| is_used(hash)));
     }
 
-    /// The bucket that is about to change, and where `hash` is or belongs in it.
-    fn find(&mut self, hash: &Digest) -> (&mut Vec<Digest>, usize) {
-        self.buckets.resize(1 << BUCKET_BITS, vec![]);
-        self.bucket_hashes.resize(1 << BUCKET_BITS, ZERO);
-        let number = u16::from_be_bytes([hash[0], hash[1]]) >> (u16::BITS - BUCKET_BITS);
-        self.stale.push(number.into());
-        let bucket = &mut self.buckets[usize::from(number)];
-        let place = bucket.partition_point(|other| other < hash);
-        (bucket, place)
+    /// Visits each changed bucket once, and hashes it while it is in the cache.
+    fn refresh_buckets(&mut self) {
+        let mut moves = std::mem::take(&mut self.moves);
+        moves.sort_unstable_by_key(|(hash, kind)| (bucket_of(hash), *kind));
+        for moves in moves.chunk_by(|(one, _), (next, _)| bucket_of(one) == bucket_of(next)) {
+            self.buckets.resize(1 << BUCKET_BITS, vec![]);
+            self.bucket_hashes.resize(1 << BUCKET_BITS, ZERO);
+            let number = bucket_of(&moves[0].0);
+            let bucket = &mut self.buckets[usize::from(number)];
+            crate::prefetch(&bucket[..]);
+            for (hash, kind) in moves {
+                let place = bucket.partition_point(|other| words(other) < words(hash));
+                match kind {
+                    Move::Enters => bucket.insert(place, *hash),
+                    Move::Leaves => _ = bucket.remove(place),
+                }
+            }
+            let hash = if bucket.is_empty() { ZERO } else { hash_of(bucket.as_flattened()) };
+            self.bucket_hashes[usize::from(number)] = hash;
+            self.stale.push(number.into());
+        }
     }
 
     pub fn refresh(&mut self, shape: &Shape, rows: &[Digest]) -> Digest {
+        self.refresh_buckets();
         let mut stale = std::mem::take(&mut self.stale);
         stale.sort_unstable();
         stale.dedup();
-        let mut below = rows;
-        if !shape.is_numbered {
-            for number in stale.iter().map(|it| *it as usize) {
-                let bucket = self.buckets[number].as_flattened();
-                self.bucket_hashes[number] = if bucket.is_empty() { ZERO } else { hash_of(bucket) };
-            }
-            below = &self.bucket_hashes;
-        }
+        let mut below = if shape.is_numbered { rows } else { &self.bucket_hashes };
         let mut blank = if shape.is_numbered { shape.blank } else { ZERO };
         for level in &mut self.levels {
             level.resize(below.len().div_ceil(CHILDREN), ZERO);
