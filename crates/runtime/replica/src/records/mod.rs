@@ -50,6 +50,8 @@ const RETRY_BYTES_MAX: usize = 64 << 20;
 /// How long a snapshot waits for records that cannot be written, and the rest between tries.
 const SAVE_PATIENCE: Duration = Duration::from_secs(30);
 const SAVE_REST: Duration = Duration::from_millis(250);
+/// Buffers keep this much room between writes, so that an ordinary one never has to grow them.
+const BUFFER_BYTES_KEPT: usize = 1 << 20;
 const READ_BYTES: u64 = 256 << 10;
 
 pub struct Archive {
@@ -96,6 +98,8 @@ struct Scribe {
     taint: Taint,
     closed: bool,
     hasher: EffectsHasher,
+    /// Where each record is encoded.
+    record: Vec<u8>,
     buffer: Vec<u8>,
     /// While `buffer` is not yet written: the block before its first record, and its last.
     buffered: Option<(u64, u64)>,
@@ -128,6 +132,7 @@ impl Archive {
                 taint: Taint::None,
                 closed: false,
                 hasher,
+                record: vec![],
                 buffer: vec![],
                 buffered: None,
             }),
@@ -275,15 +280,14 @@ impl Archive {
             return Ok(());
         }
         if scribe.buffered.is_none() || scribe.buffer.len() > RETRY_BYTES_MAX {
-            scribe.buffer.shrink_to(2 * scribe.buffer.len());
             scribe.buffer.clear();
+            scribe.buffer.shrink_to(BUFFER_BYTES_KEPT);
             scribe.buffered = None;
         }
-        let mut record = Vec::new();
         for block in &blocks {
             let at = block.head.block;
-            encode(block, &mut record);
-            let checksum = segment::put(&mut scribe.buffer, at.number, &record);
+            encode(block, &mut scribe.record);
+            let checksum = segment::put(&mut scribe.buffer, at.number, &scribe.record);
             scribe.hasher.add(at, checksum);
             scribe.buffered.get_or_insert((block.effects.previous, 0)).1 = at.number;
         }
@@ -363,6 +367,7 @@ impl History for Archive {
 fn encode(block: &Executed, buffer: &mut Vec<u8>) {
     let at = block.head.block;
     buffer.clear();
+    buffer.shrink_to(BUFFER_BYTES_KEPT);
     (at.number, at.term).serialize(buffer).expect("writing to memory cannot fail");
     buffer.extend_from_slice(&block.bytes);
     block.effects.serialize(buffer).expect("writing to memory cannot fail");

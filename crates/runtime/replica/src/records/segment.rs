@@ -18,6 +18,7 @@ const MAGIC_RELEASED: &[u8; 8] = b"TWRECS\0\x02";
 /// In version 1, a header was followed by the plain bytes.
 const MAGIC_PLAIN: &[u8; 8] = b"TWRECS\0\x01";
 const HEADER_BYTES: usize = 16;
+const LENGTH_BYTES: usize = 4;
 /// LZ4 cannot shrink anything by more than this.
 const RATIO_MAX: usize = 255;
 const SUFFIX: &str = ".records";
@@ -76,11 +77,17 @@ pub fn parse_name(name: &str) -> Option<u64> {
 
 /// Appends the record of block `number`, and returns its checksum.
 pub fn put(buffer: &mut Vec<u8>, number: u64, record: &[u8]) -> u32 {
-    let (stored, sum) = (lz4_flex::block::compress_prepend_size(record), checksum(number, record));
-    buffer.put_u64_le(number);
-    buffer.put_u32_le(stored.len() as u32);
-    buffer.put_u32_le(sum);
-    buffer.put_slice(&stored);
+    let (start, sum) = (buffer.len(), checksum(number, record));
+    let packed_at = start + HEADER_BYTES + LENGTH_BYTES;
+    buffer.resize(packed_at + lz4_flex::block::get_maximum_output_size(record.len()), 0);
+    let packed = lz4_flex::block::compress_into(record, &mut buffer[packed_at..]);
+    let packed = packed.expect("there is room for any block");
+    buffer.truncate(packed_at + packed);
+    let mut header = &mut buffer[start..];
+    header.put_u64_le(number);
+    header.put_u32_le((LENGTH_BYTES + packed) as u32);
+    header.put_u32_le(sum);
+    header.put_u32_le(record.len() as u32);
     sum
 }
 
