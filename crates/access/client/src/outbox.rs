@@ -5,9 +5,10 @@
 //! A call that is not being polled therefore holds up no other.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use std::collections::hash_map::Entry;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use wire::stream::Response;
@@ -24,7 +25,7 @@ struct Queue {
     commands: BTreeMap<u64, Queued>,
     last_number: u64,
     /// Those that have a command in the queue.
-    signers: BTreeMap<Key, Signer>,
+    signers: HashMap<Key, Signer>,
     connection: Option<Connection>,
     /// The last command that `connection` has carried.
     sent_through: u64,
