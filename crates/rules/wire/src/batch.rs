@@ -24,6 +24,10 @@ use crate::{Key, Signature};
 
 /// At most about 30 MB. Keys that have been seen only once are dropped first.
 const DECODED_KEYS_MAX: usize = 1 << 17;
+/// Below this many terms the library uses Straus's method, whose tables outgrow the first cache at
+/// the second number. Such a sum is up to a fifth quicker in parts.
+const PIPPENGER_TERMS_MIN: usize = 190;
+const STRAUS_TERMS_MAX: usize = 80;
 
 static DECODED_KEYS: LazyLock<Cache<Key, EdwardsPoint>> =
     LazyLock::new(|| Cache::new(DECODED_KEYS_MAX));
@@ -57,8 +61,14 @@ fn weighted_sum(items: &[(Key, &[u8], Signature)]) -> Option<EdwardsPoint> {
         terms.push((key_weight, decoded(of_key[0].0)?));
     }
     terms.push((base_weight, ED25519_BASEPOINT_POINT));
+    let parts =
+        if terms.len() < PIPPENGER_TERMS_MIN { terms.len().div_ceil(STRAUS_TERMS_MAX) } else { 1 };
+    Some(terms.chunks(terms.len().div_ceil(parts)).map(sum_of).sum())
+}
+
+fn sum_of(terms: &[(Scalar, EdwardsPoint)]) -> EdwardsPoint {
     let (weights, points) = (terms.iter().map(|it| &it.0), terms.iter().map(|it| &it.1));
-    Some(EdwardsPoint::vartime_multiscalar_mul(weights, points))
+    EdwardsPoint::vartime_multiscalar_mul(weights, points)
 }
 
 fn decoded(key: Key) -> Option<EdwardsPoint> {
@@ -170,7 +180,7 @@ mod tests {
 
     #[test]
     fn one_bad_signature_spoils_a_batch_of_any_size() {
-        for size in [0, 1, 2, 3, 50, 300] {
+        for size in [0, 1, 2, 3, 50, 94, 300] {
             let batch = Vec::from_iter((0..size).map(|number| honest(number % 100)));
             assert!(all_verify(batch.clone()));
             for place in (0..size).step_by(23) {
