@@ -22,6 +22,7 @@ mod anchor;
 mod attest;
 mod config;
 mod connection;
+mod credits;
 mod error;
 mod execute;
 mod fair;

@@ -15,13 +15,15 @@ use crate::node::Node;
 use crate::peers::Note;
 use crate::records::Archive;
 use crate::serve::FeedNews;
-use crate::{attest, lead, sign};
+use crate::{attest, credits, lead, sign};
 
 #[derive(Clone)]
 pub struct Routes {
     pub lead: UnboundedSender<lead::News>,
     pub sign: UnboundedSender<sign::News>,
     pub feeds: UnboundedSender<FeedNews>,
+    /// Only the venue has claims.
+    pub credits: Option<UnboundedSender<credits::News>>,
     pub archive: Arc<Archive>,
     /// The time that execution has taken so far, and the same times each block's threads.
     pub execution_micros: Arc<[AtomicU64; 2]>,
@@ -32,12 +34,16 @@ pub struct Routes {
 impl Routes {
     pub fn publish(&self, progress: Progress) {
         match progress {
-            Progress::Committed(position) => _ = self.lead.send(lead::News::Committed(position)),
+            Progress::Committed(position) => {
+                _ = self.lead.send(lead::News::Committed(position));
+                self.tell_credits(credits::News::Committed(position.index));
+            }
             Progress::Executed(block) => {
                 let [elapsed, on_threads] = &*self.execution_micros;
                 elapsed.fetch_add(block.took, Relaxed);
                 on_threads.fetch_add(block.took * block.threads, Relaxed);
                 _ = self.feeds.send(FeedNews::Block(block.clone()));
+                self.tell_credits(credits::News::Executed(block.head.block, block.effects.clone()));
                 _ = self.sign.send(sign::News::Block(block.clone()));
                 _ = self.lead.send(lead::News::Executed(block.clone()));
                 self.archive.add(block);
@@ -49,6 +55,10 @@ impl Routes {
             Progress::Hashed(own) => _ = self.sign.send(sign::News::Fingerprint(own)),
             Progress::Cut(state) => _ = self.sign.send(sign::News::Cut(state)),
         }
+    }
+
+    fn tell_credits(&self, news: credits::News) {
+        _ = self.credits.as_ref().map(|credits| credits.send(news));
     }
 
     /// Passes on the peers' notes until replication ends.
@@ -107,6 +117,10 @@ impl Routes {
                     node.pulls.lock().answer(from, batch, signature, node.now());
                 }
                 Ok(Note::Executed(stamp)) => _ = self.lead.send(lead::News::Report { from, stamp }),
+                Ok(Note::Waiting { executed, committed }) => {
+                    self.tell_credits(credits::News::Waiting { from, executed, committed });
+                }
+                Ok(Note::Early(updates)) => _ = self.feeds.send(FeedNews::Early(updates)),
                 Ok(Note::AskMandates) => {
                     let own = node.head.borrow().as_ref().map(|head| head.mandates.clone());
                     own.into_iter().for_each(|it| Note::Mandates(it).send(&node, from));

@@ -20,7 +20,7 @@ use crate::node::Node;
 use crate::records::Archive;
 use crate::routes::Routes;
 use crate::serve::{Forwarding, Services};
-use crate::{Config, Error, lead, limits, monitor, notices, serve, sign};
+use crate::{Config, Error, credits, lead, limits, monitor, notices, serve, sign};
 
 /// How long a leader that is shutting down tries to hand over.
 const HAND_OVER_TIME_MAX: Duration = Duration::from_secs(1);
@@ -96,6 +96,7 @@ async fn start<R: Rules>(
     let (to_lead, for_lead) = mpsc::unbounded_channel();
     let (to_sign, for_sign) = mpsc::unbounded_channel();
     let (to_feeds, for_feeds) = mpsc::unbounded_channel();
+    let (to_credits, for_credits) = mpsc::unbounded_channel();
     let signer = to_sign.clone();
     let fingerprints = Arc::new(move |own| _ = signer.send(sign::News::Fingerprint(own)));
     let archive = Arc::new(Archive::new(&host, &config, metrics.clone(), fingerprints));
@@ -104,6 +105,7 @@ async fn start<R: Rules>(
         lead: to_lead.clone(),
         sign: to_sign,
         feeds: to_feeds.clone(),
+        credits: (config.ledger == LedgerId::VENUE).then_some(to_credits),
         archive: archive.clone(),
         mandates: Default::default(),
     };
@@ -171,6 +173,7 @@ async fn start<R: Rules>(
     show_vitals(&services, routes.execution_micros.clone(), backlog);
     tasks.spawn_on(serve::listen(clients, Arc::new(services)), &serving);
     tasks.spawn_on(serve::run_feeds(node.clone(), reads, archive.clone(), for_feeds), &serving);
+    tasks.spawn(credits::run(node.clone(), for_credits));
     tasks.spawn(routes.deliver(node.clone(), notes));
     tasks.spawn(archive.clone().keep());
     tasks.spawn(notices::announce(node.clone(), replicas.clone()));

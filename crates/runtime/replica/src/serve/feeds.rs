@@ -28,6 +28,7 @@ use crate::execute::{Executed, Head};
 use crate::limits::{FEEDS_MAX, HEAVY_FEED_WEIGHT, LIGHT_FEEDS_MAX};
 use crate::metrics::Stage;
 use crate::node::Node;
+use crate::peers::EarlyUpdates;
 use crate::records::Archive;
 
 /// Feeds end after this many ticks without a block, which together make half of `stale_after`.
@@ -47,6 +48,8 @@ const REPLAY_HOLD: u64 = 250_000;
 
 pub enum FeedNews {
     Block(Arc<Executed>),
+    /// From blocks that the leader has executed first.
+    Early(Vec<EarlyUpdates>),
     /// The state has been replaced with the one after this block.
     Restored(u64),
     Open(Opening),
@@ -153,6 +156,10 @@ impl Feeds {
     fn learn(&mut self, news: FeedNews) {
         match news {
             FeedNews::Block(block) => self.publish(&block),
+            FeedNews::Early(_) if self.require_live().is_err() => {}
+            FeedNews::Early(accounts) => {
+                accounts.iter().for_each(|it| self.live.send_early(self.recent.newest(), it));
+            }
             FeedNews::Restored(block) => {
                 self.end_all(&Refusal::unavailable("this replica has loaded another state"));
                 self.recent = Recent::starting_after(block);

@@ -5,6 +5,7 @@ use wire::stream::Response;
 use wire::{BlockInfo, Event, Topic};
 
 use super::Reply;
+use crate::peers::EarlyUpdates;
 
 pub struct Subscriber {
     pub reply: Reply,
@@ -12,6 +13,15 @@ pub struct Subscriber {
     pub sequence: u64,
     /// It needs nothing from this block or earlier ones.
     pub seen: u64,
+}
+
+impl Subscriber {
+    fn send(&mut self, at: BlockInfo, events: Vec<Event>) {
+        if at.number > self.seen {
+            (self.sequence, self.seen) = (self.sequence.wrapping_add(1), at.number);
+            self.reply.send(Response::Update { sequence: self.sequence, at, events });
+        }
+    }
 }
 
 /// A connection and a call.
@@ -77,10 +87,25 @@ impl Subscribers {
             let copies = audience.subscribers.len();
             let copies = std::iter::repeat_n(std::mem::take(&mut audience.events), copies);
             for (subscriber, events) in audience.subscribers.iter_mut().zip(copies) {
-                if at.number > subscriber.seen {
-                    subscriber.sequence = subscriber.sequence.wrapping_add(1);
-                    let sequence = subscriber.sequence;
-                    subscriber.reply.send(Response::Update { sequence, at, events });
+                subscriber.send(at, events);
+            }
+        }
+    }
+
+    /// Sends an account's updates from beyond the `newest` block, to those for whom that leaves no gap.
+    pub fn send_early(&mut self, newest: BlockInfo, early: &EarlyUpdates) {
+        let EarlyUpdates { account, after, ref updates } = *early;
+        let is_news = |at: &BlockInfo| at.term == newest.term && at.number > newest.number;
+        for topic in [Topic::Account { account }, Topic::Collateral { account }] {
+            let subscribers = self.by_topic.get_mut(&topic).into_iter();
+            let subscribers = subscribers.flat_map(|audience| &mut audience.subscribers);
+            for subscriber in subscribers.filter(|it| it.seen.max(newest.number) >= after) {
+                for (at, events) in updates.iter().filter(|(at, _)| is_news(at)) {
+                    let events = events.iter().filter(|it| it.topics().any(|it| it == topic));
+                    let events = Vec::from_iter(events.cloned());
+                    if !events.is_empty() {
+                        subscriber.send(*at, events);
+                    }
                 }
             }
         }

@@ -24,13 +24,17 @@ const STAGES: &[(&str, &[&str])] = &[
     ("peers", &["node"]),
     ("records", &["execute", "peers"]),
     ("attest", &["node", "peers"]),
+    ("credits", &["node", "peers"]),
     ("lead", &["execute", "node", "peers", "attest"]),
     ("sign", &["execute", "node", "peers", "lead"]),
     ("notices", &["node", "peers"]),
     ("monitor", &["execute", "node"]),
-    ("serve", &["execute", "node", "records", "lead", "sign", "notices"]),
+    ("serve", &["execute", "node", "peers", "records", "lead", "sign", "notices"]),
     ("standby", &["execute", "monitor"]),
-    ("routes", &["execute", "node", "peers", "attest", "records", "lead", "sign", "serve"]),
+    (
+        "routes",
+        &["execute", "node", "peers", "attest", "credits", "records", "lead", "sign", "serve"],
+    ),
 ];
 
 /// These put the others together, and nothing imports them.
