@@ -1,6 +1,7 @@
 //! Feeds: snapshots, numbering, and resuming elsewhere.
 
 mod backlogs;
+mod credits;
 mod races;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -21,6 +21,11 @@ pub fn add(to: Key, amount: u64) -> Action {
     Action::Transfer { asset: AssetId(0), to, amount: Amount(amount) }
 }
 
+/// Adds one to the signer's counter, and shows that as a new claim too.
+pub fn credit() -> Action {
+    Action::PayDebt { lien: LienId { ledger: LedgerId(1), serial: 0 }, value: Default::default() }
+}
+
 /// Sends `count` messages on the urgent lane.
 pub fn send_urgent(count: u64) -> Action {
     Action::FundPool { asset: AssetId(0), amount: Amount(count) }
@@ -134,6 +139,14 @@ impl Rules for Notebook {
             let (message, count) = match command.action {
                 Action::Transfer { to, amount, .. } => {
                     self.add(context, to, amount.0);
+                    continue;
+                }
+                Action::PayDebt { lien, .. } => {
+                    let (account, asset, amount) = (command.signer, AssetId(0), Amount(1));
+                    let (expiry, stage, change) = (Height(0), Stage::Backing, ClaimChange::Locked);
+                    let claim = Claim { lien, asset, amount, expiry, stage, credit: Usd(1) };
+                    self.add(context, account, 1);
+                    context.events.push(Event::Claim { account, claim, change, amount });
                     continue;
                 }
                 Action::Extend { .. } => {
