@@ -29,6 +29,10 @@ impl Version {
 
     /// Refuses a command that a ledger cannot log while it runs this version.
     pub fn require_known(self, action: &Action) -> Result<(), Refusal> {
+        // Reading each instruction would be a trip to memory.
+        if self == Self::CURRENT {
+            return Ok(());
+        }
         let (needed, active) = (action.since().number(), self.number());
         if needed <= active { Ok(()) } else { Err(Refusal::NotActivated { needed, active }) }
     }
@@ -64,6 +68,7 @@ impl Action {
                 instructions.iter().map(Instruction::since).fold(ALWAYS, Version::max)
             }
             Self::Prefer { .. }
+            | Self::Revoke { .. }
             | Self::TimedReport { .. }
             | Self::FundSubAccount { .. }
             | Self::MoveCollateral { .. }
