@@ -1,9 +1,10 @@
-//! Shows a new credit as soon as the leader has executed it, even on a follower that is behind.
+//! Shows a new credit as soon as any replica has executed it, even on a follower that is behind.
 //!
-//! A follower that has feeds tells its leader which committed blocks it has yet to execute. For each
-//! account that gained a claim in those, the leader sends the account's updates up to that block, and the
-//! follower passes them on. So a feed stays in order, and the leader's work does not grow with the readers.
-//! Any of these notes may be lost, since the follower's own execution gives the same updates.
+//! A follower that has feeds tells its peers which committed blocks it has yet to execute. For each
+//! account that gained a claim in those, a peer that is ahead sends the account's updates up to that block,
+//! and the follower passes them on. So a feed stays in order, and a peer's work does not grow with the
+//! readers. Any of these notes may be lost, since the follower's own execution gives the same updates.
+//! See journal/early-credits.md.
 
 use std::cell::OnceCell;
 use std::collections::VecDeque;
@@ -21,6 +22,8 @@ use crate::peers::{EarlyUpdates, Note};
 const BLOCKS_KEPT: usize = 192;
 /// A follower that is behind by fewer blocks would have caught up before a note reached it.
 const BEHIND_MIN: u64 = 2;
+/// Nor does it ask until a committed block has waited this many microseconds. Most wait less.
+const WAIT_MIN: u64 = 5_000;
 /// This keeps a note to about 50 KB, since heartbeats wait behind it. The busiest accounts are left out.
 const EVENTS_MAX: usize = 512;
 
@@ -32,12 +35,20 @@ pub enum News {
 
 pub async fn run(node: Arc<Node>, mut news: UnboundedReceiver<News>) {
     let (mut credits, mut arrived) = (Credits::default(), vec![]);
+    // The blocks that wait for execution here, and since when.
+    let mut waiting = VecDeque::new();
     while news.recv_many(&mut arrived, BLOCKS_KEPT).await > 0 {
-        let mut newly_committed = None;
+        let (now, mut newly_committed) = (node.now(), None);
         for news in arrived.drain(..) {
             match news {
-                News::Committed(block) => newly_committed = Some(block),
-                News::Executed(at, effects) => credits.executed(at, effects),
+                News::Committed(block) => {
+                    waiting.push_back((block, now));
+                    newly_committed = Some(block);
+                }
+                News::Executed(at, effects) => {
+                    while waiting.pop_front().is_some_and(|(block, _)| block != at.number) {}
+                    credits.executed(at, effects);
+                }
                 News::Waiting { from, executed, committed } => {
                     credits.followers[usize::from(from)].waits = Some((executed, committed));
                 }
@@ -46,7 +57,9 @@ pub async fn run(node: Arc<Node>, mut news: UnboundedReceiver<News>) {
         if node.require_sound().is_err() {
             credits = Credits::default();
         }
-        if let Some((newest, committed)) = credits.blocks.back().zip(newly_committed) {
+        if let Some((newest, committed)) = credits.blocks.back().zip(newly_committed)
+            && waiting.front().is_some_and(|(_, since)| now - since >= WAIT_MIN)
+        {
             ask(&node, newest.at, committed);
         }
         for seat in 0..KEYS {
@@ -61,9 +74,8 @@ fn ask(node: &Node, executed: BlockInfo, committed: u64) {
     if (BEHIND_MIN..BLOCKS_KEPT as u64).contains(&committed.saturating_sub(executed.number))
         && node.metrics.feeds.get() > 0
         && node.runs(Version::V4)
-        && let Some(leader) = node.leader().filter(|leader| *leader != node.config.replica)
     {
-        Note::Waiting { executed, committed }.send(node, leader.0);
+        Note::Waiting { executed, committed }.broadcast(node);
     }
 }
 
@@ -181,5 +193,77 @@ impl Run<'_> {
         let updates = (self.events.chunk_by(|a, b| a.0.number == b.0.number))
             .map(|events| (*events[0].0, events.iter().map(|it| it.1.clone()).collect()));
         EarlyUpdates { account, after: self.after, updates: updates.collect() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::{Amount, AssetId, Claim, Height, LedgerId, LienId, Stage, Stamp, Usd};
+
+    use super::*;
+
+    const ANN: Key = Key([1; 32]);
+    const BOB: Key = Key([2; 32]);
+
+    fn at(number: u64) -> BlockInfo {
+        BlockInfo { number, ..BlockInfo::default() }
+    }
+
+    fn other(account: Key) -> Event {
+        Event::Breach { account, figures: None }
+    }
+
+    fn credit(account: Key) -> Event {
+        let (lien, asset) = (LienId { ledger: LedgerId(1), serial: 0 }, AssetId(0));
+        let (amount, expiry, stage) = (Amount(1), Height(0), Stage::Backing);
+        let claim = Claim { lien, asset, amount, expiry, stage, credit: Usd(1) };
+        Event::Claim { account, claim, change: ClaimChange::Locked, amount }
+    }
+
+    /// A replica that has executed an empty block 1, and then these.
+    fn after(blocks: Vec<Vec<Event>>) -> Credits {
+        let mut credits = Credits::default();
+        for (previous, events) in (0..).zip([vec![]].into_iter().chain(blocks)) {
+            let effects = Effects { previous, events, ..Effects::default() };
+            credits.executed(at(previous + 1), Arc::new(effects));
+        }
+        credits
+    }
+
+    /// Each account in the answer, the block that its updates follow, and their blocks.
+    fn ask(
+        credits: &mut Credits,
+        executed: BlockInfo,
+        committed: u64,
+    ) -> Vec<(Key, u64, Vec<u64>)> {
+        credits.followers[0].waits = Some((executed, committed));
+        let blocks = |it: &EarlyUpdates| it.updates.iter().map(|(at, _)| at.number).collect();
+        credits.answer(0).iter().flatten().map(|it| (it.account, it.after, blocks(it))).collect()
+    }
+
+    #[test]
+    fn a_peer_is_sent_each_update_once_and_only_those_up_to_a_credit_that_it_waits_for() {
+        let mut credits = after(vec![
+            vec![other(ANN), other(BOB)],
+            vec![credit(ANN)],
+            vec![other(ANN)],
+            vec![credit(ANN)],
+        ]);
+        assert_eq!(ask(&mut credits, at(1), 4), [(ANN, 1, vec![2, 3])]);
+        assert_eq!(ask(&mut credits, at(1), 4), []);
+        assert_eq!(ask(&mut credits, at(2), 5), [(ANN, 3, vec![4, 5])]);
+    }
+
+    #[test]
+    fn a_peer_of_another_history_is_sent_nothing() {
+        let mut credits = after(vec![vec![credit(ANN)]; 3]);
+        assert_eq!(ask(&mut credits, BlockInfo { stamp: Stamp(7), ..at(1) }, 4), []);
+        assert_eq!(ask(&mut credits, at(0), 4), []);
+    }
+
+    #[test]
+    fn an_account_with_too_many_events_keeps_out_no_other() {
+        let mut credits = after(vec![vec![other(ANN); EVENTS_MAX], vec![credit(ANN), credit(BOB)]]);
+        assert_eq!(ask(&mut credits, at(1), 3), [(BOB, 1, vec![3])]);
     }
 }

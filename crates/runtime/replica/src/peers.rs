@@ -67,7 +67,7 @@ pub enum Note {
         block: u64,
         signature: Signature,
     },
-    /// To the venue's leader, from version 4: the sender has feeds, and these blocks to execute.
+    /// At the venue, from version 4: the sender has feeds, and these blocks to execute.
     Waiting {
         executed: BlockInfo,
         committed: u64,
