@@ -1,4 +1,4 @@
-# Credits from whichever replica is first
+# Credits that wait for no follower
 
 **Problem.** In `cascade`, the slowest locks waited longest for their feeds. A client reads [two followers](path-of-a-lock.md), and at times both are behind in executing.
 At p99, a block was executed 27 ms after its cut on the quickest replica, but 40 ms after on the leader, and 114 ms after on the slowest follower.
@@ -10,11 +10,12 @@ At p99, a block was executed 27 ms after its cut on the quickest replica, but 40
 | Read all five replicas | Not built. Each copy of the feeds costs the replicas and the drill 0.35 cores, and the leader's load would grow with the gateways |
 | A stream of credits alone | Not built. It would overtake the account's earlier events, and busy accounts send many of the locks |
 | Announce a credit when its proof commits | Not built. Only execution knows whether a claim gives credit |
-| **A follower that is behind gets the credited accounts' updates from its peers** | Chosen. Feeds stay in order, and no client or gateway changes |
+| **A follower that is behind gets the credited accounts' updates from its leader** | Chosen. Feeds stay in order, and no client or gateway changes |
 
-The follower broadcasts its last executed block and its last committed one. A peer that holds that very block, and has executed two more, answers with each
+The follower names its last executed block and its last committed one. If the leader holds that very block, and has executed two more, it answers with each
 credited account's updates since then. The follower passes on only those that leave no gap, and skips them when it executes their blocks. A feed thus rests on
-the word of any one replica, where it rested on that of the two that a client had drawn.
+the leader's word too, as a receipt does. An independent reading found that the first version took such updates from any peer and for any block, so one liar could have
+silenced every feed. They now count only from the leader, and only for blocks that the follower knows to be committed.
 
 ## The trace
 
@@ -38,18 +39,19 @@ without IFMA. Every audit was clean. The stages are means in milliseconds, for t
 | Orders served, % | 94.2 | 97.4 | 97.3 | 96.4 | 93.0 |
 | Cores of replicas and relays | 18.4 | 18.0 | 18.3 | 17.9 | 18.5 |
 
-The wait for a slow follower is gone in every run. Answers from all peers cost the five threads for replication 0.45 cores in all, and the leader's alone 0.15.
+The wait for a slow follower is gone in every run. The leader's answers cost the five threads for replication 0.15 cores in all.
 
-What was kept differs from the third column in two ways, and was not traced again. A follower asks only once a block has waited 5 ms, to save notes.
-And clients still read two followers, since no peer can help one that has stopped altogether, and since fills gain by it too.
+The second column was kept, though its run met a slow disk, so **its own gain in a lock's p99 was not measured.** A follower now also asks only once a block has waited 5 ms, to save notes.
 
 ## What lost
 
 | Option | Why |
 | --- | --- |
+| Answers from all peers | They saved the slowest locks about 2 ms more, for three times the processor time. And any one faulty replica could then spoil every feed |
+| One copy of each feed | The leader cannot help a follower that has stopped altogether, and fills gain by the second copy too |
 | Slices of 0.4 ms for the threads on a lock's path | Their waits for a processor fell by up to a half, and no stage was clearly shorter |
 | A home gap of 3 ms, not 6 | It saved 1.8 ms on average and nothing at that stage's p99, for over a core |
-| A queue of 10 ms for execution, not 20 | The wait for execution stayed at 29 ms at p99, and fewer orders were served. Blocks that overrun make that wait, and not the window |
+| A queue of 10 ms for execution, not 20 | The wait for execution stayed at 29 ms at p99, and fewer orders were served. So blocks that overrun probably make that wait |
 
 ## What binds now
 

@@ -1,9 +1,9 @@
-//! Shows a new credit as soon as any replica has executed it, even on a follower that is behind.
+//! Shows a new credit as soon as the leader has executed it, even on a follower that is behind.
 //!
-//! A follower that has feeds tells its peers which committed blocks it has yet to execute. For each
-//! account that gained a claim in those, a peer that is ahead sends the account's updates up to that block,
-//! and the follower passes them on. So a feed stays in order, and a peer's work does not grow with the
-//! readers. Any of these notes may be lost, since the follower's own execution gives the same updates.
+//! A follower that has feeds tells its leader which committed blocks it has yet to execute. For each
+//! account that gained a claim in those, the leader sends the account's updates up to that block, and the
+//! follower passes them on. So a feed stays in order, and the leader's work does not grow with the readers.
+//! Any of these notes may be lost, since the follower's own execution gives the same updates.
 //! See journal/early-credits.md.
 
 use std::cell::OnceCell;
@@ -13,7 +13,7 @@ use std::sync::Arc;
 use consensus::Seat;
 use foldhash::HashMap;
 use tokio::sync::mpsc::UnboundedReceiver;
-use wire::{BlockInfo, ClaimChange, Effects, Event, KEYS, Key, Topic, Version};
+use wire::{BlockInfo, ClaimChange, Effects, Event, KEYS, Key, ReplicaId, Topic, Version};
 
 use crate::node::Node;
 use crate::peers::{EarlyUpdates, Note};
@@ -31,11 +31,17 @@ pub enum News {
     Committed(u64),
     Executed(BlockInfo, Arc<Effects>),
     Waiting { from: Seat, executed: BlockInfo, committed: u64 },
+    Early { from: Seat, accounts: Vec<EarlyUpdates> },
 }
 
-pub async fn run(node: Arc<Node>, mut news: UnboundedReceiver<News>) {
+/// Asks as a follower and answers as a leader. The leader's answers go to `feed`.
+pub async fn run(
+    node: Arc<Node>,
+    mut news: UnboundedReceiver<News>,
+    feed: impl Fn(Vec<EarlyUpdates>),
+) {
     let (mut credits, mut arrived) = (Credits::default(), vec![]);
-    // The blocks that wait for execution here, and since when.
+    // The committed blocks that wait for execution here, and since when.
     let mut waiting = VecDeque::new();
     while news.recv_many(&mut arrived, BLOCKS_KEPT).await > 0 {
         let (now, mut newly_committed) = (node.now(), None);
@@ -51,6 +57,15 @@ pub async fn run(node: Arc<Node>, mut news: UnboundedReceiver<News>) {
                 }
                 News::Waiting { from, executed, committed } => {
                     credits.followers[usize::from(from)].waits = Some((executed, committed));
+                }
+                News::Early { from, accounts } => {
+                    let committed = waiting.back().map_or(0, |(block, _)| *block);
+                    let mut updates = accounts.iter().flat_map(|it| &it.updates);
+                    if node.leader() == Some(ReplicaId(from))
+                        && updates.all(|(at, _)| at.number <= committed)
+                    {
+                        feed(accounts);
+                    }
                 }
             }
         }
@@ -74,8 +89,9 @@ fn ask(node: &Node, executed: BlockInfo, committed: u64) {
     if (BEHIND_MIN..BLOCKS_KEPT as u64).contains(&committed.saturating_sub(executed.number))
         && node.metrics.feeds.get() > 0
         && node.runs(Version::V4)
+        && let Some(leader) = node.leader().filter(|leader| *leader != node.config.replica)
     {
-        Note::Waiting { executed, committed }.broadcast(node);
+        Note::Waiting { executed, committed }.send(node, leader.0);
     }
 }
 
@@ -242,7 +258,7 @@ mod tests {
     }
 
     #[test]
-    fn a_peer_is_sent_each_update_once_and_only_those_up_to_a_credit_that_it_waits_for() {
+    fn a_follower_is_sent_each_update_once_and_only_those_up_to_a_credit_that_it_waits_for() {
         let mut credits = after(vec![
             vec![other(ANN), other(BOB)],
             vec![credit(ANN)],
@@ -255,7 +271,7 @@ mod tests {
     }
 
     #[test]
-    fn a_peer_of_another_history_is_sent_nothing() {
+    fn a_follower_of_another_history_is_sent_nothing() {
         let mut credits = after(vec![vec![credit(ANN)]; 3]);
         assert_eq!(ask(&mut credits, BlockInfo { stamp: Stamp(7), ..at(1) }, 4), []);
         assert_eq!(ask(&mut credits, at(0), 4), []);

@@ -67,7 +67,7 @@ pub enum Note {
         block: u64,
         signature: Signature,
     },
-    /// At the venue, from version 4: the sender has feeds, and these blocks to execute.
+    /// To the venue's leader, from version 4: the sender has feeds, and these blocks to execute.
     Waiting {
         executed: BlockInfo,
         committed: u64,

@@ -120,7 +120,9 @@ impl Routes {
                 Ok(Note::Waiting { executed, committed }) => {
                     self.tell_credits(credits::News::Waiting { from, executed, committed });
                 }
-                Ok(Note::Early(updates)) => _ = self.feeds.send(FeedNews::Early(updates)),
+                Ok(Note::Early(accounts)) => {
+                    self.tell_credits(credits::News::Early { from, accounts })
+                }
                 Ok(Note::AskMandates) => {
                     let own = node.head.borrow().as_ref().map(|head| head.mandates.clone());
                     own.into_iter().for_each(|it| Note::Mandates(it).send(&node, from));

@@ -173,7 +173,9 @@ async fn start<R: Rules>(
     show_vitals(&services, routes.execution_micros.clone(), backlog);
     tasks.spawn_on(serve::listen(clients, Arc::new(services)), &serving);
     tasks.spawn_on(serve::run_feeds(node.clone(), reads, archive.clone(), for_feeds), &serving);
-    tasks.spawn(credits::run(node.clone(), for_credits));
+    let feeds = routes.feeds.clone();
+    let feed = move |accounts| _ = feeds.send(serve::FeedNews::Early(accounts));
+    tasks.spawn(credits::run(node.clone(), for_credits, feed));
     tasks.spawn(routes.deliver(node.clone(), notes));
     tasks.spawn(archive.clone().keep());
     tasks.spawn(notices::announce(node.clone(), replicas.clone()));

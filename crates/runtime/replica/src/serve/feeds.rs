@@ -48,7 +48,7 @@ const REPLAY_HOLD: u64 = 250_000;
 
 pub enum FeedNews {
     Block(Arc<Executed>),
-    /// From blocks that a peer has executed first.
+    /// From blocks that the leader has executed first.
     Early(Vec<EarlyUpdates>),
     /// The state has been replaced with the one after this block.
     Restored(u64),

@@ -1,4 +1,4 @@
-//! A follower that is behind shows a new credit as soon as any peer has executed it.
+//! A follower that is behind shows a new credit as soon as its leader has executed it.
 
 use std::time::Duration;
 
