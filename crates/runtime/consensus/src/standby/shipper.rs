@@ -13,6 +13,9 @@ use crate::snapshots::transfer::read_piece;
 
 /// A shipment takes no further entry once it has this many bytes of them.
 const ENTRY_BYTES_MAX: u64 = 1 << 20;
+/// The first takes one entry. A full one can spend so long in TCP's slow start that a distant standby
+/// takes the replica for silent.
+const FIRST_ENTRY_BYTES_MAX: u64 = 1;
 
 /// Why a replica sends a standby no more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +38,7 @@ pub struct Shipper {
     store: Store,
     /// The last entry that the standby has been sent.
     after: Position,
+    entry_bytes_max: u64,
     /// The seed and its next piece, until all have been sent.
     seed: Option<(Snapshot, u64)>,
     /// The snapshot whose header was last sent.
@@ -52,7 +56,8 @@ impl Shipper {
                 (file.last().into(), Some((file, 0)))
             }
         };
-        Ok(Self { node, store, after, seed, announced: None })
+        let entry_bytes_max = FIRST_ENTRY_BYTES_MAX;
+        Ok(Self { node, store, after, entry_bytes_max, seed, announced: None })
     }
 
     pub fn is_seeding(&self) -> bool {
@@ -62,6 +67,7 @@ impl Shipper {
     /// The next shipment, which goes no further than the entry that is known to be `committed`.
     pub async fn next(&mut self, committed: Position) -> Result<Shipped, Unshipped> {
         let entries = self.read_entries(committed).await?;
+        self.entry_bytes_max = ENTRY_BYTES_MAX;
         self.after = entries.last().map_or(self.after, |it| it.position);
         let reaches_end = self.after == committed;
         let mut shipment = Shipment { entries, ..Shipment::default() };
@@ -91,7 +97,7 @@ impl Shipper {
         if committed.index < after.index || !holds(after) {
             return Err(Unshipped::Gone);
         }
-        let read = store.read(after.index + 1..committed.index + 1, ENTRY_BYTES_MAX).await;
+        let read = store.read(after.index + 1..committed.index + 1, self.entry_bytes_max).await;
         let entries = read.map_err(|_| Unshipped::NotReady)?;
         match entries.first().map_or(after == committed, |it| it.id.index == after.index + 1) {
             true => Ok(entries.into_iter().map(Record::from).collect()),

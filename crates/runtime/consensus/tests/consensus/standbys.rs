@@ -130,6 +130,23 @@ async fn a_standby_that_is_away_holds_back_no_purge_and_is_told_that_its_place_i
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_backlog_begins_with_a_short_shipment() {
+    let group = Group::new(5).await;
+    let [leader, follower, ..] = group.cast().await;
+    let executed = || group.replica(follower).list.0.lock().position;
+    group.propose(leader, "first");
+    sleep(ms(200)).await;
+    let mut shipper = group.consensus(follower).ship(Some(executed())).unwrap();
+    for _ in 0..20 {
+        group.propose(leader, &" ".repeat(10_000));
+    }
+    sleep(ms(200)).await;
+    let first = shipper.next(executed()).await.unwrap();
+    assert!((10_000..20_000).contains(&first.bytes.len()) && !first.reaches_end);
+    assert!(shipper.next(executed()).await.unwrap().reaches_end);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_seed_needs_the_signatures_of_two_known_holders() {
     let (group, follower, _) = busy_group(4).await;
     let mirror = open(&group.world.machine("standby").start()).await;

@@ -122,7 +122,9 @@ impl Source {
         };
         let after = copy.mirror.last().map(|it| (it.term, it.index));
         let mut shipments = connection.subscribe(0, &Request::Log { after }, Overflow::Wait);
-        let (began, mut quiet) = (Instant::now(), patience);
+        // A seed's first shipment is large too.
+        let (began, mut quiet) =
+            (Instant::now(), if after.is_none() { QUIET_MAX } else { patience });
         loop {
             let is_seeding = copy.mirror.last().is_none();
             let (shipment, newest) = match timeout(quiet, shipments.next()).await {
