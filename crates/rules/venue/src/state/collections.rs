@@ -8,6 +8,12 @@ use ledger::stored::{read_map, write_map};
 use smallvec::SmallVec;
 use wire::MarketId;
 
+/// Builds an item in its place. `push` would build a large one on the stack, in case the list must grow.
+#[inline(always)]
+pub(crate) fn push_with<T>(list: &mut Vec<T>, item: impl FnOnce() -> T) {
+    list.extend(std::iter::once_with(item));
+}
+
 /// An ordered map, or without a value a set, that has an encoding and is cheap to clone.
 #[derive(Clone)]
 pub(crate) struct Sorted<K, V = ()>(imbl::OrdMap<K, V>);
@@ -84,12 +90,16 @@ impl<T, const N: usize> Inline<T, N> {
         if self.0.len() == self.0.capacity() {
             self.move_to(self.0.len() + 1 + self.0.len() / 4);
         }
-        self.0.insert(index, item);
+        match index == self.0.len() {
+            true => self.0.push(item),
+            false => self.0.insert(index, item),
+        }
     }
 
     /// A list that is down to a quarter of its room gives the rest back, and may return to the row.
     pub fn remove(&mut self, index: usize) -> T {
-        let item = self.0.remove(index);
+        let last = if index + 1 == self.0.len() { self.0.pop() } else { None };
+        let item = last.unwrap_or_else(|| self.0.remove(index));
         if self.0.spilled() && self.0.len() <= self.0.capacity() / 4 {
             self.move_to(self.0.len());
         }
@@ -236,6 +246,12 @@ impl<T: PerMarket, const N: usize> ByMarket<T, N> {
     #[inline]
     pub fn warm(&self) {
         self.items.warm();
+    }
+
+    /// Whether the items are outside their owner's row.
+    #[inline]
+    pub fn is_spilled(&self) -> bool {
+        self.items.0.spilled()
     }
 
     /// Their markets must stay as they are.

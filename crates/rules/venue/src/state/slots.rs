@@ -37,9 +37,7 @@ impl Slots {
     pub fn insert(&mut self, hash: u32, slot: Slot) {
         self.len += 1;
         if 2 * self.len > self.entries.len() {
-            let larger = vec![None; 2 * self.entries.len()];
-            let old = std::mem::replace(&mut self.entries, larger);
-            old.into_iter().flatten().for_each(|entry| self.put(entry));
+            self.resize(2 * self.entries.len());
         }
         self.put((hash, slot));
     }
@@ -48,8 +46,7 @@ impl Slots {
     #[inline]
     pub fn remove(&mut self, hash: u32, slot: Slot) {
         let mask = self.entries.len() - 1;
-        let is_it = |place: &usize| self.entries[*place] == Some((hash, slot));
-        let mut gap = self.places_from(hash as usize).find(is_it).expect("it is indexed");
+        let mut gap = self.place_of(hash, slot);
         for place in self.places_from(gap + 1) {
             let Some((hash, _)) = self.entries[place] else { break };
             if place.wrapping_sub(hash as usize) & mask >= place.wrapping_sub(gap) & mask {
@@ -59,6 +56,26 @@ impl Slots {
         }
         self.entries[gap] = None;
         self.len -= 1;
+        if ROOM_MIN * self.len.max(1) < self.entries.len() {
+            self.resize(ROOM_MIN.max(self.entries.len() / 8));
+        }
+    }
+
+    pub fn replace(&mut self, hash: u32, old: Slot, new: Slot) {
+        let place = self.place_of(hash, old);
+        self.entries[place] = Some((hash, new));
+    }
+
+    #[inline]
+    fn place_of(&self, hash: u32, slot: Slot) -> usize {
+        let is_it = |place: &usize| self.entries[*place] == Some((hash, slot));
+        self.places_from(hash as usize).find(is_it).expect("it is indexed")
+    }
+
+    #[cold]
+    fn resize(&mut self, room: usize) {
+        let old = std::mem::replace(&mut self.entries, vec![None; room]);
+        old.into_iter().flatten().for_each(|entry| self.put(entry));
     }
 
     #[inline]
