@@ -41,3 +41,21 @@ async fn a_parent_funds_trades_moves_and_sweeps_its_sub_accounts() {
     becomes(Amount::whole(800), swept).await;
     rig.finish().await;
 }
+
+#[tokio::test]
+async fn the_command_line_sees_a_move_arrive() {
+    let rig = Rig::steady(lasting_links).await;
+    let shell = Shell::for_site(rig.site());
+    shell.text("keys new").await;
+    let parent = rig.client.trader(cluster::keys::read(&shell.path().join("trader.key")).unwrap());
+    let (donor, all) = (rig.funded("donor", 100_000).await, Amount::whole(100_000));
+    donor.transfer(SALT, parent.key(), all).await.unwrap();
+    let lien = parent.lock(SALT, all, DAY).await.unwrap().id;
+
+    // It waits only a few seconds, which a loaded machine may miss.
+    becomes(true, async || {
+        let printed = shell.run(&format!("sub-account move {lien} 20 --to 1")).await.stdout;
+        printed.starts_with(b"Moved")
+    })
+    .await;
+}

@@ -243,18 +243,22 @@ async fn find_lien(owner: &Trader, id: LienId) -> Outcome<Option<Lien>> {
 
 /// Waits for a drop from the lien `id` that is passed on `to` that account.
 async fn has_arrived(mut feed: Feed, id: LienId, to: Key) -> bool {
-    let is_the_move = |pair: &[Event]| match pair {
-        [Event::Lien { lien, change: LienChange::Released, .. }, Event::Transfer { kind, .. }] => {
-            lien.id == id && *kind == TransferKind::Sent { to }
-        }
-        _ => false,
-    };
     while let Ok(item) = feed.next().await {
-        if matches!(item, FeedItem::Update { events, .. } if events.windows(2).any(is_the_move)) {
+        if matches!(item, FeedItem::Update { events, .. } if shows_move(&events, id, to)) {
             return true;
         }
     }
     false
+}
+
+fn shows_move(events: &[Event], id: LienId, to: Key) -> bool {
+    let events = Vec::from_iter(events.iter().filter(|it| !matches!(it, Event::Balance { .. })));
+    events.windows(2).any(|pair| match pair {
+        [Event::Lien { lien, change: LienChange::Released, .. }, Event::Transfer { kind, .. }] => {
+            lien.id == id && *kind == TransferKind::Sent { to }
+        }
+        _ => false,
+    })
 }
 
 /// Waits a moment for the next drop from `lien`, or for its end.
