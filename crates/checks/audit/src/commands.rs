@@ -1,6 +1,6 @@
 //! Commands and their receipts: each is decided once, in time, and as its sender was told.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use wire::*;
@@ -21,19 +21,9 @@ struct Group {
     decided: Map<Fingerprint, Fingerprint>,
     /// For each receipt that turned a copy away unconsidered, the command and that receipt.
     turned_away: foldhash::HashSet<(Fingerprint, Fingerprint)>,
-    /// The orders that have been revoked, by deadline.
-    revoked: foldhash::HashMap<u64, Vec<DigestPrefix>>,
+    revoked: BTreeSet<Revocation>,
     /// When a block first passed this group's deadlines, or last added to it after that.
     closed: Option<Moment>,
-}
-
-impl Group {
-    fn has_revoked(&self, command: &Command) -> bool {
-        self.revoked.get(&command.deadline.0).is_some_and(|prefixes| {
-            let digest = command.id().digest;
-            command.action.opens_risk() && prefixes.iter().any(|it| digest.0.starts_with(&it.0))
-        })
-    }
 }
 
 /// The receipts of one ledger's recent commands.
@@ -81,10 +71,19 @@ impl Commands {
     }
 
     fn revoke(&mut self, orders: &[Revocation], now: Stamp) {
-        for Revocation { deadline, digest } in orders.iter().filter(|it| it.deadline >= now) {
-            let group = self.groups.entry(deadline.0 / GROUP.0).or_default();
-            group.revoked.entry(deadline.0).or_default().push(*digest);
+        for order in orders.iter().filter(|it| it.deadline >= now) {
+            self.groups.entry(order.deadline.0 / GROUP.0).or_default().revoked.insert(*order);
         }
+    }
+
+    fn is_revoked(&self, command: &Command) -> bool {
+        let deadline = command.deadline;
+        // Most commands are later than every revocation, and need not be hashed.
+        self.groups.get(&(deadline.0 / GROUP.0)).is_some_and(|Group { revoked, .. }| {
+            revoked.last().is_some_and(|last| deadline <= last.deadline)
+                && command.action.opens_risk()
+                && revoked.contains(&Revocation::of(deadline, command.id().digest))
+        })
     }
 
     fn is_first_verdict(
@@ -111,16 +110,7 @@ impl Commands {
                 group.turned_away.insert((asked, told));
                 first.is_none() || matches!(why, OutcomeForgotten | BadSignature)
             }
-            outcome if first.is_none() => {
-                let may_run = outcome.is_err() || !group.has_revoked(command);
-                require!(
-                    out,
-                    may_run,
-                    RanLate,
-                    "request {request} of {signer} ran after it was revoked"
-                );
-                return group.decided.insert(asked, told).is_none();
-            }
+            _ if first.is_none() => return group.decided.insert(asked, told).is_none(),
             _ => first == Some(told),
         };
         let again = &receipt.outcome;
@@ -146,6 +136,8 @@ impl Commands {
         if here {
             let in_time = late == Span(0) || receipt.outcome.is_err();
             require!(out, in_time, RanLate, "request {request} of {signer} ran {late} too late");
+            let may_run = receipt.outcome.is_err() || !self.is_revoked(command);
+            require!(out, may_run, RanLate, "request {request} of {signer} ran once revoked");
         } else {
             let out_of_sight =
                 Some(block) < self.first_block || block < record.number && late > Span(0);
