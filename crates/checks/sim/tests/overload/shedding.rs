@@ -8,9 +8,9 @@ use wire::Side::{Buy, Sell};
 use wire::stream::{Request, Response};
 use wire::*;
 
-use crate::rig::{PLENTY, Rig, STEP, each, keys, millis, simulate};
+use crate::rig::{PLENTY, Rig, STEP, each, keys, millis, send, simulate};
 use crate::watch::{wait_for, watch};
-use crate::{CANCEL_ALL, LOW_BID, WAIT_MAX, go_short, real_cancels, taking, trade};
+use crate::{CANCEL_ALL, LOW_BID, WAIT_MAX, batches, go_short, real_cancels, taking, trade};
 
 /// The longest wait of a checked order, and its block's.
 const ANSWER_MAX: u64 = 60 + 20;
@@ -123,5 +123,52 @@ fn strangers_who_name_a_traders_account_take_none_of_its_share() {
             assert!(wait <= millis(WAIT_MAX), "{wait:?}");
         }
         assert!(!flood.is_finished());
+    });
+}
+
+/// The longest revocation, by each of `signers`.
+async fn revocations<'a>(rig: &Rig, signers: &'a [SecretKey]) -> Vec<(&'a SecretKey, Action)> {
+    let deadline = rig.venue.now().await.unwrap().after(Span::seconds(3));
+    let revoke = |signer: &'a SecretKey| {
+        let digest = |place: usize| Hash::of(&[&signer.public().0, &place.to_le_bytes()]);
+        let orders = (0..REVOCATIONS_MAX).map(|place| Revocation::of(deadline, digest(place)));
+        (signer, Action::Revoke { orders: orders.collect() })
+    };
+    signers.iter().map(revoke).collect()
+}
+
+#[test]
+fn a_gateway_revokes_in_good_time_beside_void_cancels_on_two_hundred_connections() {
+    simulate(async |rig, traders| {
+        let (strangers, gateway) = (keys("stranger", 1_000), rig.connect().await);
+        let orders = rig.sign(batches(traders, 1_500, taking(Sell, 1, false))).await;
+        send(rig.connect().await, orders, millis(1));
+        join_all(strangers.chunks(5).map(|it| rig.flood(batches(it, 5, CANCEL_ALL)))).await;
+        sleep(millis(300)).await;
+        for (key, action) in revocations(rig, &keys("throwaway", 6)).await {
+            let wait = wait_for(rig, &gateway, key, action).await;
+            // Each connection may first have as many steps, at a fifth of the thread.
+            assert!(wait <= millis(WAIT_MAX) + STEP * 16 * 200 * 5, "{wait:?}");
+        }
+    });
+}
+
+#[test]
+fn strangers_revocations_leave_four_fifths_to_orders_and_hold_up_no_real_cancel() {
+    simulate(async |rig, traders| {
+        let cancels = real_cancels(rig, traders[4..].iter(), (400, INSTRUCTIONS_MAX)).await;
+        rig.flood(batches(&traders[..4], 640, LOW_BID)).await;
+        for strangers in keys("stranger", 1_800).chunks(100) {
+            rig.flood(revocations(rig, strangers).await).await;
+        }
+        let watched = watch(rig, 400).await;
+        watched.require_shares(200..400, [0, 0, 18, 72]);
+        watched.require_waits(WAIT_MAX);
+
+        rig.flood(cancels).await;
+        let watched = watch(rig, 300).await;
+        let removed =
+            watched.count(|it| matches!(it, Event::Order { change: OrderChange::Cancelled, .. }));
+        assert!(removed >= 17_000, "{removed} of 30,000 steps");
     });
 }
