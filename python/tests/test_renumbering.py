@@ -85,6 +85,20 @@ def test_the_listings_are_read_again_after_a_restore_but_not_after_an_election(g
             client.order(orders.place(1, "buy", 1, 1))
 
 
+def test_a_number_that_was_listed_after_the_last_read_keeps_its_meaning(gateway, settings):
+    list_later(gateway, "DOGE")
+    at = gateway.answers["/v1/listings"]["at"] = {"term": 1}
+    gateway.answers[directory.SMALL_READ] = {"at": at}
+    with Client(gateway.url, KEY) as client:
+        client.order(orders.place(1, "buy", 1, 1))
+        list_later(gateway, "DOGE", "PEPE")
+        client.order(orders.place(2, "buy", 1, 1))
+        at["term"] = 1_000_001
+        list_later(gateway, "DOGE", "SHIB")
+        with pytest.raises(Refused, match="market 2 is now SHIB"):
+            client.order(orders.place(2, "buy", 1, 1))
+
+
 def test_a_founding_market_costs_no_further_read(gateway, settings):
     with Client(gateway.url, KEY) as client:
         for _ in range(3):

@@ -89,6 +89,11 @@ export class Directory {
     for (const [kind, id] of listedIds(action)) {
       if (this.deployment[kind]?.[id]?.id === id) continue;
       const { name } = this.find(kind, id);
+      if (ledger === VENUE && this.#listed?.names[kind].every((it) => it.id !== id)) {
+        // It may have been listed since, which no term shows.
+        this.#listed = undefined;
+        this.#current.forget(VENUE);
+      }
       const now = (await this.#current.get(ledger))[kind].find((it) => it.id === id);
       if (now?.name !== name) throw invalid(`${kind} ${id} is no longer ${name}; connect again`);
     }

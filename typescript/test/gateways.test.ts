@@ -115,6 +115,16 @@ test("the listings are read again after a restore, but not after an election", a
   await assert.rejects(orderIn(1_000_001), /no longer GOLD/);
 });
 
+test("a market that is listed after the listings were read can be traded", async (context) => {
+  const gateway = new StandIn();
+  gateway.markets = [{ id: 1, name: "GOLD" }];
+  const client = await gateway.client(context, { fingerprint: undefined, trustsGateway: true });
+  await client.order(orders.limit(1, "buy", "1", "100"));
+  gateway.markets.push({ id: 2, name: "LEAD" });
+  await client.listings();
+  assert.equal((await client.order(orders.limit(2, "buy", "1", "100"))).type, "placed");
+});
+
 test("a client that signs must say whom it trusts", async (context) => {
   await assert.rejects(new StandIn().client(context, { fingerprint: undefined }), /fingerprint/);
   await assert.rejects(

@@ -88,6 +88,8 @@ class Directory:
         for kind, id in listed_ids(action):
             if await self._is_founding(kind, id):
                 continue
+            if ledger == 0 and ledger in self._names and (kind, id) not in self._names[ledger][1]:
+                self._listed_in = None  # It may have been listed since, which no term shows.
             if name := (await self._names_at(ledger)).get((kind, id)):
                 self._check_name(kind, id, name)
             elif isinstance(id, NamedId):
