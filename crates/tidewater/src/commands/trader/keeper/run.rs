@@ -319,10 +319,9 @@ fn gives_credit(link: &LinkView) -> bool {
 
 /// Expiry is the only way out of a venue that never returns, and renewing would put it off.
 fn venue_silent(all: &Whereabouts) -> Failure {
-    let last = all.liens.iter().filter_map(|it| it.time_left).max().unwrap_or_default();
-    let why = format!(
-        "the venue does not answer, so nothing is renewed or topped up, and the last lien returns by itself in {}",
-        show::roughly(last)
-    );
+    let mut why = "the venue does not answer, so nothing is renewed or topped up".to_owned();
+    if let Some(last) = all.liens.iter().filter_map(|it| it.time_left).max() {
+        why += &format!(", and the last lien returns by itself in {}", show::roughly(last));
+    }
     Failure::new("venue_silent", why)
 }
