@@ -6,7 +6,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from checker.checks.facts import FOREVER, Decision, Facts, Findings
-from checker.units import Json, millionths
+from checker.units import VENUE, Json, millionths
 
 
 class Arrival(NamedTuple):
@@ -123,16 +123,18 @@ def moves_arrive_once(facts: Facts) -> Findings:
                 else:
                     yield f"nobody asked to move anything of {lien}, and there was {answer}"
             kept = [it for it in others if it.dropped and not it.passed_on]
-            if len(kept) > _other_drops(facts, owner, lien):
+            allowed = [_other_drops(facts, owner, lien, it.block) for it in kept]
+            if any(count > most for count, most in enumerate(allowed, 1)):
                 yield f"the units of a move stayed with its source, in one of {kept}"
 
 
-def _other_drops(facts: Facts, owner: str, lien: str) -> int:
-    """The most drops of `lien` that are no move's: its releases, lapses and returned locks."""
+def _other_drops(facts: Facts, owner: str, lien: str, block: int) -> int:
+    """The most drops of `lien` by `block` that are no move's: releases, lapses, returned locks."""
     releases = [it for it in facts.commands(owner, "release") if it.action["lien"] == lien]
     events = facts.events(owner, "claim", "lock_returned")
     causes = [it.get("change", it["type"]) for _, it in events if it["claim"]["lien"] == lien]
-    asked = sum(it.answer is None or it.accepted for it in releases)
+    earlier = [it for it in releases if it.ledger == VENUE or (it.block or 0) < block]
+    asked = sum(it.answer is None or it.accepted for it in earlier)
     return asked + causes.count("lapsed") + causes.count("lock_returned")
 
 

@@ -9,6 +9,7 @@ mod false_alarms;
 mod honest;
 mod membership;
 mod minimums;
+mod moves;
 mod order_options;
 mod phases;
 mod preferences;

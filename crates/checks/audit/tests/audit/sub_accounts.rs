@@ -6,17 +6,17 @@ use wire::*;
 use crate::world::*;
 use crate::wrong_venues::{catches, limit};
 
-const HOUR: Span = Span::hours(1);
+pub const HOUR: Span = Span::hours(1);
 
-fn sub(number: u16) -> Key {
+pub fn sub(number: u16) -> Key {
     SubAccount::numbered(number).key(&trader("parent").public())
 }
 
-fn ask(world: &mut World, ledger: LedgerId, action: Action) -> Outcome {
+pub fn ask(world: &mut World, ledger: LedgerId, action: Action) -> Outcome {
     world.run(ledger, &trader("parent"), action)
 }
 
-fn fund(world: &mut World, account: Key) -> LienId {
+pub fn fund(world: &mut World, account: Key) -> LienId {
     world.mint(DOLLARS, &trader("parent"), 1_000);
     let upkeep = Upkeep::Lock { asset: DOLLARS, amount: Amount::whole(1_000), life: HOUR };
     let outcome = ask(world, FIRST, Action::FundSubAccount { account, upkeep });

@@ -66,6 +66,18 @@ fn a_move_is_answered_just_ahead_of_its_drop_or_refusal() {
 }
 
 #[test]
+fn a_move_that_seizures_leave_nothing_for_is_not_granted() {
+    let (mut desk, _) = long();
+    let lien = desk.lock_for('A', FERRO, "100", Span::hours(12));
+    let (owner, deadline) = (key('A'), desk.height_in(Span::seconds(10)));
+    let request = Message::MoveRequested { lien, owner, amount: None, deadline, seize_max: None };
+    desk.inbox.push((lien.ledger, request));
+    desk.mark("95");
+    assert!(desk.sent.contains(&Message::MoveAnswered { lien, deadline, granted: false }));
+    assert_eq!((last_refusal(&desk), seized(&desk)[0]), (None, (lien, n("100"))));
+}
+
+#[test]
 fn a_deadline_is_met_at_its_exact_height() {
     for (slack, refusal) in [(3, None), (2, Some(Refusal::ReleaseExpired))] {
         let (mut desk, lien) = long();
