@@ -18,14 +18,15 @@ cancellation and then raise a false alarm. And it let an order be amended after 
 
 The longest waits in the simulator, in milliseconds, beside orders that fill the thread. Each pair is an account's real cancel, and a gateway's revocation.
 
-| Strangers' void cancels | Not charged | Charged, revocations too | Revocations charged only to their kind |
+| Strangers' void cancels | Not charged | Charged, revocations too | Keys with no account do not pay for revocations |
 | --- | --- | --- | --- |
 | On 1 connection | 13, 12 | 22, 25 | 22, 25 |
 | On 20 | 14, 14 | 20, 78 | 17, 21 |
 | On 200 | 15, 16 | 20, 970 | 20, 131 |
 | A new connection for each batch | 14, 13 | 20, 1,346 | 17, 260 |
 
-Leaving revocations out of the charge altogether was not tried, since strangers would then flood with those.
+Leaving revocations out of the charge altogether was not tried, since strangers would then flood with those. An account still pays for its own,
+or large accounts could raise the cost of all cancels and keep their full share.
 
 ## What held
 

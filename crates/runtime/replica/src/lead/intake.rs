@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use host::shedding::{OVERLOAD_WAIT_MAX, Shedding, WAIT_MAX};
-use wire::{Action, Command, LedgerId, Receipt, Refusal, Stamp};
+use wire::{Action, Command, Done, LedgerId, Receipt, Refusal, Stamp};
 
 use super::Submission;
 use super::governor::Class;
@@ -325,6 +325,11 @@ impl Intake {
             for (ticket, receipt) in cancels {
                 if let void @ 1.. = self.voids.note(ticket.steps, &receipt.outcome) {
                     let trader = self.accounts.get(&ticket.sender);
+                    // Nothing shows whether a revocation was needed. If a gateway's connection paid for
+                    // its own, it would wait behind every new connection, which owes nothing yet.
+                    if trader.is_none() && matches!(receipt.outcome, Ok(Done::Accepted)) {
+                        continue;
+                    }
                     let further = void * (VOID_COST - 1) as usize;
                     unchecked.senders.charge(ticket, trader, further);
                     ready.senders.charge(ticket, trader, further);

@@ -20,9 +20,7 @@ pub struct Voids {
 }
 
 impl Voids {
-    /// Notes the `outcome` of a cancel of so many `steps`, and returns how many its sender pays for.
-    /// Nothing shows whether a revocation or a switch was needed. So those count only against the kind,
-    /// or a gateway's revocations would wait behind every new connection, which owes nothing yet.
+    /// Notes the `outcome` of a cancel of so many `steps`, and returns how many of them were void.
     pub fn note(&mut self, steps: usize, outcome: &Outcome) -> usize {
         let is_real = |it: &&_| matches!(it, InstructionResult::Cancelled { orders: 1.. });
         let void = match outcome {
@@ -32,7 +30,7 @@ impl Voids {
             _ => steps,
         };
         self.part += (void as f64 - self.part * steps as f64) / MEMORY_STEPS.max(steps as f64);
-        if matches!(outcome, Ok(Done::Accepted)) { 0 } else { void }
+        void
     }
 
     /// What a step of any cancel now costs in turns. Honest cancels often lose a race with a fill, so
