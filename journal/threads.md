@@ -120,7 +120,7 @@ with `threads=8 ms=4` they took 78 s to shorten its blocks from 15.0 s to 14.1. 
 - **The thread waits for a processor for under a tenth of the time that it runs,** by the kernel's `schedstat`. In those runs it waited for 28 to 33% without helpers, and 35 to 42% with them.
   Once they are at work the limit is a quarter, since they cause some waiting even where they gain. A machine where they cause more has them for three quarters of the time.
 
-Counting idle processors was not built. That machine's processes used only 26 of its 32 threads while they waited so.
+That second condition has since been replaced with [a count of idle processors](orders-served.md#helpers-by-idle-processors).
 
 ## Loading a million accounts
 
