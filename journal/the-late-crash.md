@@ -62,3 +62,52 @@ That was not traced on a cluster.
 
 The allocator takes 7%, mostly in refilling its thread's cache. Collecting that cache a thousand times less often (`tcache_gc_incr_bytes`), and also making it about ten times as large, left 6.3% and 5.8%.
 That would cost memory in every thread. They differ by a setting, so they have no commit.
+
+## A second attempt
+
+The aim was again a factor, with no change to any result. **It was missed again.** The crash takes 12% less in `cascade`, and 22% less in `worst-day`.
+
+The host was a shared Zen 5 at a load of 55 to 370, where a trip to memory took 271 ns. Builds had thin LTO and took turns on one processor, as above. Every digest was unchanged.
+Even so, two processes of one build can differ by several percent. I first reported 9% for one codegen unit from a single pair, and four pairs gave 4%.
+
+| µs an order in the crash's blocks | `cascade ms=2`, four runs | `worst-day 0.5 ms=4`, two runs |
+| --- | --- | --- |
+| Before (`fd0dd896`) | 5.17, 5.23, 5.20, 5.24 | 3.19, 3.14 |
+| Steps 1 and 2 (`dae37c65`) | 4.82, 4.78, 4.65, 4.83 | |
+| And the venue built as one codegen unit | 4.61, 4.51, 4.57, 4.67 | 2.76, 2.75 |
+| And step 3 (`811ca6e8`) | 4.60, 4.55, 4.48, 4.62 | 2.47, 2.48 |
+
+A build took two to four minutes, so each step held several changes. The shares below are from one profile each, and are of the functions that a change touches.
+
+| Step | Change | Share of execution before, and after, % |
+| --- | --- | --- |
+| 1 | A pass lists the makers that its takers will meet, and fetches them ahead. Before, each taker fetched the best maker, which an earlier taker had often taken | Forced closes on the book in `cascade`: 10.5, 9.3 |
+| 1 | Trades off the book are fetched ahead, and a market's payers are in its book | Closes off the book: 5.5, 4.3 |
+| 1 | Events and participants are built in place | Copying memory: 5.0, 3.2 |
+| 1 | A market's first eight participants are searched for, and not hashed; positions are valued from packed marks | Not told apart |
+| 2 | Phases sort by radix; a helper joins events while accounts settle; a cut's shell drops the index of totals | Not told apart |
+| 3 | A bitmap finds an account's first 512 markets. It is where a long list's items were in the row | Searching in `worst-day`: about 6, 2.0 |
+| 3 | A level holds its first three orders, and never moves | Not told apart |
+| 3 | Holders are three sorted lists, and not a bitmap for each rank | Their moves in a sweep: 5.8, about 2.5 |
+
+[Such a bitmap gained nothing before](worst-day-traffic.md#what-each-change-gained), under the serial engine. After loading, the venue holds 2 to 3% more memory.
+
+A profile of a real replica, at a quarter of `cascade`, showed three costs that the benchmark lacks: the leader's look-ups of traders (3.0% of the thread), home releases (1.9%), and checking each
+instruction's version (1.3%). The first two now fetch ahead, and the third is skipped under the newest version. They were not timed again.
+
+**The sweep.** These are two runs of `falls` at full size, with two builds on each processor, which makes both slower. The goal of 2 s is still missed, and a jump gained nothing.
+
+| Seconds paused by a fall of 35% | In 40 s | In 10 s | In 4 s | At once |
+| --- | --- | --- | --- | --- |
+| Before | 0.16, 0.16 | 5.9, 5.9 | 5.8, 5.7 | 4.6, 4.4 |
+| After | 0.14, 0.14 | 3.3, 4.1 | 4.8, 4.7 | 4.7, 4.7 |
+
+**What binds.** The profile is flat, but for fetching ahead itself, which has 15% of the samples in `worst-day`. Each instruction probably waits for the virtual machine's page tables.
+
+| Lost | Result |
+| --- | --- |
+| Fetching twice as far ahead | Within 1%. It differs by constants, so it has no commit |
+| Fetching for groups of 4 to 32 items at once, so that those waits overlap (`011a12c7`) | Within 2% in the crash. It gained 5% in `worst-day` before the breaches, and nothing in `cascade` |
+| `-C target-cpu=x86-64-v3` | 5.32 µs against 5.24, in one pair |
+
+Boxing `PlaceWith`'s options was not built. It would save about one line of memory for each instruction, and `Instruction` could no longer be copied.

@@ -21,8 +21,11 @@ in batches, 128,000 that were placed singly, 64,000 of a group or that have expi
 **The stall beside it.** When 30 accounts cancelled 100,000 orders each, one block took 0.29 s, against 0.03 in version 3. Two steps took time in proportion to an account's orders,
 and accounts that take turns reach them in the same block. The first write after a cut copied the account's two indexes, 4 MB in all. And an account that was down to an eighth of its room moved
 all its orders at once. Now a cut's copy has no indexes, and room is given back a page at a time. `cargo bench -p tidewater-venue -- mass-cancel 0.1` times it.
-The copies were the larger cause: their block took 12 to 22 ms in memory that the process had used before, and about 0.33 s in two other runs, probably in memory that the host had yet to supply.
+The copies were the larger cause: their block took 12 to 22 ms in memory that the process had used before, and about 0.33 s in three other runs, probably in memory that the host had yet to supply.
 Sharing the indexes in pages of 4 KB (`1535e6c3`) also ended that, but made placing and removing such an account's orders a fifth to four fifths slower.
+
+Side by side, the benchmark's slowest block went from 349 ms to 7. In one run of each script on a busy machine, 3 million cancels kept a quiet trader's order waiting for 87 ms, and 500,000 turned no taker away.
+The slowest block of the first was still up to 0.14 s, counting the placing of the orders. That was not traced.
 
 **What failed on the way.** Passing over void orders without removing them was built, and passed the test. But with 300,000 of them each taker read them
 all, which took 5 ms, or a whole block, and is charged to nobody. A bid also rested above void offers, so the book that clients see was crossed. A lower
