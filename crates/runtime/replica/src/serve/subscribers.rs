@@ -92,15 +92,13 @@ impl Subscribers {
         }
     }
 
-    /// Sends an account's updates from beyond the `newest` block, to those for whom that leaves no gap.
+    /// Sends an account's updates from beyond the `newest` block that has gone out.
     pub fn send_early(&mut self, newest: BlockInfo, early: &EarlyUpdates) {
-        let EarlyUpdates { account, after, ref updates } = *early;
-        let is_news = |at: &BlockInfo| at.term == newest.term && at.number > newest.number;
+        let account = early.account;
         for topic in [Topic::Account { account }, Topic::Collateral { account }] {
-            let subscribers = self.by_topic.get_mut(&topic).into_iter();
-            let subscribers = subscribers.flat_map(|audience| &mut audience.subscribers);
-            for subscriber in subscribers.filter(|it| it.seen.max(newest.number) >= after) {
-                for (at, events) in updates.iter().filter(|(at, _)| is_news(at)) {
+            let Some(audience) = self.by_topic.get_mut(&topic) else { continue };
+            for subscriber in &mut audience.subscribers {
+                for (at, events) in continuing(early, newest, subscriber.seen) {
                     let events = events.iter().filter(|it| it.topics().any(|it| it == topic));
                     let events = Vec::from_iter(events.cloned());
                     if !events.is_empty() {
@@ -110,4 +108,30 @@ impl Subscribers {
             }
         }
     }
+}
+
+/// The updates that come next in a feed which has all up to `newest` and `seen`. After a lost note there are none.
+fn continuing(
+    early: &EarlyUpdates,
+    newest: BlockInfo,
+    seen: u64,
+) -> impl Iterator<Item = &(BlockInfo, Vec<Event>)> {
+    let last = seen.max(newest.number);
+    let is_next =
+        move |at: &BlockInfo| at.term == newest.term && (early.after..at.number).contains(&last);
+    early.updates.iter().filter(move |(at, _)| is_next(at))
+}
+
+#[test]
+fn early_updates_leave_no_gap_repeat_nothing_and_cross_no_term() {
+    let at = |term, number| BlockInfo { term, number, ..BlockInfo::default() };
+    let updates = vec![(at(1, 12), vec![]), (at(1, 14), vec![])];
+    let early = EarlyUpdates { account: wire::Key::FUND, after: 10, updates };
+    let sent =
+        |newest, seen| Vec::from_iter(continuing(&early, newest, seen).map(|it| it.0.number));
+    assert_eq!(sent(at(1, 10), 3), [12, 14]);
+    assert_eq!(sent(at(1, 7), 10), [12, 14]);
+    assert_eq!(sent(at(1, 12), 3), [14]);
+    assert!(sent(at(1, 9), 8).is_empty(), "block 10 may have had an update");
+    assert!(sent(at(2, 10), 3).is_empty());
 }

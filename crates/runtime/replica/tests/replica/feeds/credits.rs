@@ -52,7 +52,7 @@ async fn a_stalled_follower_shows_a_credit_at_once_and_after_the_accounts_earlie
 }
 
 #[tokio::test(start_paused = true)]
-async fn credits_leave_no_gap_and_come_once_amid_stalls_lost_notes_and_restarts() {
+async fn credits_leave_no_gap_and_come_once_amid_stalls_cuts_and_restarts() {
     const UPDATES: u64 = 600;
     for seed in 0..4 {
         let (world, random) = (World::new(seed), Random::from_seed(seed));
