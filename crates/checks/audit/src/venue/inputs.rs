@@ -180,7 +180,7 @@ impl Venue {
             Action::Trade { account, instructions } => {
                 self.agents.check(signer, *account, self.now.stamp, out);
                 if let Done::Traded { results } = done {
-                    self.expect_fills(account.unwrap_or(signer), instructions, results, out);
+                    self.expect_fills((signer, account.unwrap_or(signer)), instructions, results, out);
                 }
             }
             &Action::DeadMansSwitch { account, .. } => {
@@ -199,7 +199,10 @@ impl Venue {
                 self.block.preferences.push((owner, preference));
             }
             &Action::ApproveAgent { agent, life } => {
-                self.agents.approve(signer, agent, life, self.now.stamp)
+                self.agents.approve(signer, agent, life, self.now.stamp);
+                if life.is_none() {
+                    self.options.revoke(signer, agent);
+                }
             }
             Action::ActFor { account, action } => {
                 let own = family::as_own(command, *account, Action::clone(action), out);

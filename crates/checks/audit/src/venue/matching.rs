@@ -14,7 +14,7 @@ impl Venue {
     /// Notes the fills that a `trade` command's receipt reports.
     pub(super) fn expect_fills(
         &mut self,
-        account: Key,
+        (signer, account): (Key, Key),
         instructions: &[Instruction],
         results: &[InstructionResult],
         out: &mut Findings,
@@ -22,7 +22,7 @@ impl Venue {
         let arrivals = self.block.arrivals.number(account, instructions.len());
         for ((&instruction, result), mut arrival) in instructions.iter().zip(results).zip(arrivals)
         {
-            self.options.expect(account, &instruction, result, self.now.stamp);
+            self.options.expect((signer, account), &instruction, result, self.now.stamp);
             let &InstructionResult::Placed { order: id, filled, notional, open, .. } = result
             else {
                 continue;

@@ -10,7 +10,7 @@ use super::Venue;
 use super::orders::Open;
 use crate::report::{Findings, require};
 use crate::wide::{Wide, ZERO, wide};
-use crate::{Check, Map};
+use crate::{Check, Map, family};
 
 const GROUPS_MAX: usize = 32;
 
@@ -50,6 +50,8 @@ struct Asked {
 struct Group {
     /// The turn up to which its orders are cancelled.
     cancelled: u64,
+    /// The last order that each agent placed in it.
+    agents: BTreeMap<Key, OrderId>,
     cancel_at: Option<Stamp>,
     protection: Option<Protection>,
     /// When its window ends, and the value that it has bought and sold in it.
@@ -67,7 +69,7 @@ impl Options {
     /// Takes an instruction, unless it was refused.
     pub fn expect(
         &mut self,
-        account: Key,
+        (signer, account): (Key, Key),
         asked: &Instruction,
         result: &InstructionResult,
         now: Stamp,
@@ -96,6 +98,12 @@ impl Options {
                 options.group.inspect(|group| _ = self.group(account, *group, now));
                 self.asked.insert(id, Asked { options, trigger: order.trigger, joined: None });
                 self.placed.push(id);
+                if let Some(group) = options.group.filter(|_| !family::owns(signer, account)) {
+                    let Self { groups, asked, .. } = self;
+                    let agents = &mut groups.entry(account).or_default().entry(group).or_default().agents;
+                    agents.retain(|_, last| asked.contains_key(last));
+                    agents.insert(signer, id);
+                }
             }
             (_, InstructionResult::Placed { order, .. })
                 if self.asked.contains_key(order) || self.entries.contains_key(order) =>
@@ -103,6 +111,16 @@ impl Options {
                 self.amended.insert(*order);
             }
             _ => {}
+        }
+    }
+
+    /// Cancels each group in which the agent's last order is still open.
+    pub fn revoke(&mut self, account: Key, agent: Key) {
+        for (id, group) in self.groups.get_mut(&account).into_iter().flatten() {
+            let last = group.agents.remove(&agent).and_then(|last| self.asked.get(&last));
+            if last.is_some_and(|it| it.joined > Some(group.cancelled)) {
+                self.cancels.push((account, *id, self.turns));
+            }
         }
     }
 

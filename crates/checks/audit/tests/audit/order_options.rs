@@ -125,6 +125,26 @@ fn one_that_ignores_a_groups_cancel_or_its_protection() {
     }
 }
 
+#[test]
+fn one_that_keeps_a_revoked_agents_group() {
+    let (mut world, agent) = (long_and_short(Version::CURRENT, |_| {}), trader("agent"));
+    let approve = |key: &SecretKey, life| Action::ApproveAgent { agent: key.public(), life };
+    world.run(VENUE, &trader("short"), approve(&agent, Some(Span::hours(1)))).unwrap();
+    let options = OrderOptions { group: Some(GROUP), ..Default::default() };
+    let instructions = vec![Instruction::place(limit(Side::Buy, 10, 100), options)];
+    let account = Some(trader("short").public());
+    world.run(VENUE, &agent, Action::Trade { account, instructions }).unwrap();
+    let harmless = approve(&trader("long"), None);
+    world.run(VENUE, &trader("short"), harmless.clone()).unwrap();
+    world.place(&trader("long"), limit(Side::Sell, 10, 100)).unwrap();
+    catches(&world, Check::WrongMatch, "after the end of its group", |tape| {
+        let commands = tape.of(VENUE).flat_map(|record| &mut record.block.commands);
+        for signed in commands.filter(|it| it.command.action == harmless) {
+            signed.command.action = approve(&agent, None);
+        }
+    });
+}
+
 fn protect_with_freeze(freeze: Option<Span>) -> Instruction {
     let (window, gross_max) = (Span::seconds(1), Usd::whole(1_000));
     let protection = Some(Protection { window, gross_max, net_max: None, freeze });

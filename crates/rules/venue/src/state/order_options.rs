@@ -2,7 +2,7 @@
 //! order is no larger for them, and an account that has none keeps only a null pointer.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{GroupId, OrderChange, OrderId, OrderOptions, Price, Protection, Stamp, Usd};
+use wire::{GroupId, Key, OrderChange, OrderId, OrderOptions, Price, Protection, Stamp, Usd};
 
 use super::collections::Sorted;
 
@@ -41,6 +41,8 @@ pub(crate) struct Group {
     /// Its orders, cancelled ones included. An account's later orders have higher ids.
     members: Sorted<OrderId>,
     open: u32,
+    /// The agents that have added to it since it last had no open order.
+    pub agents: Vec<Key>,
     /// Members up to this one are cancelled, for that reason, and wait to be removed.
     cancelled: Option<(OrderId, OrderChange)>,
     pub cancel_at: Option<Stamp>,
@@ -120,6 +122,9 @@ impl Group {
     }
 
     pub fn join(&mut self, id: OrderId) {
+        if !self.has_open_orders() {
+            self.agents.clear();
+        }
         self.members.add(id);
         self.open += 1;
     }

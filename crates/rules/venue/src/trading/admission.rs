@@ -5,7 +5,7 @@
 
 use ledger::Context;
 use smallvec::SmallVec;
-use wire::{
+use wire::{Key, 
     Action, Done, Event, GroupId, Instruction, InstructionResult, MarketId, NewOrder, OrderChange,
     OrderId, OrderRef, Outcome, Price, Refusal, Side, Size, Stamp, Usd,
 };
@@ -226,7 +226,7 @@ impl<'a, 'b> Admission<'a, 'b> {
             for (instruction, index) in instructions.iter().zip(0..).skip(backlog.done) {
                 self.source = Source { command: next.command, instruction: index };
                 self.out.requests.place = next.place + index;
-                results.push(match self.instruct(instruction, instructions) {
+                results.push(match self.instruct(next.signer, instruction, instructions) {
                     Ok(result) => result,
                     Err(NotNow::Refused(refusal)) => InstructionResult::Refused { refusal },
                     Err(NotNow::Waits) => break,
@@ -260,11 +260,11 @@ impl<'a, 'b> Admission<'a, 'b> {
         self.round.arrival_at(if is_early { 1 } else { 2 }, self.out.requests.place)
     }
 
-    fn instruct(&mut self, instruction: &Instruction, command: &[Instruction]) -> Answer {
+    fn instruct(&mut self, signer: &Key, instruction: &Instruction, command: &[Instruction]) -> Answer {
         self.owner.fire_switch_if_due(self.context);
         match *instruction {
             Instruction::Place { order } => self.place(order, Tags::default()),
-            Instruction::PlaceWith { order, ref options } => self.place_with(order, options),
+            Instruction::PlaceWith { order, ref options } => self.place_with(signer, order, options),
             Instruction::CancelGroup { group } => self.cancel_group(group, command),
             Instruction::GroupSwitch { group, after } => self.set_group_switch(group, after),
             Instruction::ProtectGroup { group, protection } => {

@@ -1,5 +1,6 @@
 //! Agents: keys that may trade for an account until they expire, and can move no collateral.
 
+use ledger::Context;
 use wire::{Agent, Done, Key, Outcome, Refusal, Span};
 
 use super::deposits::check_deposit;
@@ -42,6 +43,7 @@ impl Traders {
 
     pub(crate) fn approve_agent(
         &mut self,
+        context: &mut Context,
         shared: &Shared,
         owner: &Key,
         key: Key,
@@ -60,6 +62,8 @@ impl Traders {
             let worth = self.account_mut(shared, id).current_standing().accepted_solvency();
             check_deposit(agents.len() + 1, worth)?;
             agents.push(Agent { key, until: shared.now.after(life) });
+        } else {
+            self.account_mut(shared, id).cancel_groups_of(context, &key);
         }
         self.accounts[id].agents = agents.into();
         Ok(Done::Accepted)

@@ -1,11 +1,11 @@
 //! Groups of an account's orders, which are cancelled together: on request, by their own dead-man's
-//! switch, or by their [`protection`](super::protection).
+//! switch, by their [`protection`](super::protection), or when an agent that used them is revoked.
 //!
 //! Cancelling a group takes constant time, and none of its orders can fill after that. But margin is
 //! reserved by market and not by group, so each order keeps its reserve until it is removed.
 
 use ledger::Context;
-use wire::{
+use wire::{OrderId, Key, 
     Event, GroupId, INSTRUCTIONS_MAX, Instruction, InstructionResult, NewOrder, OrderChange,
     OrderRef, Refusal, Span,
 };
@@ -89,6 +89,27 @@ impl Admission<'_, '_> {
 }
 
 impl AccountMut<'_> {
+    pub(super) fn join_group(&mut self, group: GroupId, order: OrderId, signer: &Key) {
+        let is_agent = !signer.owns(&self.account.key);
+        let joined = self.options().group_mut(group);
+        joined.join(order);
+        if is_agent && !joined.agents.contains(signer) {
+            let mut agents = std::mem::take(&mut joined.agents);
+            agents.retain(|key| self.account.agents.iter().any(|it| it.key == *key));
+            agents.push(*signer);
+            self.options().group_mut(group).agents = agents;
+        }
+    }
+
+    pub(super) fn cancel_groups_of(&mut self, context: &mut Context, agent: &Key) {
+        let used = self.account.groups().iter().filter(|it| it.agents.contains(agent));
+        for group in Vec::from_iter(used.map(|it| it.id)) {
+            if self.cancel_group(context, group, OrderChange::Cancelled) > 0 {
+                self.note(|queues, id| queues.voiding.add(id));
+            }
+        }
+    }
+
     /// Returns how many orders that ended. The caller must have them removed.
     fn cancel_group(&mut self, context: &mut Context, group: GroupId, change: OrderChange) -> u32 {
         if !self.account.group(group).is_some_and(Group::has_open_orders) {

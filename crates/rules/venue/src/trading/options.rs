@@ -4,7 +4,7 @@
 //! followed up in order once the round has settled, and before any held order can fire.
 
 use ledger::Context;
-use wire::{
+use wire::{Key, 
     InstructionResult, MarketId, NewOrder, OpenOptions, OrderChange, OrderGroup, OrderId,
     OrderOptions, Refusal, Side, Stamp,
 };
@@ -30,7 +30,7 @@ pub(super) enum Sequel {
 }
 
 impl Admission<'_, '_> {
-    pub(super) fn place_with(&mut self, mut order: NewOrder, options: &OrderOptions) -> Answer {
+    pub(super) fn place_with(&mut self, signer: &Key, mut order: NewOrder, options: &OrderOptions) -> Answer {
         let shared = self.owner.shared;
         let market = shared.listings.market(order.market)?;
         check_form(&order, market)?;
@@ -57,7 +57,7 @@ impl Admission<'_, '_> {
             unreachable!("an order that is not refused is placed")
         };
         self.in_flight.legs += legs;
-        options.group.inspect(|group| self.owner.options().group_mut(*group).join(id));
+        options.group.inspect(|group| self.owner.join_group(*group, id, signer));
         if is_attached {
             let attachment =
                 Attachment { options: *options, entry: None, best_mark: market.mark() };
