@@ -403,7 +403,7 @@ impl Venue {
                 self.traders.set_switch(context, &self.shared, id, *after)
             }
             Action::ApproveAgent { agent, life } => {
-                self.traders.approve_agent(&self.shared, signer, *agent, *life)
+                self.traders.approve_agent(context, &self.shared, signer, *agent, *life)
             }
             Action::ActFor { account, action } => {
                 signer.require_parent_of(account)?;

@@ -23,10 +23,13 @@ impl Agents {
         }
     }
 
+    pub fn has(&self, owner: Key, key: Key, now: Stamp) -> bool {
+        self.0.get(&owner).into_iter().flatten().any(|agent| agent.key == key && now < agent.until)
+    }
+
     pub fn check(&self, signer: Key, account: Option<Key>, now: Stamp, out: &mut Findings) {
         let Some(owner) = account.filter(|owner| !family::owns(signer, *owner)) else { return };
-        let mut agents = self.0.get(&owner).into_iter().flatten();
-        let approved = agents.any(|agent| agent.key == signer && now < agent.until);
+        let approved = self.has(owner, signer, now);
         require!(out, approved, Unauthorised, "{signer} acted for {owner}, and is not its agent");
     }
 }

@@ -180,7 +180,12 @@ impl Venue {
             Action::Trade { account, instructions } => {
                 self.agents.check(signer, *account, self.now.stamp, out);
                 if let Done::Traded { results } = done {
-                    self.expect_fills((signer, account.unwrap_or(signer)), instructions, results, out);
+                    self.expect_fills(
+                        (signer, account.unwrap_or(signer)),
+                        instructions,
+                        results,
+                        out,
+                    );
                 }
             }
             &Action::DeadMansSwitch { account, .. } => {
@@ -199,10 +204,12 @@ impl Venue {
                 self.block.preferences.push((owner, preference));
             }
             &Action::ApproveAgent { agent, life } => {
-                self.agents.approve(signer, agent, life, self.now.stamp);
-                if life.is_none() {
+                if !self.agents.has(signer, agent, self.now.stamp) {
+                    self.options.forget_agent(signer, agent);
+                } else if life.is_none() {
                     self.options.revoke(signer, agent);
                 }
+                self.agents.approve(signer, agent, life, self.now.stamp)
             }
             Action::ActFor { account, action } => {
                 let own = family::as_own(command, *account, Action::clone(action), out);

@@ -100,7 +100,8 @@ impl Options {
                 self.placed.push(id);
                 if let Some(group) = options.group.filter(|_| !family::owns(signer, account)) {
                     let Self { groups, asked, .. } = self;
-                    let agents = &mut groups.entry(account).or_default().entry(group).or_default().agents;
+                    let agents =
+                        &mut groups.entry(account).or_default().entry(group).or_default().agents;
                     agents.retain(|_, last| asked.contains_key(last));
                     agents.insert(signer, id);
                 }
@@ -112,6 +113,11 @@ impl Options {
             }
             _ => {}
         }
+    }
+
+    pub fn forget_agent(&mut self, account: Key, agent: Key) {
+        let groups = self.groups.get_mut(&account).into_iter().flatten();
+        groups.for_each(|(_, it)| _ = it.agents.remove(&agent));
     }
 
     /// Cancels each group in which the agent's last order is still open.

@@ -5,9 +5,9 @@
 
 use ledger::Context;
 use smallvec::SmallVec;
-use wire::{Key, 
-    Action, Done, Event, GroupId, Instruction, InstructionResult, MarketId, NewOrder, OrderChange,
-    OrderId, OrderRef, Outcome, Price, Refusal, Side, Size, Stamp, Usd,
+use wire::{
+    Action, Done, Event, GroupId, Instruction, InstructionResult, Key, MarketId, NewOrder,
+    OrderChange, OrderId, OrderRef, Outcome, Price, Refusal, Side, Size, Stamp, Usd,
 };
 
 use super::agents::no_account;
@@ -260,11 +260,18 @@ impl<'a, 'b> Admission<'a, 'b> {
         self.round.arrival_at(if is_early { 1 } else { 2 }, self.out.requests.place)
     }
 
-    fn instruct(&mut self, signer: &Key, instruction: &Instruction, command: &[Instruction]) -> Answer {
+    fn instruct(
+        &mut self,
+        signer: &Key,
+        instruction: &Instruction,
+        command: &[Instruction],
+    ) -> Answer {
         self.owner.fire_switch_if_due(self.context);
         match *instruction {
             Instruction::Place { order } => self.place(order, Tags::default()),
-            Instruction::PlaceWith { order, ref options } => self.place_with(signer, order, options),
+            Instruction::PlaceWith { order, ref options } => {
+                self.place_with(signer, order, options)
+            }
             Instruction::CancelGroup { group } => self.cancel_group(group, command),
             Instruction::GroupSwitch { group, after } => self.set_group_switch(group, after),
             Instruction::ProtectGroup { group, protection } => {

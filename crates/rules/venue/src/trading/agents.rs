@@ -62,7 +62,7 @@ impl Traders {
             let worth = self.account_mut(shared, id).current_standing().accepted_solvency();
             check_deposit(agents.len() + 1, worth)?;
             agents.push(Agent { key, until: shared.now.after(life) });
-        } else {
+        } else if self.account(shared, id).allows(&key) {
             self.account_mut(shared, id).cancel_groups_of(context, &key);
         }
         self.accounts[id].agents = agents.into();

@@ -5,9 +5,9 @@
 //! reserved by market and not by group, so each order keeps its reserve until it is removed.
 
 use ledger::Context;
-use wire::{OrderId, Key, 
-    Event, GroupId, INSTRUCTIONS_MAX, Instruction, InstructionResult, NewOrder, OrderChange,
-    OrderRef, Refusal, Span,
+use wire::{
+    Event, GroupId, INSTRUCTIONS_MAX, Instruction, InstructionResult, Key, NewOrder, OrderChange,
+    OrderId, OrderRef, Refusal, Span,
 };
 
 use super::admission::{Admission, Answer, NotNow};

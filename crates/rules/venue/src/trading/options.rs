@@ -4,8 +4,8 @@
 //! followed up in order once the round has settled, and before any held order can fire.
 
 use ledger::Context;
-use wire::{Key, 
-    InstructionResult, MarketId, NewOrder, OpenOptions, OrderChange, OrderGroup, OrderId,
+use wire::{
+    InstructionResult, Key, MarketId, NewOrder, OpenOptions, OrderChange, OrderGroup, OrderId,
     OrderOptions, Refusal, Side, Stamp,
 };
 
@@ -30,7 +30,12 @@ pub(super) enum Sequel {
 }
 
 impl Admission<'_, '_> {
-    pub(super) fn place_with(&mut self, signer: &Key, mut order: NewOrder, options: &OrderOptions) -> Answer {
+    pub(super) fn place_with(
+        &mut self,
+        signer: &Key,
+        mut order: NewOrder,
+        options: &OrderOptions,
+    ) -> Answer {
         let shared = self.owner.shared;
         let market = shared.listings.market(order.market)?;
         check_form(&order, market)?;

@@ -53,10 +53,11 @@ fn replacing_a_groups_quotes_leaves_other_orders_and_no_gap() {
 #[test]
 fn revoking_an_agent_cancels_the_groups_that_it_is_using() {
     let (mut desk, order) = (with_three_orders(), limit(Buy, "1", "98"));
-    let approve = |life| Action::ApproveAgent { agent: key('B'), life };
+    let agent = SecretKey::from_phrase("agent").public();
+    let approve = |life| Action::ApproveAgent { agent, life };
     desk.run('A', approve(Some(Span::hours(1)))).unwrap();
     let instructions = [1, 2, 3].map(|group| in_group(group, order)).to_vec();
-    desk.run('B', Action::Trade { account: Some(key('A')), instructions }).unwrap();
+    desk.run_as(agent, Action::Trade { account: Some(key('A')), instructions }).unwrap();
     let replace = [Instruction::CancelGroup { group: GroupId(2) }, in_group(2, order)];
     desk.run('A', trade(replace)).unwrap();
     desk.run('A', approve(Some(Span::hours(2)))).unwrap();

@@ -59,7 +59,7 @@ pub struct Agent {
     /// How long it may trade
     #[arg(long, value_name = "DURATION", required_unless_present = "revoke")]
     life: Option<Span>,
-    /// Stop it at once
+    /// Stop it at once, and cancel the groups of orders that it is using
     #[arg(long, conflicts_with = "life")]
     revoke: bool,
     #[command(flatten)]

@@ -136,7 +136,10 @@ impl Chaos {
                 prefer(Preference::MarginCall { level })
             }
             12 => prefer(Preference::SeizeFirst { asset: Some(asset) }),
-            13 => Action::ApproveAgent { agent: agent().public(), life: Some(self.life()) },
+            13 => {
+                let life = self.rng.random_bool(0.7).then(|| self.life());
+                Action::ApproveAgent { agent: agent().public(), life }
+            }
             14 => Action::DeadMansSwitch { account: None, after: Some(Span::seconds(5)) },
             _ => {
                 let count = self.rng.random_range(1..5);
@@ -271,7 +274,7 @@ fn audit_firms(seed: u64) -> Result<Coverage, String> {
 
 #[test]
 fn histories_of_firms_that_use_every_feature_are_clean_and_the_same_on_every_replica() {
-    audit_seeds_of(6, audit_firms);
+    audit_seeds_of(18, audit_firms);
 }
 
 #[test]
