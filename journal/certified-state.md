@@ -50,8 +50,42 @@ for each second's cut, at the median, on a shared AMD EPYC with SHA instructions
 
 The first design cost 67, 109 and 150 in a build without link-time optimisation, while the machine was far busier.
 
-During a full-size `cascade`, all 42 short statements and 7 full ones verified. That machine was overloaded, and served 14% of the orders. A short one took 0.1 to 0.8 s to make, and a full one 4 to 6 s.
-A full one had 97 MB and 397,000 claims, and verified in 0.9 s on one thread. Its surplus was within $1.21 of the venue's own figure, which is about half a millionth for each position.
-Python took 18 s to reach the same sums. One account's proof had 10 KB, and verified in about 1 ms. Its statement misses the goal of 5 ms at the peak of the crash: it carries all 19,000 messages
-in flight, in 870 KB, and took 17 to 21 ms. A lane is one tree for all owners, so no message can be left out. Those Rust times are without link-time optimisation.
-The effect on a lock's latency was not measured, for want of a quiet machine.
+On an overloaded machine that served 14% of the orders, a short statement took 0.1 to 0.8 s to make, and a full one 4 to 6 s. That had 397,000 claims, and its surplus was within $1.21
+of the venue's own figure, which is about half a millionth for each position. Python took 18 s to reach the same sums. One account's proof had 10 KB, and verified in about 1 ms.
+
+## On a running cluster
+
+`scripts/time-backing` ran the first 36 s of `cascade` at full size, which include the breach, on 32 threads of an AMD EPYC. Commit `9be6ee76` adds a switch that turns off
+records, unsaved cuts and the signing of states. Runs with and without it alternated.
+
+| | Not certified | Certified, with 43 statements in each run |
+| --- | --- | --- |
+| Cores of a venue replica's recording thread | 0.048 to 0.052 | 0.105 to 0.121 |
+| Cores of all replicas and relays | 17.7, 17.2, 17.4 | 17.4, 17.5, 17.4 |
+| Lock to margin, p50 in ms | 17.5, 13.8, 14.7 | 16.1, 16.2, 14.8 |
+| Lock to margin, p99 in ms | 58.1, 41.2, 42.0 | 63.0, 57.1, 54.5 |
+| A full statement of 97 MB, worst time to verify | | 0.58, 0.62, 0.65 s |
+| An account's, median | | 1.1, 1.4, 1.1 ms |
+| An account's, worst | | 8.4, 6.6, 4.7 ms |
+
+All 129 statements were `backed`. Certifying costs a venue replica about 0.065 cores. The p99 misses the goal of no measurable cost: it rose by 5 to 16 ms, mostly in the venue's feed.
+The host kept the first run's processors waiting for 11 s, and the others' for under 3 s.
+
+These runs do not say how much of that is certifying itself. The readers shared the machine, and the script then found an account with `tidewater risk`, which has a replica copy its whole state.
+The largest process grew from 1.3 to 2.4 GB, probably for that copy. The likeliest other cause is that all 20 replicas update their trees at the same moment, on one machine.
+
+## An account's statement in a crash
+
+It carries every message in flight, since a lane is one tree for all owners. With 19,000 of them it took 17 to 21 ms on the overloaded machine. These are the best of 200 runs
+on synthetic statements, on a busy machine and without link-time optimisation. Reading the file adds about 0.5 ms for 19,000.
+
+| Change | 19,000 messages | 60,000 |
+| --- | --- | --- |
+| All decoded into a list, and every lock and result indexed | 9.2 ms | 37.9 ms |
+| Decoded as they are used, with only the owner's locks kept | 6.8 ms | 23.2 ms |
+| Also a thread for each ledger and lane | 3.6 ms | 9.3 ms |
+
+Over half of what is left is SHA-256. Leaving the messages out was rejected, since a drop in flight could then hide a false claim.
+
+The runs above had both changes. Their median statement had 30 KB, because ledgers make their cuts at about the same moment. The largest had 470 KB, which is a whole second's messages:
+a collateral ledger's state was from the cut before the venue's. A reader now uses the later state in its place, whenever that too precedes the venue's.

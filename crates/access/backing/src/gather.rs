@@ -130,8 +130,10 @@ async fn gather(
 
     let (mut statement, mut omissions) = (Statement { records, venue, homes: vec![] }, vec![]);
     for ((home, part), trees) in homes.iter().zip(parts).zip(all_trees) {
-        let part = part
-            .and_then(|it| Ok(Home { before: StateProof { trees: trees?, ..it.before }, ..it }));
+        let part = part.and_then(|it| match records {
+            Selection::All => Ok(Home { before: StateProof { trees: trees?, ..it.before }, ..it }),
+            Selection::None | Selection::Owner(_) => Ok(it),
+        });
         omissions.extend(part.as_ref().err().map(|why| format!("{}: {why}", home.name())));
         statement.homes.push(part.ok());
     }
@@ -184,16 +186,22 @@ async fn venue_after(
 }
 
 /// Adds the later state and the messages, if the link can be compared.
+///
+/// Ledgers make their cuts at about the same moment, so `before` may be a whole period behind the venue's
+/// state. A later one then takes its place if it can, which spares that period's messages.
 async fn complete(
     venue: &Ledger,
     home: &Ledger,
     at_venue: &State,
-    before: StateProof,
+    mut before: StateProof,
     records: Selection,
 ) -> Result<Home> {
-    let (earlier, end) = (&before.certified.state, Instant::now() + STATE_WAIT);
+    // Whole trees are already being read.
+    let asked = if records == Selection::All { Selection::None } else { records };
+    let end = Instant::now() + STATE_WAIT;
     let mut after: Option<certified::CertifiedState> = None;
     let messages = loop {
+        let earlier = &before.certified.state;
         let latest = after.as_ref().map_or(earlier, |it| &it.state);
         let bracket = Bracket::of(at_venue, earlier, latest).ok().filter(Bracket::begins_in_time);
         let Some(bracket) = bracket else { break Default::default() };
@@ -206,7 +214,13 @@ async fn complete(
                 .await?
                 .into();
         }
-        after = Some(within(home, end, state_after(home, latest)).await?.certified);
+        let next = within(home, end, state(home, latest.block.stamp.after(Span(1)), asked)).await?;
+        let later = &next.certified.state;
+        let can_begin = Bracket::of(at_venue, later, later).is_ok_and(|it| it.begins_in_time());
+        match can_begin && asked == records {
+            true => (before, after) = (next, None),
+            false => after = Some(next.certified),
+        }
     };
     Ok(Home { before, after, messages })
 }
