@@ -89,3 +89,4 @@ Over half of what is left is SHA-256. Leaving the messages out was rejected, sin
 
 The runs above had both changes. Their median statement had 30 KB, because ledgers make their cuts at about the same moment. The largest had 470 KB, which is a whole second's messages:
 a collateral ledger's state was from the cut before the venue's. A reader now uses the later state in its place, whenever that too precedes the venue's.
+At a fifth of the size, where a second's messages are 90 KB, the largest of 85 statements then had 44 KB.
