@@ -99,11 +99,20 @@ def show_steps(logs: Path, since: float) -> None:
     )
 
 
+def show_elections(logs: Path, since: float) -> None:
+    terms: dict[str, list[float]] = defaultdict(list)
+    for log in logs.iterdir():
+        for stamp in re.findall(r"(20\d\d-\S+Z).*leading", log.read_text()):
+            terms[log.name.split("-")[0]].append(datetime.fromisoformat(stamp).timestamp())
+    print("new leaders:", *(f"{name} {sum(at > since for at in terms[name])}" for name in terms))
+
+
 def show_result(result: str, progress: str, logs: Path, began: float) -> None:
     seconds = re.findall(r"orders/s +p99 +([\d.]+ m?s|\S+).* (\d+) served/s", progress)
     shown = (f"{int(rate) // 1000}/{re.sub(r'[.]. ms| ms| ', '', p99)}" for p99, rate in seconds)
     print("thousands of orders served each second, and their p99:", *shown)
     show_steps(logs, began)
+    show_elections(logs, began)
     report = json.loads(result)
     measured = report["measured"]
     print("pauses, s:ms:", *(f"{it['at_s']:.1f}:{it['ms']:.0f}" for it in measured["pauses"]))
