@@ -16,7 +16,7 @@ shift 3
 
 mapfile -t addresses < <(seq -f 127.0.0.1:%g "$port" 3 $((port + 57)))
 "$root/scripts/found-rehearsal" "$site" "${addresses[@]}" >/dev/null
-trap 'kill -KILL $(jobs -p); wait 2>/dev/null; rm -r "$site/data"' EXIT
+trap '{ kill -KILL $(jobs -p); wait; } 2>/dev/null; rm -r "$site/data"' EXIT
 mkdir "$site/data"
 for ledger in tidewater ledger{1..3}; do
     for seat in {0..4}; do

@@ -45,7 +45,8 @@ export class Outcomes {
       if (isBelieved || !leavesUndone(command.action, report.done)) return report.done;
       receipt = await this.#receipt(command);
     } else if (report.type === "refused") {
-      if (isBelieved) throw new Refused(report.reason);
+      const isLate = report.reason.code === "deadline_passed";
+      if (isBelieved || (isLate && (await this.#revoke(command)))) throw new Refused(report.reason);
       receipt = await this.#receipt(command);
     } else {
       if (isBelieved && report.wasOnlyShed) throw new Refused(SHED);
@@ -82,6 +83,12 @@ export class Outcomes {
     }
   }
 
+  /** Whether it is an order that opens risk, and a replica signs that it can now never run. */
+  async #revoke(command: Command): Promise<boolean> {
+    const isOrder = command.ledger === VENUE && opensRisk(command.action);
+    return isOrder && this.#revocations.revoke(await idOf(command));
+  }
+
   /** There is none while the command may still run, or if no replica says. */
   async #receipt(command: Command): Promise<Receipt | null> {
     for await (const outcome of this.signed(command.ledger, await idOf(command))) {
@@ -97,11 +104,8 @@ export class Outcomes {
     wasShed: boolean,
     expires: number,
   ): Promise<Receipt | null> {
-    const mayRevoke = wasShed && command.ledger === VENUE && opensRisk(command.action);
     const ask = async () =>
-      mayRevoke && (await this.#revocations.revoke(await idOf(command)))
-        ? { error: SHED }
-        : this.#receipt(command);
+      wasShed && (await this.#revoke(command)) ? { error: SHED } : this.#receipt(command);
     let receipt = await ask();
     const waitMs = expires - performance.now();
     if (receipt || waitMs > this.gateways.patienceMs) return receipt;

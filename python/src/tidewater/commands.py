@@ -153,6 +153,9 @@ class Commands:
         """
         await self._directory.deployment_id()
         command, others = signed["command"], self._transport.others(url)
+        is_late = isinstance(said, Refused) and said.code == "deadline_passed"
+        if is_late and not isinstance(said, Unsettled) and await self._outcomes.revoke(command):
+            return said
         can_check = self._outcomes.can_check(command["ledger"])
         cause = "no other gateway confirms it"
         if not can_check and not others:

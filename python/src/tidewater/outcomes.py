@@ -101,6 +101,11 @@ class Outcomes:
     async def receipt(self, url: str, command: Json) -> Json | None:
         return (await self._ask(url, command["ledger"], _id_of(command))).receipt
 
+    async def revoke(self, command: Json) -> bool:
+        """Whether it is an order that opens risk, and a replica signs that it can now never run."""
+        is_order = command["ledger"] == VENUE and opens_risk(command["action"])
+        return is_order and await self._revocations.revoke(_id_of(command))
+
     async def watch(
         self, command: Json, was_shed: bool, expires: float, gives_up: float
     ) -> tuple[str, Json] | None:
@@ -109,14 +114,13 @@ class Outcomes:
         One that has not run has a receipt only once it `expires`. But an order that `was_shed` is
         revoked, and the result is `None` once a replica has signed that it can never run.
         """
-        ledger, id, waits = command["ledger"], _id_of(command), pauses()
-        body = {"command": id, "replicas": self._directory.identities(ledger)}
+        ledger, waits = command["ledger"], pauses()
+        body = {"command": _id_of(command), "replicas": self._directory.identities(ledger)}
 
         async def read(url: str, response: aiohttp.ClientResponse) -> tuple[str, Json]:
             return url, parse_object(str((await read_json(response, "receipt"))["receipt"]))
 
-        may_revoke = was_shed and ledger == VENUE and opens_risk(command["action"])
-        while not (may_revoke and await self._revocations.revoke(id)):
+        while not (was_shed and await self.revoke(command)):
             try:
                 url, receipt = await self._transport.call(_route(ledger), read, body)
             except Refused as refusal:

@@ -107,7 +107,11 @@ impl Ledger {
         unsent.begin(&signed.command);
         let (request, signed) = encode_submission(signed);
         let mut answer = self.send(&signed.command, request, holder).await;
-        if let Some(refusal) = self.unconfirmed(&signed, &answer) {
+        // Orders that expire in an overload's queues are confirmed together, as shed ones are.
+        if let Some(refusal) = self.unconfirmed(&signed, &answer)
+            && !(refusal == Refusal::DeadlinePassed
+                && Box::pin(self.is_revoked(&signed.command)).await)
+        {
             answer = Box::pin(self.confirm(&signed, refusal)).await;
         }
         if let Ok(Response::Receipt(Receipt { outcome: Err(refusal), .. }))

@@ -62,7 +62,7 @@ pub(super) fn is_inadmissible(signed: &Signed) -> bool {
 /// outcomes, and the questions would otherwise pile up in the connection, ahead of later commands.
 pub(super) const INQUIRIES_MAX: usize = 1_024;
 /// How long after its deadline a shed order is asked about. The venue knows for twice as long.
-const FATE_TIME_MAX: Duration = Duration::from_secs(10);
+pub(super) const FATE_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// What a replica has signed about an order that was shed.
 pub(super) enum Fate {

@@ -15,11 +15,14 @@ use wire::stream::{Request, Response};
 use wire::*;
 
 use super::Ledger;
+use super::outcomes::FATE_TIME_MAX;
 use super::time::CONFIRMATION_TIME_MAX;
 use crate::{Error, Result};
 
 /// Batches that are not full are this far apart, so a gateway adds 50 commands a second to an overload.
 const BATCH_GAP: Duration = Duration::from_millis(20);
+/// They are a gap further apart for each so many that are under way, so slow answers make them fuller.
+const BATCHES_PER_GAP: usize = 4;
 /// With this many under way, more are refused. That is 30,000 orders a second even if the venue revokes none.
 const BATCHES_MAX: usize = 128;
 /// How long a batch waits for its command. Those of its orders that have expired need none.
@@ -95,6 +98,8 @@ impl Ledger {
             return Err(self.unreachable(Some("it is too old to revoke orders".into())));
         }
         let (mut newest, now) = (self.0.revocations.newest.lock(), Instant::now());
+        let under_way = BATCHES_MAX - self.0.revocations.room.available_permits();
+        let gap = BATCH_GAP * (1 + under_way / BATCHES_PER_GAP) as u32;
         let starts = match &*newest {
             Some(batch) => match &mut *batch.orders.lock() {
                 Some(gathered) if gathered.len() + orders.len() <= REVOCATIONS_MAX => {
@@ -102,7 +107,7 @@ impl Ledger {
                     return Ok(batch.lists.clone());
                 }
                 Some(_) => batch.starts,
-                None => now.max(batch.starts + BATCH_GAP),
+                None => now.max(batch.starts + gap),
             },
             None => now,
         };
@@ -114,7 +119,11 @@ impl Ledger {
             let _room = room;
             sleep_until(starts).await;
             let orders = gathered.lock().take().unwrap_or_default();
-            let lists = timeout(CONFIRMATION_TIME_MAX, ledger.settle_batch(orders)).await;
+            // A gateway soon gives up by itself. Any longer wait is in the connection, where a second
+            // request would wait as long.
+            let patience =
+                if ledger.uses_gateway() { FATE_TIME_MAX } else { CONFIRMATION_TIME_MAX };
+            let lists = timeout(patience.min(ledger.patience()), ledger.settle_batch(orders)).await;
             match lists {
                 Ok(Err(Error::Refused(Refusal::Malformed { cause }))) => {
                     *ledger.0.revocations.misunderstood_at.lock() = Some(Instant::now());
