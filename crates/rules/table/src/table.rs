@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use runner::Runner;
 
 use crate::bits::{Bits, NO_ROWS, Part};
-use crate::encoded::Encoder;
+use crate::encoded::{Encoder, encode_or_copy};
 use crate::lent::{Duties, Owed};
 use crate::{Lent, Writes, prefetch};
 
@@ -35,6 +35,7 @@ pub struct Table<T> {
     pub(crate) warm_lists: fn(&T),
     /// Whether a cut holds its rows with [short](crate::Short) integers.
     pub(crate) is_short: bool,
+    pub(crate) copy_for_cut: Option<fn(&T) -> T>,
 }
 
 /// Who must hear of a table's writes.
@@ -80,9 +81,7 @@ impl<T: Row> Reader<T> {
     }
 
     fn copy(&mut self, row: u32, item: &T) {
-        if !self.encoders.first_mut().is_some_and(|encoder| encoder.push(row, item)) {
-            self.copied.push((row, item.clone()));
-        }
+        self.copied.extend(encode_or_copy(&mut self.encoders, row, item));
     }
 }
 
@@ -108,7 +107,7 @@ impl<T: Row> Tracking<T> {
     #[inline(never)]
     fn before_write(&mut self, row: u32, old: &T) {
         self.keep_old(row, old);
-        self.note_write(row);
+        self.note_writes(&[row]);
     }
 
     fn keep_old(&mut self, row: u32, old: &T) {
@@ -123,18 +122,26 @@ impl<T: Row> Tracking<T> {
         }
     }
 
-    fn note_write(&mut self, row: u32) {
+    fn note_writes(&mut self, rows: &[u32]) {
         self.followers.retain(|(ticket, _)| ticket.strong_count() > 0);
-        self.followers.iter_mut().for_each(|(_, written)| written.insert(row));
-        self.dirty.insert(row);
-        self.settled.insert(row);
+        let followed = self.followers.iter_mut().map(|(_, written)| written);
+        for bits in followed.chain([&mut self.dirty, &mut self.settled]) {
+            rows.iter().for_each(|row| bits.insert(*row));
+        }
     }
 }
 
 impl<T> Default for Table<T> {
     fn default() -> Self {
         let tracking = Tracking::default();
-        Self { chunks: vec![], len: 0, tracking, warm_lists: |_| (), is_short: false }
+        Self {
+            chunks: vec![],
+            len: 0,
+            tracking,
+            warm_lists: |_| (),
+            is_short: false,
+            copy_for_cut: None,
+        }
     }
 }
 
@@ -193,6 +200,12 @@ impl<T: Row> Table<T> {
         self.chunks.iter().flat_map(|chunk| chunk.iter()).take(self.len as usize)
     }
 
+    /// Has cuts `copy` a row that is too large to encode at once, in place of cloning it. The copy need only
+    /// have the same encoding.
+    pub fn copy_for_cuts_with(&mut self, copy: fn(&T) -> T) {
+        self.copy_for_cut = Some(copy);
+    }
+
     /// Starts fetching a row from memory.
     #[inline]
     pub fn warm(&self, row: u32) {
@@ -224,10 +237,10 @@ impl<T: Row> Table<T> {
         for (row, old) in writes.old {
             self.tracking.keep_old(row, &old);
         }
-        for row in writes.rows {
-            self.tracking.readers.iter_mut().for_each(|reader| _ = reader.owed.remove(row));
-            self.tracking.note_write(row);
+        for reader in &mut self.tracking.readers {
+            writes.rows.iter().for_each(|row| _ = reader.owed.remove(*row));
         }
+        self.tracking.note_writes(&writes.rows);
     }
 
     pub(crate) fn begin_trial(&mut self) {
@@ -320,7 +333,7 @@ impl<T: Row> Table<T> {
             runner.run(rows.chunks(share).zip(encoders.iter_mut()).collect(), |(rows, encoder)| {
                 let mut large = vec![];
                 read_rows(chunks, rows, warm_lists, |row, item| {
-                    large.extend((!encoder.push(row, item)).then(|| (row, item.clone())));
+                    large.extend(encode_or_copy(std::slice::from_mut(encoder), row, item));
                 });
                 large
             });

@@ -3,7 +3,7 @@
 use std::mem::ManuallyDrop;
 
 use wire::{
-    Event, FillKind, InstructionResult, NewOrder, OrderChange, OrderKind, Price, Refusal, Size,
+    Event, FillKind, InstructionResult, NewOrder, OrderChange, OrderKind, Price, Refusal, Size, Usd,
 };
 
 use super::form::{RESTING_MAX, can_rest, check_value};
@@ -13,6 +13,7 @@ use super::own_orders::OwnOrders;
 use super::requests::{Incoming, Reply};
 use crate::budget::Budget;
 use crate::state::account::AccountId;
+use crate::state::collections::push_with;
 use crate::state::listings::is_within;
 use crate::state::orders::{Order, Ticket};
 
@@ -77,7 +78,11 @@ impl Matcher<'_> {
             // Its account has recorded it, and given its result.
             self.list_order(account, &Order::new(ticket, arrival, None));
             let (order, change) = (ticket.view(), OrderChange::Opened);
-            self.sheet.events.push(Event::Order { account: incoming.key, order, change });
+            push_with(&mut self.sheet.events, || Event::Order {
+                account: incoming.key,
+                order,
+                change,
+            });
             return Ok(());
         }
         self.receive_slowly(incoming)
@@ -91,7 +96,9 @@ impl Matcher<'_> {
             .map_or(Progress { steps: 0, running: None }, |it| *ManuallyDrop::into_inner(it));
         let mut budget = self.budget_for(account);
         budget.spend(steps as usize);
-        self.participant_mut(account).granted += grant;
+        if grant != Usd::ZERO {
+            self.participant_mut(account).granted += grant;
+        }
         let result = match self.answer(incoming, &mut running, &mut budget) {
             Ok(result) => result,
             Err(Halt::Refused(refusal)) => InstructionResult::Refused { refusal },
