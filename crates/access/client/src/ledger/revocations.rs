@@ -139,14 +139,18 @@ impl Ledger {
     /// It is boxed because sending a command can lead back here.
     fn settle_batch(&self, orders: Vec<CommandId>) -> BoxFuture<'_, Lists> {
         Box::pin(async move {
-            let request = if self.uses_gateway() {
-                Request::Revoke { orders, replicas: self.identities().to_vec() }
+            let answer = if self.uses_gateway() {
+                let request = Request::Revoke { orders, replicas: self.identities().to_vec() };
+                self.connection().await.call(&request).await
             } else {
                 _ = timeout(COMMAND_TIME_MAX, self.send_revocations(&orders)).await;
-                Request::Revoked { orders }
+                Some(self.ask(&Request::Revoked { orders }).await?)
             };
-            let Response::Revoked(mut lists) = self.ask(&request).await? else {
-                return Err(Error::Protocol { expected: "lists of revoked orders" });
+            let mut lists = match answer {
+                Some(Response::Revoked(lists)) => lists,
+                Some(Response::Refused(refusal)) => return Err(self.error(Some(refusal))),
+                Some(_) => return Err(Error::Protocol { expected: "lists of revoked orders" }),
+                None => return Err(self.error(None)),
             };
             let (replicas, deployment) = (self.identities(), self.redialer().dialer().deployment);
             lists.truncate(REVOCATIONS_MAX);
