@@ -20,6 +20,9 @@ pub struct Shedding {
     /// The first and last refusals of the present run of them.
     refusals: Option<(u64, u64)>,
     is_lasting: bool,
+    /// How many times the wait of lasting overload has been doubled, and whether it has shed since.
+    doublings: u32,
+    has_shed: bool,
 }
 
 impl Shedding {
@@ -30,20 +33,31 @@ impl Shedding {
         }
         if steps > BURST_STEPS_MAX {
             self.refused(now);
-            self.is_lasting = true;
+            (self.is_lasting, self.doublings) = (true, 0);
         }
     }
 
     /// An order has been refused for want of time or of room.
     pub fn refused(&mut self, now: u64) {
         let first = self.refusals.map_or(now, |(first, _)| first);
-        self.refusals = Some((first, now));
-        self.is_lasting |= now - first >= LASTING;
+        (self.refusals, self.has_shed) = (Some((first, now)), true);
+        if now - first >= LASTING {
+            (self.is_lasting, self.doublings) = (true, self.doublings.saturating_sub(1));
+            self.refusals = Some((now, now));
+        }
+    }
+
+    /// No order waits. If some have just been refused, a longer wait would have let them run.
+    pub fn drained(&mut self, now: u64) {
+        if std::mem::take(&mut self.has_shed) && self.wait_max() < WAIT_MAX {
+            self.doublings += 1;
+            self.refusals = Some((now, now));
+        }
     }
 
     /// How long an order may wait for its check.
     pub fn wait_max(&self) -> u64 {
-        if self.is_lasting { OVERLOAD_WAIT_MAX } else { WAIT_MAX }
+        if self.is_lasting { WAIT_MAX.min(OVERLOAD_WAIT_MAX << self.doublings) } else { WAIT_MAX }
     }
 }
 
@@ -66,6 +80,20 @@ mod tests {
         assert_eq!(wait_after_refusals(&mut shedding, 2_200..2_201), OVERLOAD_WAIT_MAX);
         shedding.update(0, 2_401_000);
         assert_eq!(shedding.wait_max(), WAIT_MAX);
+    }
+
+    #[test]
+    fn the_wait_doubles_when_a_queue_that_was_shed_drains_and_halves_while_it_stands() {
+        let mut shedding = Shedding::default();
+        assert_eq!(wait_after_refusals(&mut shedding, 0..=1_000), OVERLOAD_WAIT_MAX);
+        for (now, wait) in (1_001..).zip([80, 160, 320, 640, 1_000, 1_000]) {
+            wait_after_refusals(&mut shedding, now..=now);
+            (0..2).for_each(|_| shedding.drained(now * 1_000));
+            assert_eq!(shedding.wait_max(), wait * 1_000);
+        }
+        assert_eq!(wait_after_refusals(&mut shedding, 1_007..3_500), 8 * OVERLOAD_WAIT_MAX);
+        shedding.update(BURST_STEPS_MAX + 1, 3_500_000);
+        assert_eq!(shedding.wait_max(), OVERLOAD_WAIT_MAX);
     }
 
     #[test]
