@@ -51,9 +51,18 @@ in two runs before (9f4f28b6), and 2.6 to 4.1 in four after. The run with 4.1, w
 The accept loop yields too, so a crowd waits in the kernel's queue. With one connection between yields, 10,000 joined in 3.9 and 9.1 s, and some were reset over TLS.
 With two, they join in 2.0 to 3.2 s, and none was reset.
 
-Over TLS they take 15 to 27 s, and about half of the core goes to P-384. The first guess was the certificate, but a P-256 one changed nothing. It is the key exchange:
+Over TLS they took 15 to 27 s, and about half of the core went to P-384. The first guess was the certificate, but a P-256 one changed nothing. It is the key exchange:
 rustls picks P-384 whenever a client supports it, as OpenSSL does. Listing X25519 first (c8f2be6a) changed nothing either, because its server ranks groups
 by a fixed order. Clients that offered only X25519 joined in 5.3 to 7.6 s. Dropping P-384 should gain that, but would shut out clients that have nothing else, so it was not done.
+
+**TLS now uses AWS-LC in place of `ring`,** which drops no group and adds post-quantum ones. The program already signed with it. In three alternating runs, 10,000 clients joined in
+7.6, 7.4 and 8.5 s, against 21.4, 19.5 and 17.6 s. Those clients offer X25519 with ML-KEM. A crowd with only the older groups was not run, but this is the server's median time for one handshake, in memory:
+
+| Library | Key exchange | Time |
+| --- | --- | --- |
+| `ring` | P-384 | 729 µs |
+| AWS-LC | P-384 | 218 µs |
+| AWS-LC | X25519 with ML-KEM | 115 to 175 µs |
 
 ## Stopping and readiness
 

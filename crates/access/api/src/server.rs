@@ -52,9 +52,8 @@ impl Tls {
     }
 }
 
-#[allow(deprecated)] // For lacking post-quantum key exchange.
 pub(crate) fn cryptography() -> crypto::CryptoProvider {
-    crypto::ring::default_provider()
+    crypto::aws_lc_rs::default_provider()
 }
 
 /// Serves `router` on `listener` until `gateway` drains. Connections count toward its limit.

@@ -8,11 +8,11 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use tokio_rustls::rustls::SignatureScheme::ED25519;
-use tokio_rustls::rustls::crypto::ring::sign::any_eddsa_type;
+use tokio_rustls::rustls::crypto::aws_lc_rs::sign::any_eddsa_type;
 use tokio_rustls::rustls::sign::CertifiedKey;
 
 use crate::Stream;
-use crate::real::RING;
+use crate::real::CRYPTO;
 
 /// An Ed25519 public key.
 pub type PublicKey = [u8; 32];
@@ -72,7 +72,7 @@ impl Identity {
 
 /// Whether the holder of `key` has [signed](Identity::sign) `message`.
 pub fn verify(key: &PublicKey, message: &[u8], signature: &[u8; 64]) -> bool {
-    let schemes = RING.signature_verification_algorithms.mapping.iter();
+    let schemes = CRYPTO.signature_verification_algorithms.mapping.iter();
     let mut algorithms = schemes.filter(|(scheme, _)| *scheme == ED25519).flat_map(|it| it.1);
     algorithms.any(|it| it.verify_signature(key, message, signature).is_ok())
 }

@@ -252,9 +252,12 @@ async fn start_gateway(rig: &Rig, has_tls: bool) -> (tokio::process::Child, Door
         }
         let mut roots = rustls::RootCertStore::empty();
         roots.add(certificate.der().clone()).unwrap();
-        #[allow(deprecated)] // For lacking post-quantum key exchange, as the gateway does.
-        let mut config =
-            rustls::ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let mut config = rustls::ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(roots)
+            .with_no_client_auth();
         config.resumption = rustls::client::Resumption::disabled();
         TlsConnector::from(Arc::new(config))
     });

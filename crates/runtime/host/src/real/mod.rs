@@ -14,7 +14,7 @@ pub(crate) use disk::FileSystem;
 pub(crate) use meter::SystemMeter;
 pub(crate) use net::Tcp;
 pub(crate) use threads::SystemThreads;
-pub(crate) use tls::{RING, Rustls};
+pub(crate) use tls::{CRYPTO, Rustls};
 
 /// Says what was being attempted, and keeps the error's kind.
 fn explain(error: std::io::Error, attempt: impl std::fmt::Display) -> std::io::Error {

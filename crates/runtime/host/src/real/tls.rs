@@ -1,4 +1,4 @@
-//! rustls with `ring`, raw public keys, and no resumption: every connection proves its key anew.
+//! rustls with AWS-LC, raw public keys, and no resumption: every connection proves its key anew.
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr};
@@ -21,10 +21,8 @@ use tokio_rustls::{LazyConfigAcceptor, TlsConnector, rustls};
 use crate::Stream;
 use crate::tls::{Identity, PublicKey, Tls, decode_public_key};
 
-// Deprecated for lacking post-quantum key exchange, which Ed25519 identities would not match anyway.
-#[allow(deprecated)]
-pub(crate) static RING: LazyLock<Arc<CryptoProvider>> =
-    LazyLock::new(|| Arc::new(rustls::crypto::ring::default_provider()));
+pub(crate) static CRYPTO: LazyLock<Arc<CryptoProvider>> =
+    LazyLock::new(|| Arc::new(rustls::crypto::aws_lc_rs::default_provider()));
 
 pub(crate) struct Rustls;
 
@@ -59,9 +57,9 @@ impl Tls for Rustls {
 }
 
 fn client_config(own: Option<&Identity>, server: PublicKey) -> ClientConfig {
-    let builder = ClientConfig::builder_with_provider(RING.clone())
+    let builder = ClientConfig::builder_with_provider(CRYPTO.clone())
         .with_protocol_versions(&[&TLS13])
-        .expect("ring supports TLS 1.3")
+        .expect("it supports TLS 1.3")
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(PinnedServer(server)));
     let mut config = match own {
@@ -75,9 +73,9 @@ fn client_config(own: Option<&Identity>, server: PublicKey) -> ClientConfig {
 }
 
 fn server_config(own: &Identity, client_has_key: bool) -> ServerConfig {
-    let builder = ServerConfig::builder_with_provider(RING.clone())
+    let builder = ServerConfig::builder_with_provider(CRYPTO.clone())
         .with_protocol_versions(&[&TLS13])
-        .expect("ring supports TLS 1.3");
+        .expect("it supports TLS 1.3");
     let builder = match client_has_key {
         true => builder.with_client_cert_verifier(Arc::new(AnyClientKey)),
         false => builder.with_no_client_auth(),
@@ -106,7 +104,7 @@ macro_rules! peer_signs_with_its_raw_key {
             key: &CertificateDer<'_>,
             signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
-            let algorithms = &RING.signature_verification_algorithms;
+            let algorithms = &CRYPTO.signature_verification_algorithms;
             verify_tls13_signature_with_raw_key(
                 message,
                 &key.as_ref().into(),
