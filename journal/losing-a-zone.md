@@ -56,7 +56,7 @@ The default Rust client [does not take a gateway's word](trusting-a-gateway.md) 
 In run 7 the leader shed 37,000 to 55,000 commands a second, and most of those questions got no answer in time. So 17.4 million orders ended as `outcome_unknown`, against 9.7 million as `overloaded`. The median order took 26 s.
 Both the waits and the unknown outcomes began before any fault. Clients also reconnected 1,482 times because their feeds ran late. The median lock still gave margin in 115 ms, but the slowest waited 44 s for their feeds.
 
-It is not fixed. A replica cannot vouch for a refusal while the gateway can still send the command, so a quick one needs a change to the protocol. `trusts_gateway` avoids the wait, and was not measured.
+Shed orders are now [revoked](revoking-shed-orders.md), and clients no longer [flood the followers with reads](rereading-the-listings.md). These runs were not repeated.
 
 ### The audit reported lost receipts
 

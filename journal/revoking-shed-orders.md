@@ -30,3 +30,7 @@ Only the last was built, so the costs of the others are estimates.
 - **A list has hashes of whole ids.** With digests alone, a gateway could ask about a true digest under a false request id, for which the venue finds no receipt.
 - **A list has 32 orders, and is no Merkle tree.** A caller with one order gets up to 1 KiB that it does not need, but each client needs only a hash and a signature check.
 - **Its room is bounded.** Most of it is only for deadlines within 4 s, so a stranger must keep up 230,000 revocations a second to fill it. Refusals then take 3 s, and stay known.
+- **An exit cannot be revoked,** since nobody but its owner may stop one. Clients resend a shed exit, unless its signer's cancel has overtaken it. That one waits out its deadline, and is asked about alone.
+- **A restore loses revocations** with the other results of its blocks. The simulator, whose restores take under 3 s, ran a revoked order that way in seed 212.
+
+[The runs](rereading-the-listings.md#the-runs) have its gain.
