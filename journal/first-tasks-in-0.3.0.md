@@ -61,4 +61,6 @@ A plain order is the baseline: the machine's load moved a commit between 7 and 4
 | `account` | 15 | 521 |
 
 The worst is Python's `account`, at about 58 µs for each grouped order. Of the new commands, `sub-account sweep` was the slowest and `sub-account list` grew most.
+Four fifths of Python's time is its garbage collector. Pausing that while the models are built took a synthetic account from 5.0 to 5.7 s down to 1.3 to 1.6.
+But the next collections then brought the total back to 3.7 to 4.1 s, so a library's change to a global setting was not worth keeping.
 In a quiet moment, one order with an option took 7 to 9 ms, and 100 in one command took 16 to 18 ms.

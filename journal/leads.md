@@ -52,7 +52,7 @@ These come from reading, and none has a test.
 - Legs of resting entries can take an account to three times its limit on orders. Waiting moves can take an owner 10,000 liens past its limit.
 - A key whose approval as an agent is refused in a block can still hold up that account's later commands in that block.
 - A restore of the venue may forget a cash transfer, but not the payout made from it. That leaves the debt with the receiver and the cash with the sender, as a forgotten trade does.
-- Seed 200 of `histories_of_firms` ends unrepaired, because a repair rightly waits for a suspect price and the test tries no more.
+- Of the first 150 seeds of `histories_of_firms`, 38 and 50 end unrepaired, because a repair rightly waits for a suspect price and the test tries no more.
 
 ## From the check of every promise
 
