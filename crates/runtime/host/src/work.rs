@@ -49,9 +49,6 @@ pub trait Threads: Send + Sync + 'static {
         false
     }
 
-    /// Asks that the calling thread, and those that it starts, go ahead of others. The system may refuse.
-    fn raise_priority(&self) {}
-
     /// The microseconds that a simulated machine adds to the running job for `steps` of work. Its
     /// dedicated thread stays busy for that long. On a real machine the work has taken its time.
     fn simulate_work(&self, _steps: u64) -> u64 {

@@ -15,10 +15,6 @@ use crate::{Executor, Job, Priority, Threads};
 
 /// This gets half as much of a core as a normal thread. At 10, other busy programs starved it.
 const LOW_NICENESS: i32 = 3;
-/// This gets nine times as much, so a thread that wakes seldom takes its processor.
-const HIGH_NICENESS: i32 = -10;
-/// On fewer cores, a few such threads could keep heartbeats from running.
-const HIGH_CORES_MIN: usize = 8;
 /// A busy runtime looks at its sockets after this many tasks. Tokio's 61 could take 15 ms.
 const TASKS_PER_POLL: u32 = 7;
 
@@ -54,15 +50,6 @@ impl Threads for SystemThreads {
 
     fn parallelism(&self) -> usize {
         *CORES
-    }
-
-    fn raise_priority(&self) {
-        // Elsewhere niceness is the whole process's.
-        if cfg!(target_os = "linux") && *CORES >= HIGH_CORES_MIN {
-            // Or this thread might be the one to start them.
-            _ = [&POOL, &LOW_POOL].map(LazyLock::force);
-            _ = rustix::process::nice(HIGH_NICENESS);
-        }
     }
 
     fn runtime(&self, name: &'static str) -> Handle {

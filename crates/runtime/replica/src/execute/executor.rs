@@ -110,12 +110,7 @@ impl<R: Rules> Executor<R> {
     /// Only the venue has phases. Its simulated replicas each have a different number of shards.
     fn new_runner(&self) -> Runner {
         match (self.file.1, self.host.threads.are_real()) {
-            (LedgerId::VENUE, true) => {
-                let runner = Runner::for_cores(self.host.threads.parallelism());
-                // Helpers spin, so they must not inherit it.
-                self.host.threads.raise_priority();
-                runner
-            }
+            (LedgerId::VENUE, true) => Runner::for_cores(self.host.threads.parallelism()),
             (LedgerId::VENUE, false) => Runner::simulated(self.replica.index() as u64),
             _ => Runner::default(),
         }
