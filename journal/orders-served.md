@@ -33,6 +33,8 @@ Only 1% of blocks ended for want of checked commands, and 4 to 7% for a follower
 Longer blocks make every wait longer, and so does each wrong estimate. They are worth that only where a block has a cost of its own, for which the governor learns 85 to 240 µs on a real venue.
 So the gap grows to 64 times that cost. Simulated blocks have none, so the scripted overloads keep their short blocks, and **do not test the long ones**.
 
+The runs above had a fixed 7 ms in place of this rule, and let a late block make up for more. **The rule that was kept has not been timed by itself at full size.**
+
 The first rule let the gap grow to three commits. There the scripted overloads had blocks of 11 to 12 ms, or 100 ms after a sudden turn to costly orders, against limits of 6 and 45.
 An order's answer took up to 87 ms, against 80. A real venue in overload should be expected to do the same.
 
@@ -48,11 +50,11 @@ One run went through these in turn, for about 4 s each, on all five replicas of 
 | Checks, records and cuts at niceness 7 | 16 |
 | All its other threads 5 nicer | 14 |
 | Execution on one processor, which the replica's other threads avoid | 20 |
-| **Execution at niceness -10** | 5 |
+| Execution at niceness -10 | 5 |
 | The last two together | 7 |
 
-So lowering a replica's own threads does nothing, probably since most that take its processor belong to other processes. Raising execution needs a privilege, and a replica does without if it is refused.
-In the table's last run above, the slowest follower's mean lag fell from 46 ms to 5. But the slowest locks then spent 93 ms before their proof, against 28. So only execution is raised.
+So lowering a replica's own threads does nothing, probably since most that take its processor belong to other processes. Raising execution needs a privilege.
+In the table's last run above, the slowest follower's mean lag fell from 46 ms to 5. But the slowest locks then spent 93 ms before their proof, against 28. `5690d72c` raised only execution. It was never shown to serve more orders or to speed a lock, so **it was not kept**.
 
 ## Helpers, by idle processors
 
@@ -60,3 +62,9 @@ The [old rule](threads.md#helpers-on-a-full-machine) took the executing thread's
 
 A replica now reads the idle time of its processors once a second. A third of the machine counts as shared, and of the idle processors in that third it takes only its own part of the load.
 By that arithmetic, such a leader gets three helpers. Here, with 7 of 32 idle, the leader had none in `cascade` or in `worst-day --scale 0.5`. **It has not been run on separate machines.**
+
+## What still binds in `worst-day`
+
+The first 76 s of `worst-day --scale 0.5` ran once, with the doubling wait and the deeper window, but with short blocks. **It failed,** with 82% served, an order p99 of 664 ms and a cancel p99 of 803.
+Blocks took 80% of the executing thread before any liquidation, which is 3.2 µs an order, and the machine had too few idle processors for helpers. From 60 s on it served 133,000 orders a second, and then fewer, with the thread idle for 5 to 7%.
+A cancel waits behind its signer's earlier orders, and those may wait a second before overload counts as lasting. Shedding them sooner would lose the orders that `cascade` now serves.
