@@ -288,6 +288,13 @@ impl Driver {
                 | Response::Update { at, .. } => self.newest = self.newest.max(at.stamp),
                 _ => {}
             }
+            if let Response::Update { at, events, .. } = &response {
+                for it in events {
+                    if let wire::Event::Claim { claim, change: wire::ClaimChange::Locked, .. } = it {
+                        host::t("cl", [at.stamp.0, claim.lien.serial]);
+                    }
+                }
+            }
             match self.calls.remove(&id) {
                 Some(answer) => drop(answer.send(response)),
                 None => self.publish(id, response).await,

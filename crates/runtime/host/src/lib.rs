@@ -87,3 +87,36 @@ impl std::fmt::Debug for Host {
         f.debug_struct("Host").finish_non_exhaustive()
     }
 }
+
+/// For an experiment only: logs a moment to a file in `$TW_TRACE`.
+pub fn t<const N: usize>(tag: &'static str, values: [u64; N]) {
+    use std::io::Write;
+    use std::sync::{LazyLock, mpsc};
+    type Line = (&'static str, u128, usize, [u64; 8]);
+    static OUT: LazyLock<Option<mpsc::Sender<Line>>> = LazyLock::new(|| {
+        let path = format!("{}/{}", std::env::var("TW_TRACE").ok()?, std::process::id());
+        let mut file = std::io::BufWriter::new(std::fs::File::create(path).ok()?);
+        let (send, lines) = mpsc::channel::<Line>();
+        std::thread::spawn(move || loop {
+            std::thread::sleep(std::time::Duration::from_millis(50));
+            for (tag, at, count, values) in lines.try_iter() {
+                _ = write!(file, "{tag} {at}");
+                values[..count].iter().for_each(|it| _ = write!(file, " {it}"));
+                _ = writeln!(file);
+            }
+            _ = file.flush();
+        });
+        Some(send)
+    });
+    let mut all = [0; 8];
+    all[..N].copy_from_slice(&values);
+    let at = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros();
+    OUT.iter().for_each(|out| _ = out.send((tag, at, N, all)));
+}
+
+/// For an experiment only: whether `$TW_X` names this variant.
+pub fn x(name: &str) -> bool {
+    static ALL: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("TW_X").unwrap_or_default());
+    ALL.split(',').any(|it| it == name)
+}

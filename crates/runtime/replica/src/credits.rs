@@ -63,7 +63,11 @@ fn ask(node: &Node, executed: BlockInfo, committed: u64) {
         && node.runs(Version::V4)
         && let Some(leader) = node.leader().filter(|leader| *leader != node.config.replica)
     {
-        Note::Waiting { executed, committed }.send(node, leader.0);
+        if host::x("all") {
+            Note::Waiting { executed, committed }.broadcast(node);
+        } else if !host::x("noearly") {
+            Note::Waiting { executed, committed }.send(node, leader.0);
+        }
     }
 }
 

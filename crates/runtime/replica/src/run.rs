@@ -76,6 +76,7 @@ async fn start<R: Rules>(
     tasks: &mut JoinSet<()>,
 ) -> Result<(Arc<Node>, Arc<Archive>), Error> {
     let replication = config.for_consensus()?;
+    host::t("who", [config.ledger.0 as u64, config.replica.0 as u64]);
     consensus::require_own_folder(&host, &replication).await?;
     let own = config.own()?.clone();
     // The venue's orders and feeds would hold up replication, which takes many turns for a block.

@@ -28,7 +28,7 @@ fn moment(position: Resume) -> Moment {
 impl Ledger {
     /// Where a spare copy of `topic` comes from, if it shows margin and this handle reads from a follower.
     pub(crate) fn spare_for(&self, topic: Topic) -> Option<Ledger> {
-        let shows_margin = self.id() == LedgerId::VENUE
+        let shows_margin = self.id() == LedgerId::VENUE && !host::x("nospare")
             && matches!(topic, Topic::Account { .. } | Topic::Collateral { .. });
         shows_margin.then(|| self.redialer().spare(|| self.follower()))?
     }

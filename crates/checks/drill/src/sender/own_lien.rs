@@ -117,6 +117,8 @@ impl OwnLien {
             Some(place) => {
                 let Early { claim, usable, .. } = self.early.remove(place);
                 let trace = Trace { home, claim, in_snapshot: None };
+                let m = |it: Duration| it.as_micros() as u64;
+                host::t("lock", [m(home.due), m(home.signed), m(home.receipt.cut), m(claim.cut), m(claim.seen), self.id.ledger.0 as u64, self.id.serial]);
                 match usable {
                     Some(at) => tally.credited(trace, at),
                     None => self.unusable.push(trace),
@@ -215,6 +217,8 @@ impl OwnLien {
 
     fn arrive(&mut self, now: Now, by_snapshot: bool, is_claimed: impl Fn(&Credit) -> bool) {
         let claimed = self.credits.extract_if(.., |it| is_claimed(it));
+        let m = |it: Duration| it.as_micros() as u64;
+        let claimed = claimed.inspect(|Credit { home, .. }| host::t("lock", [m(home.due), m(home.signed), m(home.receipt.cut), m(now.cut), m(now.time), self.id.ledger.0 as u64, self.id.serial]));
         self.unusable.extend(claimed.map(|it| Trace {
             home: it.home,
             claim: now.sighting(),

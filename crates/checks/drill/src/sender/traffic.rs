@@ -177,6 +177,7 @@ impl<'a> Traffic<'a> {
         mut backlogs: Vec<BacklogSender>,
     ) -> Result<()> {
         (self.start, self.start_stamp, self.crowd.tally) = (start, start_stamp, Tally::default());
+        host::t("start", [start_stamp.0]);
         for stretch in self.scenario.stretches() {
             self.run_stretch(&stretch, &mut backlogs).await?;
         }

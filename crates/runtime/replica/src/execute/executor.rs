@@ -80,6 +80,7 @@ impl<R: Rules> Executor<R> {
 
     pub fn restore(&mut self, saved: Saved, cuts: Cuts) -> io::Result<()> {
         let position = saved.position;
+        host::t("open", []);
         let (mut ledger, recorder) = load::<R>(saved)?;
         require_agreement(&self.file.0, self.file.1, &ledger).map_err(io::Error::other)?;
         let runner = self.runner.take().unwrap_or_else(|| self.new_runner());
@@ -87,6 +88,7 @@ impl<R: Rules> Executor<R> {
         let outputs = &self.outputs;
         let is_disowned = outputs.diverged.load(Relaxed) || outputs.given_up.load(Relaxed);
         let last = *ledger.last();
+        host::t("loaded", []);
         // One computes, and the other mostly waits for the disk.
         std::thread::scope(|scope| {
             scope.spawn(|| ledger.prepare());
@@ -95,6 +97,7 @@ impl<R: Rules> Executor<R> {
         (outputs.publish)(Progress::Restored(ledger.last().number));
         outputs.replicas.send_replace(ledger.replicas().to_vec());
         outputs.version.send_replace(ledger.version());
+        host::t("ready", []);
         let preparation = Preparation::new(&self.host);
         let reporters = ledger.rules().reporters().into();
         let state = State { ledger, runner, preparation, reporters };
@@ -151,6 +154,7 @@ impl<R: Rules> Executor<R> {
         }
         let executed = Arc::new(state.apply(position, bytes, (block, room), &self.host));
         let block = &executed.block;
+        host::t("x", [block.stamp.0, began - committed_at, executed.took, executed.threads]);
 
         let outputs = &self.outputs;
         outputs.head.send_replace(Some(executed.head.clone()));

@@ -126,6 +126,7 @@ impl<R: Rules> Machine<R> {
                     .borrow()
                     .as_ref()
                     .is_some_and(|it| is_short(&block, position, it));
+            host::t("ck", [block.stamp.0]);
             let committed = Committed { position, bytes, block, committed_at, room };
             let waiting = self.waiting.clone();
             waiting.fetch_add(1, Relaxed);

@@ -43,6 +43,8 @@ pub struct Checked {
 impl Checked {
     fn admit(self, call: RelayCall, node: &Node, head: &Head, inboxes: &mut Inboxes) {
         let now = node.now();
+        let it = &self.proof.proof().certificate.checkpoint;
+        host::t("pa", [it.source.0 as u64, it.stamp.0]);
         node.metrics.time(Stage::ProofCheck, self.began, now);
         answer(call, inboxes.admit(head, node.protocol(), self.proof, now), inboxes);
     }

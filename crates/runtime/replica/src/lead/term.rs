@@ -307,6 +307,11 @@ impl Term {
             proofs,
             commands,
         };
+        host::t("cut", [stamp.0]);
+        for it in &block.proofs {
+            let it = &it.proof().certificate.checkpoint;
+            host::t("pf", [it.source.0 as u64, it.stamp.0]);
+        }
         let bytes = self.rechecks.expect_own(block);
         let flight = Flight { replies, tickets, height, bytes: bytes.len(), proposed_at: now };
         self.flights.push_back(flight);

@@ -52,6 +52,7 @@ impl Deliveries {
 
     /// Takes a proof, which is judged by the next [`settle`](Self::settle) at the latest.
     pub async fn add(&mut self, reply: Reply, proof: Proof, decoding: u64, may_wait: bool) {
+        host::t("pr", [proof.certificate.checkpoint.source.0 as u64, proof.certificate.checkpoint.stamp.0]);
         match self.parts.first() {
             Some((_, first)) if self.joined.as_ref().unwrap_or(first).is_continued_by(&proof) => {
                 self.joined.get_or_insert_with(|| first.clone()).join(proof.clone());

@@ -18,6 +18,11 @@ pub struct Subscriber {
 impl Subscriber {
     fn send(&mut self, at: BlockInfo, events: Vec<Event>) {
         if at.number > self.seen {
+            for it in &events {
+                if let Event::Claim { claim, change: wire::ClaimChange::Locked, .. } = it {
+                    host::t("fed", [at.stamp.0, claim.lien.serial]);
+                }
+            }
             (self.sequence, self.seen) = (self.sequence.wrapping_add(1), at.number);
             self.reply.send(Response::Update { sequence: self.sequence, at, events });
         }

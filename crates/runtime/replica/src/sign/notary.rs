@@ -203,6 +203,7 @@ impl Gathering {
     fn publish(&mut self, node: &Node, (certificate, (links, executed_at)): (Certificate, Made)) {
         node.metrics.time(Stage::Signing, executed_at, node.now());
         node.metrics.certificates.inc();
+        host::t("cert", [certificate.checkpoint.source.0 as u64, certificate.checkpoint.stamp.0]);
         self.tally.close(certificate.checkpoint.block);
         let round = round_of(&certificate.checkpoint, node.protocol().pace);
         if self.round.replace(round) != Some(round) && node.leader() == Some(node.config.replica) {

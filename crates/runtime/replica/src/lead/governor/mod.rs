@@ -145,7 +145,7 @@ struct Window {
 impl Governor {
     pub fn new(leader: Seat, is_venue: bool) -> Self {
         Self {
-            gaps: if is_venue { VENUE_GAPS } else { OTHER_GAPS },
+            gaps: if is_venue { VENUE_GAPS } else if host::x("gap3") { Gaps { commits: 2.5, longest: 3_000.0 } } else { OTHER_GAPS },
             costs: Costs::default(),
             shares: Shares::default(),
             congestion: Congestion::default(),
@@ -313,7 +313,7 @@ impl Governor {
     fn queue(&self, demand: Demand) -> f64 {
         self.round_trip
             .min(QUEUE_MAX / 2.0)
-            .max(QUEUE_MAX * demand.pressure)
+            .max(if host::x("q10") { 10_000.0 } else { QUEUE_MAX } * demand.pressure)
             .clamp(QUEUE_MIN, QUEUE_MAX)
     }
 
