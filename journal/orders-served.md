@@ -31,7 +31,7 @@ Only 1% of blocks ended for want of checked commands, and 4 to 7% for a follower
 ## When blocks grow
 
 Longer blocks make every wait longer, and so does each wrong estimate. They are worth that only where a block has a cost of its own, for which the governor learns 85 to 240 µs on a real venue.
-So the gap grows to 64 times that cost. Simulated blocks have none, so the scripted overloads keep their short blocks, and **do not test the long ones**.
+So the gap grows to 64 times that cost, once 512 blocks have taught it. Simulated blocks have none, so the scripted overloads keep their short blocks, and **do not test the long ones**.
 
 The runs above had a fixed 7 ms in place of this rule, and let a late block make up for more. **The rule that was kept has not been timed by itself at full size.**
 

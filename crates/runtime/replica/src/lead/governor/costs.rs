@@ -22,8 +22,8 @@ const GAIN: f64 = 0.25;
 const SURPRISE_MAX: f64 = 4.0;
 /// A kind of background work that is alone may use at least this part of an allowance.
 const ALLOWANCE_USED_MIN: f64 = 1.0 / 3.0;
-/// The quickest block is forgotten by this many microseconds a block, so in a few seconds.
-const QUICKEST_FADE: f64 = 0.1;
+/// A block's own cost is a small part of most blocks, so it takes about this many to learn.
+const BLOCKS_TO_LEARN: u32 = 512;
 
 pub struct Costs {
     /// Microseconds for a command's step, a proven message, a step of background work, a block
@@ -36,7 +36,6 @@ pub struct Costs {
     /// The part of an allowance that is used while background work is left. The rules keep some
     /// back for each kind of it.
     allowance_used: f64,
-    quickest_block: f64,
 }
 
 /// A class's commands, their steps, and those of the matching that they turned out to cause.
@@ -54,7 +53,6 @@ impl Default for Costs {
             seen: [FIRST_GUESS_STEPS; 5],
             recent: Default::default(),
             allowance_used: 1.0,
-            quickest_block: 0.0,
         }
     }
 }
@@ -93,9 +91,13 @@ impl Costs {
         self.steps[3] * f64::from(STEPS_OF_BLOCK)
     }
 
-    /// The same, but no more than a recent block took in all. Blocks of one size cannot correct a guess.
+    /// The same, but nothing while it is still mostly a guess.
     pub fn overhead_seen(&self) -> f64 {
-        self.of_block().min(self.quickest_block)
+        if self.seen[3] < f64::from(BLOCKS_TO_LEARN * STEPS_OF_BLOCK) {
+            0.0
+        } else {
+            self.of_block()
+        }
     }
 
     /// A block left background work undone, and `used` that much of its `allowance`.
@@ -122,6 +124,5 @@ impl Costs {
             let learned = *cost * (1.0 + gain * error * steps * *cost / expected);
             *cost = learned.clamp(COST_MIN, COST_MAX);
         }
-        self.quickest_block = (self.quickest_block + QUICKEST_FADE).min(took as f64);
     }
 }
