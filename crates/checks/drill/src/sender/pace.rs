@@ -8,6 +8,8 @@ use rand::rngs::SmallRng;
 
 /// How far a kind may run behind or ahead of its share before the rest is forgiven.
 const ARREARS_MAX: f64 = 200.0;
+/// From about this many commands a second, the client writes only once a millisecond.
+const BUSY_PER_S: f64 = 4_000.0;
 
 /// The share of the whole that each of `ranks` has, among `count` ranked by Zipf's law.
 pub fn zipf(ranks: impl Iterator<Item = u64>, count: u64, skew: f64) -> Vec<f64> {
@@ -52,6 +54,15 @@ impl Metronome {
     pub fn next(&self) -> Option<Duration> {
         let offset = Duration::try_from_secs_f64(self.beat / self.per_s).ok()?;
         self.from.checked_add(offset).filter(|due| *due < self.until)
+    }
+
+    /// When to wake for the next moment. At a busy rate that is the next whole millisecond, since
+    /// wake-ups cost more than commands. No moment moves, so any delay counts in what is measured.
+    pub fn next_wake(&self, now: Duration) -> Option<Duration> {
+        self.next().map(|due| match due > now && self.per_s >= BUSY_PER_S {
+            true => Duration::from_millis(due.as_nanos().div_ceil(1_000_000) as u64),
+            false => due,
+        })
     }
 
     /// The next moment, if it has come.
@@ -101,6 +112,20 @@ mod tests {
             sent[kind] += 1;
         }
         assert_eq!(sent, [480, 380, 100, 40]);
+    }
+
+    #[test]
+    fn a_busy_sender_wakes_once_a_millisecond_and_sends_every_beat() {
+        for (per_s, wakes) in [(12_000, 1_000), (3_000, 3_000)] {
+            let mut beats =
+                Metronome::new(Duration::ZERO, Duration::from_secs(1), per_s as f64, 0.5);
+            let (mut now, mut woken, mut sent) = (Duration::ZERO, 0, 0);
+            while let Some(wake) = beats.next_wake(now) {
+                (now, woken) = (wake, woken + 1);
+                sent += std::iter::from_fn(|| beats.take(now)).count();
+            }
+            assert_eq!((sent, woken), (per_s, wakes));
+        }
     }
 
     #[test]

@@ -212,8 +212,9 @@ impl<'a> Traffic<'a> {
                     break;
                 }
             }
-            let beats = [&orders, &liens].into_iter().chain(backlogs.iter().map(|it| &it.beats));
-            let next = beats.filter_map(Metronome::next).fold(*until, Duration::min);
+            let beats = [&liens].into_iter().chain(backlogs.iter().map(|it| &it.beats));
+            let next = beats.filter_map(Metronome::next).chain(orders.next_wake(now));
+            let next = next.fold(*until, Duration::min);
             if next == *until && now >= *until {
                 return Ok(());
             }
