@@ -60,3 +60,17 @@ The later run served more orders, and its cuts had changed too.
 ## A wrong guess
 
 mimalloc's Rust wrapper sends most allocations down its slow path for aligned memory, which was 6% of a profile. Calling the plain path gained nothing: the time was waiting for cold memory.
+
+## Reusing large blocks
+
+jemalloc keeps blocks of 8 MB and more in an arena of their own, where nothing smaller can reuse them. Each venue replica had its own setting in six runs of a 26 s cut of `cascade`, at full size (`f133518b`).
+A setting stayed with its seat, and seats differ in their feeds.
+
+| Setting | Peak, MB | In huge pages, % |
+| --- | --- | --- |
+| The default, on two replicas | 1,296 to 1,388 | 94 |
+| `dirty_decay_ms` of 30 days, so that only large blocks are given back soon | 1,209 to 1,278 | 88 |
+| `oversize_threshold:0,lg_extent_max_active_fit:40` | 1,242 to 1,281 | 94 |
+| The same with one arena | 1,199 to 1,268 | 96 |
+
+Execution's time did not tell them apart. The default stays: they save 5 to 9%, none has run in a soak or at the target's size, and the second kind once took replicas to 3 GB.

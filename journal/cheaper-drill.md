@@ -71,3 +71,18 @@ At full size a sender spends a quarter of its time signing, and 17% in the kerne
 | With 32 calls unanswered, a connection writes about once a millisecond | At full size the senders took 4.50 cores against 4.65, in one run each, whose replicas also differed. The guess was 0.7 less, but a full sender probably gathers its writes anyway. In three simultaneous pairs on a saturated machine, processor time was the same and the replicas' threads for connections woke 12 to 27% less often. An order's p99 was 582, 283 and 668 ms, against 1,360, 590 and 1,081 |
 | Markets' names are renewed in the background. Once a second, every order in a market that was listed after the founding had waited for a linearizable read | **None shown.** At 8,000 orders a second, where that read is quick, an order's p99 was 35, 38 and 29 ms, against 29, 30 and 28 before. In six pairs on a machine with five times its load, a lock's p99 was worse in four, perhaps because locks had overtaken the waiting orders. It is kept because a test shows that the wait is gone |
 | A set of feeds finds each by its number, and no longer moves its state for each item | These were about 3% of a sender's profile. In the light pairs above, which had this change too, a sender took up to 2% less |
+
+## Waking once a millisecond
+
+A busy connection writes once a millisecond, but its sender still woke four times as often to sign orders. From 4,000 commands a second, orders now wake it only on whole milliseconds.
+Lien operations and answers wake it as before, and it then sends whatever is due. The same orders are sent, and each is timed from when it was due.
+
+These are [six runs](cores-in-a-crash.md#a-third-pass) at full size, with that behaviour behind a switch.
+
+| | The drill's cores | `sending_p99`, ms |
+| --- | --- | --- |
+| Before that pass | 4.95, 4.96 | 9.0, 6.1 |
+| With its build settings, and a hash table of signers in the client | 4.82, 4.75 | 7.2, 4.8 |
+| **Also waking once a millisecond** | **4.21, 4.16** | 4.9, 4.8 |
+
+The goal of three cores is still missed.

@@ -52,7 +52,7 @@ No target reads a standby's shipments whole, though `peers` reads their parts.
 | Largest venue replica, MiB | 253 | 308 | 340 | 393 | 332 | 340 | 335 |
 | Largest collateral replica, MiB | 91 | 122 | 135 | 146 | 152 | 162 | 180 |
 
-The venue's figure fell when its largest replica was killed, so it does not show a plateau. The collateral replicas grew by about 1 MiB a minute, as [they did before](memory.md#two-small-soaks). The cause was not traced.
+The venue's figure fell when its largest replica was killed, so it does not show a plateau. The collateral replicas grew by about 1 MiB a minute, as [they did before](memory.md#two-small-soaks). The cause was [the log's cache](memory.md#the-logs-cache), which is fixed.
 
 ## Installing
 

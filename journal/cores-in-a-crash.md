@@ -67,3 +67,37 @@ but a lock took 26 ms at the median and 157 at p99, against 23 and 111. That is 
 So the saving is likely, and a lock's gain is not. **It was not kept.** Commit `c02ffbd6` has the switches, and two that were never run: for threads' priorities, and for how often a sender wakes.
 
 A collateral replica's main thread still has a flat profile. At 3,000 operations a second, the kernel took 27%, checking commands and proofs 13%, and execution 11%.
+
+## A third pass
+
+A 26 s cut of `cascade`'s peak ran six times at full size, on 32 threads without IFMA. Every audit was clean. The baseline is `60389714`, and `f133518b` has the changes, the switches and the scenario.
+It was also built with one unit of code for each crate, and without overflow checks in libraries. Those two settings were not kept, so the shipped gain may be a little smaller.
+
+| Run | | Replicas' cores | Of those, helper threads | The rest | An order's median, ms | Lock p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | The baseline, while the host took processors away | 18.4 | 1.3 | 17.0 | 21.9 | 61 |
+| 5 | The baseline | 19.1 | 2.8 | 16.3 | 17.5 | 47 |
+| 2 | The changes below | 18.4 | 2.9 | 15.5 | 17.0 | 46 |
+| 3 | Also [a cheaper drill](cheaper-drill.md#waking-once-a-millisecond), and collateral blocks up to 10 ms apart | 18.9 | 3.4 | 15.5 | 15.3 | 41 |
+| 6 | Also batches of trades 2 ms apart | 18.9 | 4.1 | 14.8 | 16.4 | 43 |
+| 4 | Run 2 with those batches, and one late follower on each collateral ledger | 18.5 | 3.9 | 14.7 | 16.8 | 44 |
+
+**The total did not fall, because execution's helper threads grew into the freed cores.** These runs are from before helpers were limited to idle processors.
+
+| Change | Its threads' cores, in run 5 and then in runs 2 and 3 |
+| --- | --- |
+| A block's attestations are checked in one batch, with [shorter weights and sums in parts](signature-library.md#shorter-weights-and-sums-in-parts) | All checks: 5.09, then 4.77 and 4.75. Alone, three pairs of attestations took about 70 µs together, and 140 apart |
+| A map's root changes and hashes each bucket in one visit | Collateral ledgers' cuts: 0.35, then 0.25 and 0.26 |
+| Records are encoded and compressed in buffers that are kept | 0.87, then 0.83 and 0.81 |
+| A collateral block's liens and holdings are fetched ahead | Their main threads: 3.07, then 2.95 and 2.91. That includes cheaper checks in place |
+
+| What was not kept | Why |
+| --- | --- |
+| One unit of code for every crate | Threads whose code had not changed gained 3% at most, and the build took 679 s against 273 |
+| No overflow checks in libraries | LZ4 alone ran at 863, 622 and 783 MB/s against 754, 608 and 604, but the records' threads gained 0.05 cores at most |
+| Collateral blocks up to 10 ms apart | Nothing changed, since commits were quick enough to keep the gap near 6 ms |
+| Batches of trades 2 ms apart | It saves 0.34 cores of checks, and adds a millisecond to an order |
+| Sending blocks to one collateral follower every 30 ms | It saves about 0.2 cores, a third of the estimate above. It would also need a rule for when another follower fails |
+
+**What binds** is the number of blocks. At a quarter of full size, replicas and relays still took 7.5 cores on a faster host. A collateral replica's main thread then spent 22% in the kernel,
+about a quarter in Tokio, futures and openraft, and 8% on signatures. No function of ours took 1%.

@@ -107,3 +107,35 @@ asks for huge pages. A kernel that is set to give them always still does.
 
 Five times the lien operations took hardly more memory, so the collateral replicas' growth does not follow their traffic. In the second run it had slowed to about
 0.5 MB a minute or less after 40 minutes. The log that is kept in memory is the likely cause. That was not traced, and neither run was long enough to show that it ends.
+
+## The log's cache
+
+The log was the cause. In `scripts/soak --seed 46` at that scale, a collateral ledger logs 3,100 blocks and about 1.1 MB a minute. The cache of payloads was bounded only at 32 MiB, which took half an hour to fill,
+and each entry took 104 bytes of index until it was purged. An idle ledger's blocks are smaller, so it would have grown for far longer.
+
+The cache now also stops at 4,000 entries, and an older entry takes 16 bytes. Purging the log by its count of entries was not built, since a replica that had been away for minutes would then need a snapshot.
+
+The same soak ran again for an hour with only that change, on a busy machine. Its audit was clean.
+
+| Largest collateral replica, MiB, at minute | 4 | 12 | 20 | 32 | 40 | 48 | 56 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| [Before](checks-of-0.3.0.md#the-soak) | 91 | 122 | 135 | 146 | 152 | 162 | 180 |
+| After | 88 | 102 | 128 | 131 | 131 | 131 | 133 |
+
+From minute 28 to 60, the fourteen that were not restarted grew by 2 MiB at the median, and 15 at most. What remains comes in steps. The largest were at restarts, after which a replica held up to 41 MiB more than before.
+Those were not traced. The one venue replica that ran through those minutes went from 180 to 201 MiB, in two steps. No soak of an hour has run at full size since.
+
+## A sampled heap, at a quarter of full size
+
+These are MB in one venue follower, in a 26 s cut of `cascade`. It had 603 MB resident.
+
+| | While traders are loaded | In the crash |
+| --- | --- | --- |
+| Events kept for feeds | 201 | 36 |
+| Accounts and positions | 62 | 76 |
+| Certified trees and rows' hashes | 29 | 42 |
+| The log's cache | 31 | 36 |
+| Results for resends, with their index | 10 | 33 |
+| **All in use** | **404** | **336** |
+
+So loading sets this peak: its batches fill the limit of a million events. Keeping the older ones encoded would be the next step. **The goal of 800 MB at full size is still missed.**

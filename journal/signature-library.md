@@ -51,3 +51,19 @@ Processor microseconds a signature on a busy Zen 5, for Zipf traffic over 180,00
 
 It gains 11 to 21%, for at most 30 MB. That was measured by itself, and not in a cluster. What remains is decoding each signature's R and the
 multiscalar multiplication. Hints for R need a fork of dalek, and `ed25519-simd` needs a binary built for IFMA, so neither was tried.
+
+## Shorter weights, and sums in parts
+
+These are microseconds a signature for the multiscalar multiplication alone, with AVX2 on a busy Zen 5, as medians of 61 interleaved rounds. Decoding R adds 3.6.
+
+| Signatures; keys | 12; 12 | 50; 42 | 65; 54 | 80; 65 | 160; 120 | 512; 330 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 128-bit weights | 12.9 | 10.0 | 8.5 | 10.5 | 6.9 | 5.3 |
+| **64-bit weights** | 11.7 | 8.9 | 7.4 | 9.8 | 5.9 | 4.5 |
+| Also in parts of 64 terms | 11.7 | 8.2 | 7.7 | 7.9 | 7.3 | 6.5 |
+| Or padded to 190 terms, where dalek changes its method (lost) | 36.9 | 11.1 | 9.2 | 8.1 | 5.9 | 4.5 |
+
+Weights now have 64 bits, which saves about 8% of a check. The price is that a bad batch passes one replica once in 2⁶⁴ checks, and not once in 2¹²⁸. Each check draws new secret weights,
+so a forger cannot search offline. At 100,000 tries a second, one success would take six million years.
+
+A sum of 81 to 189 terms is made in equal parts of at most 80. A crash's usual batch has 80 signatures, where that saves a fifth. The likely reason is that the library's tables then fit the first cache.
