@@ -29,6 +29,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Relays that others write](outside-relays.md)
 - [Draining a backlog within two seconds](draining-a-backlog.md)
 - [The slowest locks in a crash](path-of-a-lock.md)
+- [Showing a credit before a follower executes it](early-credits.md)
 - [Reports that carry time](timed-reports.md)
 - [Restoring a ledger, and repairing its links](restore-and-repair.md)
 - [Comparing claims with liens on running ledgers](comparing-claims.md)
@@ -70,6 +71,8 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [A window on work, and a thread for connections](window.md)
 - [Bounding a block's work](bounding-a-block.md)
 - [Shedding orders](shedding-orders.md)
+- [Why orders were shed while execution was idle](orders-served.md)
+- [Making a shed order's refusal final](revoking-shed-orders.md)
 - [Where an overloaded venue keeps its queue](where-to-queue.md)
 - [One queue with turns](one-queue-with-turns.md)
 - [Sharing a replica between senders](sharing-a-replica.md)
@@ -100,6 +103,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Where a gateway's time went](gateway-speed.md)
 - [What slow readers cost a gateway](slow-readers.md)
 - [Gateways for a crowd](gateways-for-a-crowd.md)
+- [Why everything ran late through gateways](rereading-the-listings.md)
 - [CCXT's watch calls, mark candles and Freqtrade](ccxt-and-freqtrade.md)
 - [The TypeScript client and the trading page](typescript-and-the-page.md)
 
@@ -132,6 +136,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Scenarios that had never been run](new-scenarios.md)
 - [Checking the promises from outside](independent-check.md)
 - [Checking every promise of 0.3.0](checking-every-promise.md)
+- [Trying to break revocations, moves and early credits](breaking-the-last-protocols.md)
 - [Seeds, fuzzing, old scripts, a soak and packages for 0.3.0](checks-of-0.3.0.md)
 - [Three jobs, from the docs alone](three-jobs.md)
 - [First tasks in 0.3.0, from the docs alone](first-tasks-in-0.3.0.md)
@@ -150,6 +155,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Runs on separate machines, and an hour of faults](separate-machines.md)
 - [`worst-day` on separate machines](worst-day-on-separate-machines.md)
 - [Losing a zone, through gateways](losing-a-zone.md)
+- [The standby, the history, an upgrade and failovers at full size](running-for-years.md)
 - [Idling, the audit's cost, and the checks' own time](interfaces-speed.md)
 - [The figures of version 1 of the rules](figures-of-version-1.md)
 - [`cascade` just before 0.2.0](figures-of-0.2.0.md)
