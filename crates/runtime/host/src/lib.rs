@@ -87,3 +87,8 @@ impl std::fmt::Debug for Host {
         f.debug_struct("Host").finish_non_exhaustive()
     }
 }
+
+/// A trial's setting.
+pub fn switch(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |it| it.parse().expect("a number"))
+}

@@ -197,6 +197,7 @@ impl<'a> Traffic<'a> {
         (self.orders.mix, self.liens.mix) =
             (Mix::new(traffic.order_mix), Mix::new(traffic.lien_mix));
         let (share, batch) = (self.crowd.busyness.share, traffic.orders_per_signature);
+        let grain = host::switch("OG", 250);
         let phase = (self.part.number as f64 + 0.5) / self.part.of as f64;
         let beats = |per_s: f64| Metronome::new(*from, *until, per_s * share, phase);
         let (mut orders, mut liens) =
@@ -212,8 +213,12 @@ impl<'a> Traffic<'a> {
                     break;
                 }
             }
-            let beats = [&orders, &liens].into_iter().chain(backlogs.iter().map(|it| &it.beats));
-            let next = beats.filter_map(Metronome::next).fold(*until, Duration::min);
+            let beats = [&liens].into_iter().chain(backlogs.iter().map(|it| &it.beats));
+            let order = orders.next().map(|it| match it <= now {
+                true => it,
+                false => Duration::from_micros((it.as_micros() as u64 + 1).next_multiple_of(grain)),
+            });
+            let next = beats.filter_map(Metronome::next).chain(order).fold(*until, Duration::min);
             if next == *until && now >= *until {
                 return Ok(());
             }

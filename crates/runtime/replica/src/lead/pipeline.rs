@@ -36,8 +36,8 @@ const UNSORTED_ONE_IN: usize = 16;
 const BATCH_BYTES_MIN: usize = 7 << 10;
 /// An attestation costs the five replicas as much as checking 20 trades. So batches are this many
 /// microseconds apart, unless this many commands wait.
-const BATCH_GAP: u64 = 1_000;
-const BATCH_COMMANDS_ENOUGH: usize = 128;
+static BATCH_GAP: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| host::switch("BG", 1000));
+static BATCH_COMMANDS_ENOUGH: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| host::switch("BE", 128) as usize);
 /// About 20 commands, which take less than a commit to check.
 const IN_PLACE_BYTES_MAX: usize = 4 << 10;
 /// After a larger batch, or a bad command, everything goes to the pool for this many microseconds.
@@ -285,7 +285,7 @@ impl Pipeline {
             && self.batches.len() < self.batches_max
         {
             let Some(commands) = self.next_batch(node) else { continue };
-            self.gathers_until = Some(now + BATCH_GAP);
+            self.gathers_until = Some(now + *BATCH_GAP);
             // On a machine that is short of processors, new orders wait for the work already taken on.
             let has_orders =
                 commands.iter().any(|it| matches!(it.command.action, Action::Trade { .. }));
@@ -302,7 +302,7 @@ impl Pipeline {
 
     fn has_gathered_enough(&self) -> bool {
         let bytes = self.unchecked.bytes();
-        let is_due = self.gathers_until.is_none() || self.unchecked.len() >= BATCH_COMMANDS_ENOUGH;
+        let is_due = self.gathers_until.is_none() || self.unchecked.len() >= *BATCH_COMMANDS_ENOUGH;
         bytes >= BATCH_BYTES_MAX || is_due && bytes >= self.batches.len() * BATCH_BYTES_MIN
     }
 
@@ -319,7 +319,7 @@ impl Pipeline {
         let began = node.now();
         let (mut commands, mut oldest, mut count, mut bytes) = (vec![], began, 0, 0);
         // A batch that only topped up the queue would often be too small to attest.
-        let least = if self.ready.takes_turns() { 0 } else { BATCH_COMMANDS_ENOUGH };
+        let least = if self.ready.takes_turns() { 0 } else { *BATCH_COMMANDS_ENOUGH };
         while count < BATCH_COMMANDS_MAX
             && bytes < BATCH_BYTES_MAX
             && let wanted = self.wanted()

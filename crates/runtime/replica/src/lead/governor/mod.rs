@@ -145,7 +145,10 @@ struct Window {
 impl Governor {
     pub fn new(leader: Seat, is_venue: bool) -> Self {
         Self {
-            gaps: if is_venue { VENUE_GAPS } else { OTHER_GAPS },
+            gaps: match is_venue {
+                true => Gaps { longest: host::switch("VG", 3000) as f64, commits: host::switch("VC", 75) as f64 / 100.0, ..VENUE_GAPS },
+                false => Gaps { longest: host::switch("HG", 6000) as f64, commits: host::switch("HC", 250) as f64 / 100.0, ..OTHER_GAPS },
+            },
             costs: Costs::default(),
             shares: Shares::default(),
             congestion: Congestion::default(),
