@@ -69,6 +69,10 @@ impl Funds {
         self.supplies.keys().filter_map(balance)
     }
 
+    pub fn warm_balances(&self, holdings: &[(Key, AssetId)]) {
+        self.free.warm(holdings.iter().copied());
+    }
+
     pub fn mint(
         &mut self,
         context: &mut Context,

@@ -79,6 +79,10 @@ impl Holders {
         holders.map(|(key, _)| *key).take(SUB_ACCOUNTS_PER_PAGE).collect()
     }
 
+    pub fn warm(&self, holdings: &[(Key, AssetId)]) {
+        self.holders.warm(holdings.iter().copied());
+    }
+
     pub fn set_minimum(&mut self, asset: AssetId, amount: Amount) {
         self.minimums.insert(asset, amount);
     }

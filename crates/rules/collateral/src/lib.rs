@@ -16,6 +16,7 @@ mod records;
 mod statement;
 mod sub_accounts;
 mod top_ups;
+mod warm;
 
 use std::{io, thread};
 
@@ -34,6 +35,7 @@ use crate::liens::Liens;
 use crate::statement::Totals;
 pub use crate::sub_accounts::MOVES_MAX;
 use crate::sub_accounts::Moves;
+use crate::warm::WARM_BATCH;
 
 /// The most live liens that one owner may have on one ledger.
 pub const LIENS_PER_OWNER_MAX: usize = 50_000;
@@ -85,8 +87,16 @@ impl Rules for Collateral {
             self.totals.moves = Moves::default();
             self.send_statement(context);
         }
-        inbox.iter().for_each(|(_, message)| self.receive(context, message));
-        commands.iter().map(|command| self.run(context, command)).collect()
+        for messages in inbox.chunks(WARM_BATCH) {
+            self.warm_messages(messages);
+            messages.iter().for_each(|(_, message)| self.receive(context, message));
+        }
+        let mut outcomes = Vec::with_capacity(commands.len());
+        for commands in commands.chunks(WARM_BATCH) {
+            self.warm_commands(commands);
+            outcomes.extend(commands.iter().map(|command| self.run(context, command)));
+        }
+        outcomes
     }
 
     fn holders(&self) -> Vec<wire::Key> {

@@ -48,6 +48,10 @@ impl Liens {
         self.by_serial.get(&id.serial).filter(|it| it.id == id && height < it.expiry).copied()
     }
 
+    pub fn warm(&self, ids: impl Iterator<Item = LienId> + Clone) {
+        self.by_serial.warm(ids.map(|id| id.serial));
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Lien> {
         self.by_serial.iter().map(|(_, lien)| lien)
     }

@@ -39,7 +39,8 @@ impl<K: Key, V: Entry> Unordered<K, V> {
         Some(self.entry_in(self.row_of(key)?).1)
     }
 
-    pub(crate) fn warm(&self, keys: impl Iterator<Item = K> + Clone) {
+    /// Starts fetching what finding each of `keys` will read.
+    pub fn warm(&self, keys: impl Iterator<Item = K> + Clone) {
         keys.clone().for_each(|key| self.lookup.warm(&key));
         keys.filter_map(|key| self.lookup.guess(&key)).for_each(|row| self.rows.warm(row));
     }
