@@ -114,7 +114,7 @@ def show_result(result: str, progress: str, logs: Path, began: float) -> None:
 
 def main(program: str, scenario: str, *windows: str) -> None:
     with tempfile.TemporaryDirectory() as folder:
-        options = ["--json", f"--data={folder}/data", f"--plot={folder}/timeline.svg"]
+        options = ["--json", f"--program={Path(__file__).resolve().parent}/trial-program", f"--data={folder}/data", f"--plot={folder}/timeline.svg"]
         with subprocess.Popen(
             [program, "drill", scenario, *options],
             stdout=subprocess.PIPE,
@@ -131,6 +131,12 @@ def main(program: str, scenario: str, *windows: str) -> None:
                     time.sleep(max(0, began + second - time.time()))
                     readings.append([read_ledger(drill.pid, it) for it in deployment["ledger"]])
                 show_roles(readings[0], readings[1], end - start)
+                for seat in range(5):
+                    process = process_of(drill.pid, "tidewater", seat)
+                    text = (process / "status").read_text() + (process / "smaps_rollup").read_text()
+                    used = readings[1][0][seat].seconds - readings[0][0][seat].seconds
+                    sizes = re.findall(r"(?:VmHWM|AnonHugePages):\s+(\d+)", text)
+                    print(seat, *(int(it) // 977 for it in sizes), used["execute"] // 10**7, end="; ")
             result, progress = drill.communicate()
         show_result(result, progress, Path(folder, "data/logs"), began)
 

@@ -128,12 +128,19 @@ impl NetStreamAppend<Types> for Client {
         let mut follows = VecDeque::new();
         let (mut window_bytes, mut has_begun) = (0, false);
         let mut overdue_purges = self.overdue_purges();
+        let is_late = self.traffic == Traffic::Log
+            && u64::from((self.seat + 5 - self.node.config.seat) % 5) <= host::switch("LZ", 0);
+        let mut rest = Box::pin(tokio::time::sleep(std::time::Duration::ZERO));
         let results = stream::poll_fn(move |context| {
-            while window_bytes < WINDOW_BYTES
+            let may_send = !is_late || rest.poll_unpin(context).is_ready();
+            while may_send && window_bytes < WINDOW_BYTES
                 && window.len() < WINDOW_REQUESTS
                 && let Poll::Ready(Some(request)) = requests.poll_next_unpin(context)
             {
                 let append = Append::from(request);
+                if is_late {
+                    rest.as_mut().reset(tokio::time::Instant::now() + std::time::Duration::from_millis(30));
+                }
                 // Past a stream's first request, an empty one only announces a commit. Its answer
                 // would say nothing new, and would be a quarter of all messages.
                 if std::mem::replace(&mut has_begun, true) && append.records.is_empty() {
