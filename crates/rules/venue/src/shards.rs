@@ -188,7 +188,7 @@ impl Shard<'_, '_> {
     ) {
         let mut start = 0;
         for place in 0..items.len() {
-            ahead(place, items.len(), 2, ACCOUNTS_AHEAD, |stage, it| {
+            ahead(place, items.len(), 2, crate::warm::tune(4,2), |stage, it| {
                 warm(self, stage, items[it].account())
             });
             let id = items[place].account();

@@ -26,6 +26,7 @@ pub(crate) fn ahead(
     gap: usize,
     mut warm: impl FnMut(usize, usize),
 ) {
+    if place & (gap - 1) != 0 { return; }
     if place == 0 {
         for stage in 0..stages {
             (0..count.min((stages - stage) * gap)).for_each(|item| warm(stage, item));
@@ -34,8 +35,9 @@ pub(crate) fn ahead(
     // Written out, each call has a stage that the compiler knows.
     macro_rules! each {
         ($($stage:literal)*) => {$(
-            if $stage < stages && place + (stages - $stage) * gap < count {
-                warm($stage, place + (stages - $stage) * gap);
+            if $stage < stages {
+                let first = place + (stages - $stage) * gap;
+                (first..count.min(first + gap)).for_each(|item| warm($stage, item));
             }
         )*};
     }
@@ -140,4 +142,10 @@ impl Traders {
         account.warm_quote(market);
         account.orders().warm();
     }
+}
+
+#[inline]
+pub(crate) fn tune(n: usize, d: usize) -> usize {
+    static T: std::sync::LazyLock<[usize; 8]> = std::sync::LazyLock::new(|| std::array::from_fn(|i| std::env::var("T").map_or(0, |it| 1 << (it.as_bytes()[i] - b'0'))));
+    if T[n] == 0 { d } else { T[n] }
 }

@@ -189,7 +189,7 @@ impl Traders {
                 let wanted = (most - found.len()).clamp(WARM_BATCH, SUSPECTS_MAX);
                 self.queues.watch.next_suspects(line, &mut part, wanted, &mut suspects);
                 for (place, &id) in suspects.iter().enumerate() {
-                    ahead(place, suspects.len(), 2, ACCOUNTS_AHEAD, |stage, it| {
+                    ahead(place, suspects.len(), 2, crate::warm::tune(5,2), |stage, it| {
                         self.warm_suspect(shared, stage, suspects[it]);
                     });
                     found.extend(self.is_past(shared, id, line).then_some(id));

@@ -89,7 +89,7 @@ impl Lookahead {
             return false;
         };
         for place in std::mem::replace(&mut self.reached, place + 1)..=place {
-            ahead(place, self.meetings.len(), 4, 1, |stage, place| {
+            ahead(place, self.meetings.len(), 4, crate::warm::tune(0,1), |stage, place| {
                 self.meetings[place].warm(stage, traders, shared)
             });
         }

@@ -292,7 +292,7 @@ fn warm_ahead<J: Job>(jobs: &[Routed<J>], place: usize, matcher: &Matcher, later
         place,
         jobs.len(),
         1 + J::WARM_STAGES,
-        WARM_GAP,
+      crate::warm::tune(6,2),
         #[inline(always)]
         |stage, place| {
             let (route, job) = &jobs[place];

@@ -121,7 +121,7 @@ impl Venue {
     ) -> (Vec<Queued<'a>>, u32) {
         let (mut queued, mut place) = (Vec::with_capacity(commands.len()), 0);
         for command in 0..commands.len() {
-            ahead(command, commands.len(), 3, KEYS_AHEAD, |stage, it| match stage {
+            ahead(command, commands.len(), 3, crate::warm::tune(1,16), |stage, it| match stage {
                 0 => {
                     table::prefetch_start(commands[it].action);
                     table::prefetch(commands[it].signer);
@@ -230,8 +230,7 @@ impl Exchange<'_> {
                     ahead(
                         place,
                         backlogs.len(),
-                        SENDER_STAGES,
-                        1,
+                        SENDER_STAGES, crate::warm::tune(2,1),
                         #[inline(always)]
                         |stage, place| {
                             let next = &backlogs[place];

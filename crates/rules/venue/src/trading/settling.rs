@@ -115,8 +115,7 @@ impl Exchange<'_> {
                     ahead(
                         place,
                         all.len(),
-                        3,
-                        1,
+                        3, crate::warm::tune(3,1),
                         #[inline(always)]
                         |stage, it| shard.warm_settlement(stage, &all[it]),
                     );
