@@ -119,9 +119,10 @@ pub struct Governor {
     running_since: u64,
     /// How long commits have been taking.
     round_trip: f64,
+    stretch: f64,
     /// When the last block was cut, and the room that it left, which is negative if it overdrew.
     cut_at: Option<u64>,
-    left: f64,
+    pub left: f64,
     /// Whether the last executed block left background work undone, and how much it did.
     has_background: bool,
     background_steps: usize,
@@ -153,7 +154,7 @@ impl Governor {
             blocks: VecDeque::new(),
             committed: 0,
             running_since: 0,
-            round_trip: 0.0,
+            round_trip: 0.0, stretch: 0.0,
             cut_at: None,
             left: 0.0,
             has_background: false,
@@ -241,7 +242,20 @@ impl Governor {
             commands[class as usize].steps += steps as f64;
             steps_left = steps_left.saturating_sub(steps);
         }
+        if super::trace::on('G') { self.stretch = 7_000.0 * demand.lateness; }
         (self.cut_at, self.left) = (Some(now), room - work);
+        {
+            use super::trace::add;
+            let lag = self.followers.lags();
+            add("n", 1.0);
+            add("_rt", self.round_trip);
+            add("_lagq", lag[QUORUM - 1]);
+            add("_lag5", lag[4]);
+            add("est", work);
+            if self.left <= 0.0 {
+                add(if room < window.room - 1.0 { "%pace" } else if window.room + lag[QUORUM - 1] > room + 2000.0 { "%lag" } else { "%own" }, 1.0);
+            }
+        }
         // A price in this block may make work that nobody knows of yet.
         let spare = self.left.clamp(0.0, ROOM_MIN) / self.costs.of_step(Class::Background);
         let allowance = (allowance + steps_left.min(spare as usize)) as u32;
@@ -265,6 +279,7 @@ impl Governor {
         self.round_trip += (took as f64 - self.round_trip) * ROUND_TRIP_GAIN;
         self.congestion.committed(took, now);
         if self.committed == 0 {
+            if self.running_since > 0 { super::trace::add("idle", (now - self.running_since) as f64); }
             self.running_since = now;
         }
         self.committed += 1;
@@ -289,6 +304,7 @@ impl Governor {
             self.costs.learn_allowance(work.background, block.allowance);
         }
         (self.committed, self.running_since) = (self.committed - 1, now);
+        for (name, value) in [("took", took as f64), ("bg", work.background as f64), ("msg", work.messages as f64), ("match", work.matching as f64)] { super::trace::add(name, value); }
         self.costs.learn(work, &block.commands, took);
         self.followers.leader_executed(stamp, took);
         self.shares.note_arrears(work.arrears, now);
@@ -306,7 +322,7 @@ impl Governor {
     }
 
     fn gap(&self, least: f64) -> f64 {
-        least.max(self.gaps.longest.min(self.round_trip * self.gaps.commits))
+        least.max(self.stretch).max(self.gaps.longest.min(self.round_trip * self.gaps.commits))
     }
 
     /// The work that may wait for execution.
@@ -314,6 +330,7 @@ impl Governor {
         self.round_trip
             .min(QUEUE_MAX / 2.0)
             .max(QUEUE_MAX * demand.pressure)
+            .max(if super::trace::on('W') { 14_000.0 * demand.lateness } else { 0.0 })
             .clamp(QUEUE_MIN, QUEUE_MAX)
     }
 
@@ -337,7 +354,7 @@ impl Governor {
     /// under pressure for all its lateness, lest a leader that is short of processors starve execution.
     fn room(&self, window: &Window, demand: Demand, now: u64) -> f64 {
         let Some(elapsed) = self.cut_at.map(|at| (now - at) as f64) else { return ROOM_MIN };
-        let most = elapsed.min(QUEUE_MAX * demand.pressure).max(2.0 * self.gap(GAP));
+        let most = elapsed.min(QUEUE_MAX * demand.pressure.max(if super::trace::on('W') { demand.lateness } else { 0.0 })).max(2.0 * self.gap(GAP));
         let paced = (self.left + elapsed * window.pace).min(most);
         paced.min(window.room.max(self.left.min(0.0) + elapsed * CLOSED_PACE))
     }
