@@ -177,6 +177,8 @@ impl Intake {
         ready.senders.hasten_for_cancels(haste);
         let early = unchecked.senders.shed(ago(wait_max), ago(WAIT_MAX));
         let checked = ready.senders.shed(ago(wait_max + CHECKED_GRACE), ago(WAIT_MAX));
+        super::trace::add("shed", early.len() as f64);
+        super::trace::add("shedc", checked.len() as f64);
         let has_more = unchecked.senders.has_more_to_shed(ago(wait_max));
         self.next_shed = if has_more { 0 } else { now + SHED_GAP };
         for reply in checked.iter().map(|it| &it.reply).chain(early.iter().map(|it| &it.call.reply))
@@ -223,7 +225,7 @@ impl Intake {
             pipeline.ready.look(now, crowded(early) + kept, step_time, accounts);
             pipeline.start_checks(&self.node, stamp);
         }
-        if self.traders.unchecked.len() == 0 {
+        if self.traders.unchecked.len() == 0 && !super::trace::on('s') {
             self.shedding.drained(now);
         }
         let waiting = self.traders.unchecked.bytes() + self.traders.ready.bytes();
@@ -271,6 +273,20 @@ impl Intake {
     /// How long orders are waiting, from 0 to 1.
     pub fn lateness(&self, now: u64) -> f64 {
         (self.longest_wait(now) as f64 / LATE_WAIT as f64).min(1.0)
+    }
+
+    pub fn trace(&self, now: u64, has_room: bool) {
+        use super::trace::add;
+        add("_wmax", self.shedding.wait_max() as f64);
+        add("_wait", self.longest_wait(now) as f64);
+        add("_unch", self.traders.unchecked.len() as f64);
+        add("_ready", self.traders.ready.len() as f64);
+        add("_chk", self.traders.check_time);
+        add("%turns", self.traders.unchecked.takes_turns() as u8 as f64);
+        add("%rturns", self.traders.ready.takes_turns() as u8 as f64);
+        if has_room {
+            add(if self.traders.ready.len() > 0 { "%other" } else if self.traders.unchecked.len() > 300 { "%checks" } else { "%dry" }, 1.0);
+        }
     }
 
     pub fn has_privileged(&self) -> bool {

@@ -13,6 +13,7 @@ mod proof_checks;
 mod queue;
 mod senders;
 mod term;
+mod trace;
 mod traders;
 mod voids;
 mod weights;

@@ -272,6 +272,9 @@ impl Term {
                 Some(Size { steps: ticket.steps, bytes: ticket.bytes, markup })
             }
         });
+        self.intake.trace(now, self.governor.left > 0.0);
+        super::trace::add("steps", tickets.iter().map(|it| it.steps as f64).sum());
+        if self.awaits_proofs { super::trace::flush(now); }
         // Only now are the commands read, in short loops, where their cache misses overlap.
         let admit = |(ticket, ready)| Some((ticket, self.activation.admit(ready, &self.head)?));
         let (tickets, mut taken): (Vec<_>, Vec<_>) =
@@ -369,6 +372,7 @@ impl Term {
             }
         }
         self.intake.charge_voids(&flight.tickets, &block.effects.receipts);
+        super::trace::add("_thr", 1000.0 * block.threads as f64);
         let Executed { head, work, took, .. } = &**block;
         self.governor.executed(head.block.stamp, work, *took, head.has_work, self.node.now());
         match self.node.require_sound() {

@@ -126,7 +126,7 @@ pub struct Governor {
     round_trip: f64,
     /// When the last block was cut, and the room that it left, which is negative if it overdrew.
     cut_at: Option<u64>,
-    left: f64,
+    pub left: f64,
     /// Whether the last executed block left background work undone, and how much it did.
     has_background: bool,
     background_steps: usize,
@@ -249,7 +249,19 @@ impl Governor {
         }
         (self.cut_at, self.left) = (Some(now), room - work);
         self.late_gap =
-            demand.lateness * LATE_GAP_MAX.min(self.costs.overhead_seen() / LATE_OVERHEAD);
+            demand.lateness * if super::trace::on('K') && self.gaps.longest < 4e3 { 12_000.0 } else if super::trace::on('G') { LATE_GAP_MAX } else { LATE_GAP_MAX.min(self.costs.overhead_seen() / LATE_OVERHEAD) };
+        {
+            use super::trace::add;
+            let lag = self.followers.lags();
+            add("n", 1.0);
+            add("_rt", self.round_trip);
+            add("_lagq", lag[QUORUM - 1]);
+            add("_lag5", lag[4]);
+            add("est", work); add("_late", self.late_gap); add("_ovh", 1000.0 * self.costs.overhead_seen());
+            if self.left <= 0.0 {
+                add(if room < window.room - 1.0 { "%pace" } else if window.room + lag[QUORUM - 1] > room + 2000.0 { "%lag" } else { "%own" }, 1.0);
+            }
+        }
         // A price in this block may make work that nobody knows of yet.
         let spare = self.left.clamp(0.0, ROOM_MIN) / self.costs.of_step(Class::Background);
         let allowance = (allowance + steps_left.min(spare as usize)) as u32;
@@ -273,6 +285,7 @@ impl Governor {
         self.round_trip += (took as f64 - self.round_trip) * ROUND_TRIP_GAIN;
         self.congestion.committed(took, now);
         if self.committed == 0 {
+            if self.running_since > 0 { super::trace::add("idle", (now - self.running_since) as f64); }
             self.running_since = now;
         }
         self.committed += 1;
@@ -297,6 +310,7 @@ impl Governor {
             self.costs.learn_allowance(work.background, block.allowance);
         }
         (self.committed, self.running_since) = (self.committed - 1, now);
+        for (name, value) in [("took", took as f64), ("bg", work.background as f64), ("msg", work.messages as f64), ("match", work.matching as f64)] { super::trace::add(name, value); }
         self.costs.learn(work, &block.commands, took);
         self.followers.leader_executed(stamp, took);
         self.shares.note_arrears(work.arrears, now);

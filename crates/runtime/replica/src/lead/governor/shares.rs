@@ -114,6 +114,7 @@ impl Shares {
             Arrears::Liquidation => self.is_catching_up || now - since >= ARREARS_MAX,
             Arrears::Pause => true,
         };
+        crate::lead::trace::add("%catch", self.is_catching_up as u8 as f64);
         self.arrears_since.take_if(|_| arrears == Arrears::None);
     }
 
