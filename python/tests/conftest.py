@@ -11,6 +11,7 @@ import time
 import urllib.request
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
@@ -54,6 +55,21 @@ def patiently(call, *arguments):
         return None
 
     return eventually(attempt)[0]
+
+
+@contextmanager
+def patient_orders():
+    """Sends every client's orders `patiently`, such as those inside a CCXT exchange."""
+
+    def repeating(send):
+        def repeat(*arguments, call=None):
+            calls = iter([call])  # A call's deadline and its place in the order serve only once.
+            return patiently(lambda: send(*arguments, call=next(calls, None)))
+
+        return repeat
+
+    with patch.multiple(Client, order=repeating(Client.order), trade=repeating(Client.trade)):
+        yield
 
 
 def pytest_terminal_summary(terminalreporter):

@@ -8,15 +8,20 @@ import tomllib
 import ccxt
 import pytest
 
-from conftest import ROOT, eventually, running_cluster
+from conftest import ROOT, eventually, patient_orders, running_cluster
 from tidewater.ccxt import AsyncTidewater, Tidewater
 
 BTC, ETH, SOL = (f"{name}/USD:USD" for name in ("BTC", "ETH", "SOL"))
+TOUR = """
+import conftest, runpy
+with conftest.patient_orders():
+    runpy.run_path("../examples/ccxt_tour.py", run_name="__main__")
+"""
 
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with running_cluster(tmp_path_factory) as cluster:
+    with running_cluster(tmp_path_factory) as cluster, patient_orders():
         cluster.propose("terms", "settlement_interval=3s", "price_age_max=60s")
         yield cluster
 
@@ -49,8 +54,8 @@ def quote(maker, symbol, bid=99, ask=100):
 def test_a_script_of_unified_calls_reads_places_fetches_and_cancels(cluster, trader, tmp_path):
     quote(trader(), BTC)
     trader()
-    script = [sys.executable, ROOT / "python/examples/ccxt_tour.py"]
-    said = subprocess.check_output([*script, cluster.url, tmp_path / "trader.key"], text=True)
+    command = [sys.executable, "-c", TOUR, cluster.url, tmp_path / "trader.key"]
+    said = subprocess.check_output(command, cwd=ROOT / "python/tests", text=True)
     assert said.splitlines() == [
         "market swap USD 0.01",
         "book 99.0 100.0",
@@ -67,7 +72,9 @@ def test_a_script_of_unified_calls_reads_places_fetches_and_cancels(cluster, tra
 
 def test_orders_are_edited_triggered_listed_and_refused_as_ccxt_expects(trader):
     maker, taker = trader(), trader()
-    start, (bid, ask) = maker.milliseconds(), quote(maker, ETH)
+    # The venue's clock may be up to a second behind this machine's.
+    start = maker.client.collateral().ledgers[0].at.stamp // 1_000
+    bid, ask = quote(maker, ETH)
     rest = taker.create_order(ETH, "limit", "buy", 6, 100, {"timeInForce": "IOC"})
     assert (rest["status"], rest["filled"], rest["remaining"]) == ("canceled", 5, 1)
     edited = maker.edit_order(bid["id"], ETH, "limit", "buy", 2, 98)
