@@ -24,11 +24,14 @@ export async function eventually<T>(probe: () => T | Promise<T>): Promise<NonNul
   assert.fail(`it never happened: ${probe.toString()}`);
 }
 
-/** Repeats a call while it is refused as stale, as it may be on a busy machine. */
+/**
+ * Repeats a call while it is refused as stale, as it may be on a busy machine. The maker's quotes are
+ * then refused too, which leaves the book empty until its next round.
+ */
 export function patiently<T>(call: () => Promise<T>): Promise<NonNullable<T>> {
   return eventually(() =>
     call().catch((error: unknown) => {
-      if (!(error instanceof Refused && error.code.endsWith("_stale"))) throw error;
+      if (!(error instanceof Refused && /_stale$|no_liquidity/.test(error.code))) throw error;
       return undefined;
     }),
   );

@@ -57,13 +57,13 @@ async function signIn(page: Page): ReturnType<Cluster["trader"]> {
   return owner;
 }
 
-/** What the page says of a command. It is repeated while it is refused as stale, as on a busy machine. */
+/** What the page says of a command. It is repeated as `patiently` repeats a call. */
 function resultOf(page: Page, act: () => Promise<void>): Promise<string> {
   return eventually(async () => {
     await act();
     const text = await page.getByRole("log").locator("p").innerText();
     await button(page, "Dismiss").click();
-    return /stale|fresh|deadline/.test(text) ? undefined : text;
+    return /stale|fresh|deadline|nothing on the book/i.test(text) ? undefined : text;
   });
 }
 
