@@ -24,8 +24,8 @@ use crate::state::totals::AssetTotals;
 use crate::trading::rounds::Pending;
 use crate::trading::scratch::Scratch;
 
-/// Up to this many events stay in a core's cache from one block to the next. They take 350 KB.
-const EVENTS_KEPT_MAX: usize = 2_048;
+/// The most room that is kept for the next block's events, which is about 10 MB.
+const EVENTS_KEPT_MAX: usize = 1 << 16;
 
 /// The venue's whole state. All but its tables is cheap to clone.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -37,7 +37,8 @@ pub struct Venue {
     pub(crate) reporting: Reporting,
     pub(crate) sweep: Sweep,
     pub(crate) allowance: Allowance,
-    /// Room for the next block's events.
+    /// Room for a block's events, which stays in the cache. They are then copied to a list of just
+    /// their size, since feeds keep it.
     #[borsh(skip)]
     pub(crate) events: Vec<Event>,
     #[borsh(skip)]
@@ -107,7 +108,9 @@ impl Rules for Venue {
         self.allowance.end_block(&mut context.work);
         context.work.arrears = self.arrears();
         context.runner.end_block();
-        self.hand_over_events(&mut context.events);
+        let events = context.events.split_off(0);
+        self.events = std::mem::replace(&mut context.events, events);
+        self.events.shrink_to(EVENTS_KEPT_MAX);
         outcomes
     }
 
@@ -251,19 +254,6 @@ impl Venue {
         self.custody().close_empty_accounts();
         self.custody().reckon();
         outcomes
-    }
-
-    /// Leaves `events` no spare room, since feeds keep them, and keeps room for the next block's. A large
-    /// block's are not copied for that.
-    fn hand_over_events(&mut self, events: &mut Vec<Event>) {
-        if events.len() <= EVENTS_KEPT_MAX {
-            let copy = events.split_off(0);
-            self.events = std::mem::replace(events, copy);
-            self.events.shrink_to(8 * EVENTS_KEPT_MAX);
-        } else {
-            events.shrink_to_fit();
-            self.events = Vec::with_capacity(events.len() + 4 * EVENTS_KEPT_MAX);
-        }
     }
 
     /// Moves to the block's stamp and bounds, and returns how long it is since the last block.
