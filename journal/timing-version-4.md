@@ -5,6 +5,35 @@ Each table is from one machine, so compare only within a table. "Host" is the ti
 
 ## The headline
 
+`cascade` ran as written, in turn on two release builds, each with its own drill. All three runs of `3fd787bc` passed.
+None of 0.2.0's did: all served too few orders, and in the first, 350 of the 20,000 accounts did not go into breach.
+
+| | `3fd787bc` | 0.2.0, `8ab3d3f` |
+| --- | --- | --- |
+| Lock p99, ms | 135; 163; 42 | 348; 414; 375 |
+| Lock p50, ms | 15; 36; 13 | 64; 53; 84 |
+| Served, % | 100; 100; 100 | 93.7; 95.3; 96.6 |
+| Order p99, ms | 133; 138; 82 | 15,204; 14,811; 12,845 |
+| Order p50, ms | 15; 29; 13 | 70; 54; 124 |
+| Cancel p99, ms | 113; 123; 62 | 6,521; 7,504; 7,504 |
+| Slowest seizure, ms | 979; 909; 946 | 3,965; 2,851; 3,981 |
+| Seizures, thousands | 322; 324; 324 | 684; 696; 686 |
+| Cores of replicas and relays | 16.4; 15.5; 16.0 | 19.6; 19.4; 19.2 |
+| Cores of the drill | 5.0; 4.9; 4.8 | 5.6; 5.6; 5.7 |
+| A venue replica, MB | 1,754; 1,786; 1,860 | 1,310; 1,334; 1,364 |
+| The venue's blocks a second, from 2 to 9 s | 512; 510; 549 | 520; 532; 457 |
+| The same from 32 to 44 s | 302; 258; 344 | 156; 158; 138 |
+| The slowest 1% of locks: committing at their own ledger, ms | 59; 77; 12 | 12; 11; 73 |
+| From there to a venue block, ms | 4; 3; 4 | 266; 54; 153 |
+| From there to the feed, ms | 88; 100; 26 | 181; 741; 210 |
+| Host, s | 6; 6; 1 | 2; 2; 22 |
+
+A lock's p99 is 0.36 of 0.2.0's by medians and 0.39 by the worst runs, against a goal of a fifth. Processor time is 0.82, against a goal of two thirds. **Memory is 34% worse.**
+**Two runs had slower locks than any of `235ef067` below,** which refused 5 to 8% of its orders on another machine.
+In those two, both stages that include a sync grew together. That suggests the shared disk, but syncs were not timed.
+
+## An earlier comparison
+
 `cascade` ran as written, in turn on three release builds, each with its own drill. **No run passed.** All served too few orders, and `42fdef3` also missed `seizure_max` and `traffic`.
 
 | | `235ef067` | 0.2.0, `8ab3d3f` | The first drill, `42fdef3` |
@@ -76,10 +105,13 @@ In the three runs, the slowest 1% of locks spent 7 to 11 ms in the sender, 27 to
 
 ## Other scenarios on the way
 
-Each ran once, as written.
+Each ran as written, and once unless the table says otherwise.
 
 | Scenario | Code | Result |
 | --- | --- | --- |
 | `lagging-relays` | `c836ffa0` with no helpers | It passed, with `proof_p99` 1,475 ms and `order_p99` 639 ms |
 | `restart-in-crash` | The fourth row of the steps without LTO | **It failed,** with an outage of 3.36 s and 86.9% served. After the processes started, loading took 0.7 s and replay 1.2 s |
 | `flood` | The same | **It failed,** with `cancel_p99` 136 ms and 19.8% served. Every cancel was served, locks took 77 ms, and orders 86 ms |
+| `cascade` | `fd0dd896` | **It failed,** with 96.1% served. Locks took 78 ms |
+| `flood`, `distance` and `lagging-relays` | `fd0dd896` | They passed |
+| `restart-in-crash`, twice | `fd0dd896` | **It failed both times,** with 93 and 91% served |
