@@ -41,15 +41,22 @@ export class Outcomes {
     const { command } = signed;
     const isBelieved = this.directory.trustsGateway || !isHarmfulTwice(command.action);
     let receipt: Receipt | null;
+    /** Why every copy was turned away, which says more than that the command then expired. */
+    let turnedAway: Reason | undefined;
     if (report.type === "done") {
       if (isBelieved || !leavesUndone(command.action, report.done)) return report.done;
       receipt = await this.#receipt(command);
     } else if (report.type === "refused") {
       const isLate = report.reason.code === "deadline_passed";
       if (isBelieved || (isLate && (await this.#revoke(command)))) throw new Refused(report.reason);
-      receipt = await this.#receipt(command);
+      // A copy of a command that is too new could run after an activation.
+      if (report.reason.code === "not_activated") turnedAway = report.reason;
+      receipt = await (turnedAway
+        ? this.#finalReceipt(command, false, expires)
+        : this.#receipt(command));
     } else {
       if (isBelieved && report.wasOnlyShed) throw new Refused(SHED);
+      if (report.wasOnlyShed) turnedAway = SHED;
       receipt = await this.#finalReceipt(command, report.wasOnlyShed, expires);
     }
     if (!receipt) {
@@ -60,8 +67,7 @@ export class Outcomes {
     const { error } = receipt;
     if (error.code === "outcome_forgotten")
       throw new OutcomeUnknown(signed, error.message ?? error.code);
-    const wasShed = report.type === "dropped" && report.wasOnlyShed;
-    throw new Refused(wasShed && error.code === "deadline_passed" ? SHED : error);
+    throw new Refused(turnedAway && error.code === "deadline_passed" ? turnedAway : error);
   }
 
   /** Each gateway's answer about a command, if a replica in the deployment file has signed it. */

@@ -110,11 +110,11 @@ class Commands:
         """`expires` is the `time.monotonic()` of a new command's deadline. A resend has none."""
         is_only_copy = expires is not None
         try:
-            url, answer, was_shed = await self._send(signed, expires)
+            url, answer, turned_away = await self._send(signed, expires)
             if not self._trusts_gateway and _invites_repeat(signed["command"]["action"], answer):
                 answer = await self._confirm(signed, url, answer, is_only_copy)
             if isinstance(answer, Refused):
-                raise _shed() if was_shed and answer.code == "deadline_passed" else answer
+                raise turned_away if turned_away and answer.code == "deadline_passed" else answer
             if signed["command"]["action"]["type"] == "timed_report":
                 warn_of_skipped(answer)
             return answer
@@ -127,23 +127,31 @@ class Commands:
                 raise OutcomeUnknown(signed, refusal) from refusal
             raise
 
-    async def _send(self, signed: Json, expires: float | None) -> tuple[str, Answer, bool]:
-        """A gateway's address, its answer, and whether every copy was shed."""
+    async def _send(
+        self, signed: Json, expires: float | None
+    ) -> tuple[str, Answer, Refused | None]:
+        """A gateway's address, its answer, and why every copy was turned away, if each was."""
         command = signed["command"]
         gives_up = time.monotonic() + self._transport.patience + ATTEMPT_SECONDS
+        is_believed = self._trusts_gateway or not is_harmful_twice(command["action"])
+        turned_away: Refused | None
         try:
-            return *await self._outboxes.get()[command["ledger"]].send(signed, expires), False
+            url, answer = await self._outboxes.get()[command["ledger"]].send(signed, expires)
+            # A copy of a command that is too new could run after an activation.
+            if is_believed or not isinstance(answer, Refused) or answer.code != "not_activated":
+                return url, answer, None
+            was_shed, turned_away = False, Refused(answer.details)
         except NotResent as dropped:
-            is_believed = self._trusts_gateway or not is_harmful_twice(command["action"])
             if (was_shed := dropped.was_shed) and is_believed:
                 raise _shed() from None
+            turned_away = _shed() if was_shed else None
         # A gateway still has the bytes, so only the ledger can say that they will never run.
         if not (told := await self._outcomes.watch(command, was_shed, expires or 0.0, gives_up)):
             raise _shed()
         url, receipt = told
         if not isinstance(answer := _answer_in(receipt), Refused):
             require_readable(command, answer)
-        return url, answer, was_shed
+        return url, answer, turned_away
 
     async def _confirm(self, signed: Json, url: str, said: Answer, is_first: bool) -> Answer:
         """The answer in place of what `url` has `said`. Raises `Unreachable` if there is none.

@@ -35,6 +35,16 @@ fn is_out_of_time(refusal: &Refusal) -> bool {
     matches!(refusal, Refusal::DeadlinePassed | Refusal::DeadlineTooFar { .. })
 }
 
+/// Whether the same bytes could run once their ledger has activated a later version. A leader of
+/// 0.2.0 cannot even read them.
+fn is_too_new(action: &Action, refusal: &Refusal) -> bool {
+    match refusal {
+        Refusal::NotActivated { .. } => true,
+        Refusal::Malformed { .. } => action.since() > Version::V3,
+        _ => false,
+    }
+}
+
 /// The encoded request that submits a command, and that command again.
 fn encode_submission(mut signed: Box<Signed>) -> (Vec<u8>, Box<Signed>) {
     let request = Request::Submit(*signed);
@@ -190,29 +200,44 @@ impl Ledger {
         let (action, options) = (&signed.command.action, &self.0.options);
         let is_given_up = action.opens_risk()
             || (options.resend_when_overloaded && matches!(action, Action::Trade { .. }));
-        if refusal == Refusal::Overloaded && is_given_up {
-            return match self.fate_of_shed(&signed.command).await {
-                Some(Fate::NeverRuns) => Err(Failure { refusal: Some(refusal), in_doubt: false }),
-                Some(Fate::Decided(receipt)) => Ok(Response::Receipt(receipt)),
-                None => Err(Failure { refusal: Some(refusal), in_doubt: true }),
-            };
+        if (refusal == Refusal::Overloaded && is_given_up) || is_too_new(action, &refusal) {
+            return self.outwait_copies(&signed.command, refusal).await;
         }
         // No replica can vouch for these: the gateway still has the bytes, and their time is not up.
         if matches!(refusal, Refusal::Overloaded | Refusal::DeadlineTooFar { .. }) {
             return Err(Failure { refusal: Some(refusal), in_doubt: true });
         }
-        if let Some(_turn) = self.inquiry().await {
+        if let Some(turn) = self.inquiry().await {
             if let Some(receipt) = self.signed_receipt(&signed.command).await {
                 return Ok(Response::Receipt(receipt));
             }
             if let Some(direct) = &self.0.direct
                 && let Some(answer) = direct.second_opinion(signed).await
             {
-                return answer;
+                return match answer {
+                    Err(Failure { refusal: Some(it), .. }) if is_too_new(action, &it) => {
+                        drop(turn);
+                        self.outwait_copies(&signed.command, it).await
+                    }
+                    answer => answer,
+                };
             }
         }
         let cause = format_args!("no replica confirms what the gateway says: {refusal}");
         Err(Failure { refusal: Some(Refusal::invalid(cause)), in_doubt: true })
+    }
+
+    /// Holds back a `refusal` of one copy until a replica signs that the gateway's cannot run either.
+    async fn outwait_copies(
+        &self,
+        command: &Command,
+        refusal: Refusal,
+    ) -> Result<Response, Failure> {
+        match self.fate_of_shed(command).await {
+            Some(Fate::NeverRuns) => Err(Failure { refusal: Some(refusal), in_doubt: false }),
+            Some(Fate::Decided(receipt)) => Ok(Response::Receipt(receipt)),
+            None => Err(Failure { refusal: Some(refusal), in_doubt: true }),
+        }
     }
 
     /// The replicas' final answer to the same bytes, which those of any version can give.
