@@ -313,6 +313,7 @@ impl Rebuilt {
 
     fn fill(&mut self, fill: &Fill) {
         assert!(fill.order.is_none_or(|id| !self.void.contains(&id)), "a void order filled");
+        assert!(fill.order.is_none_or(|id| !self.ended.contains(&id)), "an ended order filled");
         self.cash += fill.realised - fill.fee;
         let (size, cost, funding) = self.positions.remove(&fill.market).unwrap_or_default();
         let (size, cost) = (size + fill.size, cost + fill.notional + fill.realised);
