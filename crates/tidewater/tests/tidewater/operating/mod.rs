@@ -1,5 +1,6 @@
 //! The operator's procedures. Each test runs the shell blocks of one section of the docs, as written.
 
+mod audited;
 mod changes;
 pub mod disasters;
 mod founding;

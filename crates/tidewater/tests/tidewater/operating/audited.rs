@@ -1,0 +1,44 @@
+//! An audit after a restore of the venue and the repair of its only link.
+
+use serde_json::json;
+
+use super::disasters::{Repairing, back_up, destroy_disks, restore_and_start};
+use super::*;
+use crate::gateway::web::scrape;
+
+#[tokio::test]
+async fn an_audit_checks_all_since_a_restore_and_names_what_it_could_not() {
+    let rig = Rig::start().await;
+    let ((ann, _), (bob, _)) = (rig.margined("ann", 500).await, rig.margined("bob", 500).await);
+    trade(&ann, &bob, limit(Side::Buy, 10, 100)).await;
+    // A restore makes the records again only from its backup's snapshot on.
+    let client::At { at, value } = rig.client.venue().overview().await.unwrap();
+    for replica in &value.replicas {
+        let index = || scrape(&replica.metrics_address, "snapshot_index");
+        becomes(true, async || index().await > Some(at.number as f64)).await;
+    }
+    back_up(&rig, VENUE).await;
+    destroy_disks(&rig, VENUE);
+    restore_and_start(&rig, VENUE).await;
+    let pause = async || rig.client.venue().risk().await.ok().map(|risk| risk.value.pause);
+    becomes(Some(Some(Pause::Restored)), pause).await;
+    Repairing::begin(&rig, 0).await.end(&rig).await;
+    becomes(Some(None), pause).await;
+    rig.link_becomes_fresh(true).await;
+    trade(&bob, &ann, limit(Side::Buy, 4, 100)).await;
+
+    let report = rig.shell.json("audit").await;
+    let restored = rig.client.venue().overview().await.unwrap().value.restores[0];
+    let first = rig.client.venue().records(restored.kept).next().await.unwrap().number;
+    assert_eq!(report["coverage"]["fills"], 2);
+    assert_eq!(report["states"], json!([{"ledger": "tidewater", "block": first}]));
+    let unchecked = format!("at block {first} was taken as given. What led to it was NOT checked.");
+    assert!(rig.shell.text("audit").await.contains(&unchecked));
+
+    let data = |seat| rig.site().data(Process::Replica(VENUE, ReplicaId(seat)));
+    (0..3).for_each(|seat| drop(fs::remove_file(data(seat).join("records/restored-state"))));
+    let report = rig.shell.json("audit").await;
+    assert_eq!(report["coverage"]["fills"], 0);
+    assert!(report["states"][0]["block"].as_u64().unwrap() > first, "{report}");
+    rig.finish().await;
+}
