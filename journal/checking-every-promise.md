@@ -5,6 +5,7 @@ recorded what clients are told when they use all of them through faults. A model
 
 **On 071e2ba7, no acknowledged command was lost or run twice, and no money was lost or doubled. The two seconds for proofs were missed in two of
 four runs,** both on starved processors. Rehearsals found two bugs, which were fixed before that commit.
+[The second check](#the-second-check) covers what changed afterwards.
 
 ## Method
 
@@ -58,7 +59,7 @@ Counts are from the first four runs together. A name in code is a check in `chec
 | Preferences | A breach or a margin call reaches the webhook, and no alert is false | 12 keepers, and 17 events | Held |
 | Gateway | A shed command never runs | 1,216 that were sent once, got 429, and were not resent | Held |
 | Gateway | A draining gateway answers what it has started, and passes nothing else on | 8 drains. None of 98 unanswered commands was seen to run, and 7 sockets closed with 1001 | Held |
-| Runbook | Replicas and ledgers of both releases run together, and an activation loses nothing | All of the above in the mixed run. Each of 326 refusals of a newer command was definite | Held |
+| Runbook | Replicas and ledgers of both releases run together, and an activation loses nothing | All of the above in the mixed run. Each of 326 refusals of a newer command was definite | Held, but see [the second check](#the-second-check) |
 | Runbook | A standby's folder can be restored, however it stops | The venue and one collateral ledger lost five disks after trading had ended. All 90 accounts had the same positions, choices and holdings | Held |
 
 ## What it found
@@ -68,8 +69,7 @@ Counts are from the first four runs together. A name in code is a check in `chec
 | [A second move took the place of one whose answer was late](bugs/late-move-is-replaced.md) | `moves_arrive_once` objected in the first run of each recorder |
 | A stranger's refused command could push an account's orders and cancels into the next round | The audit reported an order that ran out of turn. Another check had just found the same, and `refuse_strangers` is its fix |
 
-A move still takes its lien's next answer, even one to an earlier release. If that is a refusal, the move's own units end up free with the source.
-[The manual](../docs/accounts.md#moving-funds) says so. To do better, the venue's answers would have to name their requests.
+A move still took its lien's next answer, even one to an earlier release. That was [fixed later](bugs/move-takes-another-answer.md).
 
 A leader that runs 0.2.0 refuses a newer command as `malformed`, and not as `not_activated`.
 
@@ -106,3 +106,39 @@ so the quoter now protects its group at once, and often with a limit that any fi
 - Statements of backing, proven reads, stolen keys, lying gateways, wrong clocks, and replacing a replica.
 - That `seize_first` changes what is seized, that a margin call comes on time, and a family's share of an overloaded leader.
 - That an entry's rest ends with its position was seen only in rehearsals, at most once in each.
+
+## The second check
+
+Revocations, early credits and several fixes came later, so another model that wrote none of them repeated the check. **It found one wrong answer:
+[a command that was refused as too new could run after the activation](bugs/refused-command-runs-after-activation.md).** That model also made the fix in the clients, so the fix has had no independent check.
+
+The recorder is again not in the repository. It ran `checker/`'s traders and checks, a drill through three gateways, and a client with its own judge for each new promise.
+Those judges were not tried on doctored records. Replicas were killed, wiped, paused, throttled and cut off, and a replica was slowed by stopping only its executing thread with `ptrace`.
+The development build had one more line, which logged each early update. The load average was 70 to 250, so the two seconds for proofs were not judged.
+
+| Run | Commit | Faults | The drill's orders served, % | Orders listed | Early updates |
+| --- | --- | --- | --- | --- | --- |
+| Two to four slow followers | 69b966ab; 0d2753f0 | 5; 24 | 100; 94 | 135; 433 | 2,370; 5,826 |
+| The same, founded by 0.2.0, with three ledgers activated under load | 69b966ab; 4d313257 | 32; 31 | 97; 95 | 324; 345 | 6,067; 7,005 |
+| All five slowed, under floods of orders and void cancels | 69b966ab, twice | 18; 17 | 96; 90 | 596; 1,651 | 3,056; 7,122 |
+| The same, with 35,000 orders a second | 0d2753f0 | 13 | 34 | 5,092 | 11,618 |
+| The same, with 90,000 | 3fd787bc, twice | 17; 1 | 7; 27 | 242; 205 | 6,140; 2,461 |
+
+| Promise | Evidence from all nine runs | Verdict |
+| --- | --- | --- |
+| A listed order never runs | None of 9,023 ran. For 3,989 a block was seen to refuse a later copy as revoked, and for 117 under a later leader | Held |
+| Python's refusal of a shed order is true | None of 4,709 was on a feed | Held |
+| Shedding is final within a few commits | At 35,000 orders a second, Python's median was 0.7 s. At 90,000 it was 6.5 s | **Missed in deep overload** |
+| A refusal is definite | 13 commands that were too new ran when resent over plain HTTP, 7 of them after the fix, which leaves the API as it was. After it, none of 9 that Python refused ran, though each was resent, and nor did 34 that the command line refused | **Broken, and now a stated limit** |
+| Feeds have no gap or repeat | 344,000 messages and 7,170 resumes. Feeds at three gateways agreed, with each order and credit once | Held |
+| A move takes only its own answer | `moves_arrive_once`, 1,750 moves | Held |
+| Takers pass only void orders | 661 rounds mixed live orders with cancelled and expired ones. Takers filled 10,367 live ones in order, and passed 69,303 void ones that had yet to be removed | Held |
+| Revoking an agent cancels its groups | In 260 of those rounds no such order filled in a later block, and the other orders stayed live | Held |
+| A proven read needs a recent confirmation of keys | 6,542 reads were proven, with a limit of 3 s. All 24 that began over 5 s into a blackout failed | Held |
+| Real cancels are served in any flood | All 30,357 of Python's ran, as did all of the drill's. In the deepest flood, Python's slowest took 2.2 s | Held |
+
+**Revocations collapse past the rate at which the leader can list them.** The slowed leader shed 60,000 to 80,000 orders a second, and its reads got 20 visits a second.
+If each visit makes one batch's lists, that is 5,000 orders a second. A gateway gives a batch up after 2 s, but its read stays queued, so nearly every list came too late until the flood ended.
+Python's refusals took up to 13 s, and most of the drill's orders never finished. It was not fixed, or tried at full speed.
+
+`checker/` and its doctored tests were clean on seeds 21 to 24 at 3fd787bc, and on seed 25 at 0d2753f0. TypeScript, restores and stolen keys were not in these runs.
