@@ -19,7 +19,7 @@ pub(crate) fn cuts(bytes: &[u8]) {
         if let Ok((loaded, recorder)) = Ledger::<R>::load_parts(vec![bytes])
             && recorder.next_number() > 0
         {
-            assert!(saved(&loaded) == saved(&original(Pair::trading()).ledger), "it has changed");
+            assert!(saved(&loaded) == saved(&original(Pair::waiting()).ledger), "it has changed");
         }
     }
     check(bytes, |pair| pair.venue);
@@ -27,7 +27,7 @@ pub(crate) fn cuts(bytes: &[u8]) {
 }
 
 pub(crate) fn cut_examples() -> Vec<Vec<u8>> {
-    let Pair { mut venue, mut home } = Pair::trading();
+    let Pair { mut venue, mut home } = Pair::waiting();
     vec![venue.ledger.cut(&mut Recorder::default()), home.ledger.cut(&mut Recorder::default())]
 }
 

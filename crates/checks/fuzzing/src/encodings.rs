@@ -12,7 +12,7 @@ use wire::*;
 
 use crate::ledgers::honest_proofs;
 use crate::moves::{home_actions, queries, venue_actions};
-use crate::pair::{LONG, Pair, signer, trade};
+use crate::pair::{LONG, Pair, signer, trade, unsent_order};
 use crate::stories;
 
 pub(crate) fn frames(bytes: &[u8]) {
@@ -61,11 +61,14 @@ fn commands() -> Vec<Signed> {
 
 pub(crate) fn stream_examples() -> Vec<Vec<u8>> {
     let mut venue = Pair::trading().venue;
+    let (orders, replica) = (vec![unsent_order()], signer(LONG));
     let requests = (commands().into_iter().map(Request::Submit))
         .chain(honest_proofs().iter().cloned().map(Request::Deliver))
         .chain([
             Request::Evidence(Evidence::State { from: Stamp(1), records: Selection::All }),
             Request::Log { after: Some((1, 2)) },
+            Request::Revoke { orders: orders.clone(), replicas: vec![replica.public()] },
+            Request::Revoked { orders: orders.clone() },
         ])
         .chain(
             queries()
@@ -80,6 +83,11 @@ pub(crate) fn stream_examples() -> Vec<Vec<u8>> {
     let responses = views.map(|view| Response::View { at, view }).chain([
         Response::Receipt(effects.receipts[0].clone()),
         Response::Update { sequence: 1, at, events: effects.events.clone() },
+        Response::Revoked(SignedRevocations::sign_all(
+            venue.ledger.gate().deployment,
+            &orders,
+            replica,
+        )),
     ]);
     examples.extend(responses.map(|response| encode(&Answer { id: 1, response })));
 

@@ -19,7 +19,7 @@ pub(crate) fn state(bytes: &[u8]) {
 }
 
 pub(crate) fn state_examples() -> Vec<Vec<u8>> {
-    let pair = Pair::trading();
+    let pair = Pair::waiting();
     vec![saved(&pair.venue.ledger), saved(&pair.home.ledger)]
 }
 

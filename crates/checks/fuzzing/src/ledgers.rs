@@ -27,6 +27,8 @@ pub(crate) enum Move {
     Ask(Query),
     /// Several commands in one block.
     Together(Vec<(u8, Action)>),
+    /// A command that arrives one block after its revocation. A fuzzer would never guess its digest.
+    Revoked(u8, Action),
 }
 
 /// Values back to back, as far as they decode.
@@ -61,9 +63,23 @@ fn play<R: Rules>(solo: &mut Solo<R>, step: Move) -> Vec<Receipt> {
         }
         Move::Act(by, action) => vec![(by, action)],
         Move::Together(actions) => actions,
+        Move::Revoked(by, action) => return revoke_and_send(solo, by, action),
     };
     let commands = actions.into_iter().map(|(by, action)| sign(solo, by, action)).collect();
     solo.commit(vec![], commands).receipts
+}
+
+/// Checks that an order does not run once it is listed as revoked. Returns the revocation's receipt.
+fn revoke_and_send<R: Rules>(solo: &mut Solo<R>, by: u8, action: Action) -> Vec<Receipt> {
+    let signed = sign(solo, by, action);
+    let (id, opens_risk) = (signed.command.id(), signed.command.action.opens_risk());
+    let receipts = play(solo, Move::Act(ISSUER, revocation(id)));
+    let listed = solo.ledger.query(&Query::Revoked { orders: vec![id] });
+    let outcome = solo.submit(signed);
+    if opens_risk && listed == Ok(View::Revoked(vec![id])) {
+        assert!(outcome.is_err(), "a revoked order ran");
+    }
+    receipts
 }
 
 pub(crate) fn sign<R: Rules>(solo: &mut Solo<R>, by: u8, action: Action) -> Signed {
@@ -92,8 +108,6 @@ fn check_restores<R: Rules>(ledger: &Ledger<R>) {
 pub(crate) fn messages(bytes: &[u8]) {
     static VENUE: LazyLock<(Solo<venue::Venue>, Solo<Puppet>)> =
         LazyLock::new(|| linked(LedgerId::VENUE, HOME, [(REPORTER, report(100))]));
-    static HOME_LEDGER: LazyLock<(Solo<Collateral>, Solo<Puppet>)> =
-        LazyLock::new(|| linked(HOME, LedgerId::VENUE, funding()));
 
     let said = Vec::from_iter(sequence::<Message>(bytes));
     let (mut venue, mut liar) = VENUE.clone();
@@ -102,11 +116,26 @@ pub(crate) fn messages(bytes: &[u8]) {
     drop(venue.run(signer(LONG), trade(Side::Buy, 1)));
     check_restores(&venue.ledger);
 
-    let (mut home, mut liar) = HOME_LEDGER.clone();
+    let (mut home, mut liar, _) = MOVING.clone();
     liar.say(HOME, said);
     liar.relay_to(&mut home);
     check_restores(&home.ledger);
 }
+
+/// A collateral ledger that awaits the answer to a move, its peer, and the move's deadline.
+static MOVING: LazyLock<(Solo<Collateral>, Solo<Puppet>, Height)> = LazyLock::new(|| {
+    let (mut home, mut venue) = linked(HOME, LedgerId::VENUE, funding());
+    accept(&mut home, LONG, move_to_sub_account());
+    home.wait(DEPLOYMENT.protocol.pace);
+    venue.wait(DEPLOYMENT.protocol.pace);
+    home.commit(vec![], vec![]);
+    home.relay_to(&mut venue);
+    let deadline = venue.received().iter().find_map(|message| match message {
+        Message::MoveRequested { deadline, .. } => Some(*deadline),
+        _ => None,
+    });
+    (home, venue, deadline.expect("the request has arrived"))
+});
 
 /// A ledger after its `opening` moves, and a puppet for its peer. Each has heard the other's version.
 fn linked<R: Rules>(
@@ -150,7 +179,30 @@ pub(crate) fn message_examples() -> Vec<Vec<u8>> {
     // The frame reads these itself, so they never reach the rules as they were sent.
     let joined = Message::SeizuresExecuted { seizures: vec![SeizureId(1), SeizureId(2)] };
     let messages = every_message().into_iter().chain([Message::Runs { version: 5 }, joined]);
-    messages.map(|message| encode(&(&every_message()[0], &message, &message))).collect()
+    let repeated = messages.map(|message| encode(&(&every_message()[0], &message, &message)));
+    repeated.chain([true, false].map(|granted| encode(&answer_to_move(granted)))).collect()
+}
+
+fn answer_to_move(granted: bool) -> [Message; 2] {
+    [
+        Message::MoveAnswered { lien: LIEN, deadline: MOVING.2, granted },
+        Message::Drop { lien: LIEN, amount: Amount::whole(20) },
+    ]
+}
+
+#[test]
+fn the_examples_of_answers_reach_the_waiting_move() {
+    for granted in [true, false] {
+        let (mut home, mut venue, _) = MOVING.clone();
+        venue.say(HOME, answer_to_move(granted));
+        venue.relay_to(&mut home);
+        home.wait(DEPLOYMENT.protocol.pace);
+        home.commit(vec![], vec![]);
+        home.relay_to(&mut venue);
+        let is_moved =
+            |it: &_| matches!(it, Message::Locked { owner, .. } if *owner == *SUB_ACCOUNT);
+        assert_eq!(venue.received().iter().any(is_moved), granted);
+    }
 }
 
 /// A receiver whose rules have been given nothing yet, and honest proofs of what was sent to it.

@@ -35,6 +35,7 @@ pub(crate) fn venue_actions() -> Vec<Action> {
         prefer(Preference::MarginCall { level: Some(Rate::whole(100)) }),
         prefer(Preference::SeizeFirst { asset: Some(ASSET) }),
         Action::ApproveAgent { agent: other, life: Some(Span::hours(1)) },
+        revocation(unsent_order()),
     ];
     actions
         .extend(operations().map(|operation| Action::Operate { operation: Box::new(operation) }));
@@ -109,6 +110,7 @@ pub(crate) fn queries() -> Vec<Query> {
         Query::SubAccounts { parent: account, after: Some(*SUB_ACCOUNT) },
         Query::Preferences { account },
         Query::Versions,
+        Query::Revoked { orders: vec![unsent_order()] },
     ]
 }
 

@@ -56,6 +56,17 @@ impl Pair {
         PAIR.clone()
     }
 
+    /// The same, with what a ledger keeps only for seconds: a revocation and an unanswered move.
+    pub(crate) fn waiting() -> Self {
+        static PAIR: LazyLock<Pair> = LazyLock::new(|| {
+            let mut pair = Pair::trading();
+            accept(&mut pair.venue, ISSUER, revocation(unsent_order()));
+            accept(&mut pair.home, LONG, move_to_sub_account());
+            pair
+        });
+        PAIR.clone()
+    }
+
     pub(crate) fn founded() -> Self {
         Self {
             venue: Solo::found(&DEPLOYMENT, LedgerId::VENUE),
@@ -102,6 +113,19 @@ pub(crate) fn funding() -> impl Iterator<Item = (u8, Action)> {
             Action::Lock { asset: ASSET, amount: Amount::whole(1_000), life: Span::hours(2) };
         [(ISSUER, Action::Mint { asset: ASSET, grants }), (trader, lock)]
     })
+}
+
+pub(crate) fn move_to_sub_account() -> Action {
+    let (amount, life) = (Some(Amount::whole(20)), Some(Span::hours(2)));
+    Action::MoveCollateral { lien: LIEN, to: *SUB_ACCOUNT, amount, life, seize_max: None }
+}
+
+pub(crate) fn unsent_order() -> CommandId {
+    Pair::trading().venue.sign(signer(LONG), trade(Side::Buy, 1)).command.id()
+}
+
+pub(crate) fn revocation(order: CommandId) -> Action {
+    Action::Revoke { orders: vec![Revocation::of(order.deadline, order.digest)] }
 }
 
 pub(crate) fn report(dollars: u64) -> Action {

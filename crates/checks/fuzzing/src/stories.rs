@@ -8,9 +8,17 @@ use crate::pair::*;
 const GROUP: GroupId = GroupId(1);
 const SLIPPAGE: Rate = Rate(50_000);
 
-pub(crate) fn stories() -> [Vec<Step>; 5] {
+pub(crate) fn stories() -> [Vec<Step>; 6] {
     let isolated = SubAccount::isolated(MARKET).key(&signer(LONG).public());
-    [sub_account(*SUB_ACCOUNT), sub_account(isolated), exits(), protected_quotes(), two_markets()]
+    let revoked = vec![Step::Venue(Move::Revoked(SHORT, trade(Side::Sell, 1)))];
+    [
+        sub_account(*SUB_ACCOUNT),
+        sub_account(isolated),
+        exits(),
+        protected_quotes(),
+        two_markets(),
+        revoked,
+    ]
 }
 
 /// All that the stories do in blocks of one command.
