@@ -13,3 +13,13 @@
 **What failed on the way:** Nothing.
 
 **Test:** `a_question_is_not_asked_again_because_its_caller_has_gone`.
+
+## It came back before 0.3.0
+
+At `3fd787bc` the script failed twice: other reads were slow until 32 and 64 s after the client had gone. It passed at `fd0dd896`.
+
+**Cause:** `482f4d3c` woke all who shared an answer at once, where a lock had passed it from one to the next. Each then wrote the account as JSON, which took every thread of the gateway.
+
+**Fix:** Callers copy or render one long list in turn, and one that leaves first costs nothing. Short answers still go to all at once. The slowest other read then took 0.04 s.
+
+**Test:** `a_crowd_that_reads_one_account_occupies_one_thread`.

@@ -122,7 +122,8 @@ impl Reader {
 
     /// Finds room for the answer before writing it, so that a crowd cannot fill memory meanwhile.
     async fn ask(self, ledger: LedgerId, query: Query) -> Rendered {
-        self.render(&*self.read(ledger, query).await?)
+        let upstream = self.gateway.upstream(ledger)?;
+        upstream.query_as(query, self.consistency, |view| self.render(&view)).await?
     }
 
     fn render(&self, At { at, value: view }: &At<View>) -> Rendered {

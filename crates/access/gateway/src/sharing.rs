@@ -98,6 +98,22 @@ impl<K: Clone + Eq + Hash + Send + Sync + 'static, V: Clone + Send + Sync + 'sta
     }
 }
 
+/// Runs one piece of work at a time for each key, so a crowd that wakes together occupies one thread.
+/// The work of a caller that leaves before its turn is never done.
+pub(crate) struct Serial<K: Eq + Hash>(Live<K, tokio::sync::Mutex<()>>);
+
+impl<K: Clone + Eq + Hash> Serial<K> {
+    pub fn new() -> Self {
+        Self(Live::default())
+    }
+
+    pub async fn run<T>(&self, key: K, work: impl FnOnce() -> T) -> T {
+        let Ok(queue) = self.0.get(key, || Ok::<_, Infallible>(Default::default()));
+        let _turn = queue.lock().await;
+        work()
+    }
+}
+
 type Table<K, V> = Mutex<HashMap<K, Weak<Held<K, V>>>>;
 
 /// Values that live as long as somebody holds them.
@@ -188,6 +204,14 @@ mod tests {
                 .unwrap_err();
         }
         assert_eq!(*asked.lock(), 1);
+    }
+
+    #[test]
+    fn work_waits_only_for_its_own_key_and_is_dropped_with_its_caller() {
+        let serial = Serial::new();
+        let meanwhile = || ["key", "other"].map(|key| serial.run(key, || key).now_or_never());
+        assert_eq!(serial.run("key", meanwhile).now_or_never(), Some([None, Some("other")]));
+        assert_eq!(meanwhile(), [Some("key"), Some("other")]);
     }
 
     #[test]

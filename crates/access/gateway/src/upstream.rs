@@ -22,7 +22,7 @@ use crate::limits::*;
 use crate::metrics::{Metrics, of_ledger};
 use crate::proofs::Lanes;
 use crate::quota::Quota;
-use crate::sharing::{Batched, to_its_end};
+use crate::sharing::{Batched, Serial, to_its_end};
 
 /// How often the follower is asked for its status, which tells the ledger's clock.
 const PULSE: Duration = Duration::from_millis(200);
@@ -48,6 +48,7 @@ pub struct Upstream {
     queries: Arc<Semaphore>,
     /// By encoded request.
     long_lists: Batched<Vec<u8>, Result<Arc<At<View>>, Refusal>>,
+    copies: Serial<Vec<u8>>,
     record_connections: Arc<Semaphore>,
     pulse: watch::Receiver<Option<Pulse>>,
     started: Instant,
@@ -87,6 +88,7 @@ impl Upstream {
             quota: Quota::new(),
             queries: Arc::new(Semaphore::new(QUERIES_MAX)),
             long_lists: Batched::new(),
+            copies: Serial::new(),
             record_connections: Arc::new(Semaphore::new(RECORD_CONNECTIONS_MAX)),
             _listening: AbortOnDropHandle::new(tokio::spawn(listen(
                 follower.clone(),
@@ -128,7 +130,22 @@ impl Upstream {
         query: Query,
         consistency: Consistency,
     ) -> Result<At<View>, Refusal> {
-        self.query_shared(query, consistency).await.map(Arc::unwrap_or_clone)
+        self.query_as(query, consistency, Arc::unwrap_or_clone).await
+    }
+
+    /// The same in the form that `copy` gives it. Callers who share a long list copy it one at a time,
+    /// or they would take every thread of the gateway.
+    pub async fn query_as<T>(
+        self: &Arc<Self>,
+        query: Query,
+        consistency: Consistency,
+        copy: impl FnOnce(Arc<At<View>>) -> T,
+    ) -> Result<T, Refusal> {
+        let key = is_long_list(&query).then(|| encode(&query));
+        let answer = self.query_shared(query, consistency).await?;
+        let Some(key) = key else { return Ok(copy(answer)) };
+        let copied = self.copies.run(key, || copy(answer));
+        timeout(PATIENCE, copied).await.map_err(|_| Refusal::Overloaded)
     }
 
     /// The same without a copy. However many ask for one long list, the follower builds it once at
@@ -138,18 +155,9 @@ impl Upstream {
         query: Query,
         consistency: Consistency,
     ) -> Result<Arc<At<View>>, Refusal> {
-        use Query::{Account, Book, Claims, Holdings, Liens, Listings, Margin, Supply};
-        if !matches!(
-            query,
-            Account { .. }
-                | Holdings { .. }
-                | Book { .. }
-                | Claims { .. }
-                | Liens { .. }
-                | Listings
-                | Supply
-                | Margin { .. }
-        ) {
+        if !is_long_list(&query)
+            && !matches!(query, Query::Listings | Query::Supply | Query::Margin { .. })
+        {
             return self.clone().ask(query, consistency).await;
         }
         let key = encode(&(&query, consistency));
@@ -323,4 +331,9 @@ pub(crate) fn refusal_in(response: Response) -> Refusal {
 
 fn misfit() -> Refusal {
     Refusal::unavailable("a replica's answer did not fit the question")
+}
+
+fn is_long_list(query: &Query) -> bool {
+    use Query::{Account, Book, Claims, Holdings, Liens};
+    matches!(query, Account { .. } | Holdings { .. } | Book { .. } | Claims { .. } | Liens { .. })
 }

@@ -143,3 +143,26 @@ async fn a_request_is_answered_though_its_sender_has_closed_its_own_half() {
     assert!(answer.starts_with("HTTP/1.1 200") && answer.ends_with('}'), "{answer:?}");
     rig.finish().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_crowd_that_reads_one_account_occupies_one_thread() {
+    let rig = Rig::start().await;
+    let account = rig.margined("alice", 100).await.0.key();
+    let deployment = Deployment::clone(rig.site().deployment());
+    let gateway = gateway::Gateway::new(host::Host::real(), deployment, 1_024);
+    let copying = std::sync::Arc::new(std::sync::Mutex::new(()));
+    let read = || {
+        let (gateway, copying) = (gateway.clone(), copying.clone());
+        tokio::spawn(async move {
+            let copy = |_| {
+                let _alone = copying.try_lock().expect("no other caller is copying the account");
+                std::thread::sleep(std::time::Duration::from_millis(5));
+            };
+            let consistency = wire::stream::Consistency::Linearizable;
+            gateway.venue().query_as(Query::Account { account }, consistency, copy).await
+        })
+    };
+    let crowd = async || futures::future::try_join_all((0..20).map(|_| read())).await.unwrap();
+    becomes(vec![Ok(()); 20], crowd).await;
+    rig.finish().await;
+}
