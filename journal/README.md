@@ -156,6 +156,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [`worst-day` on separate machines](worst-day-on-separate-machines.md)
 - [Losing a zone, through gateways](losing-a-zone.md)
 - [The standby, the history, an upgrade and failovers at full size](running-for-years.md)
+- [`cascade` and `worst-day` on separate machines, with longer blocks](separate-machines-again.md)
 - [Idling, the audit's cost, and the checks' own time](interfaces-speed.md)
 - [The figures of version 1 of the rules](figures-of-version-1.md)
 - [`cascade` just before 0.2.0](figures-of-0.2.0.md)
