@@ -141,4 +141,5 @@ The development build had one more line, which logged each early update. The loa
 If each visit makes one batch's lists, that is 5,000 orders a second. A gateway gives a batch up after 2 s, but its read stays queued, so nearly every list came too late until the flood ended.
 Python's refusals took up to 13 s, and most of the drill's orders never finished. It was not fixed, or tried at full speed.
 
+A tenth run, with slow followers and 13 faults, was clean on 56e24603.
 `checker/` and its doctored tests were clean on seeds 21 to 24 at 3fd787bc, and on seed 25 at 0d2753f0. TypeScript, restores and stolen keys were not in these runs.
