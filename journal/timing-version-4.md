@@ -32,6 +32,29 @@ A lock's p99 is 0.36 of 0.2.0's by medians and 0.39 by the worst runs, against a
 **Two runs had slower locks than any of `235ef067` below,** which refused 5 to 8% of its orders on another machine.
 In those two, both stages that include a sync grew together. That suggests the shared disk, but syncs were not timed.
 
+## Later runs, without 0.2.0
+
+`948f31a1` keeps the longer gaps between blocks after one quick block, and its drill wakes less often. Its three runs of `cascade` passed and served every order.
+They were on another machine, so the better p99 cannot be credited to those changes. In no second did that disk's writes average over 0.4 ms.
+
+| | `948f31a1` |
+| --- | --- |
+| Lock p99, ms | 48; 37; 41 |
+| Lock p50, ms | 15; 13; 14 |
+| Order p99, ms | 69; 49; 55 |
+| Cancel p99, ms | 57; 40; 48 |
+| Slowest seizure, ms | 782; 774; 774 |
+| Cores of replicas and relays | 16.6; 15.9; 16.2 |
+| Cores of the drill | 4.2; 4.1; 4.2 |
+| A venue replica, MB | 1,758; 1,774; 1,733 |
+| The slowest 1% of locks: committing at their own ledger, ms | 10; 7; 7 |
+| From a venue block to the feed, ms | 30; 22; 24 |
+
+A fourth run, during which statements of backing were taken, passed with a lock p99 of 46 ms. [The other scenarios](../docs/performance.md#the-other-scenarios) ran once each on this machine.
+The host took 250 s from `short-stall` and `mass-breach` together, 72 s from `failover` and `distance`, and about 10 s at most from any other pair.
+These figures were worse than in single runs of `235ef067`: an order in `short-stall` (967 ms against 408), an order in `failover` (31 against 22), its outage (98 against 87), and a lock in `steady` (20 against 18) and in `worst-day --scale 0.5` (184 against 121).
+The last served 87.6%, against 68%. An order took 87 ms in `fivefold`, against 145, and 38 in `lagging-relays`, against 172.
+
 ## An earlier comparison
 
 `cascade` ran as written, in turn on three release builds, each with its own drill. **No run passed.** All served too few orders, and `42fdef3` also missed `seizure_max` and `traffic`.
@@ -87,7 +110,7 @@ The host was noisy, so only the first and third rows can be compared.
 | 20 ms may wait, blocks are overdue later, and no follower is waited for | 88.4 | 170 | 77 | 27 |
 | One arena in the allocator, which took a venue replica from 1,446 to 1,376 MB | 76.3 | 139 | 74 | 112 |
 
-## What binds
+## What bound `235ef067`
 
 These are hundredths of a core from 32 to 44 s, in the second run of `235ef067`: running, and then waiting for a processor. The venue ran 68,000 commands a second.
 
