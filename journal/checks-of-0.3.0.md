@@ -71,3 +71,29 @@ The checksums matched, the archive's demo passed, and the first examples of the 
 
 An interrupted upgrade kills a loaded cluster of the old program, and then kills the new processes six times as they start. In both, the 150 accounts that were compared kept their cash, positions, orders, claims and history.
 The audits were clean, also after a restore from the old program's backup and a repair.
+
+## A second pass, after the speed work
+
+It found a regression, which is fixed. **One seed fails and is not fixed, and the goal of 5,000 seeds was missed again.** The load average was between 30 and 240.
+
+**Scripts.** 275 started at `3fd787bc`, with default settings and their data in memory, and 267 passed unaided at the first try. They include the three with a Rust client of their own.
+The ten obsolete scripts and the eight on stress in 0.2.0 were left out.
+
+| Script | First result | Afterwards |
+| --- | --- | --- |
+| `abandoned-reads-stop-a-gateway` | It failed twice, through [a regression](bugs/abandoned-reads-stop-a-gateway.md#it-came-back-before-030) | Passed three times of three with the fix, `d68d647d` |
+| `market-stays-busy` | A seizure took 7.4 s at a load average of 200, where it allows 4 | 0.81 s at a load average of 31, with `d68d647d`'s program |
+| `j5-overload-through-a-gateway` | Trading stopped for 20 s on a full machine, as it once did for 0.2.0. The stop itself was not traced | Passed with less load |
+| `dust_accounts`, `order_cap_by_dust` | Python hung while ending its own pool of processes | The same runs passed once the stuck worker was killed by hand |
+| `stop_starvation`, `j8-lien-head-damage` | Their set-ups are outdated, as above | Copies that use the new formats pass |
+| `claim_past_the_limit` | It was stopped after 54 s, to free cores | Not settled |
+
+**The simulator.** 952 seeds from 700,000 ran at `3fd787bc`. Seed 700701 fails, also at `d68d647d`. A link is repaired just after its collateral ledger's long outage.
+Both ends then refuse each other's urgent lane with `Backlogged`, and the link has not reopened 29 s later. The cause is not confirmed.
+Limiting `would_lapse_on_arrival` to the venue changed nothing. That leaves `has_room_to_reply` as the collateral ledger's reason, while the venue probably awaits an echo.
+
+**The money search.** 20,020 histories passed at `3fd787bc`: seeds 0 to 1,819 of each of the eleven kinds.
+
+**Fuzzing.** All 22 targets ran at `7fb7fbd4` and found nothing. Each had five minutes, but only half a core or less.
+No example had held a revocation, and no move had awaited the answers that `messages` sent. That commit adds both, also to the saved states.
+`commands`, `messages` and `results` tried only about 10,000 to 13,000 inputs each, and `store` 33,000. The others tried 110,000 to 2.6 million.
