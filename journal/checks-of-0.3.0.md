@@ -91,6 +91,7 @@ The ten obsolete scripts and the eight on stress in 0.2.0 were left out.
 **The simulator.** 952 seeds from 700,000 ran at `3fd787bc`. Seed 700701 fails, also at `d68d647d`. A link is repaired just after its collateral ledger's long outage.
 Both ends then refuse each other's urgent lane with `Backlogged`, and the link has not reopened 29 s later. The cause is not confirmed.
 Limiting `would_lapse_on_arrival` to the venue changed nothing. That leaves `has_room_to_reply` as the collateral ledger's reason, while the venue probably awaits an echo.
+Ten seizures ran just before the freeze, and some seeds set `backlog_max` to 8. A repair resends their results, which would leave no room to take the venue's `Runs`.
 
 **The money search.** 20,020 histories passed at `3fd787bc`: seeds 0 to 1,819 of each of the eleven kinds.
 
