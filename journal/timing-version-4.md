@@ -55,6 +55,25 @@ The host took 250 s from `short-stall` and `mass-breach` together, 72 s from `fa
 These figures were worse than in single runs of `235ef067`: an order in `short-stall` (967 ms against 408), an order in `failover` (31 against 22), its outage (98 against 87), and a lock in `steady` (20 against 18) and in `worst-day --scale 0.5` (184 against 121).
 The last served 87.6%, against 68%. An order took 87 ms in `fivefold`, against 145, and 38 in `lagging-relays`, against 172.
 
+## Memory, and the disk
+
+The guess was that memory had risen because a large block's events were shrunk in place. `59d75e0c` copies them again, and **that gained nothing.** The cause of the rise is unknown.
+These runs of `e62df154`, which has that change, were on a third machine. All passed and served every order. [The docs](../docs/performance.md#the-headline) have their other figures.
+
+| | `e62df154` |
+| --- | --- |
+| A venue replica, MB | 1,747; 1,948; 1,830 |
+| Lock p99, ms | 46; 46; 120 |
+| The slowest 1% of locks: committing at their own ledger, ms | 9; 9; 66 |
+| From a venue block to the feed, ms | 28; 28; 66 |
+| The disk's busiest 5 s, MB/s | 564; 535; 551 |
+| The mean write in its slowest 5 s, ms | 0.3; 0.3; 2.4 |
+| The mean flush in its slowest 5 s, ms | 0.17; 0.13; 0.66 |
+| Host, s | 19; 1; 13 |
+
+The disk's figures are from `/proc/diskstats`. The third run wrote no more than the others, but its disk was slow from about 41 to 56 s, and its locks waited in the same stages as in the slow runs of `3fd787bc`.
+That is one run's evidence that the shared disk makes the slow runs. Why the disk slowed is not known.
+
 ## An earlier comparison
 
 `cascade` ran as written, in turn on three release builds, each with its own drill. **No run passed.** All served too few orders, and `42fdef3` also missed `seizure_max` and `traffic`.
