@@ -73,7 +73,7 @@ impl Cluster {
     pub(crate) fn new(world: &World, setup: &Setup, logbook: &Logbook) -> Self {
         world.set_delay(setup.delay.clone());
         let stage = Stage::new(setup, logbook);
-        let installed = if setup.has_upgrade { Version::V3 } else { Version::CURRENT };
+        let installed = setup.first_version;
         let mut cluster = Self {
             world: world.clone(),
             logbook: logbook.clone(),
@@ -107,7 +107,7 @@ impl Cluster {
         if setup.has_latecomer {
             cluster.add_actor("latecomer", Job::User, actors::latecomer);
         }
-        if setup.has_upgrade {
+        if setup.has_upgrade() {
             cluster.add_actor("activators", Job::User, actors::activators);
         }
         cluster.add_actor("verifier", Job::User, actors::verifier);

@@ -15,7 +15,7 @@ impl Cluster {
     /// Called once a tick, until the storm ends.
     pub(crate) fn roll_out(&mut self) {
         let now = self.world.now();
-        if !self.setup.has_upgrade || now < INSTALLED_AT {
+        if !self.setup.has_upgrade() || now < INSTALLED_AT {
             return;
         }
         self.installed.set(Version::CURRENT);

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use fixtures::{key, key_set};
 use host::Random;
-use wire::{Deployment, LedgerId, Market, MarketId, Protocol, ReplicaInfo, SecretKey, Span};
+use wire::{
+    Deployment, LedgerId, Market, MarketId, Protocol, ReplicaInfo, SecretKey, Span, Version,
+};
 
 use crate::logbook::Seat;
 
@@ -34,11 +36,15 @@ pub(crate) struct Setup {
     pub(crate) has_latecomer: bool,
     /// Whether a price crashes once the faults have healed, so far that the operators must confirm it.
     pub(crate) has_last_crash: bool,
-    /// Whether the ledgers begin at version 3, and are upgraded amid the faults.
-    pub(crate) has_upgrade: bool,
+    /// The ledgers begin at this version. From an old one they are upgraded amid the faults.
+    pub(crate) first_version: Version,
 }
 
 impl Setup {
+    pub(crate) fn has_upgrade(&self) -> bool {
+        self.first_version < Version::CURRENT
+    }
+
     pub(crate) fn draw(seed: u64) -> Self {
         // The world draws from `seed` itself.
         let random = Random::from_seed(!seed);
@@ -66,7 +72,11 @@ impl Setup {
             seed,
             has_latecomer,
             has_last_crash: seed % 16 == 5,
-            has_upgrade: seed % 32 == 27,
+            first_version: match seed % 32 {
+                27 => Version::V3,
+                11 => Version::V4,
+                _ => Version::CURRENT,
+            },
             has_repairs: disasters < 3 && !has_latecomer,
             has_restores: disasters < 2 && !has_latecomer,
             deployment: Arc::new(deployment),

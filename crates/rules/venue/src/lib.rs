@@ -38,6 +38,7 @@ mod shards;
 mod sorting;
 mod standing;
 mod state;
+mod stored;
 mod sub_accounts;
 mod trading;
 mod venue;

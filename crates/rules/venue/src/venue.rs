@@ -2,7 +2,6 @@
 
 use std::{io, thread};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::{Context, Listed, Reading, Rules, Uncounted};
 use wire::{
     Action, Command, Deployment, Downtime, Event, Key, LedgerId, Message, Outcome, Pause, Query,
@@ -28,7 +27,7 @@ use crate::trading::scratch::Scratch;
 const EVENTS_KEPT_MAX: usize = 1 << 16;
 
 /// The venue's whole state. All but its tables is cheap to clone.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone)]
 pub struct Venue {
     pub(crate) shared: Shared,
     pub(crate) traders: Traders,
@@ -39,9 +38,7 @@ pub struct Venue {
     pub(crate) allowance: Allowance,
     /// Room for a block's events, which stays in the cache. They are then copied to a list of just
     /// their size, since feeds keep it.
-    #[borsh(skip)]
     pub(crate) events: Vec<Event>,
-    #[borsh(skip)]
     pub(crate) scratch: Scratch,
 }
 
@@ -70,6 +67,7 @@ impl Rules for Venue {
         inbox: &[(LedgerId, Message)],
         commands: &[&Command],
     ) -> Vec<Outcome> {
+        self.shared.version = context.version;
         self.expect_work(context, inbox, commands);
         self.events.append(&mut context.events);
         std::mem::swap(&mut self.events, &mut context.events);
@@ -119,6 +117,7 @@ impl Rules for Venue {
     }
 
     fn time_outage(&mut self, context: &Context, commands: &[&Command]) -> Uncounted {
+        self.shared.version = context.version;
         self.read_clocks(context, commands)
     }
 

@@ -1,7 +1,7 @@
 //! The rules that a version changed in code that also runs earlier versions. A logged block must
 //! replay as it first ran, so each such rule keeps both forms, and asks [`Version::has`] which applies.
 //!
-//! The live venue has no such branches: earlier versions run on the frozen venues.
+//! The live venue runs versions 4 and 5. Earlier ones run on the frozen venues.
 
 use std::cell::RefCell;
 use std::panic::Location;
@@ -31,6 +31,64 @@ macro_rules! changes {
 }
 
 changes! {
+    V5 {
+        // Commands and orders.
+        /// A command is authorised once, as it starts, and gets one result for each instruction.
+        AuthorisedOnce,
+        /// An approval that is refused holds up no later command of its account.
+        RefusedAgentsHoldNothing,
+        /// An agent's orders end in the same way, however its approval ends.
+        AgentsEndAlike,
+        /// No order of a group fills once the group is cancelled.
+        CancelledGroupsStop,
+        /// A group's cancellation takes and counts only the orders that it ends.
+        GroupsEndLiveOrders,
+        /// A bracket's legs cover all that its entry fills.
+        BracketsStayCovered,
+        /// Legs that have yet to open count toward the deposit and the limits on orders.
+        LegsAreReserved,
+        /// An order that is amended or fired is checked as a new one is.
+        OneCheckOfOrders,
+        /// Waiting moves count toward the limit on an owner's liens.
+        MovesCountAsLiens,
+
+        // Seizures.
+        /// Units whose price is unsure pay only what sound claims cannot.
+        UnsureUnitsPayLast,
+        /// What unsure units raise frees nothing until their price is accepted.
+        UnsureCashIsHeld,
+        /// A claim or a seizure that may be lost to expiry adds nothing to solvency.
+        SealedClaims,
+        /// No lien goes home while a debt rests on a doubtful seizure elsewhere.
+        DoubtfulSeizuresAreCovered,
+
+        // Links and clocks.
+        /// Any echo that lowers the bound on a ledger's height is taken.
+        EveryEchoBounds,
+        /// No minority of reporters' clocks decides how long an outage was.
+        OutagesNeedAgreement,
+
+        // Repairs and restores.
+        /// A repaired link reopens, whatever is queued at either end.
+        RepairedLinksReopen,
+        /// A repair values forgotten seizures and payouts at what they were worth.
+        RepairKeepsValues,
+        /// A repair leaves no loss that the operators have not accepted.
+        RepairNamesLosses,
+        /// A restored ledger frees nothing that the venue may still count.
+        RestoredUnitsWait,
+        /// A repair pays a sub-account only on a ledger that knows sub-accounts.
+        RepairChecksVersions,
+
+        // Funding and the fund.
+        /// Only orders that others could trade with move the funding rate.
+        FundingFromTradableOrders,
+        /// Equal winners are repaid equally.
+        EqualRepayment,
+        /// A liquidation's fee spends no value that is in doubt.
+        FeesSpareDoubt,
+    }
+
     V4 {
         /// A statement whose link freezes in the same block proves no height, so it writes off no claim.
         FreezeProvesNothing,

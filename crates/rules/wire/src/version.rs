@@ -17,9 +17,11 @@ impl Version {
     pub const V2: Self = Self(2);
     /// The rules of release 0.2.0.
     pub const V3: Self = Self(3);
+    /// The rules of release 0.3.0.
     pub const V4: Self = Self(4);
+    pub const V5: Self = Self(5);
     /// The newest that this program knows.
-    pub const CURRENT: Self = Self::V4;
+    pub const CURRENT: Self = Self::V5;
 
     pub const fn number(self) -> u16 {
         self.0

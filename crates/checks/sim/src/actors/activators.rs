@@ -1,5 +1,5 @@
-//! The operators, who activate version 4 on each ledger at its own time, and again if a restore
-//! undoes that. They begin before the replicas are all upgraded.
+//! The operators, who activate each newer version on each ledger at its own time, and again if a
+//! restore undoes that. They begin before the replicas are all upgraded.
 
 use host::Host;
 use wire::{LedgerId, Operation, Version};
@@ -14,13 +14,15 @@ pub(crate) async fn activators(host: Host, stage: Stage) {
 }
 
 async fn activate(user: User, ledger: LedgerId) {
-    let version = Version::V4;
     dawdle(&user.random, 6_000).await;
     loop {
         let is_last_look = !user.stage.is_open();
-        match user.ledger(ledger).versions().await.map(|it| it.value.active == version.number()) {
-            Ok(true) if is_last_look => return,
-            Ok(false) => _ = send(user.clone(), ledger, Operation::Activate { version }).await,
+        match user.ledger(ledger).versions().await.map(|it| Version::try_from(it.value.active + 1))
+        {
+            Ok(Err(_)) if is_last_look => return,
+            Ok(Ok(version)) => {
+                _ = send(user.clone(), ledger, Operation::Activate { version }).await
+            }
             _ => {}
         }
         dawdle(&user.random, 500).await;

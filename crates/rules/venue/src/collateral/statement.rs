@@ -86,7 +86,7 @@ impl Repairs {
             let stated = Stated { cash_max: repair.cash_max, ..Stated::default() };
             self.of(repair.peer).arriving = Some(stated);
         }
-        if context.upgraded_from.is_some() {
+        if context.upgraded_from.is_some_and(|from| from < wire::Version::V4) {
             self.note_applied_epochs(context);
         }
     }

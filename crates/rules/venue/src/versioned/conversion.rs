@@ -96,6 +96,7 @@ fn closings(old: &venue_v3::Venue, venue: &Venue) -> Vec<Closing> {
 fn shared(old: &venue_v3::Venue) -> Shared {
     let current = &old.sweep.current;
     Shared {
+        version: wire::Version::V4,
         now: old.now,
         terms: old.terms.clone(),
         links: links(&old.links),

@@ -23,6 +23,7 @@ pub enum Versioned {
     V1(Box<venue_v1::Venue>),
     /// Versions 2 and 3, which share a layout.
     V3(Box<venue_v3::Venue>),
+    /// Versions 4 and 5.
     V4(Box<Venue>),
 }
 
