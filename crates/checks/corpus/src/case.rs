@@ -86,8 +86,13 @@ impl Input {
     pub(crate) fn context(&self, interruption: &Interruption) -> Context {
         let Self { block, version, allowance, restored, held, .. } = *self;
         let Interruption { interrupted, downtime, .. } = *interruption;
-        let peer =
-            |&(ledger, bound, backlogged)| Peer { ledger, bound, backlogged, ..Peer::default() };
+        let peer = |&(ledger, bound, backlogged)| Peer {
+            ledger,
+            bound,
+            backlogged,
+            version,
+            ..Peer::default()
+        };
         let mut peers = Vec::from_iter(self.peers.iter().map(peer));
         for (peer, signed) in peers.iter_mut().zip(&interruption.peers) {
             (peer.seen, peer.term) = *signed;

@@ -2,7 +2,7 @@
 //!
 //! A case is a run of blocks that a test made, with a digest of the outputs and the state after each.
 //! The digests are written by the released program: `scripts/record-corpus` builds this crate
-//! against commit 8ab3d3f. So nothing here may use what that commit lacks.
+//! against commit 7ec0a142. So nothing here may use what that commit lacks.
 
 mod case;
 mod recording;

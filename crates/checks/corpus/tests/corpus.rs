@@ -1,5 +1,5 @@
-//! Today's code against what the releases made of the same blocks: 708256d for version 2, and
-//! 8ab3d3f for version 3.
+//! Today's code against what the releases made of the same blocks: 708256d for version 2,
+//! 8ab3d3f for version 3, and 7ec0a142 for version 4.
 
 use std::process::Command;
 use std::{fs, thread};
@@ -10,7 +10,7 @@ use wire::{Change, with_forced};
 type Replay = tidewater_corpus::Replay<venue::Versioned, collateral::Collateral>;
 
 /// The cases that tell the two forms of each changed rule apart.
-const CHANGES: [&str; 2] = ["v2/changes", "v3/changes"];
+const CHANGES: [&str; 3] = ["v2/changes", "v3/changes", "v4/changes"];
 
 /// The cases in one archive, with their names.
 fn unpack(archive: &str) -> Vec<(String, Case)> {
@@ -57,6 +57,16 @@ fn version_3_replays_exactly() {
 #[test]
 fn version_3_replays_exactly_with_a_restart_after_each_block() {
     assert_exact("v3/sample", Restarts::AfterEachStep);
+}
+
+#[test]
+fn version_4_replays_exactly() {
+    assert_exact("v4/sample", Restarts::Never);
+}
+
+#[test]
+fn version_4_replays_exactly_with_a_restart_after_each_block() {
+    assert_exact("v4/sample", Restarts::AfterEachStep);
 }
 
 #[test]
