@@ -68,7 +68,7 @@ fn operations() -> [Operation; 15] {
         Operation::SetMarketStatus { market: MARKET, status: MarketStatus::Halted },
         Operation::Delist { market: MARKET, price: Price::whole(100) },
         Operation::ConfirmPrice { of: Priced::Market { market: MARKET }, price: Price::whole(40) },
-        Operation::Activate { version: Version::V4 },
+        Operation::Activate { version: Version::CURRENT },
         Operation::ConfirmReplicas { identities: key_set("identity", LedgerId::VENUE) },
         Operation::SuspendLink { peer: HOME },
         Operation::RepairLink {

@@ -263,17 +263,18 @@ fn audit_chaos(seed: u64, chaos: &mut Chaos) -> Result<Coverage, String> {
     Ok(whole.coverage)
 }
 
-/// The `first` ledgers activate version 4 long before the `rest`. Gives what happened in between.
+/// The `first` ledgers activate `version` long before the `rest`. Gives what happened in between.
 fn audit_mixed(
     seed: u64,
     chaos: &mut Chaos,
+    version: Version,
     first: &[LedgerId],
     rest: &[LedgerId],
 ) -> Result<Coverage, String> {
     let mut activate_and_run = |ledgers: &[LedgerId], steps| {
         for ledger in ledgers {
-            chaos.world.upgrade(*ledger);
-            chaos.world.operate(*ledger, Operation::Activate { version: Version::V4 }).unwrap();
+            chaos.world.upgrade_to(*ledger, version);
+            chaos.world.operate(*ledger, Operation::Activate { version }).unwrap();
         }
         (0..steps).for_each(|_| chaos.step());
         chaos.world.tape.audit()
@@ -346,14 +347,37 @@ fn random_histories_are_clean_through_restores_and_repairs() {
 #[test]
 fn random_histories_are_clean_while_only_the_venue_runs_version_4() {
     audit_seeds(|seed| {
-        audit_mixed(seed, &mut Chaos::found(seed, Version::V3), &[VENUE], &[FIRST, SECOND])
+        audit_mixed(
+            seed,
+            &mut Chaos::found(seed, Version::V3),
+            Version::V4,
+            &[VENUE],
+            &[FIRST, SECOND],
+        )
     });
 }
 
 #[test]
 fn random_histories_are_clean_while_only_the_collateral_ledgers_run_version_4() {
     audit_seeds(|seed| {
-        audit_mixed(seed, &mut Chaos::found(seed, Version::V3), &[FIRST, SECOND], &[VENUE])
+        audit_mixed(
+            seed,
+            &mut Chaos::found(seed, Version::V3),
+            Version::V4,
+            &[FIRST, SECOND],
+            &[VENUE],
+        )
+    });
+}
+
+#[test]
+fn random_histories_are_clean_while_only_some_ledgers_run_version_5() {
+    audit_seeds(|seed| {
+        let chaos = &mut Chaos::found(seed, if seed % 3 == 0 { Version::V3 } else { Version::V4 });
+        match seed % 2 {
+            0 => audit_mixed(seed, chaos, Version::V5, &[VENUE], &[FIRST, SECOND]),
+            _ => audit_mixed(seed, chaos, Version::V5, &[FIRST, SECOND], &[VENUE]),
+        }
     });
 }
 

@@ -156,9 +156,13 @@ impl World {
 
     /// From now on, `ledger` runs the current rules.
     pub fn upgrade(&mut self, ledger: LedgerId) {
+        self.upgrade_to(ledger, Version::CURRENT);
+    }
+
+    pub fn upgrade_to(&mut self, ledger: LedgerId, version: Version) {
         match ledger {
-            VENUE => self.venue.version = Version::CURRENT,
-            _ => self.collateral[ledger.index() - 1].version = Version::CURRENT,
+            VENUE => self.venue.version = version,
+            _ => self.collateral[ledger.index() - 1].version = version,
         }
     }
 

@@ -87,7 +87,7 @@ pub enum Change {
         plan: PathBuf,
     },
     /// Run the next version of the rules, once all five replicas support it. It cannot be undone
-    #[command(after_help = "Example:\n  tidewater operator propose … activate 4")]
+    #[command(after_help = "Example:\n  tidewater operator propose … activate 5")]
     Activate {
         /// The version's number
         version: u16,

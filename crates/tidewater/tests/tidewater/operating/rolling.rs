@@ -1,7 +1,7 @@
-//! A rolling upgrade from the real release 0.2.0, under load.
+//! Rolling upgrades from the real releases, under load.
 //!
-//! `TIDEWATER_RELEASED` names that program, which `.ci/run` builds. Ferrow, the relay and the maker
-//! run it throughout.
+//! `TIDEWATER_RELEASES` names the folder of their programs, which `.ci/run` builds. Ferrow, the relay
+//! and the maker run the release throughout.
 
 use std::cell::Cell;
 use std::path::PathBuf;
@@ -28,14 +28,26 @@ const GATEWAY: Process = Process::Gateway(0);
 struct Upgrade {
     rig: Rig,
     old: PathBuf,
+    /// The release's version of the rules, and the one that is activated.
+    from: Version,
+    to: Version,
     /// How often each trader has locked, traded and released.
     rounds: [Cell<u64>; 4],
 }
 
 #[tokio::test]
-#[ignore = "needs TIDEWATER_RELEASED, the program of release 0.2.0"]
-async fn ledgers_of_the_release_are_upgraded_and_activated_while_they_trade() {
-    let upgrade = Upgrade::found().await;
+#[ignore = "needs the program of release 0.2.0, in TIDEWATER_RELEASES"]
+async fn ledgers_of_0_2_0_are_upgraded_and_activated_while_they_trade() {
+    upgrade_while_trading(Upgrade::found("8ab3d3f9", Version::V3).await).await;
+}
+
+#[tokio::test]
+#[ignore = "needs the program of release 0.3.0, in TIDEWATER_RELEASES"]
+async fn ledgers_of_0_3_0_are_upgraded_and_activated_while_they_trade() {
+    upgrade_while_trading(Upgrade::found("7ec0a142", Version::V4).await).await;
+}
+
+async fn upgrade_while_trading(upgrade: Upgrade) {
     tokio::select! {
         () = upgrade.conduct() => {}
         _ = join_all((0..upgrade.rounds.len()).map(|it| upgrade.keep_trading(it))) => {}
@@ -45,8 +57,10 @@ async fn ledgers_of_the_release_are_upgraded_and_activated_while_they_trade() {
 }
 
 impl Upgrade {
-    async fn found() -> Self {
-        let old = std::env::var("TIDEWATER_RELEASED").expect("TIDEWATER_RELEASED");
+    async fn found(commit: &str, from: Version) -> Self {
+        let releases = std::env::var("TIDEWATER_RELEASES").expect("TIDEWATER_RELEASES");
+        let old = format!("{releases}/tidewater-{commit}");
+        let to = Version::try_from(from.number() + 1).unwrap();
         let (turn, folder, shell) = (turn().await, KeptOnFailure::new(), Shell::new());
         let mut up = shell.program(&old);
         up.args("up --json --ledgers 2 --no-oracle --no-maker --data".split(' '))
@@ -58,38 +72,45 @@ impl Upgrade {
         assert!(up.wait().await.unwrap().success());
         let cluster = Cluster::open(folder.path(), old.as_ref()).unwrap();
         let rig = Rig::around(cluster, folder, turn).await;
-        Self { rig, old: old.into(), rounds: Default::default() }
+        Self { rig, old: old.into(), from, to, rounds: Default::default() }
     }
 
     async fn conduct(&self) {
         let (rig, old, new) = (&self.rig, &*self.old, Path::new(PROGRAM));
-        let old_oracle = self.start_oracle(old);
+        let [from, to, newest] = [self.from, self.to, Version::CURRENT].map(Version::number);
+        let [upgraded, released] = [newest, from].map(|supported| [supported; KEYS]);
+        let mut _oracle = self.start_oracle(old);
         [GATEWAY, Process::Maker].into_iter().for_each(|it| rig.cluster.start(it).unwrap());
         self.trading_goes_on().await;
 
         for ledger in [SALTMARSH, VENUE] {
             self.roll(ledger).await;
         }
-        rig.shell.fails("standby --ledger ferrow --data other", 1, "replica_not_upgraded").await;
+        if self.from < Version::V4 {
+            rig.shell
+                .fails("standby --ledger ferrow --data other", 1, "replica_not_upgraded")
+                .await;
+        }
         let standby = Standby::start(rig, VENUE, "standby").await;
         standby.passes(rig, "checked_block").await;
         self.succeeds(old, "audit").await;
         assert_eq!(
             self.versions().await,
-            json!([[3, [4, 4, 4, 4, 4]], [3, [4, 4, 4, 4, 4]], [3, [3, 3, 3, 3, 3]]])
+            json!([[from, upgraded], [from, upgraded], [from, released]])
         );
         rig.cluster.stop([GATEWAY]).await;
         rig.cluster.start_with(new, GATEWAY).unwrap();
         becomes(vec!["upgrade_unfinished".to_owned(); 2], || findings(&rig.shell, "")).await;
 
         self.activate_amid_crashes(SALTMARSH).await;
-        self.assert_refused(VENUE, "a majority of the").await;
-        let _oracle = self.start_oracle(new);
-        drop(old_oracle);
+        if self.to.changes_reports() {
+            self.assert_refused(VENUE, "a majority of the").await;
+            _oracle = self.start_oracle(new);
+        }
         self.activate_amid_crashes(VENUE).await;
         assert_eq!(
             self.versions().await,
-            json!([[4, [4, 4, 4, 4, 4]], [4, [4, 4, 4, 4, 4]], [3, [3, 3, 3, 3, 3]]])
+            json!([[to, upgraded], [to, upgraded], [from, released]])
         );
 
         standby.passes(rig, "checked_block").await;
@@ -152,7 +173,7 @@ impl Upgrade {
             replicas.iter().for_each(|it| rig.cluster.start_with(PROGRAM.as_ref(), *it).unwrap());
         };
         let operators = rig.site().operators(ledger).unwrap();
-        let activation = Operation::Activate { version: Version::V4 };
+        let activation = Operation::Activate { version: self.to };
         let signed = rig.ledger(ledger).sign_operation(&operators, activation).await.unwrap();
         let replicas = rig.leader_first(ledger).await;
         let submit = async || rig.ledger(ledger).submit(signed.clone()).await.map(|it| it.outcome);
@@ -185,7 +206,8 @@ impl Upgrade {
         fs::remove_dir_all(rig.site().data(process)).unwrap();
         rig.cluster.start(process).unwrap();
         let log = || fs::read_to_string(rig.site().log(process)).unwrap();
-        becomes(true, async || log().contains("it runs version 4")).await;
+        let cause = format!("it runs version {}", self.to.number());
+        becomes(true, async || log().contains(&cause)).await;
         becomes(vec!["replica_not_upgraded".to_owned()], || findings(&rig.shell, "")).await;
         rig.cluster.kill(process);
         self.rejoin(VENUE, 2, PROGRAM.as_ref()).await;
@@ -194,6 +216,9 @@ impl Upgrade {
     async fn assert_refused(&self, ledger: LedgerId, reason: &str) {
         convene(&self.rig, ledger);
         let propose = runbook("Upgrade a ledger").next();
+        let [newest, to] =
+            [Version::CURRENT, self.to].map(|it| format!("activate {}", it.number()));
+        let propose = &propose.replace(&newest, &to);
         run(&self.rig.shell, propose, &machine(&self.rig, ledger, 0)).await;
         let refusal = sign_and_submit(&self.rig).await.unwrap_err();
         assert!(refusal.contains(reason), "{refusal}");

@@ -246,14 +246,15 @@ fn check_margin_call(venue: &Ledger<Versioned>, account: &Account, called: Optio
     assert!(was_called || !is_low || venue.rules().has_work(), "no call in block {}", at.number);
 }
 
-/// Histories take turns at plain running, restores, and each order of activating version 4.
+/// Histories take turns at plain running, restores, and each order of activating the newest version.
 fn audit_firms(seed: u64) -> Result<Coverage, String> {
-    let chaos = &mut Chaos::with_firms(seed, if seed % 6 < 4 { Version::V4 } else { Version::V3 });
+    let chaos =
+        &mut Chaos::with_firms(seed, if seed % 6 < 4 { Version::CURRENT } else { Version::V3 });
     let coverage = match seed % 6 {
         0 | 1 => audit_chaos(seed, chaos),
         2 | 3 => audit_disasters(seed, chaos),
-        4 => audit_mixed(seed, chaos, &[VENUE, FIRST], &[SECOND]),
-        _ => audit_mixed(seed, chaos, &[FIRST, SECOND], &[VENUE]),
+        4 => audit_mixed(seed, chaos, Version::CURRENT, &[VENUE, FIRST], &[SECOND]),
+        _ => audit_mixed(seed, chaos, Version::CURRENT, &[FIRST, SECOND], &[VENUE]),
     }?;
     let (tape, mut best, mut calls) = (&chaos.world.tape, BTreeMap::new(), BTreeMap::new());
     replay(tape, VENUE, |record, venue| {
