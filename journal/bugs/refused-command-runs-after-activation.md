@@ -14,7 +14,7 @@ and whatever the gateway said at first. The other two still call `malformed` an 
 
 **Cost:** That refusal takes until the deadline, which is 3 to 20 s by default.
 
-**What remains:** The API's own answer has not changed, so a program with no client must [wait out the deadline](../../docs/api.md#errors) itself.
+**What remained:** The API's own answer, which was [fixed later](api-called-a-too-new-command-refused.md) with the second option below.
 
 | Option that lost, by reasoning | Why |
 | --- | --- |

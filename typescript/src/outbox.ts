@@ -72,7 +72,7 @@ function judge(entry: Entry, message: FeedMessage): [Fate, Report?] {
     const isDropped = opensRisk(action) && !entry.isInDoubt;
     return [Fate.TurnedAway, isDropped ? { type: "dropped", wasOnlyShed: true } : undefined];
   }
-  if (retry === "resend") return [Fate.GivenUp];
+  if (retry === "resend" && reason.code !== "not_activated") return [Fate.GivenUp];
   return [Fate.TurnedAway, entry.isInDoubt ? unknown : { type: "refused", reason }];
 }
 

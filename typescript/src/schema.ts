@@ -6578,7 +6578,7 @@ export interface operations {
                     "application/json": components["schemas"]["Problem"];
                 };
             };
-            /** @description Its deadline is too far off for it to run yet */
+            /** @description It cannot run yet: its deadline is too far off, or its version is not active */
             425: {
                 headers: {
                     [name: string]: unknown;

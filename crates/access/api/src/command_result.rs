@@ -31,7 +31,7 @@ impl CommandResult {
             Ok(Receipt { block, stamp, outcome: Err(refusal) }) => {
                 Self::Failed(Problem::decided(refusal, block, stamp))
             }
-            Err(refusal) => Self::Failed(refusal.into()),
+            Err(refusal) => Self::Failed(Problem::undecided(refusal)),
         }
     }
 
@@ -41,4 +41,11 @@ impl CommandResult {
             Self::Failed(problem) => problem.status(),
         }
     }
+}
+
+#[test]
+fn a_command_that_is_too_new_is_not_called_refused() {
+    let result = CommandResult::of(Err(Refusal::NotActivated { needed: 5, active: 4 }));
+    assert_eq!(result.status(), StatusCode::TOO_EARLY);
+    assert_eq!(serde_json::to_value(result).unwrap()["retry"], "resend");
 }

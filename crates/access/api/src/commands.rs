@@ -82,7 +82,7 @@ async fn clock(State(gateway): State<Gateway>, LedgerPath(ledger): LedgerPath) -
     (status = OK, body = Accepted),
     (status = CONFLICT, body = Problem, description = "The ledger refused it, for good"),
     (status = GONE, body = Problem, description = "Its deadline is too old to say whether it ran"),
-    (status = 425, body = Problem, description = "Its deadline is too far off for it to run yet"),
+    (status = 425, body = Problem, description = "It cannot run yet: its deadline is too far off, or its version is not active"),
 ))]
 async fn submit(
     State(gateway): State<Gateway>,

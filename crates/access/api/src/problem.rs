@@ -78,6 +78,15 @@ impl Problem {
         }
     }
 
+    /// The answer to one copy of a command, which no block has decided.
+    pub fn undecided(refusal: Refusal) -> Self {
+        match refusal {
+            // No refusal: any copy can run once the version is activated.
+            Refusal::NotActivated { .. } => Self { retry: Retry::Resend, ..refusal.into() },
+            _ => refusal.into(),
+        }
+    }
+
     /// Says that what the history did not find may be in these segments.
     pub fn given_absent(mut self, absent: &[AbsentSegments]) -> Self {
         if let (Cause::Fault { message, .. }, [_, ..]) = (&mut *self.error, absent) {
@@ -99,6 +108,9 @@ impl Problem {
             }
             Cause::Refusal(Refusal::OutcomeForgotten) => StatusCode::GONE,
             Cause::Refusal(Refusal::DeadlineTooFar { .. }) => StatusCode::TOO_EARLY,
+            Cause::Refusal(Refusal::NotActivated { .. }) if matches!(self.retry, Retry::Resend) => {
+                StatusCode::TOO_EARLY
+            }
             Cause::Refusal(Refusal::Overloaded) => StatusCode::TOO_MANY_REQUESTS,
             Cause::Refusal(refusal) if refusal.is_retryable() => StatusCode::SERVICE_UNAVAILABLE,
             Cause::Refusal(_) => StatusCode::BAD_REQUEST,

@@ -36,7 +36,7 @@ fn is_out_of_time(refusal: &Refusal) -> bool {
 }
 
 /// Whether the same bytes could run once their ledger has activated a later version. A leader of
-/// 0.2.0 cannot even read them.
+/// an earlier release cannot even read them.
 fn is_too_new(action: &Action, refusal: &Refusal) -> bool {
     match refusal {
         Refusal::NotActivated { .. } => true,
@@ -107,8 +107,30 @@ impl Ledger {
             Err(Failure { refusal, in_doubt: true }) => {
                 Err(Refusal::unavailable(self.error(refusal)))
             }
+            Err(Failure { refusal: Some(it), .. }) if is_too_new(&signed.command.action, &it) => {
+                Box::pin(self.answer_too_new(&signed.command, it)).await
+            }
             Err(Failure { refusal, in_doubt: false }) => Err(self.error(refusal).into_refusal()),
         }
+    }
+
+    /// A command that is too new runs if its ledger activates a version in time. So its sender is
+    /// told to resend it, until the ledger says that it has expired.
+    async fn answer_too_new(
+        &self,
+        command: &Command,
+        refusal: Refusal,
+    ) -> Result<Receipt, Refusal> {
+        if self.now().await.is_ok_and(|now| now > command.deadline)
+            && let Some(_turn) = self.inquiry().await
+            && let Some(receipt) = self.signed_receipt(command).await
+        {
+            return Ok(receipt);
+        }
+        Err(match refusal {
+            Refusal::NotActivated { .. } => refusal,
+            unreadable => Refusal::unavailable(self.error(Some(unreadable))),
+        })
     }
 
     /// The command is boxed because an `async fn` keeps room for every copy of its arguments.
@@ -123,6 +145,9 @@ impl Ledger {
                 && Box::pin(self.is_revoked(&signed.command)).await)
         {
             answer = Box::pin(self.confirm(&signed, refusal)).await;
+        } else if let Err(Failure { refusal: Some(refusal), in_doubt }) = &mut answer {
+            // The caller still has the bytes.
+            *in_doubt |= holder == Holder::Caller && is_too_new(&signed.command.action, refusal);
         }
         if let Ok(Response::Receipt(Receipt { outcome: Err(refusal), .. }))
         | Err(Failure { refusal: Some(refusal), .. }) = &answer

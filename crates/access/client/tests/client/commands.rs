@@ -70,6 +70,39 @@ async fn a_deadline_too_far_is_a_refusal_only_if_nobody_can_send_the_command_aga
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_command_that_is_too_new_is_refused_only_if_nobody_can_send_it_again() {
+    let replicas = Scripted::start().await;
+    let venue = replicas.connect(Options::default());
+    let too_new = Refusal::NotActivated { needed: 5, active: 4 };
+    replicas.script().refusals = vec![too_new.clone(); 2];
+    assert_eq!(venue.execute(&trader(), ACTION).await, Err(too_new.into()));
+
+    let early = venue.submit(venue.sign(&trader(), ACTION).await.unwrap()).await;
+    let Err(Error::Unknown { signed, .. }) = early else { panic!("{early:?}") };
+    assert_eq!(venue.submit(*signed).await.unwrap().outcome, Ok(Done::Accepted));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forwarded_command_that_is_too_new_stays_open_until_it_expires() {
+    let replicas = Scripted::start().await;
+    let venue = replicas.connect(Options::default());
+    let (from, to) = (trader().public(), trader().public());
+    let too_new = Refusal::NotActivated { needed: 4, active: 3 };
+    let unreadable = Refusal::Malformed { cause: "an unknown variant".into() };
+    for (refusal, code) in [(too_new, "not_activated"), (unreadable, "unavailable")] {
+        let action = Action::TransferCash { from, to, value: Usd::whole(1) };
+        let signed = venue.sign(&trader(), action).await.unwrap();
+        replicas.script().refusals = vec![refusal; 2];
+        assert_eq!(venue.forward_command(signed.clone()).await.unwrap_err().code(), code);
+
+        tokio::time::sleep(signed.command.deadline.since(venue.now().await.unwrap()).into()).await;
+        tokio::time::sleep(1_000 * MS).await;
+        let receipt = venue.forward_command(signed).await.unwrap();
+        assert_eq!(receipt.outcome, Err(Refusal::DeadlinePassed));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_command_that_was_sent_before_is_never_called_shed_or_unsent() {
     let replicas = Scripted::start().await;
     let options = Options { resend_when_overloaded: false, ..Options::default() };
@@ -120,7 +153,7 @@ async fn a_report_is_signed_in_the_form_that_the_venue_takes() {
     let (venue, report) =
         (replicas.connect(Options::default()), Action::Report { markets: vec![], assets: vec![] });
     for (active, mark, is_timed) in
-        [(None, None, false), (Some(3), Some(4), false), (Some(4), Some(4), true)]
+        [(None, None, false), (Some(3), Some(5), false), (Some(4), Some(5), true)]
     {
         replicas.script().active_version = active;
         sleep(500 * MS).await;
