@@ -14,6 +14,7 @@ import * as format from "./format.js";
 import { usePolled } from "./live.js";
 import { describe } from "./notices.js";
 import { Choice, Panel, Table } from "./parts.js";
+import { SteadyButton } from "./steady-button.js";
 
 export function Activity() {
   const { value, trouble } = useDesk().account;
@@ -55,12 +56,11 @@ function Command({
 }) {
   const { sender, approvedUntil } = useDesk();
   return (
-    <button
+    <SteadyButton
+      label={label}
       disabled={!approvedUntil || sender.isBusy(title)}
       onClick={() => sender.send(title, run)}
-    >
-      {label}
-    </button>
+    />
   );
 }
 
@@ -131,6 +131,12 @@ function Orders() {
   const open = account.value?.orders.toSorted((a, b) => b.id - a.id);
   return (
     <>
+      {/* Above the rows, it stays still while orders come and go. */}
+      {open && open.length > 0 && (
+        <p class="buttons">
+          <Command label="Cancel all" title="Cancel all" run={() => cancel()} />
+        </p>
+      )}
       <Table
         rows={open}
         id={(it) => it.id}
@@ -156,11 +162,6 @@ function Orders() {
           ),
         }}
       />
-      {open && open.length > 1 && (
-        <p class="buttons">
-          <Command label="Cancel all" title="Cancel all" run={() => cancel()} />
-        </p>
-      )}
       {amended && <Amendment open={amended} onClose={() => setAmended(undefined)} />}
     </>
   );

@@ -3,8 +3,8 @@
 import { type AssetId, type LienWhereabouts, microseconds } from "../src/index.js";
 import { useDesk } from "./desk.js";
 import * as format from "./format.js";
-import { Panel, Shell, Table } from "./parts.js";
-import { keeperCommand } from "./setup.js";
+import { Panel, Table } from "./parts.js";
+import { OwnersCommand, keeperCommand } from "./setup.js";
 
 function Stage({ claim, link_fresh, in_flight }: LienWhereabouts) {
   if (!claim) return <span class="badge">not proven</span>;
@@ -74,7 +74,7 @@ export function Liens() {
             To renew from here, run this where the owner's key is. It allows renewals and nothing
             else.
           </p>
-          <Shell lines={[keeperCommand(session.agent, unkept.map(nameOf))]} />
+          <OwnersCommand line={keeperCommand(session.agent, unkept.map(nameOf))} />
         </div>
       )}
     </Panel>

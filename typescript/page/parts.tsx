@@ -136,8 +136,8 @@ export function Table<Row>({ rows, id, columns, whenEmpty }: TableProps<Row>) {
 }
 
 /** Only a name that is plain goes into a command as it is, since a gateway may have made it up. */
-export function shellWord(name: string): string {
-  return /^\w[\w.-]*$/.test(name) ? name : "ASSET";
+export function shellWord(name: string, placeholder = "ASSET"): string {
+  return /^\w[\w.-]*$/.test(name) ? name : placeholder;
 }
 
 /** Commands for the trader's own terminal. */

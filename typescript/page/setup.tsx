@@ -2,6 +2,7 @@
 
 import { useState } from "preact/hooks";
 import { messageOf } from "../src/errors.js";
+import { subAccountOf } from "../src/sub-accounts.js";
 import { useDesk } from "./desk.js";
 import * as format from "./format.js";
 import { Shell, shellWord } from "./parts.js";
@@ -13,6 +14,21 @@ function agentCommand(key: string): string {
 /** With no budget, a keeper can only renew. */
 export function keeperCommand(key: string, assets: string[]): string {
   return `tidewater keeper approve ${key} ${assets.map((it) => `${shellWord(it)}=0`).join(" ")}`;
+}
+
+/** What `--sub` calls the open account, if it is a sub-account. */
+function useSubAccountName(): string | undefined {
+  const { session, marketOf } = useDesk();
+  const sub = session.account && subAccountOf(session.account);
+  if (!sub) return undefined;
+  if (sub.market === undefined) return String(sub.number);
+  return `${shellWord(marketOf(sub.market)?.name ?? "", "MARKET")}:${sub.number}`;
+}
+
+/** A command that the owner runs for the open account. */
+export function OwnersCommand({ line }: { line: string }) {
+  const sub = useSubAccountName();
+  return <Shell lines={[sub ? `${line} --sub ${sub}` : line]} />;
 }
 
 export function Setup() {
@@ -29,7 +45,7 @@ export function Setup() {
           Run this where the owner's key is. The browser can then place orders, but never move
           funds.
         </p>
-        <Shell lines={[agentCommand(session.agent)]} />
+        <OwnersCommand line={agentCommand(session.agent)} />
       </div>
     </section>
   );
@@ -89,10 +105,13 @@ function Welcome() {
 
 export function AccountMenu() {
   const { session, approvedUntil } = useDesk();
+  const sub = useSubAccountName();
   if (!session.account) return null;
   return (
     <details class="menu">
-      <summary aria-label="Account">tw{session.account.slice(0, 6)}…</summary>
+      <summary aria-label="Account">
+        tw{session.account.slice(0, 6)}…{sub && `, sub-account ${sub}`}
+      </summary>
       <div>
         <p>
           Account <code>{session.account}</code>
@@ -103,7 +122,7 @@ export function AccountMenu() {
               This browser may trade until {format.dateTime(approvedUntil)}. To stop it from
               elsewhere:
             </p>
-            <Shell lines={[`tidewater agent ${session.agent} --revoke`]} />
+            <OwnersCommand line={`tidewater agent ${session.agent} --revoke`} />
           </>
         )}
         <button onClick={() => void session.signOut()}>

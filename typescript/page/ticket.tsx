@@ -32,7 +32,8 @@ interface Draft {
   trigger: string;
   takeProfit: string;
   stopLoss: string;
-  reduceOnly: boolean;
+  /** Until the trader sets it, only stops and take-profits are reduce-only. */
+  reduceOnly?: boolean;
   postOnly: boolean;
 }
 
@@ -44,9 +45,10 @@ const BLANK: Draft = {
   trigger: "",
   takeProfit: "",
   stopLoss: "",
-  reduceOnly: false,
   postOnly: false,
 };
+
+const isHeld = (type: Draft["type"]) => type === "stop" || type === "take_profit";
 
 /** Such a trigger would trade at once, which is seldom what its author meant. */
 export function requireNotReached(
@@ -98,13 +100,13 @@ function orderOf(draft: Draft, market: Market, mark: Price | null | undefined): 
 
 export function Ticket({ market, picked }: { market: Market; picked?: { price: Price } }) {
   const { session, sender, prices, approvedUntil } = useDesk();
-  const [draft, setDraft] = useState(BLANK);
+  const [typed, setDraft] = useState(BLANK);
+  const draft = { ...typed, reduceOnly: typed.reduceOnly ?? isHeld(typed.type) };
   const edit = (change: Partial<Draft>) => setDraft((it) => ({ ...it, ...change }));
   useEffect(() => picked && edit({ type: "limit", price: picked.price }), [picked]);
 
   const { type, side } = draft;
   const mark = prices.value?.marks.get(market.id);
-  const isHeld = (type: Draft["type"]) => type === "stop" || type === "take_profit";
   let order: Order | undefined, mistake: string | undefined;
   try {
     const isFilledIn =
@@ -139,7 +141,7 @@ export function Ticket({ market, picked }: { market: Market; picked?: { price: P
       label="Type"
       options={TYPES}
       value={type}
-      onChange={(type) => edit({ type, reduceOnly: isHeld(type) })}
+      onChange={(type) => edit({ type, reduceOnly: typed.reduceOnly || undefined })}
     />
   );
   return (

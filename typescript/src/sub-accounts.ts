@@ -29,6 +29,14 @@ export function subAccountKey(parent: Key, number = 0, market?: MarketId): Key {
   }
 }
 
+/** The number and any market that a sub-account's key shows, or nothing for any other key. */
+export function subAccountOf(key: Key): { number: number; market?: MarketId } | undefined {
+  if (!key.startsWith(TAG, FAMILY_DIGITS)) return undefined;
+  const rest = key.slice(FAMILY_DIGITS + TAG.length);
+  const [number, market] = [parseInt(rest.slice(0, 4), 16), parseInt(rest.slice(4, 8), 16)];
+  return market === U16_MAX ? { number } : { number, market };
+}
+
 export function isParent(key: Key, account: Key): boolean {
   return account.startsWith(key.slice(0, FAMILY_DIGITS) + TAG);
 }

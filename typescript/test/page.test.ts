@@ -11,7 +11,7 @@ import { type TestContext, after, test } from "node:test";
 import { type Locator, type Page, chromium } from "playwright-core";
 import { parseTyped } from "../page/format.js";
 import { PAGE_FOLDER, buildPage } from "../scripts/page.js";
-import { type Listings, SecretKey, addressOf, orders } from "../src/index.js";
+import { type Listings, SecretKey, addressOf, orders, subAccountKey } from "../src/index.js";
 import { Cluster, eventually, patiently } from "./cluster.js";
 
 const executablePath = process.env.CHROMIUM ?? execSync("command -v chromium").toString().trim();
@@ -179,6 +179,90 @@ test("an entry with a bracket gets both legs, which end with its position", asyn
   await button(page, "Positions (1)").click();
   assert.match(await resultOf(page, () => button(page, "Close").click()), /Filled 0.1/);
   assert.deepEqual((await client.account()).orders, []);
+});
+
+/** Clicks a row's button, and the same spot again as soon as that row has gone. */
+async function clickTwice(page: Page, target: Locator): Promise<string> {
+  await target.evaluate((first) => {
+    new MutationObserver((_, observer) => {
+      if (first.isConnected) return;
+      observer.disconnect();
+      const { x, y } = (first as HTMLElement).dataset;
+      (document.elementFromPoint(Number(x), Number(y)) as HTMLElement).click();
+    }).observe(document.body, { childList: true, subtree: true });
+    first.addEventListener("click", (event) => {
+      const { x, y } = event as MouseEvent;
+      Object.assign((first as HTMLElement).dataset, { x, y });
+    });
+  });
+  const result = await resultOf(page, () => target.click());
+  await target.waitFor({ state: "detached" });
+  return result;
+}
+
+test("a second click does not reach the row that has moved under it", async (context) => {
+  const page = await visit(context);
+  const { client } = await signIn(page);
+  const inRow = (hasText: string, name: string) => button(page.locator("tr", { hasText }), name);
+  // The page's commands run in order, so this follows whatever a second click has sent.
+  const placeStop = async (trigger: string) => {
+    await field(page, "Trigger").fill(trigger);
+    assert.match(await resultOf(page, () => buy(page, "0.1")), /0.1 is open/);
+    return client.account();
+  };
+  await button(page, "Stop").click();
+  for (const market of [0, 1])
+    await patiently(() => client.order(orders.market(market, "buy", "0.1")));
+  await button(page, "Positions (2)").click();
+  assert.match(await clickTwice(page, inRow("BTC", "Close")), /Filled 0.1/);
+  assert.equal((await placeStop("800000")).positions.length, 1);
+
+  await placeStop("900000");
+  await button(page, "Open orders (2)").click();
+  assert.match(await clickTwice(page, inRow("900,000", "Cancel")), /Cancelled 1 order/);
+  assert.equal((await placeStop("700000")).orders.length, 2);
+});
+
+test("the commands for a sub-account approve the browser for it alone", async (context) => {
+  const { key, file, client } = await cluster.trader();
+  for (const [name, account] of [
+    ["1", subAccountKey(key.publicKey, 1)],
+    ["ETH:2", subAccountKey(key.publicKey, 2, 1)],
+  ] as const) {
+    const page = await visit(context);
+    const run = async (within: Locator) =>
+      cluster.shell(await within.locator("pre").innerText(), file);
+    await cluster.shell(`tidewater lock SALT 500 --sub ${name}`, file);
+    await openAccount(page, await addressOf(account));
+    await see(page, "Let this browser trade");
+    await run(panel(page, "Set up"));
+    await run(panel(page, "Liens"));
+    assert.deepEqual((await client.account()).agents, []);
+    assert.deepEqual((await client.collateral()).keepers, []);
+    const child = await cluster.client({ account });
+    assert.equal((await child.collateral()).keepers.length, 1);
+    assert.equal((await child.account()).agents.length, 1);
+
+    await page.locator("summary", { hasText: `sub-account ${name}` }).click();
+    await run(page.locator("details"));
+    assert.deepEqual((await child.account()).agents, []);
+  }
+});
+
+test("a ticked Reduce only outlasts a change of type, and a stop's default does not", async (context) => {
+  const page = await visit(context);
+  const box = page.getByRole("checkbox", { name: "Reduce only" });
+  const isTickedAfter = async (choice: Locator, shown: string) => {
+    await choice.click();
+    await field(page, shown).waitFor();
+    return box.isChecked();
+  };
+  assert.ok(await isTickedAfter(button(page, "Stop"), "Trigger"));
+  const bid = page.getByRole("group", { name: "Bids" }).getByRole("button").first();
+  assert.ok(!(await isTickedAfter(bid, "Price")));
+  await button(page, "Market").click();
+  await box.check();
+  assert.ok(await isTickedAfter(button(page, "Limit"), "Price"));
 });
 
 test("a number is read as people type it, or refused", () => {
