@@ -74,10 +74,8 @@ fn ledgers_are_upgraded_and_activated_amid_faults() {
     assert!(summary.counts["operation Activate"] >= 15 && summary.counts["restores"] > 0);
 }
 
-/// A known issue: each end refuses the other's proofs as backlogged.
 #[test]
-#[should_panic = "the repaired link stayed closed"]
 fn a_link_reopens_when_it_is_repaired_just_after_a_long_outage() {
-    let failures = run_many([700_701].into_iter(), 1, |_| true).failures;
-    assert!(failures.is_empty(), "the repaired link stayed closed");
+    let failures = run_many([700_701, 770_494].into_iter(), 1, |_| true).failures;
+    assert_eq!(failures.first_key_value(), None);
 }

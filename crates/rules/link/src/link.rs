@@ -122,8 +122,11 @@ impl Link {
         }
     }
 
-    /// Whether fewer than `backlog_max` replies would be unacknowledged before the proof's urgent
-    /// messages, if it has any. Its own acknowledgements count, so a newer checkpoint makes room.
+    /// Whether fewer than `backlog_max` replies would be unacknowledged before the proof's seizures,
+    /// if it has any. Its own acknowledgements count, so a newer checkpoint makes room.
+    ///
+    /// No other message may wait for room. A repaired venue acknowledges nothing until its urgent lane
+    /// has been applied and [echoed](Self::lacks_echo), and it sends no seizure before that.
     fn has_room_to_reply(&self, proposed: &LightClient, proof: &Proof) -> bool {
         if self.peer() != LedgerId::VENUE || proof.run.lane != URGENT_LANE {
             return true;
@@ -132,7 +135,9 @@ impl Link {
         let taken = proposed.lanes[urgent].size();
         let unanswered = taken.saturating_sub(self.inbox.lanes[urgent].size());
         let waiting = self.outbox.replies.past(proof.certificate.checkpoint.cursors[urgent].size);
-        proof.run.end() <= taken || waiting as u64 + unanswered < self.protocol.backlog_max
+        let is_seizure = |it: &Payload| matches!(it.message(), Ok(Message::Seize { .. }));
+        waiting as u64 + unanswered < self.protocol.backlog_max
+            || !proposed.unapplied(proof).unwrap_or_default().iter().any(is_seizure)
     }
 
     /// Whether the proof's locks would go straight home, for want of an echo since an outage of unknown
