@@ -6,12 +6,9 @@ use futures::future::join_all;
 use serde::Serialize;
 use tokio::time::timeout;
 use wire::stream::{Consistency, Request, Response};
-use wire::{Query, Refusal, Versions, View};
+use wire::{Query, Refusal, Version, View};
 
 use crate::{Endpoint, Ledger};
-
-/// Release 0.2.0 cannot read the question.
-const UNABLE_TO_SAY: Versions = Versions { active: 3, supported: 3 };
 
 /// What each of a ledger's replicas says of versions.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -48,19 +45,29 @@ impl Ledger {
         let ask = async |at: Endpoint| {
             let connection = self.redialer().dialer().open(&at).await.ok()?;
             match connection.call(&request).await? {
-                Response::View { view: View::Versions(versions), .. } => Some(versions),
-                Response::Refused(Refusal::Malformed { .. }) if !self.uses_gateway() => {
-                    Some(UNABLE_TO_SAY)
+                Response::View { view: View::Versions(it), .. } => {
+                    Some((Some(it.active), it.supported))
                 }
-                _ => None,
+                _ if self.uses_gateway() => None,
+                // Release 0.2.0 cannot read that question, and 0.3.0 cannot read the next.
+                Response::Refused(Refusal::Malformed { .. }) => {
+                    Some((Some(Version::V3.number()), Version::V3.number()))
+                }
+                _ => match connection.call(&Request::Supported).await? {
+                    Response::Supported(version) => Some((None, version)),
+                    Response::Refused(Refusal::Malformed { .. }) => {
+                        Some((None, Version::V4.number()))
+                    }
+                    _ => None,
+                },
             }
         };
         let answers = join_all(self.endpoints().into_iter().map(|at| timeout(within, ask(at))));
         let answers = Vec::from_iter(answers.await.into_iter().map(|it| it.ok().flatten()));
         let of_replicas = answers.iter().filter(|_| !self.uses_gateway());
         VersionSurvey {
-            active: answers.iter().flatten().map(|it| it.active).max(),
-            supported: of_replicas.map(|it| it.map(|it| it.supported)).collect(),
+            active: answers.iter().flatten().filter_map(|(active, _)| *active).max(),
+            supported: of_replicas.map(|it| it.map(|(_, supported)| supported)).collect(),
         }
     }
 }

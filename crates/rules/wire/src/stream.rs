@@ -144,6 +144,8 @@ pub enum Request {
     Revoke { orders: Vec<CommandId>, replicas: Vec<Key> },
     /// To a replica of the venue. Answered by `Revoked`, whose lists name those that can never run.
     Revoked { orders: Vec<CommandId> },
+    /// To a replica, even one that has no state. Answered by `Supported`.
+    Supported,
 }
 
 /// What can be asked of a ledger's certified state. `docs/state-format.md` has the answers' bytes.
@@ -325,6 +327,8 @@ pub enum Response {
         newest: Option<(BlockInfo, Stamp)>,
     },
     Revoked(Vec<SignedRevocations>),
+    /// The newest version of the rules that the replica can run.
+    Supported(u16),
 }
 
 impl Response {

@@ -271,6 +271,7 @@ impl Session {
             | Request::Forward { .. }
             | Request::State
             | Request::RestoredExport
+            | Request::Supported
             | Request::Log { .. }
             | Request::Summaries { .. } => {
                 return Err(Refusal::invalid("only a replica answers that"));

@@ -195,6 +195,9 @@ impl Session {
                 reply.refuse(Refusal::invalid("Forward must come before Hello"))
             }
             Request::Status => reply.send(Response::Status(node.describe())),
+            Request::Supported => {
+                reply.send(Response::Supported(node.config.options.version_max.number()))
+            }
             Request::Submit(signed) if self.is_behind && signed.command.action.opens_risk() => {
                 reply.refuse(Refusal::Overloaded)
             }

@@ -28,9 +28,9 @@ const GATEWAY: Process = Process::Gateway(0);
 struct Upgrade {
     rig: Rig,
     old: PathBuf,
-    /// The release's version of the rules, and the one that is activated.
+    /// The release's version of the rules, and the next to activate.
     from: Version,
-    to: Version,
+    next: Cell<Version>,
     /// How often each trader has locked, traded and released.
     rounds: [Cell<u64>; 4],
 }
@@ -60,7 +60,7 @@ impl Upgrade {
     async fn found(commit: &str, from: Version) -> Self {
         let releases = std::env::var("TIDEWATER_RELEASES").expect("TIDEWATER_RELEASES");
         let old = format!("{releases}/tidewater-{commit}");
-        let to = Version::try_from(from.number() + 1).unwrap();
+        let next = Cell::new(Version::try_from(from.number() + 1).unwrap());
         let (turn, folder, shell) = (turn().await, KeptOnFailure::new(), Shell::new());
         let mut up = shell.program(&old);
         up.args("up --json --ledgers 2 --no-oracle --no-maker --data".split(' '))
@@ -72,12 +72,12 @@ impl Upgrade {
         assert!(up.wait().await.unwrap().success());
         let cluster = Cluster::open(folder.path(), old.as_ref()).unwrap();
         let rig = Rig::around(cluster, folder, turn).await;
-        Self { rig, old: old.into(), from, to, rounds: Default::default() }
+        Self { rig, old: old.into(), from, next, rounds: Default::default() }
     }
 
     async fn conduct(&self) {
         let (rig, old, new) = (&self.rig, &*self.old, Path::new(PROGRAM));
-        let [from, to, newest] = [self.from, self.to, Version::CURRENT].map(Version::number);
+        let [from, newest] = [self.from, Version::CURRENT].map(Version::number);
         let [upgraded, released] = [newest, from].map(|supported| [supported; KEYS]);
         let mut _oracle = self.start_oracle(old);
         [GATEWAY, Process::Maker].into_iter().for_each(|it| rig.cluster.start(it).unwrap());
@@ -102,15 +102,18 @@ impl Upgrade {
         rig.cluster.start_with(new, GATEWAY).unwrap();
         becomes(vec!["upgrade_unfinished".to_owned(); 2], || findings(&rig.shell, "")).await;
 
-        self.activate_amid_crashes(SALTMARSH).await;
-        if self.to.changes_reports() {
-            self.assert_refused(VENUE, "a majority of the").await;
-            _oracle = self.start_oracle(new);
+        for version in from + 1..=newest {
+            self.next.set(version.try_into().unwrap());
+            self.activate_amid_crashes(SALTMARSH).await;
+            if self.next.get().changes_reports() {
+                self.assert_refused(VENUE, "a majority of the").await;
+                _oracle = self.start_oracle(new);
+            }
+            self.activate_amid_crashes(VENUE).await;
         }
-        self.activate_amid_crashes(VENUE).await;
         assert_eq!(
             self.versions().await,
-            json!([[to, upgraded], [to, upgraded], [from, released]])
+            json!([[newest, upgraded], [newest, upgraded], [from, released]])
         );
 
         standby.passes(rig, "checked_block").await;
@@ -173,7 +176,7 @@ impl Upgrade {
             replicas.iter().for_each(|it| rig.cluster.start_with(PROGRAM.as_ref(), *it).unwrap());
         };
         let operators = rig.site().operators(ledger).unwrap();
-        let activation = Operation::Activate { version: self.to };
+        let activation = Operation::Activate { version: self.next.get() };
         let signed = rig.ledger(ledger).sign_operation(&operators, activation).await.unwrap();
         let replicas = rig.leader_first(ledger).await;
         let submit = async || rig.ledger(ledger).submit(signed.clone()).await.map(|it| it.outcome);
@@ -206,7 +209,7 @@ impl Upgrade {
         fs::remove_dir_all(rig.site().data(process)).unwrap();
         rig.cluster.start(process).unwrap();
         let log = || fs::read_to_string(rig.site().log(process)).unwrap();
-        let cause = format!("it runs version {}", self.to.number());
+        let cause = format!("it runs version {}", Version::CURRENT.number());
         becomes(true, async || log().contains(&cause)).await;
         becomes(vec!["replica_not_upgraded".to_owned()], || findings(&rig.shell, "")).await;
         rig.cluster.kill(process);
@@ -216,9 +219,9 @@ impl Upgrade {
     async fn assert_refused(&self, ledger: LedgerId, reason: &str) {
         convene(&self.rig, ledger);
         let propose = runbook("Upgrade a ledger").next();
-        let [newest, to] =
-            [Version::CURRENT, self.to].map(|it| format!("activate {}", it.number()));
-        let propose = &propose.replace(&newest, &to);
+        let [newest, next] =
+            [Version::CURRENT, self.next.get()].map(|it| format!("activate {}", it.number()));
+        let propose = &propose.replace(&newest, &next);
         run(&self.rig.shell, propose, &machine(&self.rig, ledger, 0)).await;
         let refusal = sign_and_submit(&self.rig).await.unwrap_err();
         assert!(refusal.contains(reason), "{refusal}");
