@@ -87,6 +87,14 @@ changes! {
         EqualRepayment,
         /// A liquidation's fee spends no value that is in doubt.
         FeesSpareDoubt,
+        /// Nobody is written down for a debt that held units will pay.
+        WriteDownsCountHeldUnits,
+        /// After an outage, bankruptcies and write-downs wait for the prices that they depend on.
+        LossesAwaitPrices,
+        /// Units that no report has vouched for pay for no close, and free no sound lien.
+        UnreportedUnitsCoverNothing,
+        /// A write-down takes no cash that a seizure raised.
+        WriteDownsTakeOnlyGains,
     }
 
     V4 {
