@@ -292,6 +292,24 @@ tests:
           - { labels: '{alertname="TidewaterHistoryUpkeepFailing"}', value: 1 }
           - { labels: '{alertname="TidewaterHistoryBackupOld"}', value: 1 }
 
+  - name: a backup that hangs from the start is an alert, and one that is daily or not asked for is not
+    interval: 1m
+    input_series:
+      - series: tidewater_gateway_history_upkeep_due_seconds{instance="hung"}
+        values: 1x30
+      - series: tidewater_gateway_history_upkeep_due_seconds{instance="daily"}
+        values: 1 86400x29
+      - series: tidewater_gateway_history_upkeep_due_seconds{instance="none"}
+        values: 0x30
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 14m
+        exp_samples: []
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 17m
+        exp_samples:
+          - { labels: '{alertname="TidewaterHistoryUpkeepOverdue", instance="hung"}', value: 1 }
+
   - name: replicas that are cut off do not count toward a majority
     interval: 5s
     input_series:

@@ -320,6 +320,13 @@ groups:
         annotations:
           summary: "The history at {{ $labels.instance }} keeps failing to {{ $labels.task }}"
           action: "The gateway's log gives the cause. Check its disk and that of its backup."
+      # This also covers a round that hangs, one that has never succeeded, and rounds that are far apart.
+      - alert: TidewaterHistoryUpkeepOverdue
+        expr: time() - (tidewater_gateway_history_upkeep_due_seconds > 0) > 900
+        labels: { severity: critical }
+        annotations:
+          summary: "Backing up or dropping the history at {{ $labels.instance }} is {{ $value | humanizeDuration }} overdue"
+          action: "Check that the backup's disk is mounted and answers. If a round has failed, the gateway's log gives the cause."
       - alert: TidewaterHistoryBackupOld
         expr: time() - (tidewater_gateway_history_backup_seconds > 0) > on () group_left min(max by (ledger) (tidewater_history_kept_seconds)) / 2
         for: 5m

@@ -30,8 +30,9 @@ pub struct Metrics {
     pub(crate) history_bytes: ByWord<Gauge>,
     pub(crate) history_unsealed: Gauge,
     pub(crate) history_backed_up: Gauge,
+    pub(crate) history_upkeep_due: Gauge,
     pub(crate) history_upkeep_failures: ByWord<Counter>,
-    /// Reads of the history that met damage, or a statement that does not add up.
+    /// Reads and backups of the history that met damage, or a statement that does not add up.
     pub history_damaged: Counter,
     /// Commands, proofs and messages that were refused without reaching a ledger's log.
     pub junk: Counter,
@@ -152,6 +153,12 @@ impl Default for Metrics {
                 to,
                 "history_backup_seconds",
                 "The Unix time of this process's last whole backup",
+                Gauge::default(),
+            ),
+            history_upkeep_due: add(
+                to,
+                "history_upkeep_due_seconds",
+                "The Unix time when backing up and dropping is next due. Only a round that succeeds moves it",
                 Gauge::default(),
             ),
             history_upkeep_failures: add(

@@ -98,6 +98,15 @@ impl Chain {
         }))
     }
 
+    /// Reads every row.
+    pub fn check(self, database: &Connection) -> Result<(), Error> {
+        let mut next = Some(vec![]);
+        while let Some(key) = next {
+            next = self.up_to(database, &key)?.next;
+        }
+        Ok(())
+    }
+
     pub fn put(
         self,
         batch: &Connection,

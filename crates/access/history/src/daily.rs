@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
-use crate::segments::sync_folder;
+use crate::durable;
 
 pub const FOLDER: &str = "backing";
 pub const EXTENSION: &str = "backing";
@@ -22,10 +22,13 @@ pub(crate) fn copy_missing(from: &Path, to: &Path) -> io::Result<()> {
         if copy.extension().is_some_and(|it| it == EXTENSION) && !copy.try_exists()? {
             let draft = copy.with_extension("copying");
             fs::copy(entry.path(), &draft)?;
-            File::open(&draft)?.sync_all()?;
+            durable::sync_and_evict(&File::open(&draft)?)?;
+            if fs::read(&draft)? != fs::read(entry.path())? {
+                return Err(durable::misread(&copy));
+            }
             fs::rename(draft, copy)?;
         }
     }
-    sync_folder(&copies)?;
-    sync_folder(to)
+    durable::sync(&copies)?;
+    durable::sync(to)
 }

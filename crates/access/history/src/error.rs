@@ -31,6 +31,16 @@ pub enum Error {
          put it back with `tidewater history restore`"
     )]
     SegmentDamaged { name: String, why: String },
+    #[error(
+        "{path} is damaged: {why}; move it away, and then restore it if it is a gateway's, \
+         or back up again if it is a backup's"
+    )]
+    LiveFileDamaged { path: PathBuf, why: String },
+    #[error(
+        "{0} does not hold the backup that this history made there; mount its disk, or if that \
+         backup is lost for good, run `tidewater history backup` with --replace-lost"
+    )]
+    OtherBackup(PathBuf),
     #[error("this history no longer has {0}")]
     Absent(AbsentSegments),
     #[error("{0}")]
@@ -54,7 +64,7 @@ pub enum Error {
 impl Error {
     /// Whether something that is stored is wrong.
     pub fn is_damage(&self) -> bool {
-        matches!(self, Self::Damaged(_) | Self::SegmentDamaged { .. } | Self::Unbalanced { .. })
+        matches!(self, Self::Damaged(_) | Self::SegmentDamaged { .. } | Self::LiveFileDamaged { .. } | Self::Unbalanced { .. })
     }
 }
 

@@ -26,10 +26,11 @@ use crate::progress::Progress;
 use crate::reader::Index;
 use crate::row::Label;
 use crate::seal::seal;
+use crate::segments::folder::identity::BACKUP_ID;
 use crate::segments::sealing::{Left, Sealer};
 use crate::segments::{CATALOG, FOLDER, Segments};
 use crate::undo::undo;
-use crate::{Error, History, Kind, Sealing, marks, upgrade};
+use crate::{Error, History, Kind, Sealing, durable, marks, upgrade};
 
 pub(crate) const FORMAT: u32 = 4;
 pub(crate) const LIVE_FILE: &str = "history.sqlite";
@@ -81,7 +82,7 @@ impl Drop for Lock {
 impl Writer {
     /// Opens the history in `folder`. It makes one if there is none, and upgrades an old one.
     pub fn open(folder: &Path, deployment: &Deployment) -> Result<Self, Error> {
-        std::fs::create_dir_all(folder)?;
+        durable::create_folder(folder)?;
         let (lock, path) = (Lock::take(folder)?, folder.join(LIVE_FILE));
         if !path.exists() && folder.join(FOLDER).read_dir().is_ok_and(|mut it| it.next().is_some())
         {
@@ -110,6 +111,8 @@ impl Writer {
             FORMAT => require_deployment(&database, deployment)?,
             other => return Err(Error::OtherFormat(other)),
         }
+        // A backup that a gateway is started on is that gateway's history from then on.
+        durable::remove_if_there(&folder.join(BACKUP_ID))?;
         add_ledgers(&mut database, deployment)?;
         let segments = Segments::open(folder, &database)?;
         let sealer = Sealer::recover(&segments)?;

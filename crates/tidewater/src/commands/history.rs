@@ -6,7 +6,7 @@ use history::{Folder, Period, SegmentReport, SegmentState};
 use wire::Stamp;
 
 use crate::failure::{Failure, Outcome};
-use crate::output::{Output, table, word};
+use crate::output::{Output, print_aside, table, word};
 
 /// List, verify, back up, restore and drop the segments of a gateway's history, even while it runs
 #[derive(clap::Args)]
@@ -24,10 +24,10 @@ enum Step {
     /// List the segments of a history or of a backup, and whether each is there
     #[command(after_help = "Example:\n  tidewater history list --data data --from 2027-01-01")]
     List(Segments),
-    /// Read each segment, and compare it with its checksum
+    /// Read the live file and each segment, and compare them with their checksums
     #[command(after_help = "Example:\n  tidewater history verify --data /mnt/archive")]
     Verify(Segments),
-    /// Copy the segments that a backup lacks, and a snapshot of the live file
+    /// Copy the segments that a backup lacks or has damaged, and a snapshot of the live file
     #[command(
         after_help = "Example:\n  tidewater history backup --data data --backup /mnt/archive"
     )]
@@ -38,6 +38,9 @@ enum Step {
         /// The backup's folder, which is made if need be
         #[arg(long, value_name = "DIR")]
         backup: PathBuf,
+        /// Rely on this backup from now on, since the one that was at its path is lost for good
+        #[arg(long)]
+        replace_lost: bool,
     },
     /// Put back a whole history, its missing and damaged segments, or the dropped ones of a range
     #[command(after_help = "\
@@ -96,8 +99,14 @@ impl History {
                 show(output, &all)?;
                 return require_sound(&all, &it.data);
             }
-            Step::Backup { data, backup } => {
-                let outcome = Folder::open(&data)?.back_up(&backup)?;
+            Step::Backup { data, backup, replace_lost } => {
+                let history = Folder::open(&data)?;
+                let outcome = history.back_up(&backup)?;
+                if replace_lost {
+                    history.accept_backup(&backup)?;
+                } else if let Err(error) = history.require_same_backup(&backup) {
+                    print_aside(format_args!("warning: no segment will be dropped against this copy: {error}"));
+                }
                 ("Copied the live file and", data, outcome)
             }
             Step::Restore { segments: it, backup } => {

@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use history::{Folder, History, Outcome, Period, Sealing, SegmentState};
 use tokio::time::{Instant, sleep};
-use wire::{Span, Stamp};
+use wire::{LedgerId, Span, Stamp};
 
 use super::{GATHER, Keeper};
 
 /// A sealing that failed has often read millions of rows, so it is not tried again at once.
 const SEALING_RETRY_PAUSE: Duration = Duration::from_secs(30);
 const RESCAN_EVERY: Duration = Duration::from_secs(1);
+/// How much of a backup's older segments each round reads back. By default that is 150 GB a day.
+const SCRUB_BYTES: u64 = 1 << 30;
 
 /// What a gateway does with its history's folder.
 #[derive(Clone)]
@@ -85,35 +87,43 @@ impl Keeper {
             return;
         }
         let worker = inner.host.worker("backup", upkeep);
+        let (metrics, now) = (&inner.metrics, || Stamp(inner.host.clock.wall_micros()));
+        let seconds = || (now().0 / Span::seconds(1).0) as i64;
+        metrics.history_upkeep_due.set(seconds());
         loop {
-            let (began, now) = (Instant::now(), Stamp(inner.host.clock.wall_micros()));
-            if let Some(outcome) = worker.run(|upkeep| upkeep.back_up()).await.transpose() {
-                self.note("backup", outcome);
-            }
-            if let Some(outcome) = worker.run(move |it| it.drop_old(now)).await.transpose() {
-                self.note("drop", outcome);
+            let (began, time) = (Instant::now(), now());
+            let venue_time = self.history.coverage(LedgerId::VENUE).stamp;
+            let mut is_sound = true;
+            for (task, outcome) in worker.run(move |it| it.round(time, venue_time)).await {
+                is_sound &= self.note(task, outcome);
+                if is_sound && task == "backup" {
+                    metrics.history_backed_up.set(seconds());
+                }
             }
             // A slow backup takes at most half of the time.
-            sleep(pause.max(began.elapsed())).await;
+            let pause = pause.max(began.elapsed());
+            if is_sound {
+                metrics.history_upkeep_due.set(seconds() + pause.as_secs() as i64);
+            }
+            sleep(pause).await;
         }
     }
 
-    fn note(&self, task: &'static str, outcome: Result<Outcome, history::Error>) {
+    /// Says whether all of the task was done.
+    fn note(&self, task: &'static str, outcome: Result<Outcome, history::Error>) -> bool {
         let Outcome { done, failed } = match outcome {
             Ok(outcome) => outcome,
-            Err(error) => return self.note_failure(task, error),
+            Err(error) => {
+                self.gateway.0.metrics.history_damaged.inc_by(error.is_damage().into());
+                self.note_failure(task, error);
+                return false;
+            }
         };
         done.iter().for_each(|it| tracing::info!(task, segment = it.name, "a segment is done"));
-        if let Some(first) = failed.first() {
-            let (count, name) = (failed.len(), &first.name);
-            self.note_failure(
-                task,
-                format_args!("{count} segment(s) have no sound copy, from {name}"),
-            );
-        } else if task == "backup" {
-            let now = self.gateway.0.host.clock.wall_micros() / Span::seconds(1).0;
-            self.gateway.0.metrics.history_backed_up.set(now as i64);
-        }
+        let Some(first) = failed.first() else { return true };
+        let (count, name) = (failed.len(), &first.name);
+        self.note_failure(task, format_args!("{count} segment(s) have no sound copy, from {name}"));
+        false
     }
 
     fn note_failure(&self, task: &'static str, error: impl std::fmt::Display) {
@@ -123,15 +133,71 @@ impl Keeper {
 }
 
 impl Upkeep {
-    fn back_up(&self) -> Result<Option<Outcome>, history::Error> {
-        self.backup.as_ref().map(|backup| Folder::open(&self.folder)?.back_up(backup)).transpose()
+    /// Backs up, and drops old segments if all of that was done. Returns each task's outcome.
+    fn round(&self, now: Stamp, venue_time: Stamp) -> Vec<(&'static str, Result<Outcome, history::Error>)> {
+        let back_up = |backup| Folder::open(&self.folder)?.keep_backup(backup, SCRUB_BYTES);
+        let mut tasks = Vec::from_iter(self.backup.as_deref().map(|it| ("backup", back_up(it))));
+        let is_whole = tasks.iter().all(|(_, it)| it.as_ref().is_ok_and(|it| it.failed.is_empty()));
+        if let Some(keep) = self.keep.filter(|_| is_whole) {
+            // Either clock may be ahead.
+            let cutoff = Stamp(now.min(venue_time).0.saturating_sub(keep.0));
+            tasks.push(("drop", self.drop_before(cutoff)));
+        }
+        tasks
     }
 
-    fn drop_old(&self, now: Stamp) -> Result<Option<Outcome>, history::Error> {
-        let Some(keep) = self.keep else { return Ok(None) };
-        let old = Period { from: None, to: Some(Stamp(now.0.saturating_sub(keep.0))) };
+    fn drop_before(&self, cutoff: Stamp) -> Result<Outcome, history::Error> {
+        let old = Period { from: None, to: Some(cutoff) };
         let backup = self.backup.as_deref().map(Folder::open).transpose()?;
         let is_present = |state| state == SegmentState::Present;
-        Folder::open(&self.folder)?.drop_segments(old, backup.as_ref(), is_present).map(Some)
+        Folder::open(&self.folder)?.drop_segments(old, backup.as_ref(), is_present)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::*;
+
+    use super::*;
+
+    fn hour(number: u64) -> Stamp {
+        Stamp(Span::hours(number).0)
+    }
+
+    /// Keeps segments for an hour, and has those of hours 1, 2 and 3.
+    fn upkeep_in(root: &std::path::Path) -> Upkeep {
+        let (folder, sealing, span) = (root.join("data"), Sealing::default(), Span::hours(1));
+        let mut writer = history::Writer::open(&folder, &fixtures::deployment(1)).unwrap();
+        for number in 1..=4 {
+            let (account, reason, none) = (Key([1; 32]), CashReason::WriteDown, Usd::ZERO);
+            let events = vec![Event::Cash { account, reason, change: none, cash: none }];
+            let effects = Effects { previous: number - 1, events, ..Effects::default() };
+            let block = Block { stamp: hour(number), ..Block::default() };
+            writer.store(&[(LedgerId::VENUE, Record { number, term: 1, block, effects })]).unwrap();
+        }
+        writer.seal(sealing).unwrap();
+        Upkeep { folder, sealing, backup: Some(root.join("backup")), keep: Some(span), pause: span }
+    }
+
+    fn dropped(upkeep: &Upkeep, now: Stamp, venue_time: Stamp) -> Option<usize> {
+        let (_, outcome) = upkeep.round(now, venue_time).into_iter().find(|it| it.0 == "drop")?;
+        Some(outcome.unwrap().done.len())
+    }
+
+    #[test]
+    fn a_segment_is_dropped_only_once_both_clocks_say_that_it_is_old() {
+        let root = tempfile::tempdir().unwrap();
+        let upkeep = upkeep_in(root.path());
+        assert_eq!(dropped(&upkeep, hour(3), hour(1_000)), Some(1));
+        assert_eq!(dropped(&upkeep, hour(1_000), hour(4)), Some(1));
+    }
+
+    #[test]
+    fn nothing_is_dropped_after_a_backup_that_is_not_whole() {
+        let root = tempfile::tempdir().unwrap();
+        let upkeep = upkeep_in(root.path());
+        let segment = upkeep.folder.join("segments").read_dir().unwrap().next().unwrap();
+        std::fs::remove_file(segment.unwrap().path()).unwrap();
+        assert_eq!(dropped(&upkeep, hour(9), hour(9)), None);
     }
 }

@@ -10,7 +10,7 @@ use super::file::{FileWriter, scan};
 use super::item::{Item, digest_of, owner};
 use super::series::Series;
 use super::sort::Sorter;
-use super::{Segment, sync_folder};
+use super::Segment;
 use crate::chain::{block_key, block_of};
 use crate::entry::Subject;
 use crate::extent::Extent;
@@ -18,7 +18,7 @@ use crate::orders::index::names_in;
 use crate::progress::{At, Progress};
 use crate::receipts::stored_proof;
 use crate::row::Row;
-use crate::{Error, History};
+use crate::{Error, History, durable};
 
 /// Each read of the live file is this short, since a checkpoint may wait for it.
 const ROWS_PER_READ: usize = 4_096;
@@ -109,7 +109,7 @@ pub(super) fn build(
         );
     }
     fs::rename(draft, segment.pending(folder))?;
-    sync_folder(folder)?;
+    durable::sync(folder)?;
     Ok(Built { segment, series_through })
 }
 

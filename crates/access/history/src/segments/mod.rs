@@ -96,6 +96,11 @@ impl Segment {
         folder.join(self.name() + ".dropped")
     }
 
+    /// An empty file beside the tombstone, which says that no backup is known to have the segment.
+    pub fn discarded(&self, folder: &Path) -> PathBuf {
+        folder.join(self.name() + ".discarded")
+    }
+
     /// Where its file is until the catalog has it.
     pub fn pending(&self, folder: &Path) -> PathBuf {
         folder.join(format!(".{}.pending", self.name()))
@@ -136,8 +141,4 @@ impl Segments {
 
 pub(crate) fn read_catalog(database: &Connection) -> Result<Vec<Segment>, Error> {
     CATALOG.from(database, &[0])?.map(|row| Ok(row?.1)).collect()
-}
-
-pub(crate) fn sync_folder(folder: &Path) -> std::io::Result<()> {
-    std::fs::File::open(folder)?.sync_all()
 }

@@ -3,8 +3,12 @@
 //! Another thread builds the file, syncs it and reads it back. One transaction then adds it to the
 //! catalog, and the file takes its name. Only after that are its rows deleted from the live file, a
 //! few with each batch. So after a crash at any point, every row is in the one or the other.
+//!
+//! A commit that fails may still be in SQLite's log, and take effect at the next start. So its file
+//! stays until a later commit has taken its place there.
 
-use std::fs;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
@@ -13,12 +17,14 @@ use rusqlite::Connection;
 use wire::{LedgerId, Stamp, encode};
 
 use super::build::{Built, DRAFT, Plan, Sealing, build};
+use super::folder::is_sound;
 use super::series::Series;
-use super::{CATALOG, Segment, Segments, sync_folder};
+use super::{CATALOG, Segment, Segments};
 use crate::entry::Subject;
 use crate::orders::index::OrderNames;
 use crate::row::Row;
-use crate::{Error, History};
+use crate::writer::FORMAT;
+use crate::{Error, History, durable};
 
 /// Deleting this many takes about 40 ms, and outpaces the entries of a crash at full load.
 const DELETED_PER_STEP: u64 = 16_384;
@@ -32,6 +38,12 @@ pub(crate) struct Sealer {
     cancelled: Arc<AtomicBool>,
     /// No sealed entry up to this one is left to delete.
     deleted_through: u64,
+    /// The number of the segment that was last read back.
+    verified: u64,
+    /// The proofs up to this one stay, since a segment with some of them could not be read back.
+    proofs_kept: u64,
+    /// Whether a segment in the catalog may not have its name on the disk yet.
+    is_name_owed: bool,
 }
 
 enum Stage {
@@ -54,10 +66,11 @@ pub(crate) enum Left {
 impl Sealer {
     /// Finishes or discards what a crash left in the folder.
     pub fn recover(segments: &Segments) -> Result<Self, Error> {
-        fs::create_dir_all(&segments.folder)?;
-        sync_folder(&segments.folder.with_file_name("."))?;
-        tidy(segments)?;
-        Ok(Self { stage: Stage::Idle, cancelled: Arc::default(), deleted_through: 0 })
+        durable::create_folder(&segments.folder)?;
+        durable::remove_if_there(&segments.folder.join(DRAFT))?;
+        name_pending(segments)?;
+        let (cancelled, deleted_through, verified, proofs_kept, is_name_owed) = Default::default();
+        Ok(Self { stage: Stage::Idle, cancelled, deleted_through, verified, proofs_kept, is_name_owed })
     }
 
     /// Does a little of what is due. With `wait`, it waits for a file that is being built.
@@ -69,11 +82,12 @@ impl Sealer {
         wait: bool,
     ) -> Result<Left, Error> {
         let segments = history.segments();
+        self.name_if_owed(segments)?;
         let has_deleted = self.delete_some(database, segments)?;
         match std::mem::replace(&mut self.stage, Stage::Idle) {
             Stage::Idle => match plan(database, history, rule)? {
                 Some(plan) => {
-                    tidy(segments)?;
+                    remove_uncommitted(database, segments)?;
                     let (history, cancelled) = (history.clone(), self.cancelled.clone());
                     let thread = std::thread::Builder::new().name("sealing".into());
                     self.stage = Stage::Building(thread.spawn(move || {
@@ -95,7 +109,9 @@ impl Sealer {
                 self.stage = Stage::Built(Box::new(built?));
             }
             Stage::Built(built) if history.index().read().heads.saved >= built.segment.last => {
-                commit(database, segments, *built)?;
+                let number = built.segment.number;
+                commit(database, segments, *built).inspect_err(|_| self.is_name_owed = true)?;
+                self.verified = number;
             }
             stage => self.stage = stage,
         }
@@ -112,7 +128,17 @@ impl Sealer {
         }
     }
 
-    /// Deletes some sealed entries, and says whether any were left.
+    fn name_if_owed(&mut self, segments: &Segments) -> Result<(), Error> {
+        if self.is_name_owed {
+            name_pending(segments)?;
+            durable::sync(&segments.folder)?;
+            self.is_name_owed = false;
+        }
+        Ok(())
+    }
+
+    /// Deletes some entries of one segment, and says whether any were left. Those of a segment that
+    /// is missing or damaged stay, and are looked at again after the next start.
     fn delete_some(
         &mut self,
         database: &mut Connection,
@@ -122,24 +148,46 @@ impl Sealer {
         if after == sealed {
             return Ok(false);
         }
-        let batch = database.transaction()?;
-        let step = "SELECT coalesce((SELECT id FROM entries WHERE id > ?1 AND id <= ?2
-            ORDER BY id LIMIT 1 OFFSET ?3), ?2)";
-        let through = batch.query_row(step, [after, sealed, DELETED_PER_STEP], |row| row.get(0))?;
         let staying =
             Subject::STAYING_LIVE.map(|it| format!("x'{:02x}'", encode(&it)[0])).join(", ");
-        let delete = format!(
-            "DELETE FROM entries WHERE id > ? AND id <= ? AND substr(subject, 1, 1) NOT IN ({staying})"
-        );
-        batch.execute(&delete, [after, through])?;
+        let rows = format!("entries WHERE id > ?1 AND id <= ?2 AND substr(subject, 1, 1) NOT IN ({staying})");
+        let nth = format!("SELECT (SELECT id FROM {rows} ORDER BY id LIMIT 1 OFFSET ?3)");
+        let nth = |last, n| database.query_row(&nth, [after, last, n], |row| row.get::<_, Option<u64>>(0));
+        let Some(segment) = nth(sealed, 0)?.and_then(|first| segments.holding(first)) else {
+            self.deleted_through = sealed;
+            return Ok(true);
+        };
+        if let Err(error) = self.read_back(&segment, &segments.folder) {
+            (self.deleted_through, self.proofs_kept) = (segment.last, segment.last_proof);
+            return Err(error);
+        }
+        let through = nth(segment.last, DELETED_PER_STEP)?.map_or(segment.last, |next| next - 1);
+        let batch = database.transaction()?;
+        batch.execute(&format!("DELETE FROM {rows}"), [after, through])?;
         // The newest proof stays, since the next one is numbered from it.
-        if through == sealed {
-            let last_proof = segments.newest().map_or(0, |it| it.last_proof);
-            batch.execute("DELETE FROM proofs WHERE id < ?", [last_proof])?;
+        if through == segment.last {
+            let proofs = [self.proofs_kept, segment.last_proof];
+            batch.execute("DELETE FROM proofs WHERE id > ? AND id < ?", proofs)?;
         }
         batch.commit()?;
         self.deleted_through = through;
         Ok(true)
+    }
+
+    /// Requires a sound file of `segment` on the disk, unless it was dropped on purpose.
+    fn read_back(&mut self, segment: &Segment, folder: &Path) -> Result<(), Error> {
+        let file = match File::open(segment.path(folder)) {
+            Err(_) if segment.tombstone(folder).exists() => return Ok(()),
+            file => file.map_err(|error| segment.damaged(error))?,
+        };
+        if self.verified != segment.number {
+            file.sync_all().and_then(|()| durable::sync(folder))?;
+            if !is_sound(&file, segment) {
+                return Err(segment.damaged("it differs from its SHA-256"));
+            }
+            self.verified = segment.number;
+        }
+        Ok(())
     }
 }
 
@@ -149,22 +197,29 @@ impl Drop for Sealer {
     }
 }
 
-/// Names the newest segment's file if it is still pending, and removes other drafts.
-fn tidy(segments: &Segments) -> Result<(), Error> {
-    let (folder, newest) = (&segments.folder, segments.newest());
+/// Names the pending files that the catalog has, and returns the others.
+fn name_pending(segments: &Segments) -> Result<Vec<PathBuf>, Error> {
+    let (folder, mut others) = (&segments.folder, vec![]);
     for file in fs::read_dir(folder)? {
         let path = file?.path();
-        match &newest {
-            Some(newest) if path == newest.pending(folder) => {
-                fs::rename(path, newest.path(folder))?
+        if path.extension().is_some_and(|it| it == "pending") {
+            match segments.catalog.read().iter().rfind(|it| it.pending(folder) == path) {
+                Some(segment) => fs::rename(path, segment.path(folder))?,
+                None => others.push(path),
             }
-            _ if path.ends_with(DRAFT) || path.extension().is_some_and(|it| it == "pending") => {
-                fs::remove_file(path)?;
-            }
-            _ => {}
         }
     }
-    Ok(())
+    Ok(others)
+}
+
+/// Removes the pending files that the catalog lacks, once it is sure that it will never have them.
+fn remove_uncommitted(database: &Connection, segments: &Segments) -> Result<(), Error> {
+    let files = name_pending(segments)?;
+    if !files.is_empty() {
+        // This changes nothing, but SQLite writes and syncs it, over any commit that failed.
+        database.pragma_update(None, "user_version", FORMAT)?;
+    }
+    Ok(files.into_iter().try_for_each(fs::remove_file)?)
 }
 
 /// The next segment, if one is due.
@@ -199,7 +254,7 @@ fn commit(database: &mut Connection, segments: &Segments, built: Built) -> Resul
     let named = fs::rename(segment.pending(folder), segment.path(folder));
     catalog.push(Arc::new(segment));
     drop(catalog);
-    Ok(named.and_then(|()| sync_folder(folder))?)
+    Ok(named.and_then(|()| durable::sync(folder))?)
 }
 
 /// Gives back the live file's free space, if that is most of it and far more than a segment's worth,

@@ -11,20 +11,20 @@ use crate::fixture::deployment;
 use crate::segments::{files, sealed};
 use crate::traffic::*;
 
-fn folder(it: &TempDir) -> Folder {
+pub fn folder(it: &TempDir) -> Folder {
     Folder::open(it.path()).unwrap()
 }
 
-fn states(it: &TempDir) -> Vec<SegmentState> {
+pub fn states(it: &TempDir) -> Vec<SegmentState> {
     folder(it).verify(Period::default()).unwrap().iter().map(|it| it.state).collect()
 }
 
 /// How many were done, and how many failed.
-fn counts(outcome: Result<Outcome, Error>) -> [usize; 2] {
+pub fn counts(outcome: Result<Outcome, Error>) -> [usize; 2] {
     outcome.map(|it| [it.done.len(), it.failed.len()]).unwrap()
 }
 
-fn backup_of(data: &TempDir) -> TempDir {
+pub fn backup_of(data: &TempDir) -> TempDir {
     let backup = tempfile::tempdir().unwrap();
     assert_eq!(counts(folder(data).back_up(backup.path()))[1], 0);
     backup

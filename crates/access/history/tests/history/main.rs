@@ -1,6 +1,7 @@
 //! The history, fed with made-up records.
 
 mod collateral;
+mod copies;
 mod damage;
 mod fixture;
 mod folders;

@@ -40,7 +40,7 @@ pub fn copy_of(folder: &Path) -> TempDir {
     copy
 }
 
-fn live_rows(folder: &TempDir, table: &str) -> u64 {
+pub fn live_rows(folder: &TempDir, table: &str) -> u64 {
     let database = rusqlite::Connection::open(folder.path().join("history.sqlite")).unwrap();
     database.query_row(&format!("SELECT count(*) FROM {table}"), [], |row| row.get(0)).unwrap()
 }

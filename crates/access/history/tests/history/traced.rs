@@ -1,5 +1,6 @@
 //! What reaches the disk, and in what order, as `strace` shows it.
 
+use std::path::Path;
 use std::process::Command;
 
 /// The calls that name or sync a file while another test runs.
@@ -47,4 +48,46 @@ fn a_segment_and_its_name_are_on_the_disk_before_the_live_file_hears_of_it() {
     let mut steps = Vec::from_iter(calls.iter().filter_map(step));
     steps.dedup();
     assert_eq!(steps.concat().matches("file pending folder commit named folder").count(), 4);
+}
+
+#[test]
+#[ignore = "needs strace"]
+fn a_backup_that_another_tool_made_is_on_the_disk_before_the_first_segment_is_dropped() {
+    let calls = disk_calls_of(
+        "copies::a_copy_by_another_tool_counts_as_a_backup_and_a_link_to_the_original_does_not",
+    );
+    let dropped = calls.iter().position(|call| call.contains(".dropped")).unwrap();
+    let (data, segment) = calls[dropped].split('"').nth(1).unwrap().split_once("/segments/").unwrap();
+    let synced = calls[..dropped].iter().filter(|call| call.contains("sync("));
+    let synced = synced.filter_map(|call| call.split(['<', '>']).nth(1));
+    let synced = Vec::from_iter(synced.rev().take_while(|it| !it.starts_with(data)).map(Path::new));
+    let copy = synced.iter().find(|it| it.ends_with(segment)).expect("the copy is synced");
+    let live_file = copy.ancestors().nth(2).unwrap().join("history.sqlite");
+    for needed in copy.ancestors().take(4).chain([&*live_file]) {
+        assert!(synced.contains(&needed), "{needed:?} is not in {synced:?}");
+    }
+}
+
+#[test]
+#[ignore = "needs strace"]
+fn a_backups_folder_is_on_the_disk_before_anything_is_copied_to_it() {
+    let calls = disk_calls_of("folders::a_backup_takes_no_damaged_segment_and_says_so");
+    let synced = calls.iter().filter(|call| call.contains("sync("));
+    let synced = Vec::from_iter(synced.filter_map(|call| call.split(['<', '>']).nth(1)).map(Path::new));
+    let draft = synced.iter().position(|it| it.ends_with(".history.copying")).unwrap();
+    let folders = Vec::from_iter(synced[draft].ancestors().skip(1).take(2));
+    assert!(synced[..draft].windows(2).any(|it| it == folders), "{synced:?}");
+}
+
+#[test]
+#[ignore = "needs strace"]
+fn a_commit_is_on_the_disk_before_the_file_of_a_failed_one_is_removed() {
+    let calls = disk_calls_of(
+        "copies::the_file_of_a_commit_that_failed_stays_until_a_later_commit_succeeds",
+    );
+    let is_removal = |call: &String| call.contains("unlink") && call.contains(".pending");
+    let before = calls[..calls.iter().position(is_removal).unwrap()].iter().rev();
+    let since_built = before.take_while(|call| !call.contains(".pending"));
+    let commits = since_built.filter(|call| call.contains("sync(") && call.contains("-wal>"));
+    assert_eq!(commits.count(), 3, "the heads, the test's own change, and the sealer's");
 }

@@ -1,22 +1,27 @@
 //! What operators do with a history's folder: list, verify, back up, restore and drop its segments.
 //!
 //! None of it writes to the live file, so all of it works while a gateway runs. A backup is laid out
-//! as the history's own folder is. Each file is synced before it takes its name.
+//! as the history's own folder is. Each file is synced and read back before it takes its name.
+
+mod backup;
+pub(crate) mod identity;
 
 use std::fs::{self, File};
 use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
 
-use rusqlite::{Connection, OpenFlags};
+use rusqlite::{Connection, ErrorCode, OpenFlags};
 use serde::Serialize;
 use sha2::Digest;
 use wire::Stamp;
 
+use self::identity::{BACKUP_ID, read_id};
 use super::file::Summing;
-use super::{FOLDER, Segment, read_catalog, sync_folder};
+use super::{FOLDER, Segment, read_catalog};
+use crate::durable::sync_and_evict;
 use crate::extent::Extent;
 use crate::writer::{FORMAT, LIVE_FILE, Lock};
-use crate::{Error, Period, daily};
+use crate::{Error, Period, daily, durable, integrity};
 
 const COPY_BYTES: usize = 1 << 20;
 
@@ -26,6 +31,8 @@ pub struct Folder {
     deployment: Vec<u8>,
     extent: Extent,
     catalog: Vec<Segment>,
+    /// Only a backup has one.
+    backup_id: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -47,7 +54,7 @@ pub enum SegmentState {
     /// It was dropped, and has been put back. A gateway's retention rule leaves it alone.
     Restored,
     Dropped,
-    /// It is absent, and was not dropped.
+    /// It is absent, and was not dropped from this folder.
     Missing,
     Damaged,
 }
@@ -62,10 +69,24 @@ pub struct Outcome {
 
 impl Folder {
     pub fn open(path: &Path) -> Result<Self, Error> {
-        Self::read(path, &path.join(LIVE_FILE))
+        let live_file = path.join(LIVE_FILE);
+        Self::read(path, &live_file, |_| Ok(())).map_err(|error| blame(&live_file, error))
     }
 
-    fn read(path: &Path, live_file: &Path) -> Result<Self, Error> {
+    /// The same once every row of `live_file` has been read and found sound.
+    fn read_whole(path: &Path, live_file: &Path) -> Result<Self, Error> {
+        let folder = Self::read(path, live_file, integrity::check)?;
+        match folder.backup_id.as_ref().is_none_or(|id| folder.fits(id)) {
+            true => Ok(folder),
+            false => Err(Error::Damaged(format!("its deployment is not the one in {BACKUP_ID}"))),
+        }
+    }
+
+    fn read(
+        path: &Path,
+        live_file: &Path,
+        check: impl FnOnce(&Connection) -> Result<(), Error>,
+    ) -> Result<Self, Error> {
         if !live_file.exists() {
             return Err(Error::Refused(format!("{} has no {LIVE_FILE}", path.display())));
         }
@@ -82,7 +103,9 @@ impl Folder {
         let deployment =
             snapshot.query_row("SELECT deployment FROM about", [], |row| row.get(0))?;
         let (extent, catalog) = (Extent::load(&snapshot)?, read_catalog(&snapshot)?);
-        Ok(Self { path: path.to_owned(), deployment, extent, catalog })
+        check(&snapshot)?;
+        let backup_id = read_id(&path.join(BACKUP_ID))?;
+        Ok(Self { path: path.to_owned(), deployment, extent, catalog, backup_id })
     }
 
     /// The segments that overlap `period`, oldest first.
@@ -90,46 +113,17 @@ impl Folder {
         self.overlapping(period).map(|it| report(it, self.state(it))).collect()
     }
 
-    /// The same, once each file that is there has been read and compared with its checksum.
+    /// The same, once each file that is there has been read and compared with its checksum. It fails
+    /// if any row of the live file is damaged or missing.
     pub fn verify(&self, period: Period) -> Result<Vec<SegmentReport>, Error> {
+        self.verify_live_file()?;
         self.overlapping(period).map(|it| Ok(report(it, self.verified_state(it)?))).collect()
     }
 
-    /// Brings the backup in `target` up to date: it gains the segments that it lacks, and then a
-    /// snapshot of the live file in place of its own.
-    pub fn back_up(&self, target: &Path) -> Result<Outcome, Error> {
-        let copies = target.join(FOLDER);
-        fs::create_dir_all(&copies)?;
-        let _lock = Lock::take(target)?;
-        let is_own = target.canonicalize()? == self.path.canonicalize()?;
-        if is_own || target.join(format!("{LIVE_FILE}-wal")).exists() {
-            return Err(Error::Refused(format!("{} is a gateway's folder", target.display())));
-        }
-        let earlier = target.join(LIVE_FILE).exists().then(|| Self::open(target)).transpose()?;
-        let (draft, snapshot) = self.snapshot(target)?;
-        if earlier.is_some_and(|it| !snapshot.continues(&it)) {
-            fs::remove_file(draft)?;
-            return Err(Error::Refused(format!(
-                "{} is the backup of another history, or of a later state of this one; give another folder",
-                target.display()
-            )));
-        }
-        let mut outcome = Outcome::default();
-        for segment in &snapshot.catalog {
-            let (state, copy) = (snapshot.state(segment), segment.path(&copies));
-            if matches!(state, SegmentState::Dropped | SegmentState::Restored) {
-                create_if_missing(&segment.tombstone(&copies))?;
-            }
-            let is_copied = copy.metadata().is_ok_and(|it| it.len() == segment.bytes);
-            if !is_copied && state != SegmentState::Dropped {
-                outcome.add(segment, snapshot.copy(segment, &copy)?);
-            }
-        }
-        sync_folder(&copies)?;
-        daily::copy_missing(&self.path, target)?;
-        fs::rename(draft, target.join(LIVE_FILE))?;
-        sync_folder(target)?;
-        Ok(outcome)
+    /// Returns the folder as it is now.
+    fn verify_live_file(&self) -> Result<Self, Error> {
+        let live_file = self.path.join(LIVE_FILE);
+        Self::read_whole(&self.path, &live_file).map_err(|error| blame(&live_file, error))
     }
 
     /// Copies from this backup what the history in `target` lacks. With no `period`, that is each
@@ -137,31 +131,33 @@ impl Folder {
     /// A folder with no history first gets the backup's live file.
     pub fn restore(&self, target: &Path, period: Option<Period>) -> Result<Outcome, Error> {
         let folder = target.join(FOLDER);
-        fs::create_dir_all(&folder)?;
-        if !target.join(LIVE_FILE).exists() {
+        [&folder, target].into_iter().try_for_each(durable::create_folder)?;
+        if !target.join(LIVE_FILE).try_exists()? {
             self.restore_live_file(target)?;
         }
         let (own, mut outcome) = (Self::open(target)?, Outcome::default());
         if own.deployment == self.deployment {
             daily::copy_missing(&self.path, target)?;
+            own.accept_first_backup(&self.path)?;
         }
         // The newest come first, since a gateway can serve while the rest are on their way.
         for segment in own.overlapping(period.unwrap_or_default()).rev() {
-            let is_wanted = match own.verified_state(segment)? {
+            let is_wanted = match own.synced_state(segment)? {
                 SegmentState::Present | SegmentState::Restored => false,
                 SegmentState::Dropped => period.is_some(),
                 SegmentState::Missing | SegmentState::Damaged => true,
             };
             if is_wanted {
-                outcome.add(segment, self.copy(segment, &segment.path(&folder))?);
-                sync_folder(&folder)?;
+                outcome.add(segment, self.copy(segment, &folder)?);
+                durable::sync(&folder)?;
             }
         }
         Ok(outcome)
     }
 
     /// Deletes the segments that lie wholly within `period`, and whose state is `wanted`. If there is
-    /// a `backup`, one goes only once its copy there has been read and found sound.
+    /// a `backup`, one goes only once its copy and the live file there have been synced, read back
+    /// and found sound.
     pub fn drop_segments(
         &self,
         period: Period,
@@ -169,18 +165,19 @@ impl Folder {
         wanted: impl Fn(SegmentState) -> bool,
     ) -> Result<Outcome, Error> {
         let (folder, mut outcome) = (self.path.join(FOLDER), Outcome::default());
-        if let Some(backup) = backup
-            && backup.path.join(FOLDER).canonicalize()? == folder.canonicalize()?
-        {
-            return Err(Error::Refused("a history is not its own backup".into()));
-        }
-        for segment in
-            self.catalog.iter().filter(|it| period.contains(it.start) && period.contains(it.end))
-        {
-            let (state, tombstone) = (self.state(segment), segment.tombstone(&folder));
-            if state != SegmentState::Dropped && wanted(state) {
-                let copy = match backup {
-                    Some(it) if it.has(segment) => it.verified_state(segment)?,
+        let within =
+            || self.catalog.iter().filter(|it| period.contains(it.start) && period.contains(it.end));
+        let is_due = |state| state != SegmentState::Dropped && wanted(state);
+        let states = Vec::from_iter(within().map(|it| self.state(it)));
+        let backup = backup.filter(|_| states.iter().copied().any(is_due));
+        let backup = backup.map(|it| self.rely_on(it)).transpose()?;
+        for (segment, state) in within().zip(states) {
+            let (tombstone, discarded) = (segment.tombstone(&folder), segment.discarded(&folder));
+            if is_due(state) {
+                let copy = match &backup {
+                    Some(it) if it.has(segment) && !it.links_to(self, segment) => {
+                        it.synced_state(segment)?
+                    }
                     Some(_) => SegmentState::Missing,
                     None => SegmentState::Present,
                 };
@@ -194,7 +191,7 @@ impl Folder {
                     SegmentState::Missing => create_if_missing(&tombstone)?,
                     _ => fs::rename(self.source(segment), &tombstone)?,
                 }
-                sync_folder(&folder)?;
+                durable::sync(&folder)?;
                 outcome.done.push(report(segment, SegmentState::Dropped));
             }
             if tombstone.metadata().is_ok_and(|it| it.len() > 0) {
@@ -203,8 +200,33 @@ impl Folder {
                 File::create(&empty)?;
                 fs::rename(empty, tombstone)?;
             }
+            if is_due(state) && (backup.is_none() || self.backup_id.is_some()) {
+                create_if_missing(&discarded)?;
+                durable::sync(&folder)?;
+            }
         }
         Ok(outcome)
+    }
+
+    /// Makes sure that all of `backup` but its segments' bytes would serve for a restore after a
+    /// power cut. Returns it as it is now.
+    fn rely_on(&self, backup: &Self) -> Result<Self, Error> {
+        let copies = backup.path.join(FOLDER);
+        if copies.canonicalize()? == self.path.join(FOLDER).canonicalize()? {
+            return Err(Error::Refused("a history is not its own backup".into()));
+        }
+        self.require_same_backup(&backup.path)?;
+        sync_and_evict(&File::open(backup.path.join(LIVE_FILE))?)?;
+        let backup = backup.verify_live_file()?;
+        [&copies, &backup.path].into_iter().try_for_each(|it| durable::sync_with_parents(it))?;
+        self.accept_first_backup(&backup.path)?;
+        Ok(backup)
+    }
+
+    /// Whether its file of `segment` is only a symbolic link to that of `other`.
+    fn links_to(&self, other: &Self, segment: &Segment) -> bool {
+        let [own, theirs] = [self, other].map(|it| it.source(segment));
+        !theirs.is_symlink() && own.canonicalize().ok() == theirs.canonicalize().ok()
     }
 
     fn overlapping(&self, period: Period) -> impl DoubleEndedIterator<Item = &Segment> {
@@ -213,13 +235,6 @@ impl Folder {
 
     fn has(&self, segment: &Segment) -> bool {
         self.catalog.get(segment.number as usize - 1) == Some(segment)
-    }
-
-    /// Whether this history has all that `earlier` had. No two give out the same ids.
-    fn continues(&self, earlier: &Self) -> bool {
-        self.deployment == earlier.deployment
-            && self.catalog.starts_with(&earlier.catalog)
-            && earlier.extent.ids_after(0).next_back().is_none_or(|id| self.extent.has(id))
     }
 
     /// A segment's file, which may not have its name yet.
@@ -238,7 +253,13 @@ impl Folder {
 
     fn state(&self, segment: &Segment) -> SegmentState {
         let is_there = !matches!(self.open_file(segment), Ok(None));
-        match (is_there, segment.tombstone(&self.path.join(FOLDER)).exists()) {
+        let folder = self.path.join(FOLDER);
+        // A backup's tombstones are its gateway's, and mark the very segments that it must have.
+        let is_dropped = match self.backup_id {
+            Some(_) => !is_there && segment.discarded(&folder).exists(),
+            None => segment.tombstone(&folder).exists(),
+        };
+        match (is_there, is_dropped) {
             (true, false) => SegmentState::Present,
             (true, true) => SegmentState::Restored,
             (false, true) => SegmentState::Dropped,
@@ -248,57 +269,80 @@ impl Folder {
 
     fn verified_state(&self, segment: &Segment) -> io::Result<SegmentState> {
         let Some(file) = self.open_file(segment)? else { return Ok(self.state(segment)) };
-        // A file that the disk cannot read is damaged too.
-        let is_sound = pour(file, io::sink(), segment).unwrap_or(false);
-        Ok(if is_sound { self.state(segment) } else { SegmentState::Damaged })
+        Ok(if is_sound(&file, segment) { self.state(segment) } else { SegmentState::Damaged })
     }
 
-    /// Copies a segment if it is sound, and returns the state of the original.
-    fn copy(&self, segment: &Segment, to: &Path) -> io::Result<SegmentState> {
+    /// The same once its bytes are on the disk, where another tool that copied it may not have put them.
+    fn synced_state(&self, segment: &Segment) -> io::Result<SegmentState> {
+        self.open_file(segment)?.map_or(Ok(()), |file| file.sync_all())?;
+        self.verified_state(segment)
+    }
+
+    /// Copies a segment into `folder` if it is sound, and returns the state of the original.
+    fn copy(&self, segment: &Segment, folder: &Path) -> io::Result<SegmentState> {
         let Some(original) = self.open_file(segment)? else { return Ok(SegmentState::Missing) };
-        let draft = to.with_file_name(format!(".{}.copying", segment.name()));
+        let (draft, to) = (folder.join(format!(".{}.copying", segment.name())), segment.path(folder));
         let file = File::create(&draft)?;
-        let is_sound = pour(original, &file, segment);
-        if !matches!(is_sound, Ok(true)) {
+        let is_copied = pour(&original, &file, segment).and_then(|is_original_sound| {
+            file.sync_all()?;
+            match is_original_sound && !is_sound(&File::open(&draft)?, segment) {
+                true => Err(durable::misread(&to)),
+                false => Ok(is_original_sound),
+            }
+        });
+        if !matches!(is_copied, Ok(true)) {
             fs::remove_file(draft)?;
-            return is_sound.map(|_| SegmentState::Damaged);
+            return is_copied.map(|_| SegmentState::Damaged);
         }
-        file.sync_all()?;
-        fs::rename(draft, to).map(|()| SegmentState::Present)
+        fs::rename(draft, to)?;
+        durable::remove_if_there(&segment.discarded(folder)).map(|()| SegmentState::Present)
     }
 
-    /// Copies the live file, as of one transaction, into a draft in `target`.
+    /// Copies the live file, as of one transaction, into a draft in `target`, and checks every row of that.
     fn snapshot(&self, target: &Path) -> Result<(PathBuf, Self), Error> {
         let draft = target.join(".history.copying");
         // SQLite would play back the journal of a copy that was interrupted.
         _ = fs::remove_file(target.join(".history.copying-journal"));
         let file = File::create(&draft)?;
-        let flags = OpenFlags::SQLITE_OPEN_READ_ONLY;
+        let (live_file, flags) = (self.path.join(LIVE_FILE), OpenFlags::SQLITE_OPEN_READ_ONLY);
         let name =
             draft.to_str().ok_or_else(|| io::Error::other("the folder's name is not UTF-8"))?;
-        Connection::open_with_flags(self.path.join(LIVE_FILE), flags)?
-            .execute("VACUUM INTO ?", [name])?;
-        file.sync_all()?;
-        Self::read(&self.path, &draft).map(|snapshot| (draft, snapshot))
+        let copy = || {
+            Connection::open_with_flags(&live_file, flags)?.execute("VACUUM INTO ?", [name])?;
+            sync_and_evict(&file)?;
+            Self::read_whole(&self.path, &draft)
+        };
+        let error = match copy() {
+            Ok(snapshot) => return Ok((draft, snapshot)),
+            Err(error) => blame(&live_file, error),
+        };
+        fs::remove_file(&draft)?;
+        // The fault may lie with either disk.
+        match error.is_damage() {
+            true => self.verify_live_file().and(Err(durable::misread(&draft).into())),
+            false => Err(error),
+        }
     }
 
     fn restore_live_file(&self, target: &Path) -> Result<(), Error> {
         let _lock = Lock::take(target)?;
         let (draft, snapshot) = self.snapshot(target)?;
         let (theirs, own) = (self.path.join(FOLDER), target.join(FOLDER));
-        for segment in snapshot.catalog.iter().filter(|it| it.tombstone(&theirs).exists()) {
-            create_if_missing(&segment.tombstone(&own))?;
+        for mark in [Segment::tombstone, Segment::discarded] {
+            let mut marked = snapshot.catalog.iter().filter(|it| mark(it, &theirs).exists());
+            marked.try_for_each(|it| create_if_missing(&mark(it, &own)))?;
         }
-        // The log of the file that was there must never be applied to this one.
-        for log in ["wal", "shm"].map(|it| target.join(format!("{LIVE_FILE}-{it}"))) {
-            if log.exists() {
-                fs::remove_file(log)?;
-            }
+        // The log of the file that was there has its newest rows, and must never be applied to this one.
+        let log = target.join(format!("{LIVE_FILE}-wal"));
+        if log.try_exists()? {
+            let mut names = (1..).map(|it| target.join(format!("replaced-{it}.sqlite-wal")));
+            fs::rename(log, names.find(|it| !it.exists()).expect("there is no last number"))?;
         }
-        sync_folder(&own)?;
-        sync_folder(target)?;
+        durable::remove_if_there(&target.join(format!("{LIVE_FILE}-shm")))?;
+        durable::sync(&own)?;
+        durable::sync(target)?;
         fs::rename(draft, target.join(LIVE_FILE))?;
-        Ok(sync_folder(target)?)
+        Ok(durable::sync(target)?)
     }
 }
 
@@ -316,8 +360,23 @@ fn report(segment: &Segment, state: SegmentState) -> SegmentReport {
     SegmentReport { name, state, start, end, entries, bytes, sha256 }
 }
 
+/// Names the live file in an error that shows it to be damaged.
+fn blame(live_file: &Path, error: Error) -> Error {
+    let why = match error {
+        Error::Damaged(why) => why,
+        Error::Database(it) if it.sqlite_error_code() == Some(ErrorCode::NotADatabase) => it.to_string(),
+        other => return other,
+    };
+    Error::LiveFileDamaged { path: live_file.to_owned(), why }
+}
+
+/// Whether the disk has the bytes of `segment` in `file`. One that it cannot read is damaged too.
+pub(super) fn is_sound(file: &File, segment: &Segment) -> bool {
+    durable::evict(file).and_then(|()| pour(file, io::sink(), segment)).unwrap_or(false)
+}
+
 /// Copies a file, and says whether it is that of `segment`.
-fn pour(from: File, to: impl io::Write, segment: &Segment) -> io::Result<bool> {
+fn pour(from: &File, to: impl io::Write, segment: &Segment) -> io::Result<bool> {
     let mut to = Summing::new(to);
     io::copy(&mut BufReader::with_capacity(COPY_BYTES, from), &mut to)?;
     Ok(to.whole.finalize()[..] == segment.sha256)

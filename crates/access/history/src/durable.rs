@@ -1,0 +1,58 @@
+//! Makes files and their names outlast a power cut.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use rustix::fs::{Advice, fadvise};
+
+/// Syncs a file's bytes, or the names in a folder.
+pub(crate) fn sync(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+/// Syncs a folder and those above it on the same disk, since whoever made them may not have.
+pub(crate) fn sync_with_parents(folder: &Path) -> io::Result<()> {
+    let disk = folder.metadata()?.dev();
+    sync(folder)?;
+    for parent in folder.canonicalize()?.ancestors().skip(1) {
+        match File::open(parent) {
+            Ok(parent) if parent.metadata()?.dev() != disk => break,
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {}
+            parent => parent?.sync_all()?,
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn create_folder(folder: &Path) -> io::Result<()> {
+    fs::create_dir_all(folder)?;
+    sync_with_parents(folder)
+}
+
+/// Replaces a small file in one step.
+pub(crate) fn replace(folder: &Path, name: &str, text: &str) -> io::Result<()> {
+    let draft = folder.join(format!(".{name}.copying"));
+    let mut file = File::create(&draft)?;
+    file.write_all(text.as_bytes()).and_then(|()| file.sync_all())?;
+    fs::rename(draft, folder.join(name))?;
+    sync(folder)
+}
+
+pub(crate) fn remove_if_there(path: &Path) -> io::Result<()> {
+    if path.try_exists()? { fs::remove_file(path) } else { Ok(()) }
+}
+
+/// Asks the kernel to forget a file's clean pages, so that the next read shows what the disk has.
+pub(crate) fn evict(file: &File) -> io::Result<()> {
+    Ok(fadvise(file, 0, None, Advice::DontNeed)?)
+}
+
+pub(crate) fn sync_and_evict(file: &File) -> io::Result<()> {
+    file.sync_all().and_then(|()| evict(file))
+}
+
+pub(crate) fn misread(copy: &Path) -> io::Error {
+    io::Error::other(format!("{} did not read back as it was written", copy.display()))
+}

@@ -1,0 +1,124 @@
+//! Brings a history's backup up to date. Nothing in it is replaced by a file that has not been
+//! synced, read back and found sound.
+
+use std::fs;
+use std::ops::Range;
+use std::path::Path;
+
+use super::{Folder, Outcome, SegmentState, create_if_missing};
+use crate::segments::{FOLDER, Segment};
+use crate::writer::{LIVE_FILE, Lock};
+use crate::{Error, daily, durable};
+
+/// How many of a backup's segments the current pass of scrubbing has found sound. Losing this file
+/// only starts the pass again.
+const SCRUBBED: &str = ".scrubbed";
+
+impl Folder {
+    /// Gives the backup in `target` the segments that it lacks or has damaged, and then a snapshot
+    /// of the live file in place of its own. It reads all that the backup has.
+    pub fn back_up(&self, target: &Path) -> Result<Outcome, Error> {
+        self.back_up_reading(target, None)
+    }
+
+    /// The same for a gateway's upkeep. Of the older copies it reads about `scrub_bytes`, from where
+    /// the last round stopped. It never begins again a backup that has gone.
+    pub fn keep_backup(&self, target: &Path, scrub_bytes: u64) -> Result<Outcome, Error> {
+        self.require_same_backup(target)?;
+        self.back_up_reading(target, Some(scrub_bytes))
+    }
+
+    fn back_up_reading(&self, target: &Path, scrub_bytes: Option<u64>) -> Result<Outcome, Error> {
+        let copies = target.join(FOLDER);
+        // `segments` may be a link to another disk.
+        [&copies, target].into_iter().try_for_each(durable::create_folder)?;
+        let _lock = Lock::take(target)?;
+        let is_own = target.canonicalize()? == self.path.canonicalize()?;
+        if is_own || target.join(format!("{LIVE_FILE}-wal")).exists() {
+            return Err(Error::Refused(format!("{} is a gateway's folder", target.display())));
+        }
+        let earlier = target.join(LIVE_FILE).try_exists()?.then(|| Self::open(target)).transpose()?;
+        let (draft, snapshot) = self.snapshot(target)?;
+        if earlier.as_ref().is_some_and(|it| !snapshot.continues(it)) {
+            fs::remove_file(draft)?;
+            return Err(Error::Refused(format!(
+                "{} is the backup of another history, or of a later state of this one; give another folder",
+                target.display()
+            )));
+        }
+        snapshot.mark_backup(target)?;
+        let (backup, mut outcome) = (Self::read(target, &draft, |_| Ok(()))?, Outcome::default());
+        let older = earlier.map_or(vec![], |it| it.catalog);
+        let scrubbed = scrub_bytes.map_or(0..older.len(), |it| next_to_scrub(target, &older, it));
+        let mut sound_until = scrubbed.end;
+        for (at, segment) in snapshot.catalog.iter().enumerate() {
+            let is_trusted = at < older.len()
+                && !scrubbed.contains(&at)
+                && segment.path(&copies).metadata().is_ok_and(|it| it.len() == segment.bytes);
+            let copy = if is_trusted { SegmentState::Present } else { backup.synced_state(segment)? };
+            // Scrubbing stays at damage that cannot be mended, so that every round reports it.
+            if snapshot.update_copy(segment, copy, &copies, &mut outcome)? == SegmentState::Damaged {
+                sound_until = sound_until.min(at);
+            }
+        }
+        durable::sync(&copies)?;
+        daily::copy_missing(&self.path, target)?;
+        fs::rename(draft, target.join(LIVE_FILE))?;
+        durable::sync(target)?;
+        if scrub_bytes.is_some() || sound_until < scrubbed.end {
+            durable::replace(target, SCRUBBED, &sound_until.to_string())?;
+        }
+        if outcome.failed.is_empty() {
+            self.accept_first_backup(target)?;
+        }
+        Ok(outcome)
+    }
+
+    /// Mends a segment's copy, whose state is `copy`, and notes beside it whether the original has
+    /// been dropped. Returns the copy's new state.
+    fn update_copy(
+        &self,
+        segment: &Segment,
+        mut copy: SegmentState,
+        copies: &Path,
+        outcome: &mut Outcome,
+    ) -> Result<SegmentState, Error> {
+        use SegmentState::*;
+        let own = self.path.join(FOLDER);
+        // A backup that has had the only copy still owes it, however the original was dropped.
+        let is_excused = || segment.discarded(&own).exists() && !segment.tombstone(copies).exists();
+        match (copy, self.state(segment)) {
+            (Present | Restored, _) | (Dropped, Dropped) => {}
+            (Missing, Dropped) if is_excused() => {
+                create_if_missing(&segment.discarded(copies))?;
+                copy = Dropped;
+            }
+            (Missing | Damaged, Dropped) => outcome.add(segment, copy),
+            _ => {
+                let original = self.copy(segment, copies)?;
+                outcome.add(segment, original);
+                copy = if original == Present { Present } else { copy };
+            }
+        }
+        if segment.tombstone(&own).exists() {
+            create_if_missing(&segment.tombstone(copies))?;
+        }
+        Ok(copy)
+    }
+
+    /// Whether this history has all that `earlier` had. No two give out the same ids.
+    fn continues(&self, earlier: &Self) -> bool {
+        self.deployment == earlier.deployment
+            && self.catalog.starts_with(&earlier.catalog)
+            && earlier.extent.ids_after(0).next_back().is_none_or(|id| self.extent.has(id))
+    }
+}
+
+/// The places in `catalog` of the next segments to read: as many as it takes to make up `bytes`.
+fn next_to_scrub(backup: &Path, catalog: &[Segment], bytes: u64) -> Range<usize> {
+    let saved = fs::read_to_string(backup.join(SCRUBBED)).ok().and_then(|it| it.parse().ok());
+    let start = saved.filter(|it| *it < catalog.len()).unwrap_or(0);
+    let sums_before =
+        catalog[start..].iter().scan(0, |sum, it| Some(std::mem::replace(sum, *sum + it.bytes)));
+    start..start + sums_before.take_while(|sum| *sum < bytes).count()
+}

@@ -1,0 +1,71 @@
+//! Tells a backup from another folder at the same path, such as the bare mount point of its disk.
+//!
+//! A backup has a random id. For each path that it is backed up to, a history notes the id that it
+//! first found there.
+
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use sha2::{Digest, Sha256};
+
+use super::Folder;
+use crate::{Error, durable};
+
+/// The file that makes a folder a backup.
+pub(crate) const BACKUP_ID: &str = "backup.id";
+
+impl Folder {
+    /// Fails if this history has been backed up at `path`, and that backup is not there now.
+    pub fn require_same_backup(&self, path: &Path) -> Result<(), Error> {
+        match read_id(&self.path.join(note_of(path)?))? {
+            noted @ Some(_) if noted != read_id(&path.join(BACKUP_ID))? => {
+                Err(Error::OtherBackup(path.to_owned()))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// From now on, this history expects the backup that is at `path` now.
+    pub fn accept_backup(&self, path: &Path) -> Result<(), Error> {
+        let Some(id) = read_id(&path.join(BACKUP_ID))? else { return Ok(()) };
+        Ok(durable::replace(&self.path, &note_of(path)?, &id)?)
+    }
+
+    /// The same, unless it expects one already. A history on a disk that is full or read-only needs
+    /// its backup all the more, so there this waits for the next one.
+    pub(super) fn accept_first_backup(&self, path: &Path) -> Result<(), Error> {
+        if !self.path.join(note_of(path)?).try_exists()? {
+            _ = self.accept_backup(path);
+        }
+        Ok(())
+    }
+
+    /// Marks `target` as a backup of this history, unless it is one.
+    pub(super) fn mark_backup(&self, target: &Path) -> io::Result<()> {
+        if read_id(&target.join(BACKUP_ID))?.is_some_and(|id| self.fits(&id)) {
+            return Ok(());
+        }
+        let id = format!("{}-{:016x}\n", hex::encode(&self.deployment), rand::random::<u64>());
+        durable::replace(target, BACKUP_ID, &id)
+    }
+
+    /// A backup's id repeats the deployment's, which alone has no checksum in the live file.
+    pub(super) fn fits(&self, backup_id: &str) -> bool {
+        backup_id.split('-').next() == Some(&hex::encode(&self.deployment))
+    }
+}
+
+pub(super) fn read_id(file: &Path) -> io::Result<Option<String>> {
+    match fs::read(file) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        bytes => Ok(Some(String::from_utf8_lossy(&bytes?).into_owned())),
+    }
+}
+
+/// The name of a history's note about `path`. Links are not followed: with a disk away, they lead nowhere.
+fn note_of(path: &Path) -> io::Result<String> {
+    let path = PathBuf::from_iter(std::path::absolute(path)?.components());
+    Ok(format!("backup-at-{}.id", hex::encode(&Sha256::digest(path.as_os_str().as_bytes())[..8])))
+}
