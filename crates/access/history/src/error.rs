@@ -64,7 +64,13 @@ pub enum Error {
 impl Error {
     /// Whether something that is stored is wrong.
     pub fn is_damage(&self) -> bool {
-        matches!(self, Self::Damaged(_) | Self::SegmentDamaged { .. } | Self::LiveFileDamaged { .. } | Self::Unbalanced { .. })
+        matches!(
+            self,
+            Self::Damaged(_)
+                | Self::SegmentDamaged { .. }
+                | Self::LiveFileDamaged { .. }
+                | Self::Unbalanced { .. }
+        )
     }
 }
 

@@ -37,7 +37,8 @@ pub(crate) fn check(snapshot: &Connection) -> Result<(), Error> {
     }
     each_id(snapshot, "runs", |id| check_run(snapshot, Run::ending_at(snapshot, id)?.previous))?;
 
-    let (mut unsealed, mut last_proof) = (extent.ids_after(sealed.last).peekable(), sealed.last_proof);
+    let (mut unsealed, mut last_proof) =
+        (extent.ids_after(sealed.last).peekable(), sealed.last_proof);
     each_id(snapshot, "entries", |id| {
         let Row { label, links, body, .. } = Row::get(snapshot, id)?;
         unsealed.next_if_eq(&id);
@@ -52,13 +53,19 @@ pub(crate) fn check(snapshot: &Connection) -> Result<(), Error> {
     each_id(snapshot, "proofs", |id| stored_proof(snapshot, id).map(drop))?;
     // The newest sealed proof stays, since the next one is numbered from it.
     for id in sealed.last_proof.max(1)..=last_proof {
-        stored_proof(snapshot, id)?.ok_or_else(|| Error::Damaged(format!("proof {id} is missing")))?;
+        stored_proof(snapshot, id)?
+            .ok_or_else(|| Error::Damaged(format!("proof {id} is missing")))?;
     }
     Ok(())
 }
 
 /// Requires what a head or an entry points at, unless that belongs in a segment.
-fn check_links(snapshot: &Connection, list: Subject, entry: u64, milestone: u64) -> Result<(), Error> {
+fn check_links(
+    snapshot: &Connection,
+    list: Subject,
+    entry: u64,
+    milestone: u64,
+) -> Result<(), Error> {
     if list.stays_live() && entry != 0 {
         Row::get(snapshot, entry)?;
     }

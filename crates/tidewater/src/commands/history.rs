@@ -105,7 +105,9 @@ impl History {
                 if replace_lost {
                     history.accept_backup(&backup)?;
                 } else if let Err(error) = history.require_same_backup(&backup) {
-                    print_aside(format_args!("warning: no segment will be dropped against this copy: {error}"));
+                    print_aside(format_args!(
+                        "warning: no segment will be dropped against this copy: {error}"
+                    ));
                 }
                 ("Copied the live file and", data, outcome)
             }

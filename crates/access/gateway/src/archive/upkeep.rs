@@ -134,7 +134,11 @@ impl Keeper {
 
 impl Upkeep {
     /// Backs up, and drops old segments if all of that was done. Returns each task's outcome.
-    fn round(&self, now: Stamp, venue_time: Stamp) -> Vec<(&'static str, Result<Outcome, history::Error>)> {
+    fn round(
+        &self,
+        now: Stamp,
+        venue_time: Stamp,
+    ) -> Vec<(&'static str, Result<Outcome, history::Error>)> {
         let back_up = |backup| Folder::open(&self.folder)?.keep_backup(backup, SCRUB_BYTES);
         let mut tasks = Vec::from_iter(self.backup.as_deref().map(|it| ("backup", back_up(it))));
         let is_whole = tasks.iter().all(|(_, it)| it.as_ref().is_ok_and(|it| it.failed.is_empty()));

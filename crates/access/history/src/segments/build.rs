@@ -6,11 +6,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use foldhash::HashMap;
 use wire::{LedgerId, Span, Stamp, decode, encode};
 
+use super::Segment;
 use super::file::{FileWriter, scan};
 use super::item::{Item, digest_of, owner};
 use super::series::Series;
 use super::sort::Sorter;
-use super::Segment;
 use crate::chain::{block_key, block_of};
 use crate::entry::Subject;
 use crate::extent::Extent;

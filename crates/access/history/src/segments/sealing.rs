@@ -70,7 +70,14 @@ impl Sealer {
         durable::remove_if_there(&segments.folder.join(DRAFT))?;
         name_pending(segments)?;
         let (cancelled, deleted_through, verified, proofs_kept, is_name_owed) = Default::default();
-        Ok(Self { stage: Stage::Idle, cancelled, deleted_through, verified, proofs_kept, is_name_owed })
+        Ok(Self {
+            stage: Stage::Idle,
+            cancelled,
+            deleted_through,
+            verified,
+            proofs_kept,
+            is_name_owed,
+        })
     }
 
     /// Does a little of what is due. With `wait`, it waits for a file that is being built.
@@ -150,9 +157,13 @@ impl Sealer {
         }
         let staying =
             Subject::STAYING_LIVE.map(|it| format!("x'{:02x}'", encode(&it)[0])).join(", ");
-        let rows = format!("entries WHERE id > ?1 AND id <= ?2 AND substr(subject, 1, 1) NOT IN ({staying})");
+        let rows = format!(
+            "entries WHERE id > ?1 AND id <= ?2 AND substr(subject, 1, 1) NOT IN ({staying})"
+        );
         let nth = format!("SELECT (SELECT id FROM {rows} ORDER BY id LIMIT 1 OFFSET ?3)");
-        let nth = |last, n| database.query_row(&nth, [after, last, n], |row| row.get::<_, Option<u64>>(0));
+        let nth = |last, n| {
+            database.query_row(&nth, [after, last, n], |row| row.get::<_, Option<u64>>(0))
+        };
         let Some(segment) = nth(sealed, 0)?.and_then(|first| segments.holding(first)) else {
             self.deleted_through = sealed;
             return Ok(true);

@@ -41,7 +41,8 @@ fn a_live_file_with_any_row_damaged_or_lost_is_not_verified_backed_up_or_restore
     writer.seal(every(70)).unwrap();
     writer.save().unwrap();
     let backup = backup_of(&data);
-    let (sound, schema) = (fs::read(backup.path().join("history.sqlite")).unwrap(), live_file(&backup));
+    let (sound, schema) =
+        (fs::read(backup.path().join("history.sqlite")).unwrap(), live_file(&backup));
     let tables = "SELECT t.name, (SELECT name FROM pragma_table_info(t.name)), c.name
         FROM sqlite_schema t, pragma_table_info(t.name) c
         WHERE c.name LIKE 'sealed%' OR c.name IN ('body', 'deployment')";
@@ -178,10 +179,12 @@ fn the_file_of_a_commit_that_failed_stays_until_a_later_commit_succeeds() {
     let ((data, mut writer), mut traffic) = (crate::open(), Traffic::new(3));
     traffic.run(25, &mut [&mut writer]);
     let (other, segments) = (live_file(&data), data.path().join("segments"));
-    let failing = "CREATE TRIGGER fail BEFORE INSERT ON segments BEGIN SELECT raise(FAIL, 'full'); END";
+    let failing =
+        "CREATE TRIGGER fail BEFORE INSERT ON segments BEGIN SELECT raise(FAIL, 'full'); END";
     other.execute_batch(failing).unwrap();
     writer.seal(every(20)).unwrap_err();
-    let pending = fs::File::open(segments.read_dir().unwrap().next().unwrap().unwrap().path()).unwrap();
+    let pending =
+        fs::File::open(segments.read_dir().unwrap().next().unwrap().unwrap().path()).unwrap();
 
     // While this transaction lasts, the writer can commit nothing.
     other.execute_batch("DROP TRIGGER fail; BEGIN IMMEDIATE").unwrap();

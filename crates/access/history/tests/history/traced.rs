@@ -57,7 +57,8 @@ fn a_backup_that_another_tool_made_is_on_the_disk_before_the_first_segment_is_dr
         "copies::a_copy_by_another_tool_counts_as_a_backup_and_a_link_to_the_original_does_not",
     );
     let dropped = calls.iter().position(|call| call.contains(".dropped")).unwrap();
-    let (data, segment) = calls[dropped].split('"').nth(1).unwrap().split_once("/segments/").unwrap();
+    let (data, segment) =
+        calls[dropped].split('"').nth(1).unwrap().split_once("/segments/").unwrap();
     let synced = calls[..dropped].iter().filter(|call| call.contains("sync("));
     let synced = synced.filter_map(|call| call.split(['<', '>']).nth(1));
     let synced = Vec::from_iter(synced.rev().take_while(|it| !it.starts_with(data)).map(Path::new));
@@ -73,7 +74,8 @@ fn a_backup_that_another_tool_made_is_on_the_disk_before_the_first_segment_is_dr
 fn a_backups_folder_is_on_the_disk_before_anything_is_copied_to_it() {
     let calls = disk_calls_of("folders::a_backup_takes_no_damaged_segment_and_says_so");
     let synced = calls.iter().filter(|call| call.contains("sync("));
-    let synced = Vec::from_iter(synced.filter_map(|call| call.split(['<', '>']).nth(1)).map(Path::new));
+    let synced =
+        Vec::from_iter(synced.filter_map(|call| call.split(['<', '>']).nth(1)).map(Path::new));
     let draft = synced.iter().position(|it| it.ends_with(".history.copying")).unwrap();
     let folders = Vec::from_iter(synced[draft].ancestors().skip(1).take(2));
     assert!(synced[..draft].windows(2).any(|it| it == folders), "{synced:?}");

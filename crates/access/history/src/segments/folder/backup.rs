@@ -37,7 +37,8 @@ impl Folder {
         if is_own || target.join(format!("{LIVE_FILE}-wal")).exists() {
             return Err(Error::Refused(format!("{} is a gateway's folder", target.display())));
         }
-        let earlier = target.join(LIVE_FILE).try_exists()?.then(|| Self::open(target)).transpose()?;
+        let earlier =
+            target.join(LIVE_FILE).try_exists()?.then(|| Self::open(target)).transpose()?;
         let (draft, snapshot) = self.snapshot(target)?;
         if earlier.as_ref().is_some_and(|it| !snapshot.continues(it)) {
             fs::remove_file(draft)?;
@@ -55,9 +56,11 @@ impl Folder {
             let is_trusted = at < older.len()
                 && !scrubbed.contains(&at)
                 && segment.path(&copies).metadata().is_ok_and(|it| it.len() == segment.bytes);
-            let copy = if is_trusted { SegmentState::Present } else { backup.synced_state(segment)? };
+            let copy =
+                if is_trusted { SegmentState::Present } else { backup.synced_state(segment)? };
             // Scrubbing stays at damage that cannot be mended, so that every round reports it.
-            if snapshot.update_copy(segment, copy, &copies, &mut outcome)? == SegmentState::Damaged {
+            if snapshot.update_copy(segment, copy, &copies, &mut outcome)? == SegmentState::Damaged
+            {
                 sound_until = sound_until.min(at);
             }
         }

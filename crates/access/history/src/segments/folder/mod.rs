@@ -165,8 +165,9 @@ impl Folder {
         wanted: impl Fn(SegmentState) -> bool,
     ) -> Result<Outcome, Error> {
         let (folder, mut outcome) = (self.path.join(FOLDER), Outcome::default());
-        let within =
-            || self.catalog.iter().filter(|it| period.contains(it.start) && period.contains(it.end));
+        let within = || {
+            self.catalog.iter().filter(|it| period.contains(it.start) && period.contains(it.end))
+        };
         let is_due = |state| state != SegmentState::Dropped && wanted(state);
         let states = Vec::from_iter(within().map(|it| self.state(it)));
         let backup = backup.filter(|_| states.iter().copied().any(is_due));
@@ -281,7 +282,8 @@ impl Folder {
     /// Copies a segment into `folder` if it is sound, and returns the state of the original.
     fn copy(&self, segment: &Segment, folder: &Path) -> io::Result<SegmentState> {
         let Some(original) = self.open_file(segment)? else { return Ok(SegmentState::Missing) };
-        let (draft, to) = (folder.join(format!(".{}.copying", segment.name())), segment.path(folder));
+        let (draft, to) =
+            (folder.join(format!(".{}.copying", segment.name())), segment.path(folder));
         let file = File::create(&draft)?;
         let is_copied = pour(&original, &file, segment).and_then(|is_original_sound| {
             file.sync_all()?;
@@ -364,7 +366,9 @@ fn report(segment: &Segment, state: SegmentState) -> SegmentReport {
 fn blame(live_file: &Path, error: Error) -> Error {
     let why = match error {
         Error::Damaged(why) => why,
-        Error::Database(it) if it.sqlite_error_code() == Some(ErrorCode::NotADatabase) => it.to_string(),
+        Error::Database(it) if it.sqlite_error_code() == Some(ErrorCode::NotADatabase) => {
+            it.to_string()
+        }
         other => return other,
     };
     Error::LiveFileDamaged { path: live_file.to_owned(), why }
