@@ -109,7 +109,14 @@ impl History {
                         "warning: no segment will be dropped against this copy: {error}"
                     ));
                 }
-                ("Copied the live file and", data, outcome)
+                if let Some(first) = outcome.elsewhere.first() {
+                    let (count, name) = (outcome.elsewhere.len(), &first.name);
+                    print_aside(format_args!(
+                        "warning: this backup lacks {count} segment(s), from {name}, that were dropped \
+                         against another, so keep that one too"
+                    ));
+                }
+                ("Copied the live file and", backup, outcome)
             }
             Step::Restore { segments: it, backup } => {
                 let range = it.from.or(it.to).map(|_| it.period()).transpose()?;

@@ -160,7 +160,7 @@ impl Upkeep {
 
 #[cfg(test)]
 mod tests {
-    use wire::*;
+    use wire::{Block, CashReason, Effects, Event, Key, Record, Usd};
 
     use super::*;
 

@@ -101,6 +101,11 @@ impl Segment {
         folder.join(self.name() + ".discarded")
     }
 
+    /// An empty file in a backup, which says that the segment was dropped before this backup had it.
+    pub fn elsewhere(&self, folder: &Path) -> PathBuf {
+        folder.join(self.name() + ".elsewhere")
+    }
+
     /// Where its file is until the catalog has it.
     pub fn pending(&self, folder: &Path) -> PathBuf {
         folder.join(format!(".{}.pending", self.name()))

@@ -107,7 +107,12 @@ fn a_new_backup_owes_the_segments_that_were_archived_and_not_those_that_were_giv
     folder(&data).drop_segments(blocks(0, 10), None, |_| true).unwrap();
     let backup = backup_of(&data);
     drop_all(&data, Some(&backup)).unwrap();
-    assert_eq!(counts(folder(&data).back_up(new.path())), [0, 3]);
+    for _ in 0..2 {
+        let by_hand = folder(&data).back_up(new.path()).unwrap();
+        assert_eq!([by_hand.failed.len(), by_hand.elsewhere.len()], [0, 3]);
+        assert_eq!(counts(folder(&data).keep_backup(new.path(), 1)), [0, 3]);
+        assert_eq!(states(&new), [Dropped, Missing, Missing, Missing]);
+    }
     assert_eq!(counts(folder(&backup).restore(new.path(), None)), [3, 0]);
     assert_eq!(states(&new), [Dropped, Present, Present, Present]);
 }

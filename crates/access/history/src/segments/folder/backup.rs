@@ -5,7 +5,7 @@ use std::fs;
 use std::ops::Range;
 use std::path::Path;
 
-use super::{Folder, Outcome, SegmentState, create_if_missing};
+use super::{Folder, Outcome, SegmentState, create_if_missing, report};
 use crate::segments::{FOLDER, Segment};
 use crate::writer::{LIVE_FILE, Lock};
 use crate::{Error, daily, durable};
@@ -22,10 +22,13 @@ impl Folder {
     }
 
     /// The same for a gateway's upkeep. Of the older copies it reads about `scrub_bytes`, from where
-    /// the last round stopped. It never begins again a backup that has gone.
+    /// the last round stopped. It never begins again a backup that has gone, and requires every
+    /// segment to be in this one.
     pub fn keep_backup(&self, target: &Path, scrub_bytes: u64) -> Result<Outcome, Error> {
         self.require_same_backup(target)?;
-        self.back_up_reading(target, Some(scrub_bytes))
+        let mut outcome = self.back_up_reading(target, Some(scrub_bytes))?;
+        outcome.failed.append(&mut outcome.elsewhere);
+        Ok(outcome)
     }
 
     fn back_up_reading(&self, target: &Path, scrub_bytes: Option<u64>) -> Result<Outcome, Error> {
@@ -59,7 +62,8 @@ impl Folder {
             let copy =
                 if is_trusted { SegmentState::Present } else { backup.synced_state(segment)? };
             // Scrubbing stays at damage that cannot be mended, so that every round reports it.
-            if snapshot.update_copy(segment, copy, &copies, &mut outcome)? == SegmentState::Damaged
+            if snapshot.update_copy(segment, copy, at >= older.len(), &copies, &mut outcome)?
+                == SegmentState::Damaged
             {
                 sound_until = sound_until.min(at);
             }
@@ -71,7 +75,7 @@ impl Folder {
         if scrub_bytes.is_some() || sound_until < scrubbed.end {
             durable::replace(target, SCRUBBED, &sound_until.to_string())?;
         }
-        if outcome.failed.is_empty() {
+        if outcome.failed.is_empty() && outcome.elsewhere.is_empty() {
             self.accept_first_backup(target)?;
         }
         Ok(outcome)
@@ -83,6 +87,7 @@ impl Folder {
         &self,
         segment: &Segment,
         mut copy: SegmentState,
+        is_new: bool,
         copies: &Path,
         outcome: &mut Outcome,
     ) -> Result<SegmentState, Error> {
@@ -95,6 +100,10 @@ impl Folder {
             (Missing, Dropped) if is_excused() => {
                 create_if_missing(&segment.discarded(copies))?;
                 copy = Dropped;
+            }
+            (Missing, Dropped) if is_new || segment.elsewhere(copies).exists() => {
+                create_if_missing(&segment.elsewhere(copies))?;
+                outcome.elsewhere.push(report(segment, Missing));
             }
             (Missing | Damaged, Dropped) => outcome.add(segment, copy),
             _ => {

@@ -65,6 +65,9 @@ pub struct Outcome {
     pub done: Vec<SegmentReport>,
     /// Those of which it found no sound copy, each in the state of the copy that it needed.
     pub failed: Vec<SegmentReport>,
+    /// Those that a backup has never had, since they had been dropped against another.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub elsewhere: Vec<SegmentReport>,
 }
 
 impl Folder {
@@ -297,6 +300,7 @@ impl Folder {
             return is_copied.map(|_| SegmentState::Damaged);
         }
         fs::rename(draft, to)?;
+        durable::remove_if_there(&segment.elsewhere(folder))?;
         durable::remove_if_there(&segment.discarded(folder)).map(|()| SegmentState::Present)
     }
 
