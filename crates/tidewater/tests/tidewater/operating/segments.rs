@@ -81,6 +81,17 @@ async fn a_history_is_backed_up_dropped_and_restored_while_it_serves_and_outlive
     let dropping = backing_up.next();
     assert!(attempt(shell, dropping, &variables).await.unwrap_err().contains(first));
     run(shell, by_hand, &variables).await;
+
+    // The backup's disk is lost.
+    fs::remove_dir_all(shell.path().join("archive")).unwrap();
+    run(shell, by_hand, &variables).await;
+    assert!(attempt(shell, dropping, &variables).await.unwrap_err().contains("--replace-lost"));
+    run(
+        shell,
+        "tidewater history backup --data $HISTORY --backup archive --replace-lost",
+        &variables,
+    )
+    .await;
     run(shell, dropping, &variables).await;
     becomes(true, async || shell.text(&statement).await.contains(",not_recorded,")).await;
     rig.finish().await;
