@@ -121,8 +121,12 @@ impl Upgrade {
 
         self.old_replica_stops_and_loses_nothing().await;
         self.old_replica_with_an_empty_disk_is_refused().await;
-        // The release would ignore a refusal of its records, so there it can only fail to read one.
-        for (line, advice) in [("audit --from-now", "upgrade"), ("audit", "the same version")] {
+        let advice = match self.from {
+            // 0.2.0 would ignore a refusal of its records, so there it can only fail to read one.
+            Version::V3 => ["upgrade", "the same version"],
+            _ => ["needs a newer Tidewater"; 2],
+        };
+        for (line, advice) in ["audit --from-now", "audit"].into_iter().zip(advice) {
             let refusal = String::from_utf8(self.output(old, line).await.stderr).unwrap();
             assert!(refusal.contains(advice), "{refusal}");
         }
