@@ -30,7 +30,8 @@ arrived, the second lists a loss that did not happen. Only the venue can tell th
 `StatedTopUps`, with the epoch of the first repair that could have brought it. The venue stores the epoch of the last statement that it applied, and ignores sums up to that.
 Naming the restore's stamp instead was considered. The venue would then need a new message in the first statement too, whereas both ends know the epoch already.
 
-**Limit.** Both ends must run version 4, and the restored backup must hold the venue's proof of that. Otherwise the sums are stated once, as before.
+**Limit.** Both ends must run version 4 or later, since version 3 must replay as it ran. Otherwise the sums are stated once, as before.
+A collateral ledger of version 4 also needs the venue's proof of its version in the backup. From version 5 it always sends the sums, which an older venue skips.
 
 **Test.** The venue's `repair/top_ups.rs`, and in the audit `a_hidden_top_up_is_one_loss_however_often_the_link_is_repaired` and
 `a_second_repair_that_omits_or_invents_a_top_up_is_caught`.

@@ -75,6 +75,8 @@ pub struct LedgerFacts {
     pub assets: Option<Vec<Asset>>,
     /// On a collateral ledger, what the venue made of its last repair.
     pub statement: Option<At<Statement>>,
+    /// At the venue, the first page of the shortfalls that repairs have left.
+    pub shortfalls: Vec<Shortfall>,
 }
 
 /// How many items a finding lists before it counts the rest.
@@ -241,8 +243,16 @@ impl LedgerFacts {
         let is_venue = ledger.id() == LedgerId::VENUE;
         let supply = async { if is_venue { None } else { within(wait, ledger.supply()).await } };
         let (keys, versions) = (within(wait, ledger.link_keys()), ledger.survey_versions(wait));
-        let (overview, supply, statuses, keys, versions) =
-            join5(within(wait, timed), supply, ledger.current_statuses(wait), keys, versions).await;
+        let shortfalls =
+            async { if is_venue { within(wait, ledger.shortfalls(None)).await } else { None } };
+        let (overview, (supply, shortfalls), statuses, keys, versions) = join5(
+            within(wait, timed),
+            join(supply, shortfalls),
+            ledger.current_statuses(wait),
+            keys,
+            versions,
+        )
+        .await;
         Self {
             versions,
             link_keys: keys.map(|it| it.value),
@@ -255,6 +265,7 @@ impl LedgerFacts {
                 .as_ref()
                 .map(|(it, now)| clock_error(it.at.stamp, it.value.protocol.pace, *now)),
             statement: None,
+            shortfalls: shortfalls.map(|it| it.value).unwrap_or_default(),
             view: overview.map(|(overview, _)| overview.value),
             assets: supply.map(|supply| supply.value.into_iter().map(|it| it.asset).collect()),
         }

@@ -8,7 +8,8 @@ use super::{Facts, Finding, listed};
 const NEARLY_EMPTY: u64 = 20;
 
 pub(super) fn check(facts: &Facts) -> Vec<Finding> {
-    let mut findings = vec![];
+    let mut findings =
+        Vec::from_iter(shortfalls(&facts.ledgers[LedgerId::VENUE.index()].shortfalls));
     if let Some(listings) = &facts.listings {
         findings.extend(prices(facts, listings));
         findings.extend(assets(facts, listings));
@@ -22,6 +23,19 @@ pub(super) fn check(facts: &Facts) -> Vec<Finding> {
         findings.extend(assets.flat_map(|(risk, listed)| limits(risk, &listed.asset.name)));
     }
     findings
+}
+
+fn shortfalls(shortfalls: &[Shortfall]) -> Option<Finding> {
+    let debts =
+        Vec::from_iter(shortfalls.iter().map(|it| format!("${} of {}", it.value, it.account)));
+    Some(Finding::error(
+        "repair_shortfalls",
+        format!(
+            "nothing is paid or released, because a repair left debts with no collateral: {}",
+            listed(&debts)?
+        ),
+        "`tidewater operator shortfalls` lists them. Propose `charge-shortfalls` or `accept-shortfalls`",
+    ))
 }
 
 fn prices(facts: &Facts, listings: &Listings) -> impl Iterator<Item = Finding> {

@@ -196,12 +196,16 @@ pub fn read_half(path: &Path, ledger: &Ledger, view: &LedgerView) -> Result<Repa
 /// prices. It is too high by any results and payouts in flight, which a repair only sends again, and
 /// may be when a supply cap is nearly full.
 ///
-/// It is [`Error::Invalid`] if the venue has no price for units that differ, as after a restore from
-/// before their listing. The venue would refuse the statement.
+/// It is [`Error::Invalid`] if the venue has no sure price for units that differ, as after a restore
+/// that no report has followed. The venue would refuse the statement.
 pub async fn cash_at_stake([venue, home]: &[End; 2]) -> Result<Usd> {
     let differences = venue.totals().await?.differences(&home.totals().await?);
     let (listings, risk) = (venue.ledger.listings().await?.value, venue.ledger.risk().await?.value);
     let supplies = home.ledger.supply().await?.value;
+    let repair_prices = match runs(&venue.ledger, Change::RepairKeepsValues).await? {
+        true => Some(venue.ledger.repair_prices().await?.value),
+        false => None,
+    };
     let listed = listings.assets.iter().filter(|it| it.asset.ledger == home.ledger.id());
     // Either ledger may have forgotten an asset that the other knows.
     let assets = supplies.iter().map(|it| &it.asset).chain(listed.clone().map(|it| &it.asset));
@@ -230,13 +234,19 @@ pub async fn cash_at_stake([venue, home]: &[End; 2]) -> Result<Usd> {
             it.supply_cap > Amount::ZERO || listed.is_some_and(|it| it.price.is_some())
         }) {
             let unexplained = held.map_or(0, |it| it.pool.wide()) - booked.pool.wide() - owed;
-            // The fund is charged for what finds no room, once seizures that never ran are claims again.
-            units += unexplained.abs().max(owed + unseized - booked.room.wide());
+            // Before version 5, the fund is charged for what finds no room, once seizures that never
+            // ran are claims again.
+            let no_room =
+                if repair_prices.is_none() { owed + unseized - booked.room.wide() } else { 0 };
+            units += unexplained.abs().max(no_room);
         }
-        let price = listed.and_then(|it| it.price);
+        let price = match &repair_prices {
+            Some(prices) => listed.and(prices.iter().find(|it| it.asset == id)).map(|it| it.price),
+            None => listed.and_then(|it| it.price),
+        };
         let cause = format_args!(
             "the venue has no price for {name}, so it cannot value the lost seizures and payouts; \
-             list it, suspend any link that keeps the venue paused, and report its price"
+             list it, suspend any link that keeps the venue paused, and report or confirm its price"
         );
         Refusal::unless(price.is_some() || units == 0, cause)?;
         cash = cash.saturating_add(units.saturating_mul(price.unwrap_or_default().wide()) / MICRO);
@@ -254,4 +264,25 @@ pub async fn last_statement(venue: &Ledger, ledger: LedgerId) -> Result<Statemen
         whole.differences.extend(page.differences);
     }
     Ok(whole)
+}
+
+/// All the shortfalls that await the operators of `venue`.
+pub async fn shortfalls(venue: &Ledger) -> Result<Vec<Shortfall>> {
+    let mut all: Vec<Shortfall> = vec![];
+    let mut has_more = runs(venue, Change::RepairNamesLosses).await?;
+    while has_more {
+        let page = venue.shortfalls(all.last().map(|it| it.account)).await?.value;
+        has_more = page.len() == PAGE_MAX;
+        all.extend(page);
+    }
+    Ok(all)
+}
+
+async fn runs(ledger: &Ledger, change: Change) -> Result<bool> {
+    match ledger.versions().await {
+        Ok(versions) => Ok(versions.value.active >= change.since().number()),
+        // Release 0.2.0 does not know the query.
+        Err(error) if error.code() == "malformed" => Ok(false),
+        Err(error) => Err(error.into()),
+    }
 }

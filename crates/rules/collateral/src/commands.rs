@@ -2,8 +2,9 @@
 
 use ledger::Context;
 use wire::{
-    Action, Amount, Asset, AssetId, Basis, Command, Done, Event, Height, Key, LIEN_LIFE_MAX,
-    LedgerId, Lien, LienChange, LienId, Message, Operation, Outcome, Refusal, Span, Usd, Version,
+    Action, Amount, Asset, AssetId, Basis, Change, Command, Done, Event, Height, Key,
+    LIEN_LIFE_MAX, LedgerId, Lien, LienChange, LienId, Message, Operation, Outcome, Refusal, Span,
+    Usd, Version,
 };
 
 use crate::sub_accounts::Destination;
@@ -89,6 +90,7 @@ impl Collateral {
                 self.funds.mint(context, asset, grants)?;
             }
             Action::Transfer { asset, to, amount } => {
+                self.require_restore_noticed(context)?;
                 self.transfer(context, signer, to, asset, amount)?;
                 self.drop_keeper_if_empty(signer, asset);
             }
@@ -351,6 +353,18 @@ impl Collateral {
         let minimum = self.protocol.backing_window();
         if context.block.height.until(expiry) < minimum {
             return Err(Refusal::LifeTooShort { minimum: self.protocol.span_of(minimum) });
+        }
+        Ok(())
+    }
+
+    /// A restored ledger signs nothing, so the venue takes new risk on its lost liens until the link
+    /// goes stale. Their units stay with their owners for twice that long, which allows for any drift.
+    fn require_restore_noticed(&self, context: &Context) -> Result<(), Refusal> {
+        let is_recent = |age: Span| age.0 <= 2 * self.protocol.stale_after.0;
+        if context.since_restore.is_some_and(is_recent)
+            && context.version.has(Change::RestoredUnitsWait)
+        {
+            return Err(Refusal::LinkStale { ledger: LedgerId::VENUE });
         }
         Ok(())
     }

@@ -70,11 +70,11 @@ impl Totals {
 impl Collateral {
     pub(crate) fn send_statement(&mut self, context: &mut Context) {
         self.totals.skips_payouts = false;
-        let height = context.block.height;
+        let (height, version) = (context.block.height, context.version);
         let liens = self.liens.iter().filter(|lien| lien.expiry > height).flat_map(|lien| {
             let Lien { id, owner, asset, remaining, expiry, .. } = *lien;
             let stated = Message::StatedLien { lien: id, owner, asset, remaining, expiry };
-            [stated].into_iter().chain(self.totals.top_ups.of(lien))
+            [stated].into_iter().chain(self.totals.top_ups.of(lien, version))
         });
         let totals = self.totals.by_owner.iter().map(|totals| Message::StatedTotals { totals });
         let supplies = self.funds.supplies();

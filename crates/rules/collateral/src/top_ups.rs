@@ -26,7 +26,7 @@ pub(crate) struct Unacknowledged {
     #[borsh(serialize_with = "write_map", deserialize_with = "read_map")]
     sums: OrdMap<(u64, u32), Amount>,
     /// Whether the venue has ever proved that it runs version 4. The link forgets that in the very
-    /// block of a statement. A venue that was restored to version 3 skips the sums, which is safe.
+    /// block of a statement. A venue of version 3 safely skips the sums, so version 5 always sends them.
     venue_reads_sums: bool,
 }
 
@@ -86,7 +86,7 @@ impl TopUps {
     }
 
     /// What follows `lien` in a statement.
-    pub fn of(&self, lien: &Lien) -> impl Iterator<Item = Message> {
+    pub fn of(&self, lien: &Lien, version: Version) -> impl Iterator<Item = Message> {
         let Lien { id: lien, owner, asset, expiry, .. } = *lien;
         let Unacknowledged { sums, venue_reads_sums, .. } = &self.unacknowledged;
         let unstated = self.unstated.get(&lien.serial);
@@ -94,7 +94,9 @@ impl TopUps {
         let sums = sums.range((lien.serial, 0)..=(lien.serial, u32::MAX));
         let sums =
             sums.map(move |(&(_, epoch), &added)| Message::StatedTopUps { lien, added, epoch });
-        unstated.into_iter().chain(sums.filter(|_| *venue_reads_sums))
+        let is_sent =
+            move |_: &Message| *venue_reads_sums || version.has(Change::RepairChecksVersions);
+        unstated.into_iter().chain(sums.filter(is_sent))
     }
 
     /// Notes that a statement has just been sent. Its lane began in this block.

@@ -534,6 +534,7 @@ impl<R: Rules> Ledger<R> {
             block: self.last,
             version: self.version,
             held: self.links.iter().any(Link::is_held),
+            since_restore: self.restores.last().map(|it| self.last.stamp.since(it.stamp)),
             peers: self.links.iter().map(peer).collect(),
             ..context
         }

@@ -3,7 +3,7 @@
 use link::Link;
 use wire::{
     Change, Command, Event, FreezeCause, LedgerId, Message, Payload, Refusal, Repair, Restore,
-    Stamp, Version,
+    Setting, Stamp, Version,
 };
 
 use crate::ledger::Ledger;
@@ -62,6 +62,9 @@ impl<R: Rules> Ledger<R> {
             views[index].shared_keys(&views).filter(|_| self.version.has(Change::RepairsShareKeys));
         let old_lanes = self.links[index].repair(repair, shared)?;
         self.peer_versions.forget(repair.peer);
+        if self.version.has(Change::RepairNamesLosses) {
+            self.changes.note(Setting::Shortfalls, self.last.number);
+        }
         if self.version.has(Change::KeysRetireEverywhere) {
             self.replace_retired_keys(repair.own_keys);
         }

@@ -135,6 +135,8 @@ pub struct Context {
     pub work: Work,
     /// Whether this is the first block after a restore from a backup.
     pub restored: bool,
+    /// How long ago the first block after the last restore was, if there has been one.
+    pub since_restore: Option<Span>,
     /// Whether it is the first of its term, or comes over `stale_after / 2` after the last. Links
     /// may then be stale through no fault of theirs.
     pub interrupted: bool,

@@ -106,6 +106,7 @@ impl Link {
             return Ok(true);
         }
         proposed.check_shape(proof)?;
+        self.require_repaired_lanes(proof)?;
         let (checkpoint, run) = (&proof.certificate.checkpoint, &proof.run);
         let reaches = run.end() == checkpoint.lanes[usize::from(run.lane)].size;
         if !reaches && (1..RUN_MESSAGES_MIN).contains(&run.messages.len()) {

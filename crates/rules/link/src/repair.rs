@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    Certificate, Change, Freeze, FreezeCause, Height, KeySet, LedgerId, Proof, Refusal, Repair,
-    Version,
+    Certificate, Change, Freeze, FreezeCause, Height, KeySet, LedgerId, Proof, ProofFault, Refusal,
+    Repair, Version,
 };
 
 use crate::lane::Lane;
@@ -47,6 +47,13 @@ impl Link {
     pub(crate) fn lacks_echo(&self, proof: &Proof) -> bool {
         let has_echo = proof.certificate.checkpoint.echo.is_some();
         self.is_restating() && !has_echo && !proof.run.messages.is_empty()
+    }
+
+    /// Refuses a proof of the lanes from before this end's repair. A peer that has yet to run its half
+    /// can sign one with the repair's own epoch and keys, if its repair of another link hands over to them.
+    pub(crate) fn require_repaired_lanes(&self, proof: &Proof) -> Result<(), ProofFault> {
+        let is_old = proof.certificate.checkpoint.lane_epoch < self.recovery.lane_epoch;
+        if is_old { Err(ProofFault::WrongEpoch) } else { Ok(()) }
     }
 
     /// Whether the link keys may sign nothing, because the ledger was restored.

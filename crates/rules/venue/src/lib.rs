@@ -35,6 +35,7 @@ mod reports;
 mod scopes;
 mod settlement;
 mod shards;
+mod shortfalls;
 mod sorting;
 mod standing;
 mod state;

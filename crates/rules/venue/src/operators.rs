@@ -64,6 +64,12 @@ impl Venue {
             }
             Operation::SetSupplyCap { asset, cap } => self.custody().check_cap(*asset, *cap)?,
             Operation::EndGrace => self.shared.links.require_grace()?,
+            Operation::ChargeShortfalls { charges } => {
+                self.custody().check_charges(context, charges)?
+            }
+            Operation::AcceptShortfalls { total_max } => {
+                self.accept_shortfalls(context, *total_max)?
+            }
             _ => return Err(Refusal::WrongLedger),
         }
         context.emit(operated);
@@ -71,6 +77,7 @@ impl Venue {
             Operation::SetAsset { asset } => self.custody().fund_pool_late(context, asset),
             Operation::SetSupplyCap { asset, cap } => self.custody().set_cap(context, *asset, *cap),
             Operation::EndGrace => self.shared.links.end_grace(context),
+            Operation::ChargeShortfalls { charges } => self.custody().charge(context, charges),
             _ => {}
         }
         self.assess_prices(context);

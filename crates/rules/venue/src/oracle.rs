@@ -3,7 +3,7 @@
 
 use ledger::Context;
 use wire::{
-    AssetPrice, Doubt, Event, MarketPrice, MarketStatus, Price, Priced, Rate, Refusal, Span,
+    AssetPrice, Change, Doubt, Event, MarketPrice, MarketStatus, Price, Priced, Rate, Refusal, Span,
 };
 
 use crate::Venue;
@@ -31,6 +31,16 @@ impl Shared {
             self.awaited_prices.add(of, wait);
         }
         self.listings.pricings().for_each(Pricing::forget);
+    }
+
+    fn follow_reports_since_restore(&mut self, context: &Context) {
+        let (Some(age), assets) = (context.since_restore, &self.listings.assets) else { return };
+        let begins = context.restored || context.held && context.upgraded_from.is_some();
+        if begins && self.has(Change::RepairKeepsValues) {
+            self.unreported_since_restore = assets.iter().map(|it| it.terms.id).collect();
+        }
+        self.unreported_since_restore
+            .retain(|it| !assets[it.index()].pricing.was_heard_within(age, self.now));
     }
 
     fn price_wait(&self) -> Span {
@@ -76,6 +86,7 @@ impl Venue {
         {
             self.reporting.moved = self.shared.now;
         }
+        self.shared.follow_reports_since_restore(context);
         if self.shared.pause.is_none() {
             self.move_prices(context);
         }

@@ -22,6 +22,7 @@ use crate::loss::sweep::{Move, Swept};
 use crate::loss::watch::Watch;
 use crate::loss::write_down::WriteDowns;
 use crate::settlement::Settlement;
+use crate::shortfalls::Shortfalls;
 use crate::state::account::{AccountId, Accounts, BadDebt};
 use crate::state::awaited::AwaitedPrices;
 use crate::state::claims::Claims;
@@ -47,6 +48,9 @@ pub(crate) struct Shared {
     pub links: Links,
     pub listings: Listings,
     pub awaited_prices: AwaitedPrices,
+    /// The assets whose prices are still a backup's. [`stored`](crate::stored) saves them.
+    #[borsh(skip)]
+    pub unreported_since_restore: Vec<AssetId>,
     pub pause: Option<Pause>,
     pub current_move: Move,
     /// Liquidations charge no fee before this.
@@ -111,6 +115,9 @@ pub(crate) struct Treasury {
     #[borsh(skip)]
     pub uncounted: Vec<Count>,
     pub counts: Counts,
+    /// [`stored`](crate::stored) saves them.
+    #[borsh(skip)]
+    pub shortfalls: Shortfalls,
 }
 
 /// Since founding.
@@ -132,6 +139,7 @@ impl Shared {
             links: Links::new(deployment.protocol, deployment.founders() - 1),
             listings: Listings::new(&deployment.markets, &deployment.assets),
             awaited_prices: AwaitedPrices::default(),
+            unreported_since_restore: vec![],
             pause: None,
             current_move: Move::default(),
             free_until: Stamp(0),

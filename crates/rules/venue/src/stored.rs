@@ -28,7 +28,11 @@ impl BorshSerialize for Venue {
         if shared.version >= Version::V5 {
             (VERSION_MARKER, shared.version).serialize(writer)?;
         }
-        (shared, traders, books, treasury, reporting, sweep, allowance).serialize(writer)
+        (shared, traders, books, treasury, reporting, sweep, allowance).serialize(writer)?;
+        if shared.version >= Version::V5 {
+            (&treasury.shortfalls, &shared.unreported_since_restore).serialize(writer)?;
+        }
+        Ok(())
     }
 }
 
@@ -38,7 +42,13 @@ impl BorshDeserialize for Venue {
         let (traders, books, treasury, reporting, sweep, allowance) =
             BorshDeserialize::deserialize_reader(reader)?;
         let (events, scratch) = Default::default();
-        Ok(Self { shared, traders, books, treasury, reporting, sweep, allowance, events, scratch })
+        let mut venue =
+            Self { shared, traders, books, treasury, reporting, sweep, allowance, events, scratch };
+        if venue.shared.version >= Version::V5 {
+            (venue.treasury.shortfalls, venue.shared.unreported_since_restore) =
+                BorshDeserialize::deserialize_reader(reader)?;
+        }
+        Ok(venue)
     }
 }
 

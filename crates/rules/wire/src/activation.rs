@@ -129,6 +129,7 @@ impl Operation {
             // It is logged in the first block of the version that it activates.
             Self::Activate { version } => version.max(Version::V4),
             Self::ConfirmReplicas { .. } => Version::V4,
+            Self::ChargeShortfalls { .. } | Self::AcceptShortfalls { .. } => Version::V5,
             Self::SetMarket { .. }
             | Self::SetAsset { .. }
             | Self::SetTerms { .. }

@@ -103,6 +103,8 @@ impl Operation {
             | Self::SuspendLink { .. }
             | Self::RepairLink { .. }
             | Self::EndGrace
+            | Self::ChargeShortfalls { .. }
+            | Self::AcceptShortfalls { .. }
             | Self::ConfirmPrice { .. }
             | Self::Delist { .. }
             | Self::AddLedger { .. }

@@ -53,6 +53,10 @@ pub enum Operation {
     Activate { version: Version },
     /// At a restored venue: confirm who holds the five seats, so that they may attest trades again.
     ConfirmReplicas { identities: KeySet },
+    /// At the venue: pay [`Shortfall`]s from the accounts that a restore gave the money back to.
+    ChargeShortfalls { charges: Vec<Charge> },
+    /// At the venue: let the fund bear every [`Shortfall`], if they come to at most `total_max`.
+    AcceptShortfalls { total_max: Usd },
 }
 
 /// One ledger's half of a repair under version 1.

@@ -123,7 +123,7 @@ pub enum Refusal {
     BelowMinimum { minimum: Amount },
     #[error("the link to ledger {ledger} is frozen until the operators of both ends repair it")]
     LinkFrozen { ledger: LedgerId },
-    #[error("the ledger was restored from a backup, and waits for its links to be repaired")]
+    #[error("a ledger was restored from a backup, and the operators have yet to finish the repair")]
     AwaitingRepair,
     #[error("the price of {name} is {doubt}; try again when it is back")]
     PriceInDoubt { name: String, doubt: Doubt },

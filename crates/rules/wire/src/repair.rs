@@ -3,8 +3,10 @@
 use crate::derives::*;
 use crate::*;
 
-/// The most totals or differences in one answer.
+/// The most totals, differences or shortfalls in one answer.
 pub const PAGE_MAX: usize = 10_000;
+/// The most charges in one proposal, which three operators must each read.
+pub const CHARGES_MAX: usize = 200;
 
 /// One ledger's half of a link's repair.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -125,4 +127,23 @@ pub enum Subject {
 pub struct StatementPage {
     pub statement: Option<Statement>,
     pub differences: Vec<Difference>,
+}
+
+/// What a repair left `account` owing beyond its collateral. While there is any, the venue pays and
+/// releases nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Shortfall {
+    pub account: Key,
+    pub value: Usd,
+}
+
+/// Cash that `payer` gives toward the [`Shortfall`] of `debtor`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Charge {
+    pub debtor: Key,
+    pub payer: Key,
+    pub value: Usd,
 }

@@ -39,6 +39,8 @@ pub enum Setting {
     Activation(Version),
     /// Whether the seats' holders have been confirmed since a restore.
     ConfirmedHolders,
+    /// Who bears the shortfalls that repairs have left.
+    Shortfalls,
 }
 
 impl Operation {
@@ -57,6 +59,7 @@ impl Operation {
             Self::SetFundCap { .. } => Setting::FundCap,
             Self::DrawFund { to, .. } => Setting::Draw(to),
             Self::EndGrace => Setting::Grace,
+            Self::ChargeShortfalls { .. } | Self::AcceptShortfalls { .. } => Setting::Shortfalls,
             Self::Activate { version } => Setting::Activation(version),
             Self::ConfirmReplicas { .. } => Setting::ConfirmedHolders,
             Self::RotateKeys { .. } => Setting::LinkKeys,

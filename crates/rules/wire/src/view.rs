@@ -64,6 +64,10 @@ pub enum Query {
     Preferences { account: Key },
     /// Venue: those of `orders` that have not run, and are revoked or have expired.
     Revoked { orders: Vec<CommandId> },
+    /// Venue, from version 5: a page of the shortfalls that await the operators, in order of account.
+    Shortfalls { after: Option<Key> },
+    /// Venue, from version 5: the price at which a repair would now value each asset that it can.
+    RepairPrices,
 }
 
 /// The answer to a [`Query`].
@@ -100,6 +104,8 @@ pub enum View {
     SubAccounts(Vec<Key>),
     Preferences(Preferences),
     Revoked(Vec<CommandId>),
+    Shortfalls(Vec<Shortfall>),
+    RepairPrices(Vec<AssetPrice>),
 }
 
 /// Roughly how many liens or claims are on a page. Reading one holds up other queries for about 1 ms.

@@ -23,6 +23,7 @@ impl Venue {
         if self.now.number == 0 {
             let ledgers = (1..block.bounds.len() as u16).map(LedgerId);
             self.repairs.applied_epochs = ledgers.map(|ledger| (ledger, 0)).collect();
+            self.repairs.shortfalls.are_ruled_out = true;
         }
         self.follow_interruptions(block.record, passed);
         self.now = BlockInfo { number, term, stamp, height };
@@ -35,6 +36,7 @@ impl Venue {
         self.take_version(&block.record.block);
         self.pass_time(passed, out);
         self.follow_top_ups();
+        self.follow_pause(&block.record.effects.events);
         self.block.unaccrued = Some(passed);
         let paying = block.record.effects.events.iter().filter_map(|event| match event {
             Event::Funding { market, .. } => Some(*market),
@@ -168,12 +170,16 @@ impl Venue {
             }
             Action::TimedReport { markets, assets, echo, .. } if self.version >= Version::V4 => {
                 let taken = self.check_report(signer, priced(markets, assets), *echo, done, out);
+                self.note_report_in_pause(&taken);
                 self.take_report(signer, taken, echo.stamp)
             }
             Action::Operate { operation } | Action::Propose { operation, .. } => {
                 if let Operation::DrawFund { asset, value, to } = **operation {
                     let (account, cut_max) = (Key::FUND, Rate::ZERO);
                     self.block.payouts.push(Asked { account, to, asset, value, cut_max });
+                }
+                if let Operation::ChargeShortfalls { charges } = &**operation {
+                    self.repairs.charges.extend(charges);
                 }
                 self.block.operations.push((**operation).clone());
             }

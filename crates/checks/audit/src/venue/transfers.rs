@@ -21,10 +21,13 @@ impl Venue {
             return self.expect_cash(account, -change);
         }
         let value = -change;
-        let asked = take_first(&mut self.block.transfers, |it| *it == (account, with, value));
-        require!(out, asked.is_some(), Unauthorised, "{account} did not send ${value} to {with}");
         self.expect_cash(with, value);
         self.require_running("a transfer", out);
+        if self.take_charge(account, with, value, out) {
+            return;
+        }
+        let asked = take_first(&mut self.block.transfers, |it| *it == (account, with, value));
+        require!(out, asked.is_some(), Unauthorised, "{account} did not send ${value} to {with}");
 
         self.expect_cash(account, change);
         let book = self.book(account);

@@ -130,7 +130,8 @@ impl Venue {
             self.write_downs.next_look = self.now.stamp.after(LOOK_INTERVAL);
             let fund = self.value_fund(|_| true);
             let is_due = (-fund.value - fund.rounding) * THRESHOLD > fund.held + crate::wide::ONE
-                && fund.gains > fund.rounding;
+                && fund.gains > fund.rounding
+                && !self.may_have_shortfalls();
             let looks = &mut self.write_downs.looks_in_deficit;
             *looks = if is_due { *looks + 1 } else { 0 };
             require!(

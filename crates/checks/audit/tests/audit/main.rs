@@ -15,6 +15,7 @@ mod phases;
 mod preferences;
 mod proposals;
 mod random;
+mod repaired_money;
 mod repairs;
 mod reports;
 mod saved;

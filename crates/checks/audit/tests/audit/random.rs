@@ -282,6 +282,26 @@ fn audit_mixed(
     require_clean(seed, &whole, "its founding").map(|()| mixed.coverage)
 }
 
+/// Charges half of each shortfall to the first account that can pay it, and accepts the rest.
+fn decide_shortfalls(world: &mut World) {
+    let Ok(View::Shortfalls(shortfalls)) =
+        world.venue.ledger.query(&Query::Shortfalls { after: None })
+    else {
+        return;
+    };
+    let mut payers = ledger::Rules::holders(world.venue.ledger.rules());
+    payers.sort();
+    for &Shortfall { account: debtor, value } in &shortfalls {
+        _ = payers.iter().any(|&payer| {
+            let charges = vec![Charge { debtor, payer, value: Usd(value.0 / 2) }];
+            world.operate(VENUE, Operation::ChargeShortfalls { charges }).is_ok()
+        });
+    }
+    if !shortfalls.is_empty() {
+        _ = world.operate(VENUE, Operation::AcceptShortfalls { total_max: Usd::whole(1_000_000) });
+    }
+}
+
 /// Ledgers are restored or suspended, and their links repaired, while trading goes on.
 fn audit_disasters(seed: u64, chaos: &mut Chaos) -> Result<Coverage, String> {
     for _ in 0..3 {
@@ -309,6 +329,7 @@ fn audit_disasters(seed: u64, chaos: &mut Chaos) -> Result<Coverage, String> {
                 }
             }
         }
+        decide_shortfalls(&mut chaos.world);
     }
     let world = &mut chaos.world;
     (world.relayed, world.allowance) = ([(true, true); 2], Block::ALLOWANCE_USUAL);

@@ -7,10 +7,10 @@ use wire::*;
 use crate::tape::{Tape, audit, change};
 use crate::world::*;
 
-const NO_LIMIT: Usd = Usd::whole(1_000_000);
+pub const NO_LIMIT: Usd = Usd::whole(1_000_000);
 
 /// The reports of an audit from founding, and of one that followed all along.
-fn reports(world: &World) -> [Report; 2] {
+pub fn reports(world: &World) -> [Report; 2] {
     [world.tape.audit(), audit(&world.tape.deployment, world.as_followed())]
 }
 

@@ -13,12 +13,21 @@ use crate::setup::{REPAIRS_MAX, repair_keys};
 
 /// Leaves room for the rotations that may run before a half does.
 const EPOCHS_AHEAD: u32 = 4;
+const NO_LIMIT: Usd = Usd::whole(1 << 40);
 
 pub(crate) async fn repairers(host: Host, stage: Stage) {
     let user = User::new(host.clone(), stage.clone());
     let homes = Vec::from_iter(stage.deployment.peers_of(LedgerId::VENUE));
     let watches = join_all(homes.iter().map(|home| keep_repaired(&host, &user, *home)));
     tokio::join!(suspend(&user, &homes), watches);
+}
+
+/// Lets the fund bear any bad debt that repairs have left, so that releases go on.
+async fn accept_shortfalls(user: &User) {
+    if user.ledger(LedgerId::VENUE).shortfalls(None).await.is_ok_and(|it| !it.value.is_empty()) {
+        send(user.clone(), LedgerId::VENUE, Operation::AcceptShortfalls { total_max: NO_LIMIT })
+            .await;
+    }
 }
 
 async fn suspend(user: &User, homes: &[LedgerId]) {
@@ -46,6 +55,7 @@ async fn keep_repaired(host: &Host, first: &User, home: LedgerId) {
             if let Some(halves) = plan(&user, home, attempt).await {
                 break halves;
             }
+            accept_shortfalls(&user).await;
         };
         halves.rotate_left(user.random.range(0..2) as usize);
         for (ledger, action) in halves {
@@ -83,7 +93,7 @@ async fn plan(user: &User, home: LedgerId, attempt: usize) -> Option<Vec<(Ledger
     let epoch = links.iter().map(|it| it.own_epoch.max(it.peer_epoch)).max()? + EPOCHS_AHEAD;
     let keys = |ledger| key_set(&repair_keys(home, attempt), ledger);
     let half = |((ledger, peer), (restores, block)): (_, (Vec<_>, _))| {
-        let (own_keys, peer_keys, cash_max) = (keys(ledger), keys(peer), Usd::whole(1 << 40));
+        let (own_keys, peer_keys, cash_max) = (keys(ledger), keys(peer), NO_LIMIT);
         let repair = Box::new(Repair { peer, epoch, own_keys, peer_keys, cash_max });
         (ledger, Operation::RepairLink { repair }.into_action(None, &restores, Some(block)))
     };

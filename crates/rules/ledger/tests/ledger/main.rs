@@ -8,6 +8,7 @@ mod formats;
 mod keys;
 mod proofs;
 mod proposals;
+mod repairs;
 mod resends;
 mod revocations;
 mod rewinds;

@@ -2,14 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use ledger::count_between;
+use ledger::{Peer, count_between};
 use wire::{
-    Amount, AssetId, Difference, Height, Key, LedgerId, LienId, Rate, Seizure, Subject, Usd,
+    Amount, AssetId, AssetPrice, Change, Difference, Height, Key, LedgerId, LienId, Price, Rate,
+    Seizure, Subject, Usd, Version,
 };
 
 use super::statement::Stated;
 use super::supply::CAP_MAX;
 use crate::math::worth_floor;
+use crate::parts::Shared;
 use crate::scopes::Custody;
 use crate::state::claims::Place;
 use crate::state::held::Held;
@@ -24,7 +26,7 @@ pub(super) struct Comparison {
     pub is_valued: bool,
     pub cuts: Vec<Cut>,
     /// The claims whose liens have expired, which are left to be written off as usual.
-    expired: Vec<(Place, Amount)>,
+    pub expired: Vec<(Place, Amount)>,
     /// For each lien that holds more than its claim, how much of that the venue was counting for its
     /// owner already. Those units need no room under the cap.
     pub moved: BTreeMap<u64, Amount>,
@@ -48,7 +50,8 @@ pub(super) struct Cut {
 }
 
 impl Custody<'_> {
-    pub(super) fn compare(&self, ledger: LedgerId, stated: &Stated, height: Height) -> Comparison {
+    pub(super) fn compare(&self, peer: &Peer, stated: &Stated, height: Height) -> Comparison {
+        let ledger = peer.ledger;
         let mut comparison = Comparison {
             agreed: true,
             in_flight: vec![],
@@ -68,7 +71,12 @@ impl Custody<'_> {
         for (difference, units) in &of_totals {
             *owed.entry(difference.asset).or_default() += units;
             let is_listed = self.asset_of(ledger, difference.asset).is_some();
-            comparison.agreed &= difference.subject == Subject::Paid && *units > 0 && is_listed;
+            // A sub-account's units could not leave such a ledger, so it gets its cash back instead.
+            let is_stranded = difference.account.is_sub_account()
+                && peer.version < Version::V4
+                && self.shared.has(Change::RepairChecksVersions);
+            comparison.agreed &=
+                difference.subject == Subject::Paid && *units > 0 && is_listed && !is_stranded;
         }
         let assets = self.shared.listings.assets.iter().filter(|it| it.terms.ledger == ledger);
         let pools = Vec::from_iter(assets.map(|asset| {
@@ -93,9 +101,9 @@ impl Custody<'_> {
         }
         let is_valued = |it: &Difference| {
             matches!(it.subject, Subject::Claim { .. })
-                || self
-                    .asset_of(ledger, it.asset)
-                    .is_some_and(|asset| can_be_valued(it, asset, &self.treasury[it.asset].held))
+                || self.asset_of(ledger, it.asset).is_some_and(|asset| {
+                    self.shared.can_value(it, asset, &self.treasury[it.asset].held)
+                })
         };
         comparison.is_valued = comparison.differences.iter().all(is_valued);
         comparison
@@ -245,7 +253,7 @@ impl Custody<'_> {
                 (Subject::Paid, own.paid, theirs.paid, count_between(theirs.paid, own.paid)),
             ] {
                 let (account, asset) = (own.owner, own.asset);
-                let cash = listed.map_or(Usd::ZERO, |listed| value_of(listed, units));
+                let cash = listed.map_or(Usd::ZERO, |listed| self.shared.value_of(listed, units));
                 let difference = Difference { account, asset, subject, booked, stated, cash };
                 differences.extend((units != 0).then_some((difference, units)));
             }
@@ -278,7 +286,13 @@ impl Custody<'_> {
             false => (Amount::ZERO, cut + totals.in_flight),
         };
         let most = totals.pool.wide() + totals.room().wide() + freed.wide() + resent.wide();
-        let counted = clamp(uncapped.min(most - moved));
+        let mut most = most - moved;
+        // Cash stands against the booked units, so they need no room. They must not overflow a sum.
+        let kept = booked.min(totals.pool.wide() + CAP_MAX.wide() - totals.held() - moved);
+        if kept > most && self.shared.has(Change::RepairKeepsValues) {
+            most = kept;
+        }
+        let counted = clamp(uncapped.min(most));
         comparison.pools.push((id, counted - resent, pool - counted));
         // The owners may have been paid more than the venue knew of, and no figure can be negative.
         let lift = (-booked).max(0);
@@ -288,24 +302,46 @@ impl Custody<'_> {
             subject: Subject::Pool,
             booked: clamp(booked),
             stated: clamp(counted.wide() + lift),
-            cash: value_of(asset, counted.wide() - booked),
+            cash: self.shared.value_of(asset, counted.wide() - booked),
         }));
     }
 }
 
-/// A difference that may include held units has no value until their fall is confirmed or withdrawn.
-fn can_be_valued(difference: &Difference, asset: &AssetState, held: &Held) -> bool {
-    let is_forgotten =
-        difference.subject == Subject::Seized && difference.stated > difference.booked;
-    let may_be_held = is_forgotten || held.has_pooled();
-    asset.pricing.known_price().is_some() && !(may_be_held && asset.has_fallen())
-}
+impl Shared {
+    /// The last accepted price, unless it is suspect or only a backup's.
+    fn repair_price(&self, asset: &AssetState) -> Option<Price> {
+        let pricing = &asset.pricing;
+        let is_sure =
+            !pricing.is_suspect() && !self.unreported_since_restore.contains(&asset.terms.id);
+        pricing.known_price().and(is_sure.then_some(pricing.accepted()))
+    }
 
-/// What `units`, which may be negative, are worth. A restored venue still has its backup's price in
-/// force, so a lower one that it has accepted since comes first.
-fn value_of(asset: &AssetState, units: i128) -> Usd {
-    let worth = worth_floor(clamp(units.abs()), asset.pricing.accepted_low(), Rate::ZERO);
-    Usd(worth.0 * units.signum())
+    pub(crate) fn repair_prices(&self) -> Vec<AssetPrice> {
+        let priced = |it: &AssetState| {
+            Some(AssetPrice { asset: it.terms.id, price: self.repair_price(it)? })
+        };
+        self.listings.assets.iter().filter_map(priced).collect()
+    }
+
+    fn can_value(&self, difference: &Difference, asset: &AssetState, held: &Held) -> bool {
+        if self.has(Change::RepairKeepsValues) {
+            return self.repair_price(asset).is_some();
+        }
+        // Units that may be held have no value until their fall is confirmed or withdrawn.
+        let is_forgotten =
+            difference.subject == Subject::Seized && difference.stated > difference.booked;
+        let may_be_held = is_forgotten || held.has_pooled();
+        asset.pricing.known_price().is_some() && !(may_be_held && asset.has_fallen())
+    }
+
+    /// What `units`, which may be negative, are worth.
+    fn value_of(&self, asset: &AssetState, units: i128) -> Usd {
+        let price = match self.has(Change::RepairKeepsValues) {
+            true => asset.pricing.accepted(),
+            false => asset.pricing.accepted_low(),
+        };
+        Usd(worth_floor(clamp(units.abs()), price, Rate::ZERO).0 * units.signum())
+    }
 }
 
 fn clamp(units: i128) -> Amount {

@@ -44,6 +44,7 @@ impl Custody<'_> {
         }
         let claim @ (place, _) = self.owned_claim(context, owner, lien)?;
         self.shared.require_running()?;
+        self.treasury.shortfalls.require_none()?;
         let id = place.account;
         let standing = self.account_mut(id).current_standing();
         let owed = standing.sure_debt();

@@ -25,7 +25,8 @@ impl Venue {
     ) {
         self.custody().settle_held_units_on(context, ledger);
         self.do_chores();
-        let comparison = self.custody().compare(ledger, &stated, height);
+        let peer = context.peer(ledger).expect("a linked ledger");
+        let comparison = self.custody().compare(peer, &stated, height);
         let differences = &comparison.differences;
         let cash_moved = differences.iter().map(|it| Usd(it.cash.0.abs())).sum();
         let statement = Statement {
@@ -43,7 +44,12 @@ impl Venue {
         if statement.applied {
             context.accept_statement(ledger);
             self.treasury.forget_minimums(&self.shared, ledger);
-            self.custody().apply_statement(context, ledger, stated, &comparison);
+            let expired =
+                comparison.expired.iter().map(|it| self.traders.accounts[it.0.account].key);
+            let accounts = differences.iter().map(|it| it.account).chain(expired).collect();
+            self.custody().record_shortfalls(context, accounts, |custody, context| {
+                custody.apply_statement(context, ledger, stated, &comparison)
+            });
         } else {
             context.refuse_statement(ledger);
             self.shared.links.forget_proven(ledger);

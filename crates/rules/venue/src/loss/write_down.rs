@@ -115,9 +115,12 @@ impl Custody<'_> {
         self.balance_with_fund(context, before, CashReason::WriteDown);
     }
 
-    /// A loss may yet be made good by what waits on a link, or by held units that the venue keeps.
+    /// A loss may yet be made good by what waits on a link, by held units that the venue keeps, or
+    /// by the operators' charges.
     fn may_write_down(&self) -> bool {
-        self.shared.permits().settle && !self.treasury.has_held_units_to_settle(self.shared)
+        self.shared.permits().settle
+            && self.treasury.shortfalls.is_empty()
+            && !self.treasury.has_held_units_to_settle(self.shared)
     }
 
     /// Visits the next few accounts, and returns what is left to do.

@@ -120,6 +120,16 @@ impl Pricing {
         self.price.min(self.guard.accepted)
     }
 
+    /// The last price that was accepted, even if a pause keeps it out of force.
+    pub fn accepted(&self) -> Price {
+        self.guard.accepted
+    }
+
+    /// Whether the last median was held back, even if the price has since become old.
+    pub fn is_suspect(&self) -> bool {
+        self.guard.suspect().is_some()
+    }
+
     /// When a majority last agreed, unless the venue has stopped since.
     pub fn heard(&self) -> Option<Stamp> {
         self.heard

@@ -97,6 +97,7 @@ fn shared(old: &venue_v3::Venue) -> Shared {
     let current = &old.sweep.current;
     Shared {
         version: wire::Version::V4,
+        unreported_since_restore: vec![],
         now: old.now,
         terms: old.terms.clone(),
         links: links(&old.links),
@@ -171,6 +172,7 @@ fn treasury(old: &venue_v3::Venue) -> Treasury {
         home_releases: same(&old.links.awaited.releases),
         repairs: repairs(&old.repairs),
         uncounted: vec![],
+        shortfalls: Default::default(),
         counts: same(&(
             counts.seizures,
             counts.late_seizures,

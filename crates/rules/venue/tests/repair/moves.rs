@@ -157,3 +157,39 @@ fn a_lien_that_was_replaced_before_it_ran_out_closes_nothing_at_a_repair() {
         assert_eq!(world.account(ANN).positions[0].size, Size::whole(480));
     }
 }
+
+#[test]
+fn units_that_are_back_in_the_pool_count_under_any_cap() {
+    let mut world = World::new();
+    world.ann_loses();
+    set_cap(&mut world, 0);
+    let backup = world.clone();
+    world.payout(BOB, 400).unwrap();
+    world.at_home(ANN, Action::Extend { lien: ANNS, life: Span::hours(48) }).unwrap();
+    world.relay();
+    world.restore_home(&backup);
+    world.repair(NO_LIMIT);
+    assert_eq!((world.cash(BOB), world.risk().fund_value), (usd(400), usd(2_000)));
+    world.assert_sound();
+}
+
+#[test]
+fn a_forgotten_seizure_from_an_expired_lien_counts_under_any_cap_and_a_deposit_waits() {
+    let mut world = World::new();
+    let lien = world.lock(ANN, 400, Span::hours(2)).unwrap();
+    world.relay();
+    world.ann_loses();
+    set_cap(&mut world, 0);
+    let backup = world.clone();
+    world.at_venue(ANN, Action::PayDebt { lien, value: None }).unwrap();
+    world.deposit(70).unwrap();
+    world.relay();
+    world.pass(Span::hours(3));
+    world.restore_venue(&backup);
+    world.repair(NO_LIMIT);
+    let Risk { fund_value, assets, .. } = world.risk();
+    assert_eq!(
+        (fund_value, assets[0].pool, assets[0].deposits_waiting),
+        (usd(2_000), salt(2_400), salt(70))
+    );
+}

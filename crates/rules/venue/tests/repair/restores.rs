@@ -298,3 +298,53 @@ fn a_payout_that_was_delivered_from_lost_blocks_is_not_said_never_to_have_run() 
     assert_eq!(world.free(BOB), salt(10_400));
     assert_eq!(world.venue.submit(payout), Err(Refusal::OutcomeForgotten));
 }
+
+#[test]
+fn the_units_of_a_lost_lien_cannot_leave_while_they_back_new_risk() {
+    let mut world = World::new();
+    let backup = world.clone();
+    world.lock("donor", 5_000, DAY).unwrap();
+    world.relay();
+    world.restore_home(&backup);
+    let transfer = Action::Transfer { asset: SALT, to: public(ANN), amount: salt(98_000) };
+    let mut outcomes = vec![];
+    for _ in 0..50 {
+        let mut trial = world.clone();
+        let sent = code(trial.at_home("donor", transfer.clone()));
+        outcomes.push((sent, code(trial.order("donor", Side::Buy, 1, 100))));
+        world.pass(Span::millis(100));
+    }
+    outcomes.dedup();
+    assert_eq!(
+        outcomes,
+        [("link_stale", "ok"), ("link_stale", "link_stale"), ("ok", "link_stale")]
+    );
+}
+
+#[test]
+fn a_sub_account_gets_cash_for_a_payout_that_a_ledger_of_version_3_forgot() {
+    for activates_again in [false, true] {
+        let mut world = World::of_versions(Version::CURRENT, Version::V3);
+        world.ann_loses();
+        let backup = world.clone();
+        world.home.version = Version::V4;
+        let upkeep = Upkeep::Lock { asset: SALT, amount: salt(10), life: DAY };
+        world.at_home(BOB, Action::FundSubAccount { account: public(SUB), upkeep }).unwrap();
+        world.relay();
+        world
+            .at_venue(
+                BOB,
+                Action::TransferCash { from: public(BOB), to: public(SUB), value: usd(300) },
+            )
+            .unwrap();
+        world.payout(SUB, 300).unwrap();
+        world.release(SUB, world.account(SUB).claims[0].lien, 10).unwrap();
+        world.relay();
+
+        world.home.version = if activates_again { Version::V4 } else { Version::V3 };
+        world.restore_home(&backup);
+        world.repair(300);
+        let expected = if activates_again { (salt(300), usd(0)) } else { (salt(0), usd(300)) };
+        assert_eq!((world.free(SUB), world.cash(SUB)), expected);
+    }
+}

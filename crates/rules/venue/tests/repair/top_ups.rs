@@ -164,3 +164,13 @@ fn a_loss_is_listed_exactly_once_in_any_order_of_top_ups_restores_and_repairs() 
         }
     }
 }
+
+#[test]
+fn a_hidden_top_up_is_listed_although_the_backup_took_the_venue_for_version_3() {
+    let mut world = restored(World::of_versions(Version::V3, Version::CURRENT), true);
+    world.venue.version = Version::V4;
+    world.pass(Span::seconds(1));
+    top_up(&mut world);
+    world.begin_repair(0);
+    assert_eq!(lost(&mut world), [salt(500)]);
+}

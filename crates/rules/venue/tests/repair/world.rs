@@ -2,6 +2,8 @@
 //!
 //! Ann and Bob each have 10,000 free and a lien of 5,000. The fund has 2,000 in the pool.
 
+use std::sync::LazyLock;
+
 use collateral::Collateral;
 use fixtures::{Solo, deployment, key};
 use tidewater_venue::Versioned;
@@ -12,6 +14,8 @@ pub const HOME: LedgerId = LedgerId(1);
 pub const SALT: AssetId = AssetId(0);
 pub const ANN: &str = "ann";
 pub const BOB: &str = "bob";
+/// Bob's sub-account, for which he signs.
+pub const SUB: &str = "sub";
 pub const ANNS: LienId = LienId { ledger: HOME, serial: 1 };
 pub const BOBS: LienId = LienId { ledger: HOME, serial: 2 };
 pub const DAY: Span = Span::hours(24);
@@ -35,7 +39,15 @@ pub fn secret(name: &str) -> SecretKey {
 }
 
 pub fn public(name: &str) -> Key {
-    secret(name).public()
+    static SUBS_KEY: LazyLock<Key> = LazyLock::new(|| SubAccount::numbered(1).key(&public(BOB)));
+    if name == SUB { *SUBS_KEY } else { secret(name).public() }
+}
+
+fn signed_by(name: &str, action: Action) -> (SecretKey, Action) {
+    match name {
+        SUB => (secret(BOB), Action::ActFor { account: public(SUB), action: action.into() }),
+        _ => (secret(name), action),
+    }
 }
 
 pub fn salt(whole: u64) -> Amount {
@@ -126,12 +138,14 @@ impl World {
     }
 
     pub fn at_venue(&mut self, name: &str, action: Action) -> Outcome {
-        let signed = self.venue.sign(&secret(name), action);
+        let (signer, action) = signed_by(name, action);
+        let signed = self.venue.sign(&signer, action);
         self.block(vec![], vec![signed]).receipts.remove(0).outcome
     }
 
     pub fn at_home(&mut self, name: &str, action: Action) -> Outcome {
-        self.home.run(&secret(name), action)
+        let (signer, action) = signed_by(name, action);
+        self.home.run(&signer, action)
     }
 
     pub fn lock(&mut self, name: &str, whole: u64, life: Span) -> Result<LienId, Refusal> {
@@ -291,6 +305,18 @@ impl World {
         let view = self.venue.ledger.query(&Query::Statement { ledger: HOME, skip: 0 });
         let Ok(View::Statement(page)) = view else { panic!("{view:?}") };
         (page.statement.expect("a repair has ended"), page.differences)
+    }
+
+    pub fn shortfalls(&self) -> Vec<(Key, Usd)> {
+        let view = self.venue.ledger.query(&Query::Shortfalls { after: None });
+        let Ok(View::Shortfalls(page)) = view else { panic!("{view:?}") };
+        page.iter().map(|it| (it.account, it.value)).collect()
+    }
+
+    /// Replaces the venue's state with what a snapshot of it reads back as.
+    pub fn reload_venue(&mut self) {
+        self.venue.ledger =
+            ledger::Ledger::load(&mut &fixtures::saved(&self.venue.ledger)[..]).unwrap();
     }
 
     /// The link is open, every claim is its lien, both ends count the same pool, and the cash adds

@@ -10,7 +10,7 @@ use wire::{
     Certificate, Difference, FreezeCause, Key, LedgerId, Statement, StatementPage, Subject, Usd,
 };
 
-use super::read_cards;
+use super::{read_cards, shortfalls};
 use crate::failure::Outcome;
 use crate::output::{Output, table};
 use crate::target::{DeploymentFile, ledger_named};
@@ -185,6 +185,9 @@ impl Differences {
         let mut text = summarise(statement);
         if !differences.is_empty() {
             text += &format!("\n\n{}", tabulate(&client, ledger, differences).await?);
+        }
+        if let Some(list) = shortfalls::describe(&repair::shortfalls(client.venue()).await?) {
+            text += &format!("\n\n{list}");
         }
         output.show(&page, text)
     }

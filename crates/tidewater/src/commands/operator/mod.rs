@@ -10,6 +10,7 @@ mod names;
 mod proposals;
 mod replicas;
 mod review;
+mod shortfalls;
 mod terms;
 
 use std::path::PathBuf;
@@ -49,6 +50,7 @@ enum Task {
     Evidence(links::Evidence),
     PlanRepair(links::PlanRepair),
     Differences(links::Differences),
+    Shortfalls(shortfalls::Shortfalls),
     Backup(disks::Backup),
     Restore(disks::Restore),
     PlanRehearsal(disks::PlanRehearsal),
@@ -69,6 +71,7 @@ impl Operator {
             Task::Evidence(task) => task.run(output).await,
             Task::PlanRepair(task) => task.run(output).await,
             Task::Differences(task) => task.run(output).await,
+            Task::Shortfalls(task) => task.run(output).await,
             Task::Backup(task) => task.run(output).await,
             Task::Restore(task) => task.run(output).await,
             Task::PlanRehearsal(task) => task.run(output).await,

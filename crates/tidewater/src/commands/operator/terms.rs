@@ -10,6 +10,7 @@ use super::assets;
 use super::catalog::Catalog;
 use super::changes::{require, require_venue};
 use super::names::require_old_order;
+use super::shortfalls::parse_charge;
 use crate::failure::{Failure, Outcome};
 use crate::target::{ledger_named, unknown};
 
@@ -111,6 +112,21 @@ Example:
     /// At the venue: end the grace that follows an outage, for links that are not coming back
     #[command(after_help = "Example:\n  tidewater operator propose … end-grace")]
     EndGrace,
+    /// At the venue: pay the shortfalls of a repair from the accounts that got the money back
+    #[command(
+        after_help = "Example:\n  tidewater operator propose … charge-shortfalls DEBTOR:PAYER:2900"
+    )]
+    ChargeShortfalls {
+        /// The two accounts' public keys, and the dollars that go from the payer to the debtor
+        #[arg(value_name = "DEBTOR:PAYER:DOLLARS", required = true, value_parser = parse_charge)]
+        charges: Vec<Charge>,
+    },
+    /// At the venue: let the insurance fund bear the shortfalls of a repair
+    #[command(after_help = "Example:\n  tidewater operator propose … accept-shortfalls 3000")]
+    AcceptShortfalls {
+        /// The most dollars that they may come to
+        total_max: Usd,
+    },
 }
 
 #[derive(Clone, clap::Args)]
@@ -199,6 +215,11 @@ impl VenueChange {
                 Operation::SetSupplyCap { asset: catalog.asset(&asset)?.id, cap }
             }
             Self::EndGrace => Operation::EndGrace,
+            Self::ChargeShortfalls { charges } => {
+                require(Refusal::unless_within("charges", charges.len(), CHARGES_MAX))?;
+                Operation::ChargeShortfalls { charges }
+            }
+            Self::AcceptShortfalls { total_max } => Operation::AcceptShortfalls { total_max },
         })
     }
 }

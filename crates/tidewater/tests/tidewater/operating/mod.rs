@@ -9,6 +9,7 @@ mod membership;
 mod restored;
 mod rolling;
 mod segments;
+mod shortfalls;
 mod standby;
 mod statements;
 

@@ -1,11 +1,16 @@
 //! The end of a link's repair. The audit compares the statement with its own books, requires that
 //! the venue lists and corrects the same differences, and reports them as losses.
 
+mod shortfalls;
+mod values;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
+use self::shortfalls::Shortfalls;
+use self::values::PausedReports;
 use super::Venue;
 use super::account::{Held, UNKNOWN_EXPIRY};
 use super::links::Lean;
@@ -24,6 +29,13 @@ pub struct Repairs {
     /// The epoch of each link's last applied statement, where that is known. A saved audit does not keep it.
     #[borsh(skip)]
     pub applied_epochs: BTreeMap<LedgerId, u32>,
+    #[borsh(skip)]
+    pub shortfalls: Shortfalls,
+    /// The operators' charges whose transfers have not come yet.
+    #[borsh(skip)]
+    pub charges: Vec<Charge>,
+    #[borsh(skip)]
+    reports: PausedReports,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -113,7 +125,7 @@ impl Venue {
             Some(stated) => self.check_differences(ledger, statement, stated, &differences, out),
             None => out.count().unchecked += 1,
         }
-        differences.iter().for_each(|it| self.check_correction(ledger, it, out));
+        differences.iter().for_each(|it| self.check_correction(ledger, statement, it, out));
         let behind = self.block.after_statement.remove(&ledger).unwrap_or_default();
         // A venue of version 3 remembers no epoch.
         match stated.as_ref().and_then(|it| it.epoch).filter(|_| self.version >= Version::V4) {
@@ -130,6 +142,7 @@ impl Venue {
         self.block.restated.insert(ledger, stated.is_some());
         let reseized = differences.iter().filter(|it| it.subject == Subject::Seized);
         let reseized = BTreeSet::from_iter(reseized.map(|it| it.account));
+        self.expect_shortfalls(&differences);
         for difference in differences {
             out.lose(ledger, difference);
             self.book_difference(&difference);
@@ -163,7 +176,7 @@ impl Venue {
             stated.end == Some(height)
                 && wide(cash_moved) == moved
                 && [Lean::Surely, Lean::Maybe].into_iter().any(|lean| {
-                    let is_valued = self.can_value(ledger, said) && !self.has_fallen(said, lean);
+                    let is_valued = self.can_value(ledger, said) && !self.is_unsure(said, lean);
                     applied == (cash_moved <= stated.cash_max && is_valued)
                 }),
             WrongRepair,
@@ -181,6 +194,9 @@ impl Venue {
             "a statement that differs was taken to agree"
         );
         due.extend(lost);
+        if self.version.has(Change::RepairKeepsValues) {
+            self.check_pool_losses(stated, said, out);
+        }
         let lacks_top_ups = self.is_v3() && stated.unheard.is_none();
         for &Difference { account, asset, subject, booked, stated, .. } in said {
             let model = due.remove(&(account, asset, encode(&subject)));
@@ -202,28 +218,20 @@ impl Venue {
         }
     }
 
-    /// From version 3, a statement is applied only if each unit that moves cash has a price.
-    fn can_value(&self, ledger: LedgerId, said: &[Difference]) -> bool {
-        let has_price = |asset| {
-            self.world.is_home(asset, ledger) && self.world.scene.price(asset) > Price::ZERO
-        };
-        let is_valued =
-            |it: &Difference| matches!(it.subject, Subject::Claim { .. }) || has_price(it.asset);
-        self.version < Version::V3 || said.iter().all(is_valued)
-    }
-
-    /// From version 4, units that may be held are not turned into cash while their fall is unconfirmed.
-    fn has_fallen(&self, said: &[Difference], lean: Lean) -> bool {
-        let may_be_held = |it: &&Difference| match it.subject {
-            Subject::Claim { .. } => false,
-            Subject::Seized if it.stated > it.booked => true,
-            _ => self.held.pooled(it.asset) > ZERO,
-        };
-        self.is_v4()
-            && said.iter().filter(may_be_held).any(|&Difference { asset, .. }| match lean {
-                Lean::Surely => self.reported_fall(asset).is_some(),
-                Lean::Maybe => self.lowest_reported(asset) < self.world.scene.price(asset),
-            })
+    /// The fund is charged only for units that are missing from a pool, whatever the supply cap.
+    fn check_pool_losses(&self, stated: &Stated, said: &[Difference], out: &mut Findings) {
+        for it in said.iter().filter(|it| it.subject == Subject::Pool) {
+            let held = stated.pools.get(&it.asset).copied().unwrap_or_default();
+            require!(
+                out,
+                it.stated >= held.min(it.booked).min(Amount::MAX),
+                WrongRepair,
+                "the pool of asset {} is cut from {} to {}, and holds {held}",
+                it.asset,
+                it.booked,
+                it.stated
+            );
+        }
     }
 
     /// If the statement agrees, what is unpaid is sent again, and so is no difference.
@@ -298,29 +306,6 @@ impl Venue {
             }
         }
         found
-    }
-
-    /// A difference moves its account's cash by what it is worth at the last price. From version 4,
-    /// that may be a lower one which a pause has kept out of force.
-    fn check_correction(&self, ledger: LedgerId, difference: &Difference, out: &mut Findings) {
-        let Difference { account, asset, subject, booked, stated, cash } = *difference;
-        let units = match subject {
-            Subject::Claim { .. } => ZERO,
-            _ if !self.world.is_home(asset, ledger) => ZERO,
-            Subject::Seized | Subject::Pool => excess(booked, stated),
-            Subject::Paid => -excess(booked, stated),
-        };
-        let price = self.world.scene.price(asset);
-        let may_be_lower = self.is_v4() && self.sweep.pause.is_some();
-        let lowest = if may_be_lower { self.lowest_reported(asset) } else { price };
-        let [one, other] = [price, lowest].map(|price| units.times(price));
-        let due = wide(cash).clamp(one.min(other), one.max(other));
-        require!(
-            out,
-            wide(cash).is_near(due, 1) && (subject != Subject::Pool || account == Key::FUND),
-            WrongRepair,
-            "{account}'s cash moves by ${cash} for its {subject:?} in asset {asset}, and ${due} is due"
-        );
     }
 
     fn book_difference(&mut self, difference: &Difference) {

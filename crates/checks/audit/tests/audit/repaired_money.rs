@@ -1,0 +1,109 @@
+//! The money that a repair moves. Version 4 got each case wrong, and the audit says so of the same
+//! blocks under version 5.
+
+use tidewater_audit::Check;
+use wire::*;
+
+use crate::repairs::{NO_LIMIT, reports};
+use crate::world::*;
+
+#[track_caller]
+fn check(history: fn(Version) -> World, finding: &str) {
+    for report in reports(&history(Version::CURRENT)) {
+        assert_eq!(report.violations, []);
+    }
+    let mut tape = history(Version::V4).tape;
+    tape.of(VENUE).for_each(|record| record.block.version = Version::CURRENT);
+    let report = tape.audit();
+    let mut found = report.violations.iter().filter(|it| it.check == Check::WrongRepair);
+    assert!(found.any(|it| it.detail.contains(finding)), "{report}");
+}
+
+/// The winner has 1,100 locked in its lien, and the fund has 2,000.
+fn funded(version: Version) -> (World, LienId) {
+    let mut world = World::found_with(version, |_| ());
+    world.fund(DOLLARS, 2_000);
+    world.lock(&trader("loser"), COINS, 1_000, Span::hours(1));
+    let lien = world.lock(&trader("winner"), DOLLARS, 1_100, Span::hours(1));
+    world.pass(2);
+    (world, lien)
+}
+
+fn win(world: &mut World) {
+    let [loser, winner] = ["loser", "winner"].map(trader);
+    world.trade(&loser, &winner, 100);
+    world.marks[0] = Price::whole(92);
+    world.pass(2);
+    world.trade(&winner, &loser, 100);
+}
+
+fn pay_out(world: &mut World, asset: AssetId) -> Outcome {
+    let payout = Action::Payout { asset, value: Usd::whole(300), cut_max: Rate::ZERO };
+    let outcome = world.run(VENUE, &trader("winner"), payout);
+    world.pass(2);
+    outcome
+}
+
+fn restore_and_repair(world: &mut World, backup: &Backup) {
+    world.restore(backup);
+    world.pass(2);
+    [FIRST, SECOND].into_iter().for_each(|ledger| world.repair(ledger, NO_LIMIT));
+}
+
+#[test]
+fn money_that_leaves_before_a_shortfall_is_decided_is_caught() {
+    let history = |version| {
+        let (mut world, lien) = funded(version);
+        let backup = world.back_up(VENUE);
+        win(&mut world);
+        world.run(VENUE, &trader("winner"), Action::Release { lien, amount: None }).unwrap();
+        pay_out(&mut world, DOLLARS).unwrap();
+        restore_and_repair(&mut world, &backup);
+
+        let [payer, debtor] = ["loser", "winner"].map(|name| trader(name).public());
+        let draw = Operation::DrawFund { asset: DOLLARS, value: Usd::whole(1), to: payer };
+        if world.operate(VENUE, draw.clone()).is_err() {
+            let charges = vec![Charge { debtor, payer, value: Usd::whole(200) }];
+            world.operate(VENUE, Operation::ChargeShortfalls { charges }).unwrap();
+            world
+                .operate(VENUE, Operation::AcceptShortfalls { total_max: Usd::whole(100) })
+                .unwrap();
+            world.operate(VENUE, draw).unwrap();
+        }
+        world
+    };
+    check(history, "of bad debt that a repair left");
+}
+
+#[test]
+fn a_correction_at_the_backups_price_is_caught() {
+    let history = |version| {
+        let (mut world, _) = funded(version);
+        world.fund(COINS, 2_000);
+        win(&mut world);
+        let backup = world.back_up(VENUE);
+        world.coin_price.0 = world.coin_price.0 * 3 / 2;
+        world.pass(2);
+        pay_out(&mut world, COINS).unwrap();
+        restore_and_repair(&mut world, &backup);
+        world
+    };
+    check(history, "moves by $-200 for its Paid in asset 0, and $-300 is due");
+}
+
+#[test]
+fn a_charge_to_the_fund_for_units_that_are_in_the_pool_is_caught() {
+    let history = |version| {
+        let (mut world, lien) = funded(version);
+        win(&mut world);
+        world
+            .operate(VENUE, Operation::SetSupplyCap { asset: DOLLARS, cap: Amount::ZERO })
+            .unwrap();
+        let backup = world.back_up(FIRST);
+        world.run(FIRST, &trader("winner"), Action::Extend { lien, life: Span::hours(2) }).unwrap();
+        pay_out(&mut world, DOLLARS).unwrap();
+        restore_and_repair(&mut world, &backup);
+        world
+    };
+    check(history, "is cut from 2000 to 1700, and holds 2000");
+}

@@ -1,0 +1,269 @@
+//! A repair that leaves bad debt stops all withdrawals, until the operators decide who bears it.
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use wire::*;
+
+use crate::world::*;
+
+/// Bob has won $400 from Ann, and has locked 10 for his sub-account.
+fn with_a_sub_account(mut world: World) -> World {
+    let upkeep = Upkeep::Lock { asset: SALT, amount: salt(10), life: DAY };
+    world.at_home(BOB, Action::FundSubAccount { account: public(SUB), upkeep }).unwrap();
+    world.relay();
+    world.ann_loses();
+    world
+}
+
+fn send_cash(world: &mut World, from: &str, to: &str, whole: i128) -> Outcome {
+    world.at_venue(
+        BOB,
+        Action::TransferCash { from: public(from), to: public(to), value: usd(whole) },
+    )
+}
+
+fn move_to_sub(world: &mut World, whole: u64) -> Outcome {
+    let (to, amount, life) = (public(SUB), Some(salt(whole)), Some(DAY));
+    world.at_home(BOB, Action::MoveCollateral { lien: BOBS, to, amount, life, seize_max: None })
+}
+
+/// Passes $4 for each contract, and leaves no position.
+fn lose(world: &mut World, loser: &str, winner: &str, size: i64) {
+    for (buyer, seller, price) in [(loser, winner, 100), (winner, loser, 96)] {
+        world.order(seller, Side::Sell, size, price).unwrap();
+        world.order(buyer, Side::Buy, size, price).unwrap();
+    }
+}
+
+/// The venue has forgotten how the sub-account got the $400 that it was paid, and has not been repaired.
+fn forgetting(world: World, pass_cash: fn(&mut World)) -> World {
+    let mut world = with_a_sub_account(world);
+    let backup = world.clone();
+    pass_cash(&mut world);
+    world.payout(SUB, 400).unwrap();
+    world.relay();
+    world.restore_venue(&backup);
+    world
+}
+
+fn by_transfer(world: &mut World) {
+    send_cash(world, BOB, SUB, 400).unwrap();
+}
+
+fn by_trades(world: &mut World) {
+    (0..100).for_each(|_| {
+        world.mark = 96;
+        world.relay();
+        world.order(SUB, Side::Sell, 1, 100).unwrap();
+        world.order(BOB, Side::Buy, 1, 100).unwrap();
+        world.order(BOB, Side::Sell, 1, 96).unwrap();
+        world.order(SUB, Side::Buy, 1, 96).unwrap();
+    });
+}
+
+fn short_by_390() -> World {
+    let mut world = forgetting(World::new(), by_transfer);
+    world.repair(NO_LIMIT);
+    world
+}
+
+fn charge(world: &mut World, charges: &[(&str, &str, i128)]) -> Outcome {
+    let charge = |&(debtor, payer, whole)| Charge {
+        debtor: public(debtor),
+        payer: public(payer),
+        value: usd(whole),
+    };
+    world.operate_venue(Operation::ChargeShortfalls {
+        charges: charges.iter().map(charge).collect(),
+    })
+}
+
+fn accept(world: &mut World, total_max: Usd) -> Outcome {
+    world.operate_venue(Operation::AcceptShortfalls { total_max })
+}
+
+#[test]
+fn cash_that_was_passed_on_and_paid_out_is_not_paid_again() {
+    for pass_cash in [by_transfer, by_trades] {
+        let mut world = forgetting(World::new(), pass_cash);
+        world.repair(NO_LIMIT);
+        assert_eq!(code(world.payout(BOB, 400)), "awaiting_repair");
+        assert_eq!(world.shortfalls(), [(public(SUB), usd(390))]);
+
+        charge(&mut world, &[(SUB, BOB, 390)]).unwrap();
+        assert_eq!(code(world.payout(BOB, 400)), "cash_short");
+        world.payout(BOB, 10).unwrap();
+        assert_eq!((world.shortfalls(), world.risk().fund_value), (vec![], usd(2_000)));
+    }
+}
+
+/// The collateral ledger has forgotten the move on which the sub-account lost $3,200.
+fn after_a_forgotten_move() -> World {
+    let mut world = World::new();
+    let backup = world.clone();
+    move_to_sub(&mut world, 4_500).unwrap();
+    world.relay();
+    (0..8).for_each(|_| lose(&mut world, SUB, ANN, 100));
+    world.restore_home(&backup);
+    world.repair(0);
+    world
+}
+
+#[test]
+fn margin_that_a_restore_gives_back_to_the_parent_stays_for_the_loss_that_it_backed() {
+    let mut world = after_a_forgotten_move();
+    assert_eq!(code(world.release(BOB, BOBS, 5_000)), "awaiting_repair");
+    world.at_home(BOB, Action::Release { lien: BOBS, amount: None }).unwrap();
+    world.relay();
+    assert_eq!(
+        (world.locked(BOB), world.shortfalls()),
+        (salt(5_000), vec![(public(SUB), usd(3_200))])
+    );
+
+    charge(&mut world, &[(SUB, BOB, 3_200)]).unwrap();
+    world.release(BOB, BOBS, 5_000).unwrap();
+    world.relay();
+    assert_eq!((world.free(BOB), world.risk().fund_value), (salt(11_800), usd(2_000)));
+}
+
+#[test]
+fn no_winner_is_written_down_for_a_shortfall_until_it_is_accepted() {
+    let mut world = after_a_forgotten_move();
+    assert_eq!((world.risk().fund_value, world.cash(ANN)), (usd(-1_200), usd(3_200)));
+    accept(&mut world, usd(3_200)).unwrap();
+    world.relay();
+    assert_eq!((world.risk().fund_value, world.cash(ANN)), (usd(0), usd(2_000)));
+}
+
+#[test]
+fn trading_and_seizures_go_on_and_the_fund_cannot_be_drawn_even_after_a_restart() {
+    let mut world = short_by_390();
+    world.reload_venue();
+    world.ann_loses();
+    world.seize();
+    let draw = Operation::DrawFund { asset: SALT, value: usd(1), to: public(ANN) };
+    assert_eq!(code(world.operate_venue(draw)), "awaiting_repair");
+}
+
+#[test]
+fn the_fund_bears_no_more_than_the_operators_accept() {
+    let mut world = short_by_390();
+    charge(&mut world, &[(SUB, BOB, 300)]).unwrap();
+    assert_eq!(code(accept(&mut world, usd(89))), "invalid");
+    assert_eq!(code(world.payout(BOB, 100)), "awaiting_repair");
+    accept(&mut world, usd(90)).unwrap();
+    world.payout(BOB, 100).unwrap();
+    assert_eq!(world.risk().fund_value, usd(1_910));
+
+    // The debt is now an old one, which a later repair does not bring up again.
+    world.restore_venue(&world.clone());
+    world.repair(0);
+    assert_eq!(world.shortfalls(), []);
+}
+
+#[test]
+fn a_proposal_with_one_bad_charge_moves_nothing() {
+    let mut world = short_by_390();
+    for (bad, refusal) in [
+        (vec![(SUB, ANN, 191)], "invalid"),
+        (vec![(SUB, "donor", 1)], "invalid"),
+        (vec![(SUB, SUB, 1)], "invalid"),
+        (vec![(ANN, BOB, 1)], "invalid"),
+        (vec![(SUB, BOB, -1)], "invalid"),
+        (vec![(SUB, BOB, 1); CHARGES_MAX], "past_limit"),
+    ] {
+        let charges = [vec![(SUB, BOB, 200)], bad].concat();
+        assert_eq!(code(charge(&mut world, &charges)), refusal, "{charges:?}");
+        assert_eq!(
+            (world.cash(BOB), world.shortfalls()),
+            (usd(400), vec![(public(SUB), usd(390))])
+        );
+    }
+}
+
+#[test]
+fn an_acceptance_from_before_a_repair_does_not_cover_it() {
+    let mut world = forgetting(World::new(), by_transfer);
+    let early =
+        world.venue.sign_operation(Operation::AcceptShortfalls { total_max: usd(NO_LIMIT) });
+    world.repair(NO_LIMIT);
+    assert_eq!(world.venue.submit(early), Err(Refusal::ProposalOutdated));
+}
+
+#[test]
+fn a_shortfall_that_its_owner_covers_needs_no_decision() {
+    let mut world = short_by_390();
+    send_cash(&mut world, BOB, SUB, 300).unwrap();
+    assert_eq!(world.shortfalls(), [(public(SUB), usd(90))]);
+    world.lock(SUB, 90, DAY).unwrap();
+    world.relay();
+    assert_eq!(world.shortfalls(), []);
+    world.payout(BOB, 100).unwrap();
+}
+
+#[test]
+fn a_claim_whose_lien_has_expired_hides_no_shortfall() {
+    let mut world = World::new();
+    let upkeep = Upkeep::Lock { asset: SALT, amount: salt(1_000), life: Span::hours(2) };
+    world.at_home(BOB, Action::FundSubAccount { account: public(SUB), upkeep }).unwrap();
+    let mut world = forgetting(world, by_transfer);
+    world.pass(Span::hours(3));
+    world.repair(NO_LIMIT);
+    assert_eq!(world.shortfalls(), [(public(SUB), usd(390))]);
+}
+
+/// A known issue: the loser has left with its collateral, so there is nobody to charge.
+#[test]
+#[should_panic = "the fund paid for the restore"]
+fn a_loss_on_a_lock_that_its_ledger_forgot_is_recovered() {
+    let mut world = World::new();
+    let backup = world.clone();
+    world.lock("donor", 5_000, DAY).unwrap();
+    world.relay();
+    lose(&mut world, "donor", ANN, 100);
+    world.restore_home(&backup);
+    world.repair(0);
+    assert_eq!(world.shortfalls(), [(public("donor"), usd(400))]);
+    assert!(world.risk().fund_value == usd(2_000), "the fund paid for the restore");
+}
+
+/// Only Bob and his sub-account pass money to each other, so every shortfall can be charged to the other.
+#[test]
+fn no_history_of_a_family_costs_the_fund_anything_once_its_shortfalls_are_charged() {
+    let (start, mut charged) = (with_a_sub_account(World::new()), 0);
+    for seed in 0..40 {
+        let (mut world, mut random) = (start.clone(), ChaCha8Rng::seed_from_u64(seed));
+        for _ in 0..3 {
+            let backup = world.clone();
+            for _ in 0..12 {
+                let whole = random.random_range(1..200);
+                match random.random_range(0..7) {
+                    0 => _ = send_cash(&mut world, BOB, SUB, whole),
+                    1 => _ = send_cash(&mut world, SUB, BOB, whole),
+                    2 => _ = world.payout(SUB, whole / 2),
+                    3 => _ = world.payout(BOB, whole / 2),
+                    4 => _ = move_to_sub(&mut world, 200),
+                    5 if world.account(SUB).margin.free >= usd(150) => {
+                        lose(&mut world, SUB, ANN, 10)
+                    }
+                    _ => lose(&mut world, ANN, BOB, 10),
+                }
+                world.relay();
+            }
+            [World::restore_venue, World::restore_home][random.random_range(0..2)](
+                &mut world, &backup,
+            );
+            world.repair(NO_LIMIT);
+            let named: Usd = world.shortfalls().iter().map(|(_, value)| *value).sum();
+            assert_eq!(world.risk().fund_value + named, usd(2_000), "seed {seed}");
+            for (debtor, value) in world.shortfalls() {
+                assert_eq!(code(world.release(BOB, BOBS, 1)), "awaiting_repair", "seed {seed}");
+                let charges = vec![Charge { debtor, payer: public(BOB), value }];
+                world.operate_venue(Operation::ChargeShortfalls { charges }).unwrap();
+                charged += 1;
+            }
+            assert_eq!(world.risk().fund_value, usd(2_000), "seed {seed}");
+        }
+    }
+    assert!(charged > 10, "only {charged} were charged");
+}

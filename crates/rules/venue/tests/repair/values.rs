@@ -1,0 +1,70 @@
+//! A repair turns units into cash only at a price that has been reported since the restore.
+
+use wire::*;
+
+use crate::world::*;
+
+/// After the backup SALT moved to `price`, Ann paid her debt, and Bob took his gain. Returns the backup too.
+fn settled_at(price: Price) -> (World, World) {
+    let mut world = World::new();
+    world.ann_loses();
+    let backup = world.clone();
+    world.salt_price = price;
+    world.relay();
+    world.at_venue(ANN, Action::PayDebt { lien: ANNS, value: None }).unwrap();
+    world.payout(BOB, 400).unwrap();
+    world.relay();
+    (world, backup)
+}
+
+/// A whole repair, in blocks that hold no report.
+fn repair_unreported(world: &mut World) {
+    world.epoch += 10;
+    world.repair_home();
+    let half = world.venue.plan_repair(HOME, world.epoch, usd(NO_LIMIT));
+    world.venue.operate(half).unwrap();
+    world.carry_to_home();
+    world.home.relay_to(&mut world.venue);
+}
+
+#[test]
+fn a_debt_that_was_paid_after_a_move_in_price_is_not_charged_again() {
+    for price in [Price(1_600_000), Price(800_000)] {
+        let (mut world, backup) = settled_at(price);
+        world.restore_venue(&backup);
+        let prices = world.venue.ledger.query(&Query::RepairPrices);
+        world.repair(800);
+        assert_eq!([world.cash(ANN), world.cash(BOB)], [usd(0); 2]);
+        assert_eq!(prices, Ok(View::RepairPrices(vec![AssetPrice { asset: SALT, price }])));
+    }
+}
+
+#[test]
+fn a_statement_is_not_valued_at_the_backups_price_or_while_a_rise_is_suspect() {
+    for is_reported in [false, true] {
+        let (mut world, backup) = settled_at(Price(1_600_000));
+        world.venue.restore(&backup.venue);
+        world.venue.commit(vec![], vec![]);
+        if is_reported {
+            world.salt_price = Price::whole(3);
+            world.relay();
+        }
+        world.reload_venue();
+        repair_unreported(&mut world);
+        assert!(!world.statement().0.applied);
+
+        world.salt_price = Price(1_600_000);
+        world.repair(800);
+        assert_eq!([world.cash(ANN), world.cash(BOB)], [usd(0); 2]);
+    }
+}
+
+#[test]
+fn an_outage_just_before_the_statement_does_not_get_it_refused() {
+    let (mut world, backup) = settled_at(Price(1_600_000));
+    world.restore_venue(&backup);
+    world.venue.wait(Span::seconds(30));
+    world.home.wait(Span::seconds(30));
+    repair_unreported(&mut world);
+    assert_eq!([world.cash(ANN), world.cash(BOB)], [usd(0); 2]);
+}
