@@ -74,6 +74,10 @@ impl Venue {
             Query::Statement { ledger, skip } => {
                 View::Statement(self.treasury.repairs.last_statement(*ledger, *skip)?)
             }
+            Query::Shortfalls { after } => View::Shortfalls(
+                self.shortfalls_after(&context, *after).take(wire::PAGE_MAX).collect(),
+            ),
+            Query::RepairPrices => View::RepairPrices(self.shared.repair_prices()),
             _ => return Err(Refusal::WrongLedger),
         })
     }

@@ -298,6 +298,7 @@ impl Venue {
         self.watch_held(out);
         self.note_oldest_price();
         self.clear_covered_lapses(block);
+        self.follow_shortfalls(all, out);
         if !self.is_v1() {
             self.watch_deficit(out);
         }

@@ -111,6 +111,7 @@ impl Custody<'_> {
             return Err(Refusal::out_of_range("value"));
         }
         self.shared.require_running()?;
+        self.treasury.shortfalls.require_none()?;
         listed.pricing.require_usable(&listed.terms.name)?;
         let fund = self.reckon();
         // A cut cannot be undone, so a price in doubt may add only a little to it.
