@@ -282,6 +282,22 @@ fn audit_mixed(
     require_clean(seed, &whole, "its founding").map(|()| mixed.coverage)
 }
 
+/// As the runbook says, a statement that had no sure price is made again once it has one.
+fn repair_what_lacked_a_price(world: &mut World) {
+    for link in [FIRST, SECOND] {
+        if !world.venue.link(link).is_frozen() {
+            continue;
+        }
+        (world.reporting, world.unreported) = (true, vec![]);
+        _ = world.operate(
+            VENUE,
+            Operation::ConfirmPrice { of: Priced::Asset { asset: COINS }, price: world.coin_price },
+        );
+        world.pass(2);
+        world.repair(link, Usd::whole(1_000_000));
+    }
+}
+
 /// Charges half of each shortfall to the first account that can pay it, and accepts the rest.
 fn decide_shortfalls(world: &mut World) {
     let Ok(View::Shortfalls(shortfalls)) =
@@ -329,6 +345,7 @@ fn audit_disasters(seed: u64, chaos: &mut Chaos) -> Result<Coverage, String> {
                 }
             }
         }
+        repair_what_lacked_a_price(&mut chaos.world);
         decide_shortfalls(&mut chaos.world);
     }
     let world = &mut chaos.world;

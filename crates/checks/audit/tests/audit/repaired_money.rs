@@ -88,7 +88,7 @@ fn a_correction_at_the_backups_price_is_caught() {
         restore_and_repair(&mut world, &backup);
         world
     };
-    check(history, "moves by $-200 for its Paid in asset 0, and $-300 is due");
+    check(history, "moves by $-200 for its Paid in asset 1, and $-300 is due");
 }
 
 #[test]

@@ -44,9 +44,14 @@ pub fn public(name: &str) -> Key {
 }
 
 fn signed_by(name: &str, action: Action) -> (SecretKey, Action) {
-    match name {
-        SUB => (secret(BOB), Action::ActFor { account: public(SUB), action: action.into() }),
-        _ => (secret(name), action),
+    match (name, action) {
+        (SUB, Action::Trade { instructions, .. }) => {
+            (secret(BOB), Action::Trade { account: Some(public(SUB)), instructions })
+        }
+        (SUB, action) => {
+            (secret(BOB), Action::ActFor { account: public(SUB), action: action.into() })
+        }
+        (_, action) => (secret(name), action),
     }
 }
 
