@@ -12,6 +12,8 @@ So the venue stops, names the debts, and lets the operators decide from a histor
 | Pause the whole venue | A restore of one collateral ledger would stop liquidations and seizures on all, so a small debt could cause large ones |
 | **Apply the statement, and stop only what leaves** | Chosen. Cash that is traded on stays in the venue, where it can still be charged |
 
+A link that a restored venue suspends holds withdrawals too, or cash that was paid there could be paid again on another.
+
 Write-downs wait too, since one can liquidate a winner for a loss that a charge then makes good.
 
 Operators can now move a trader's cash. That is bounded by the shortfalls, which exist only after a repair that both parties signed.

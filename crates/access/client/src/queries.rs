@@ -81,7 +81,7 @@ impl Ledger {
         /// Venue: `ledger`'s last statement, and a page of its differences after the first `skip`.
         statement(ledger: LedgerId, skip: u64): Statement -> Statement(StatementPage);
         /// Venue, from version 5: a page of the shortfalls that await the operators.
-        shortfalls(after: Option<Key>): Shortfalls -> Shortfalls(Vec<Shortfall>);
+        shortfalls(after: Option<Key>): Shortfalls -> Shortfalls(ShortfallPage);
         /// Venue, from version 5: the price at which a repair would now value each asset that it can.
         repair_prices(): RepairPrices -> RepairPrices(Vec<AssetPrice>);
         /// Either ledger: the locks and payouts of `owner` that `peer` is not known to have applied.

@@ -76,7 +76,7 @@ pub struct LedgerFacts {
     /// On a collateral ledger, what the venue made of its last repair.
     pub statement: Option<At<Statement>>,
     /// At the venue, the first page of the shortfalls that repairs have left.
-    pub shortfalls: Vec<Shortfall>,
+    pub shortfalls: ShortfallPage,
 }
 
 /// How many items a finding lists before it counts the rest.

@@ -39,7 +39,7 @@ fn healthy() -> Facts {
             replicas: (0..5).map(|seat| Ok(status(seat))).collect(),
             view: Some(Box::new(view)),
             statement: None,
-            shortfalls: vec![],
+            shortfalls: ShortfallPage::default(),
             link_keys: Some(Box::default()),
             clock_error: Some(Span::millis(100)),
             assets: (id != LedgerId::VENUE).then(|| deployment.assets.clone()),
@@ -187,7 +187,8 @@ fn a_freeze_and_each_end_of_a_repair_are_reported() {
     check(|facts| view(facts, HOME).links[0].frozen = freeze, &["link_frozen"]);
     check(|facts| view(facts, 0).links[0].restating = true, &["repair_unfinished"]);
     let shortfall = Shortfall { account: Key([7; 32]), value: Usd::whole(5) };
-    check(|facts| facts.ledgers[0].shortfalls.push(shortfall), &["repair_shortfalls"]);
+    check(|facts| facts.ledgers[0].shortfalls.unrepaired.push(LedgerId(1)), &["repair_shortfalls"]);
+    check(|facts| facts.ledgers[0].shortfalls.shortfalls.push(shortfall), &["repair_shortfalls"]);
     for (agreed, applied, cash_moved, hours_ago, expected) in [
         (true, true, Usd(5), 0, &[][..]),
         (false, true, Usd(5), 23, &["repair_differences"]),

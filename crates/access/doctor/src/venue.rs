@@ -8,8 +8,7 @@ use super::{Facts, Finding, listed};
 const NEARLY_EMPTY: u64 = 20;
 
 pub(super) fn check(facts: &Facts) -> Vec<Finding> {
-    let mut findings =
-        Vec::from_iter(shortfalls(&facts.ledgers[LedgerId::VENUE.index()].shortfalls));
+    let mut findings = Vec::from_iter(shortfalls(facts));
     if let Some(listings) = &facts.listings {
         findings.extend(prices(facts, listings));
         findings.extend(assets(facts, listings));
@@ -25,16 +24,22 @@ pub(super) fn check(facts: &Facts) -> Vec<Finding> {
     findings
 }
 
-fn shortfalls(shortfalls: &[Shortfall]) -> Option<Finding> {
-    let debts =
-        Vec::from_iter(shortfalls.iter().map(|it| format!("${} of {}", it.value, it.account)));
+fn shortfalls(facts: &Facts) -> Option<Finding> {
+    let ShortfallPage { shortfalls, unrepaired } =
+        &facts.ledgers[LedgerId::VENUE.index()].shortfalls;
+    // The hold that awaits those links has a finding of its own.
+    let is_held = facts.risk.as_ref().is_none_or(|it| it.pause == Some(Pause::Restored));
+    let ledgers =
+        unrepaired.iter().filter(|_| !is_held).flat_map(|it| facts.ledgers.get(it.index()));
+    let hidden = ledgers.map(|it| format!("any that the link with {} hides", it.name));
+    let debts = shortfalls.iter().map(|it| format!("${} of {}", it.value, it.account));
+    let all = listed(&Vec::from_iter(hidden.chain(debts)))?;
     Some(Finding::error(
         "repair_shortfalls",
         format!(
-            "nothing is paid or released, because a repair left debts with no collateral: {}",
-            listed(&debts)?
+            "nothing is paid or released until the operators decide who bears a restore's bad debts: {all}"
         ),
-        "`tidewater operator shortfalls` lists them. Propose `charge-shortfalls` or `accept-shortfalls`",
+        "`tidewater operator shortfalls` lists them, and says what to propose",
     ))
 }
 

@@ -267,13 +267,13 @@ pub async fn last_statement(venue: &Ledger, ledger: LedgerId) -> Result<Statemen
 }
 
 /// All the shortfalls that await the operators of `venue`.
-pub async fn shortfalls(venue: &Ledger) -> Result<Vec<Shortfall>> {
-    let mut all: Vec<Shortfall> = vec![];
+pub async fn shortfalls(venue: &Ledger) -> Result<ShortfallPage> {
+    let mut all = ShortfallPage::default();
     let mut has_more = runs(venue, Change::RepairNamesLosses).await?;
     while has_more {
-        let page = venue.shortfalls(all.last().map(|it| it.account)).await?.value;
-        has_more = page.len() == PAGE_MAX;
-        all.extend(page);
+        let page = venue.shortfalls(all.shortfalls.last().map(|it| it.account)).await?.value;
+        (has_more, all.unrepaired) = (page.shortfalls.len() == PAGE_MAX, page.unrepaired);
+        all.shortfalls.extend(page.shortfalls);
     }
     Ok(all)
 }

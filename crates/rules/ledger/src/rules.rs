@@ -242,6 +242,11 @@ impl Context {
         self.peers.iter().find(|peer| peer.ledger == ledger)
     }
 
+    /// Whether this is the first block of a restored ledger's hold, or its first under this version.
+    pub fn begins_hold(&self) -> bool {
+        self.restored || self.held && self.upgraded_from.is_some()
+    }
+
     #[inline]
     pub fn emit(&mut self, event: Event) {
         self.events.push(event);

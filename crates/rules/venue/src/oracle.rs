@@ -35,8 +35,7 @@ impl Shared {
 
     fn follow_reports_since_restore(&mut self, context: &Context) {
         let (Some(age), assets) = (context.since_restore, &self.listings.assets) else { return };
-        let begins = context.restored || context.held && context.upgraded_from.is_some();
-        if begins && self.has(Change::RepairKeepsValues) {
+        if context.begins_hold() && self.has(Change::RepairKeepsValues) {
             self.unreported_since_restore = assets.iter().map(|it| it.terms.id).collect();
         }
         self.unreported_since_restore

@@ -10,7 +10,10 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{CHARGES_MAX, CashReason, Change, Charge, Height, Key, Refusal, Shortfall, Usd};
+use wire::{
+    CHARGES_MAX, CashReason, Change, Charge, Height, Key, LedgerId, PAGE_MAX, Refusal, Shortfall,
+    ShortfallPage, Usd,
+};
 
 use crate::math::worth_floor;
 use crate::parts::{Shared, Traders};
@@ -27,11 +30,17 @@ pub(crate) struct Shortfalls {
     /// What repairs added to each account's bad debt, less what has been charged for it.
     recorded: Sorted<Key, Usd>,
     last_checked: Option<Key>,
+    /// The links with no statement since the venue was restored. Cash may have been paid there already.
+    unrepaired: Vec<LedgerId>,
 }
 
 impl Shortfalls {
-    pub fn is_empty(&self) -> bool {
-        self.recorded.is_empty()
+    pub fn has_debts(&self) -> bool {
+        !self.recorded.is_empty()
+    }
+
+    fn is_empty(&self) -> bool {
+        !self.has_debts() && self.unrepaired.is_empty()
     }
 
     pub fn require_none(&self) -> Result<(), Refusal> {
@@ -82,12 +91,14 @@ impl Custody<'_> {
     pub(crate) fn record_shortfalls(
         &mut self,
         context: &mut Context,
+        ledger: LedgerId,
         mut accounts: BTreeSet<Key>,
         restate: impl FnOnce(&mut Self, &mut Context),
     ) {
         if !self.shared.has(Change::RepairNamesLosses) {
             return restate(self, context);
         }
+        self.treasury.shortfalls.unrepaired.retain(|it| *it != ledger);
         accounts.remove(&Key::FUND);
         accounts.extend(self.treasury.shortfalls.accounts_after(None));
         let before = Vec::from_iter(accounts.iter().map(|it| self.uncovered(context, *it)));
@@ -99,8 +110,13 @@ impl Custody<'_> {
         }
     }
 
-    /// Ends the shortfalls that are now covered, as by a new lock.
-    pub(crate) fn end_covered_shortfalls(&mut self, context: &Context) {
+    /// Notes a restore, and ends the shortfalls that are now covered, as by a new lock.
+    pub(crate) fn update_shortfalls(&mut self, context: &Context) {
+        if context.begins_hold() && self.shared.has(Change::RepairNamesLosses) {
+            let closed =
+                self.shared.links.ledgers().filter(|it| context.require_open(*it).is_err());
+            self.treasury.shortfalls.unrepaired = closed.filter(|it| !self.has_left(*it)).collect();
+        }
         let shortfalls = &mut self.treasury.shortfalls;
         let next = Vec::from_iter(
             shortfalls.accounts_after(shortfalls.last_checked).take(CHECKED_PER_BLOCK),
@@ -151,14 +167,27 @@ impl Custody<'_> {
         }
     }
 
+    /// Whether a ledger is retired, with nothing there to pay out.
+    fn has_left(&self, ledger: LedgerId) -> bool {
+        let mut own = self.treasury.listed(self.shared).filter(|(it, _)| it.terms.ledger == ledger);
+        self.shared.links.bound(ledger).is_retired() && own.all(|(_, totals)| totals.held() == 0)
+    }
+
     fn uncovered(&self, context: &Context, account: Key) -> Usd {
         self.traders.uncovered(context, self.shared, account)
     }
 }
 
 impl Venue {
+    pub(crate) fn shortfall_page(&self, context: &Context, after: Option<Key>) -> ShortfallPage {
+        ShortfallPage {
+            shortfalls: self.shortfalls_after(context, after).take(PAGE_MAX).collect(),
+            unrepaired: self.treasury.shortfalls.unrepaired.clone(),
+        }
+    }
+
     /// Each shortfall after the account `last`, less what has been covered since.
-    pub(crate) fn shortfalls_after(
+    fn shortfalls_after(
         &self,
         context: &Context,
         last: Option<Key>,
@@ -176,6 +205,7 @@ impl Venue {
         context: &Context,
         total_max: Usd,
     ) -> Result<(), Refusal> {
+        self.shared.require_running()?;
         Refusal::unless(!self.treasury.shortfalls.is_empty(), "there is no shortfall to accept")?;
         let total: Usd = self.shortfalls_after(context, None).map(|it| it.value).sum();
         let cause =

@@ -250,7 +250,7 @@ impl Venue {
             it.exchange().move_trailing_stops(context, budget);
         });
         self.review_touched(context);
-        self.custody().end_covered_shortfalls(context);
+        self.custody().update_shortfalls(context);
         self.custody().close_empty_accounts();
         self.custody().reckon();
         outcomes

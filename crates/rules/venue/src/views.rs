@@ -74,9 +74,7 @@ impl Venue {
             Query::Statement { ledger, skip } => {
                 View::Statement(self.treasury.repairs.last_statement(*ledger, *skip)?)
             }
-            Query::Shortfalls { after } => View::Shortfalls(
-                self.shortfalls_after(&context, *after).take(wire::PAGE_MAX).collect(),
-            ),
+            Query::Shortfalls { after } => View::Shortfalls(self.shortfall_page(&context, *after)),
             Query::RepairPrices => View::RepairPrices(self.shared.repair_prices()),
             _ => return Err(Refusal::WrongLedger),
         })

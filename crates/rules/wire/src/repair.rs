@@ -138,6 +138,20 @@ pub struct Shortfall {
     pub value: Usd,
 }
 
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct ShortfallPage {
+    pub shortfalls: Vec<Shortfall>,
+    /// The links that have not been repaired since the venue was restored. Each may hide more.
+    pub unrepaired: Vec<LedgerId>,
+}
+
+impl ShortfallPage {
+    pub fn is_empty(&self) -> bool {
+        self.shortfalls.is_empty() && self.unrepaired.is_empty()
+    }
+}
+
 /// Cash that `payer` gives toward the [`Shortfall`] of `debtor`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]

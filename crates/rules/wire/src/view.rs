@@ -104,7 +104,7 @@ pub enum View {
     SubAccounts(Vec<Key>),
     Preferences(Preferences),
     Revoked(Vec<CommandId>),
-    Shortfalls(Vec<Shortfall>),
+    Shortfalls(ShortfallPage),
     RepairPrices(Vec<AssetPrice>),
 }
 

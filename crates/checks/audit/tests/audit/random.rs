@@ -300,7 +300,7 @@ fn repair_what_lacked_a_price(world: &mut World) {
 
 /// Charges half of each shortfall to the first account that can pay it, and accepts the rest.
 fn decide_shortfalls(world: &mut World) {
-    let Ok(View::Shortfalls(shortfalls)) =
+    let Ok(View::Shortfalls(ShortfallPage { shortfalls, .. })) =
         world.venue.ledger.query(&Query::Shortfalls { after: None })
     else {
         return;
@@ -345,12 +345,12 @@ fn audit_disasters(seed: u64, chaos: &mut Chaos) -> Result<Coverage, String> {
                 }
             }
         }
-        repair_what_lacked_a_price(&mut chaos.world);
         decide_shortfalls(&mut chaos.world);
     }
     let world = &mut chaos.world;
     (world.relayed, world.allowance) = ([(true, true); 2], Block::ALLOWANCE_USUAL);
     world.pass(5);
+    repair_what_lacked_a_price(world);
     let (whole, followed) =
         (world.tape.audit(), audit(&world.tape.deployment, world.as_followed()));
     require_clean(seed, &whole, "its founding")?;

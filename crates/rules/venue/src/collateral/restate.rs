@@ -47,7 +47,7 @@ impl Venue {
             let expired =
                 comparison.expired.iter().map(|it| self.traders.accounts[it.0.account].key);
             let accounts = differences.iter().map(|it| it.account).chain(expired).collect();
-            self.custody().record_shortfalls(context, accounts, |custody, context| {
+            self.custody().record_shortfalls(context, ledger, accounts, |custody, context| {
                 custody.apply_statement(context, ledger, stated, &comparison)
             });
         } else {

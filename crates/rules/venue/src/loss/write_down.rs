@@ -119,7 +119,7 @@ impl Custody<'_> {
     /// by the operators' charges.
     fn may_write_down(&self) -> bool {
         self.shared.permits().settle
-            && self.treasury.shortfalls.is_empty()
+            && !self.treasury.shortfalls.has_debts()
             && !self.treasury.has_held_units_to_settle(self.shared)
     }
 

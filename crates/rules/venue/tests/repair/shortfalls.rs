@@ -51,14 +51,8 @@ fn by_transfer(world: &mut World) {
 }
 
 fn by_trades(world: &mut World) {
-    (0..100).for_each(|_| {
-        world.mark = 96;
-        world.relay();
-        world.order(SUB, Side::Sell, 1, 100).unwrap();
-        world.order(BOB, Side::Buy, 1, 100).unwrap();
-        world.order(BOB, Side::Sell, 1, 96).unwrap();
-        world.order(SUB, Side::Buy, 1, 96).unwrap();
-    });
+    world.mark = 97;
+    (0..100).for_each(|_| lose(world, BOB, SUB, 1));
 }
 
 fn short_by_390() -> World {
@@ -212,6 +206,20 @@ fn a_claim_whose_lien_has_expired_hides_no_shortfall() {
     assert_eq!(world.shortfalls(), [(public(SUB), usd(390))]);
 }
 
+#[test]
+fn nothing_leaves_while_a_suspended_link_may_hide_a_forgotten_payout() {
+    let mut world = World::of(&terms(2));
+    world.ann_loses();
+    world.restore_venue(&world.clone());
+    world.repair(0);
+    assert_eq!(code(accept(&mut world, usd(0))), "paused");
+    world.operate_venue(Operation::SuspendLink { peer: LedgerId(2) }).unwrap();
+    world.reload_venue();
+    assert_eq!(code(world.payout(BOB, 400)), "awaiting_repair");
+    accept(&mut world, usd(0)).unwrap();
+    world.payout(BOB, 400).unwrap();
+}
+
 /// A known issue: the loser has left with its collateral, so there is nobody to charge.
 #[test]
 #[should_panic = "the fund paid for the restore"]
@@ -231,16 +239,16 @@ fn a_loss_on_a_lock_that_its_ledger_forgot_is_recovered() {
 #[test]
 fn no_history_of_a_family_costs_the_fund_anything_once_its_shortfalls_are_charged() {
     let (start, mut charged) = (with_a_sub_account(World::new()), 0);
-    for seed in 0..40 {
+    for seed in 0..80 {
         let (mut world, mut random) = (start.clone(), ChaCha8Rng::seed_from_u64(seed));
         for _ in 0..3 {
             let backup = world.clone();
             for _ in 0..12 {
                 let whole = random.random_range(1..200);
-                match random.random_range(0..7) {
-                    0 => _ = send_cash(&mut world, BOB, SUB, whole),
+                match random.random_range(0..9) {
+                    0 | 7 => _ = send_cash(&mut world, BOB, SUB, whole),
                     1 => _ = send_cash(&mut world, SUB, BOB, whole),
-                    2 => _ = world.payout(SUB, whole / 2),
+                    2 | 8 => _ = world.payout(SUB, whole / 2),
                     3 => _ = world.payout(BOB, whole / 2),
                     4 => _ = move_to_sub(&mut world, 200),
                     5 if world.account(SUB).margin.free >= usd(150) => {

@@ -315,7 +315,7 @@ impl World {
     pub fn shortfalls(&self) -> Vec<(Key, Usd)> {
         let view = self.venue.ledger.query(&Query::Shortfalls { after: None });
         let Ok(View::Shortfalls(page)) = view else { panic!("{view:?}") };
-        page.iter().map(|it| (it.account, it.value)).collect()
+        page.shortfalls.iter().map(|it| (it.account, it.value)).collect()
     }
 
     /// Replaces the venue's state with what a snapshot of it reads back as.

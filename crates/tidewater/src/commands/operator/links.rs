@@ -186,7 +186,9 @@ impl Differences {
         if !differences.is_empty() {
             text += &format!("\n\n{}", tabulate(&client, ledger, differences).await?);
         }
-        if let Some(list) = shortfalls::describe(&repair::shortfalls(client.venue()).await?) {
+        if let Some(list) =
+            shortfalls::describe(&client, &repair::shortfalls(client.venue()).await?)
+        {
             text += &format!("\n\n{list}");
         }
         output.show(&page, text)

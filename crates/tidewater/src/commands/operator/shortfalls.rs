@@ -1,8 +1,9 @@
 //! Listing the bad debt that repairs have left.
 
+use client::Client;
 use operations::repair;
 use serde_json::json;
-use wire::{Charge, Shortfall, Usd};
+use wire::{Charge, Shortfall, ShortfallPage, Usd};
 
 use crate::failure::Outcome;
 use crate::output::{Output, table};
@@ -18,9 +19,11 @@ pub struct Shortfalls {
 
 impl Shortfalls {
     pub async fn run(self, output: Output) -> Outcome {
-        let shortfalls = repair::shortfalls(self.deployment.connect()?.venue()).await?;
-        let text = describe(&shortfalls).unwrap_or_else(|| "There is no shortfall.".to_owned());
-        output.show(&json!({ "total": total(&shortfalls), "shortfalls": shortfalls }), text)
+        let client = self.deployment.connect()?;
+        let page = repair::shortfalls(client.venue()).await?;
+        let text = describe(&client, &page).unwrap_or_else(|| "There is no shortfall.".to_owned());
+        let ShortfallPage { shortfalls, unrepaired } = page;
+        output.show(&json!({ "total": total(&shortfalls), "shortfalls": shortfalls, "unrepaired": unrepaired }), text)
     }
 }
 
@@ -28,20 +31,28 @@ fn total(shortfalls: &[Shortfall]) -> Usd {
     shortfalls.iter().map(|it| it.value).sum()
 }
 
-/// The shortfalls and what to do about them, if there are any.
-pub(super) fn describe(shortfalls: &[Shortfall]) -> Option<String> {
+/// What holds up payouts and releases, if anything does, and what to do about it.
+pub(super) fn describe(client: &Client, page: &ShortfallPage) -> Option<String> {
+    let mut lines = vec!["The venue pays and releases nothing.".to_owned()];
+    for ledger in page.unrepaired.iter().flat_map(|it| client.ledger(*it)) {
+        lines.push(format!(
+            "It may have forgotten payouts on {}. Repair that link, or suspend it and propose `accept-shortfalls`.",
+            ledger.name()
+        ));
+    }
     let cells = |it: &Shortfall| {
         let kind = if it.account.is_sub_account() { "sub-account" } else { "account" };
         [it.account.to_string(), kind.to_owned(), it.value.to_string()]
     };
-    (!shortfalls.is_empty()).then(|| {
-        format!(
-            "Repairs left ${} of debt with no collateral behind it, so the venue pays and releases nothing.\n\
-             Propose `charge-shortfalls` for what other accounts got back, and `accept-shortfalls` for any rest.\n\n{}",
-            total(shortfalls),
-            table(["DEBTOR", "KIND", "SHORTFALL"], shortfalls.iter().map(cells))
-        )
-    })
+    if !page.shortfalls.is_empty() {
+        lines.push(format!(
+            "Repairs left ${} of debt with no collateral behind it. Propose `charge-shortfalls` for \
+             what other accounts got back, and `accept-shortfalls` for any rest.\n",
+            total(&page.shortfalls)
+        ));
+        lines.push(table(["DEBTOR", "KIND", "SHORTFALL"], page.shortfalls.iter().map(cells)));
+    }
+    (!page.is_empty()).then(|| lines.join("\n"))
 }
 
 pub(super) fn parse_charge(text: &str) -> Result<Charge, String> {

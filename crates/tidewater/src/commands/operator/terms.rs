@@ -267,7 +267,13 @@ fn require_new(is_new: bool, name: &str, command: &str) -> Outcome {
 fn suspect(listings: &Listings, name: &str) -> Outcome<Priced> {
     let found = listings.suspects().find(|(it, ..)| it.eq_ignore_ascii_case(name));
     let absent = || Failure::bad_input("invalid", format!("no price called {name:?} is suspect"));
-    found.map(|(_, of, _)| of).ok_or_else(absent)
+    // A restored venue's hold shows a price that has moved as old, even if it is also suspect.
+    let mut old = listings.assets.iter().filter(|it| it.doubt == Some(Doubt::Old));
+    let old = old.find(|it| it.asset.name.eq_ignore_ascii_case(name));
+    found
+        .map(|(_, of, _)| of)
+        .or(old.map(|it| Priced::Asset { asset: it.asset.id }))
+        .ok_or_else(absent)
 }
 
 /// `value` with each `TERM=VALUE` set. What identifies it cannot be set.

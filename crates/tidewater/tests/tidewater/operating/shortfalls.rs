@@ -34,7 +34,7 @@ async fn a_shortfall_stops_withdrawals_until_it_is_charged_or_accepted() {
     assert_eq!(release().await.unwrap_err().code(), "awaiting_repair");
 
     let mut section = runbook("Decide who bears a shortfall");
-    assert!(run(&rig.shell, section.next(), &[]).await.starts_with("Repairs left $50 of debt"));
+    assert!(run(&rig.shell, section.next(), &[]).await.contains("Repairs left $50 of debt"));
     let accounts = [("DEBTOR", winner.key().to_string()), ("PAYER", loser.key().to_string())];
     enact(&rig, VENUE, section.next(), &accounts).await;
     let left = json!({ "total": "20", "shortfalls": [{ "account": winner.key(), "value": "20" }] });
