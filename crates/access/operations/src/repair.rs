@@ -242,10 +242,11 @@ pub async fn cash_at_stake([venue, home]: &[End; 2]) -> Result<Usd> {
         }
         let price = match &repair_prices {
             Some(prices) => listed.and(prices.iter().find(|it| it.asset == id)).map(|it| it.price),
-            None => listed.and_then(|it| it.price),
+            // Earlier versions would apply the statement at a backup's price, or a suspect one.
+            None => listed.filter(|it| it.doubt.is_none()).and_then(|it| it.price),
         };
         let cause = format_args!(
-            "the venue has no price for {name}, so it cannot value the lost seizures and payouts; \
+            "the venue has no sure price for {name}, so it cannot value the lost seizures and payouts; \
              list it, suspend any link that keeps the venue paused, and report or confirm its price"
         );
         Refusal::unless(price.is_some() || units == 0, cause)?;
