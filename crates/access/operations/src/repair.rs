@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use client::{Client, Ledger};
 use ledger::{TotalsByOwner, count_between};
@@ -13,6 +13,9 @@ use crate::{Card, Error, Result, files};
 
 /// How long a ledger has to say which keys are retired or how its links stand.
 const KEYS_WAIT: Duration = Duration::from_secs(3);
+/// How long a venue that has just started has to hear its reporters. No report lasts longer by default.
+const PRICE_WAIT: Duration = Duration::from_secs(10);
+const PRICE_POLL: Duration = Duration::from_millis(100);
 /// A repair of another link may rotate this one before the venue runs its half. That must not use up
 /// this repair's epoch, or the peer would take the old lanes for the new.
 const EPOCHS_AHEAD: u32 = 100;
@@ -202,10 +205,7 @@ pub async fn cash_at_stake([venue, home]: &[End; 2]) -> Result<Usd> {
     let differences = venue.totals().await?.differences(&home.totals().await?);
     let (listings, risk) = (venue.ledger.listings().await?.value, venue.ledger.risk().await?.value);
     let supplies = home.ledger.supply().await?.value;
-    let repair_prices = match runs(&venue.ledger, Change::RepairKeepsValues).await? {
-        true => Some(venue.ledger.repair_prices().await?.value),
-        false => None,
-    };
+    let ignores_caps = runs(&venue.ledger, Change::RepairKeepsValues).await?;
     let listed = listings.assets.iter().filter(|it| it.asset.ledger == home.ledger.id());
     // Either ledger may have forgotten an asset that the other knows.
     let assets = supplies.iter().map(|it| &it.asset).chain(listed.clone().map(|it| &it.asset));
@@ -236,23 +236,47 @@ pub async fn cash_at_stake([venue, home]: &[End; 2]) -> Result<Usd> {
             let unexplained = held.map_or(0, |it| it.pool.wide()) - booked.pool.wide() - owed;
             // Before version 5, the fund is charged for what finds no room, once seizures that never
             // ran are claims again.
-            let no_room =
-                if repair_prices.is_none() { owed + unseized - booked.room.wide() } else { 0 };
+            let no_room = if ignores_caps { 0 } else { owed + unseized - booked.room.wide() };
             units += unexplained.abs().max(no_room);
         }
-        let price = match &repair_prices {
-            Some(prices) => listed.and(prices.iter().find(|it| it.asset == id)).map(|it| it.price),
-            // Earlier versions would apply the statement at a backup's price, or a suspect one.
-            None => listed.filter(|it| it.doubt.is_none()).and_then(|it| it.price),
-        };
-        let cause = format_args!(
-            "the venue has no sure price for {name}, so it cannot value the lost seizures and payouts; \
-             list it, suspend any link that keeps the venue paused, and report or confirm its price"
-        );
-        Refusal::unless(price.is_some() || units == 0, cause)?;
-        cash = cash.saturating_add(units.saturating_mul(price.unwrap_or_default().wide()) / MICRO);
+        if units > 0 {
+            let price = repair_price(&venue.ledger, name, listed).await?;
+            cash = cash.saturating_add(units.saturating_mul(price.wide()) / MICRO);
+        }
     }
     Ok(Usd(cash))
+}
+
+/// The price at which a repair would value an asset.
+async fn repair_price(venue: &Ledger, name: &str, listed: Option<&ListedAsset>) -> Result<Price> {
+    let unvalued = "so it cannot value the lost seizures and payouts";
+    let Some(id) = listed.filter(|it| it.price.is_some()).map(|it| it.asset.id) else {
+        return Err(Error::invalid(format!(
+            "the venue has no price for {name}, {unvalued}; list it, suspend any link that keeps \
+             the venue paused, and report its price"
+        )));
+    };
+    let is_exact = runs(venue, Change::RepairKeepsValues).await?;
+    let deadline = Instant::now() + PRICE_WAIT;
+    loop {
+        let price = if is_exact {
+            venue.repair_prices().await?.value.iter().find(|it| it.asset == id).map(|it| it.price)
+        } else {
+            // Earlier versions would apply the statement at a backup's price, or a suspect one.
+            let assets = venue.listings().await?.value.assets;
+            assets.get(id.index()).filter(|it| it.doubt.is_none()).and_then(|it| it.price)
+        };
+        match price {
+            Some(price) => return Ok(price),
+            None if Instant::now() >= deadline => break,
+            None => tokio::time::sleep(PRICE_POLL).await,
+        }
+    }
+    let first = if is_exact { "" } else { "activate the newest version of the rules, " };
+    Err(Error::invalid(format!(
+        "the venue's price for {name} is suspect, or only its backup's, {unvalued}; {first}start \
+         its reporters, and propose `confirm-price` if it has moved far"
+    )))
 }
 
 /// The last statement of `ledger` that `venue` received, with all its differences.

@@ -52,7 +52,7 @@ fn by_transfer(world: &mut World) {
 
 fn by_trades(world: &mut World) {
     world.mark = 97;
-    (0..100).for_each(|_| lose(world, BOB, SUB, 1));
+    (0..100).for_each(|_| lose(world, ANN, SUB, 1));
 }
 
 fn short_by_390() -> World {
@@ -78,15 +78,17 @@ fn accept(world: &mut World, total_max: Usd) -> Outcome {
 
 #[test]
 fn cash_that_was_passed_on_and_paid_out_is_not_paid_again() {
-    for pass_cash in [by_transfer, by_trades] {
+    for (pass_cash, payer, left) in
+        [(by_transfer as fn(&mut World), BOB, 10), (by_trades, ANN, 400)]
+    {
         let mut world = forgetting(World::new(), pass_cash);
         world.repair(NO_LIMIT);
         assert_eq!(code(world.payout(BOB, 400)), "awaiting_repair");
         assert_eq!(world.shortfalls(), [(public(SUB), usd(390))]);
 
-        charge(&mut world, &[(SUB, BOB, 390)]).unwrap();
-        assert_eq!(code(world.payout(BOB, 400)), "cash_short");
-        world.payout(BOB, 10).unwrap();
+        charge(&mut world, &[(SUB, payer, 390)]).unwrap();
+        assert_eq!(code(world.payout(BOB, left + 1)), "cash_short");
+        world.payout(BOB, left).unwrap();
         assert_eq!((world.shortfalls(), world.risk().fund_value), (vec![], usd(2_000)));
     }
 }

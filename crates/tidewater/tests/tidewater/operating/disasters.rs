@@ -291,6 +291,8 @@ async fn a_restored_venue_holds_until_a_statement_is_within_its_limit() {
     restore_and_start(&rig, VENUE).await;
     let pause = async || rig.client.venue().risk().await.ok().and_then(|risk| risk.value.pause);
     becomes(Some(Pause::Restored), pause).await;
+    becomes(1, async || rig.client.venue().repair_prices().await.map_or(0, |it| it.value.len()))
+        .await;
 
     let first = Repairing::begin(&rig, 24).await;
     assert!(

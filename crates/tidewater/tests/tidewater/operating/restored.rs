@@ -224,7 +224,7 @@ async fn a_forgotten_assets_number_is_kept_for_it_on_every_ledger() {
 }
 
 #[tokio::test]
-async fn the_most_that_a_repair_would_move_allows_for_a_full_cap_and_a_generation_skips_ahead() {
+async fn a_repair_under_a_full_cap_costs_the_fund_nothing_and_a_generation_skips_ahead() {
     let rig = Rig::start().await;
     let donor = rig.funded("donor", 500).await;
     donor.fund_pool(SALT, Amount::whole(500)).await.unwrap();
@@ -236,9 +236,9 @@ async fn the_most_that_a_repair_would_move_allows_for_a_full_cap_and_a_generatio
     becomes(Amount::whole(50), || free(&donor)).await;
     change(&rig, VENUE, "supply-cap SALT 0").await;
     restore(&rig, SALTMARSH).await;
-    let repair = Repairing::begin(&rig, 100).await;
-    assert!(repair.evidence.contains("at most $100 of cash"), "{}", repair.evidence);
-    assert_eq!(repair.end(&rig).await[0], "The statement was applied, and moved $99 of cash.");
+    let repair = Repairing::begin(&rig, 50).await;
+    assert!(repair.evidence.contains("at most $50 of cash"), "{}", repair.evidence);
+    assert_eq!(repair.end(&rig).await[0], "The statement was applied, and moved $50 of cash.");
 
     // Generations that the restore lost are still in rosters and files.
     rig.shell.text("init replica --keys new --host 127.0.0.1 --out new.card").await;

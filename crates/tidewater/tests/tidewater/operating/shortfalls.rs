@@ -37,7 +37,7 @@ async fn a_shortfall_stops_withdrawals_until_it_is_charged_or_accepted() {
     assert!(run(&rig.shell, section.next(), &[]).await.contains("Repairs left $50 of debt"));
     let accounts = [("DEBTOR", winner.key().to_string()), ("PAYER", loser.key().to_string())];
     enact(&rig, VENUE, section.next(), &accounts).await;
-    let left = json!({ "total": "20", "shortfalls": [{ "account": winner.key(), "value": "20" }] });
+    let left = json!({ "total": "20", "unrepaired": [], "shortfalls": [{ "account": winner.key(), "value": "20" }] });
     assert_eq!(rig.shell.json("operator shortfalls").await, left);
     enact(&rig, VENUE, section.next(), &[]).await;
     release().await.unwrap();
