@@ -12,5 +12,5 @@
 
 **What failed on the way:** Nothing.
 
-**Test:** `the_most_that_a_repair_would_move_allows_for_a_full_cap_and_a_generation_skips_ahead` in
+**Test:** `a_repair_under_a_full_cap_costs_the_fund_nothing_and_a_generation_skips_ahead` in
 crates/tidewater/tests/tidewater/operating/restored.rs.
