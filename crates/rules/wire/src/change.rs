@@ -67,8 +67,6 @@ changes! {
         EveryEchoBounds,
         /// No minority of reporters' clocks decides how long an outage was.
         OutagesNeedAgreement,
-        /// A stale link keeps its makers for as long as two sick leaders in a row can take.
-        MakersOutlastTwoLeaders,
 
         // Repairs and restores.
         /// A repaired link reopens, whatever is queued at either end.
