@@ -6,12 +6,13 @@
 use ledger::Context;
 use smallvec::SmallVec;
 use wire::{
-    Action, Done, Event, GroupId, Instruction, InstructionResult, Key, MarketId, NewOrder,
-    OrderChange, OrderId, OrderRef, Outcome, Price, Refusal, Side, Size, Stamp, Usd,
+    Done, Event, GroupId, Instruction, InstructionResult, Key, MarketId, NewOrder, OrderChange,
+    OrderId, OrderRef, Outcome, Price, Refusal, Side, Size, Stamp, Usd,
 };
 
 use super::agents::no_account;
 use super::amendment::{Changes, Resize};
+use super::backlog::Backlog;
 use super::clearing::Grant;
 use super::deposits::{check_deposit, check_room};
 use super::form::{can_rest, check_form, check_value, limit_for, needs_margin};
@@ -20,7 +21,6 @@ use super::matching::Taken;
 use super::options::Sequel;
 use super::replacing::Markets;
 use super::requests::{Edit, Incoming, Requests, Source};
-use super::rounds::Backlog;
 use super::scratch::KEPT_MAX;
 use crate::MAKERS_ASSURED;
 use crate::budget::Budget;
@@ -210,20 +210,14 @@ impl<'a, 'b> Admission<'a, 'b> {
 
     /// Takes commands off `backlog` until it is empty, or the next must wait.
     pub fn run(mut self, backlog: &mut Backlog) {
-        while let [next, rest @ ..] = backlog.commands
-            && let Action::Trade { account, instructions } = next.action
-        {
-            if account.is_some() && !self.owner.read().allows(next.signer) {
-                self.out.outcomes.push((next.command, Err(Refusal::NotAllowed)));
-                backlog.commands = rest;
-                continue;
-            }
-            let Ok(replacing) = self.markets_replaced_by(&instructions[backlog.done..]) else {
-                break;
-            };
+        loop {
+            let outcomes = &mut self.out.outcomes;
+            backlog.refuse_strangers(&self.owner.read(), |it, why| outcomes.push((it, Err(why))));
+            let Some((next, instructions, done)) = backlog.next_trade() else { break };
+            let Ok(replacing) = self.markets_replaced_by(&instructions[done..]) else { break };
             self.replacing = replacing;
             let mut results = Vec::with_capacity(instructions.len());
-            for (instruction, index) in instructions.iter().zip(0..).skip(backlog.done) {
+            for (instruction, index) in instructions.iter().zip(0..).skip(done) {
                 self.source = Source { command: next.command, instruction: index };
                 self.out.requests.place = next.place + index;
                 results.push(match self.instruct(next.signer, instruction, instructions) {
@@ -232,12 +226,11 @@ impl<'a, 'b> Admission<'a, 'b> {
                     Err(NotNow::Waits) => break,
                 });
             }
-            backlog.done += results.len();
+            let is_finished = backlog.advance(results.len());
             self.out.outcomes.push((next.command, Ok(Done::Traded { results })));
-            if backlog.done < instructions.len() {
+            if !is_finished {
                 break;
             }
-            (backlog.commands, backlog.done) = (rest, 0);
         }
         self.out.added_orders += self.added_orders();
         if let InFlight { unsettled, granted, .. } = &self.in_flight

@@ -14,6 +14,7 @@ mod admission;
 pub(crate) mod agents;
 pub(crate) mod alarms;
 mod amendment;
+mod backlog;
 mod brackets;
 pub(crate) mod clearing;
 pub(crate) mod deposits;

@@ -6,16 +6,16 @@
 use std::collections::BTreeMap;
 
 use ledger::Context;
-use wire::{Action, Done, Instruction, InstructionResult, Key, OrderId, Outcome, Refusal};
+use wire::{Action, Change, Done, InstructionResult, Key, Outcome, Refusal};
 
 use super::admission::{Admission, Round, answer_stranger};
+use super::backlog::{Backlog, Queued, instruction_count};
 use super::requests::{Reply, Request, Source};
 use crate::Venue;
 use crate::scopes::Exchange;
 use crate::shards::{ForAccount, Shard};
 use crate::sorting::sort_by_number;
 use crate::state::WARM_BATCH;
-use crate::state::account::AccountId;
 use crate::warm::{SENDER_STAGES, ahead};
 
 /// Finding this many accounts takes about as long as a trip to memory.
@@ -28,37 +28,6 @@ pub(crate) struct Pending<'a> {
     pub outcome: Option<Outcome>,
     /// The resting orders that it met or removed, and the claims that it seized.
     pub steps: u32,
-}
-
-/// A command of an open account.
-#[derive(Clone, Copy)]
-pub(super) struct Queued<'a> {
-    account: AccountId,
-    pub command: u32,
-    /// The place of its first instruction among all those of the block.
-    pub place: u32,
-    pub signer: &'a Key,
-    pub action: &'a Action,
-}
-
-/// The commands of one account that have yet to run.
-#[derive(Clone, Copy)]
-pub(super) struct Backlog<'a> {
-    account: AccountId,
-    pub commands: &'a [Queued<'a>],
-    /// How many instructions of the first have run.
-    pub done: usize,
-    steps: u32,
-}
-
-impl ForAccount for Backlog<'_> {
-    fn account(&self) -> AccountId {
-        self.account
-    }
-
-    fn steps(&self) -> usize {
-        self.steps as usize
-    }
 }
 
 impl<'a> Pending<'a> {
@@ -79,10 +48,6 @@ impl<'a> Pending<'a> {
     }
 }
 
-fn instruction_count(action: &Action) -> u32 {
-    if let Action::Trade { instructions, .. } = action { instructions.len() as u32 } else { 0 }
-}
-
 impl Venue {
     /// Gives an outcome to each of the traders' `commands` that has none.
     pub(crate) fn run_in_rounds(&mut self, context: &mut Context, commands: &mut [Pending]) {
@@ -90,13 +55,10 @@ impl Venue {
         let (mut queued, places) = self.queue(context, commands);
         let has_others = queued.iter().any(|it| !matches!(it.action, Action::Trade { .. }));
         if has_others {
-            self.refuse_strangers(commands, &mut queued);
+            self.drop_strangers(commands, &mut queued);
         }
         let mut backlogs =
-            Vec::from_iter(queued.chunk_by(|a, b| a.account == b.account).map(|own| {
-                let steps = own.iter().map(|it| 1 + instruction_count(it.action)).sum();
-                Backlog { account: own[0].account, commands: own, done: 0, steps }
-            }));
+            Vec::from_iter(queued.chunk_by(|a, b| a.account == b.account).map(Backlog::new));
         let ids = self.traders.orders.ids;
         self.traders.orders.ids += u64::from(places);
         let mut is_first = true;
@@ -144,8 +106,9 @@ impl Venue {
     }
 
     /// Another kind of command waits a round behind a trade. Anyone can name an account in either, and
-    /// must not hold up its cancels that way.
-    fn refuse_strangers(&self, commands: &mut [Pending], queued: &mut Vec<Queued>) {
+    /// must not hold up or reorder its commands that way. So a signer that nothing earlier in the block
+    /// could authorise is refused now. Any other is judged at its turn.
+    fn drop_strangers(&self, commands: &mut [Pending], queued: &mut Vec<Queued>) {
         let is_other = |it: &Queued| !matches!(it.action, Action::Trade { .. });
         let (accounts, mut has_any) = (queued.chunk_by(|a, b| a.account == b.account), false);
         for own in accounts.filter(|own| own.len() > 1 && own.iter().any(is_other)) {
@@ -157,7 +120,9 @@ impl Venue {
                 if !signer.owns(&owner.account.key) && !is_agent() {
                     commands[command as usize].outcome = Some(Err(Refusal::NotAllowed));
                     has_any = true;
-                } else if let Action::ApproveAgent { agent, life } = action.inner() {
+                } else if let Action::ApproveAgent { agent, life } = action.inner()
+                    && (life.is_some() || !self.shared.has(Change::AuthorisedOnce))
+                {
                     approved.insert(agent, life.is_some());
                 }
             }
@@ -167,18 +132,40 @@ impl Venue {
         }
     }
 
-    /// Runs the commands that are not trades and are next for their accounts, in the block's order.
+    /// Runs the commands that are not trades and are next for their accounts. A trade whose signer
+    /// they leave without an approval is refused at once, so that it holds up none behind it.
     fn run_others(
         &mut self,
         context: &mut Context,
         commands: &mut [Pending],
         backlogs: &mut Vec<Backlog>,
     ) {
+        let mut moving = Vec::from_iter(backlogs.iter_mut());
+        while !moving.is_empty() {
+            self.run_next_others(context, commands, &mut moving);
+            if !self.shared.has(Change::RefusedAgentsHoldNothing) {
+                break;
+            }
+            moving.retain_mut(|backlog| {
+                let owner = self.traders.account(&self.shared, backlog.account());
+                backlog.refuse_strangers(&owner, |it, why| {
+                    commands[it as usize].outcome = Some(Err(why));
+                })
+            });
+        }
+        backlogs.retain(|it| !it.is_empty());
+    }
+
+    /// Runs each backlog up to its next trade, in the block's order.
+    fn run_next_others(
+        &mut self,
+        context: &mut Context,
+        commands: &mut [Pending],
+        backlogs: &mut [&mut Backlog],
+    ) {
         let (mut ready, mut owners) = (vec![], vec![]);
-        backlogs.retain_mut(|Backlog { commands: own, .. }| {
-            while let [next, rest @ ..] = own
-                && !matches!(next.action, Action::Trade { .. })
-            {
+        for backlog in backlogs {
+            while let Some(next) = backlog.take_other() {
                 if let Action::Release { lien, .. } | Action::ReleaseWithLimits { lien, .. } =
                     next.action
                     && owners.len() < WARM_BATCH
@@ -187,10 +174,8 @@ impl Venue {
                     owners.push(next.account);
                 }
                 ready.push(next.command);
-                *own = rest;
             }
-            !own.is_empty()
-        });
+        }
         self.traders.accounts.warm(&owners, &self.shared.listings);
         self.traders.claims.warm(&owners);
         ready.sort_unstable();
@@ -235,11 +220,16 @@ impl Exchange<'_> {
                         #[inline(always)]
                         |stage, place| {
                             let next = &backlogs[place];
-                            shard.warm_sender(stage, next.account, next.instructions(round), books);
+                            shard.warm_sender(
+                                stage,
+                                next.account(),
+                                next.instructions(round),
+                                books,
+                            );
                         },
                     );
                 }
-                let owner = shard.account_mut(backlogs[place].account);
+                let owner = shard.account_mut(backlogs[place].account());
                 let admission =
                     Admission::new(owner, context, treasury, books, round, &mut admitted);
                 admission.run(&mut backlogs[place]);
@@ -278,28 +268,12 @@ impl Exchange<'_> {
         self.follow_up(context);
         for Reply { source: Source { command, instruction }, result, steps } in replies {
             let command = &mut commands[command as usize];
-            command.results()[instruction as usize] = result;
+            // In version 4 a command can lose instructions, and so have too few results.
+            if let Some(kept) = command.results().get_mut(instruction as usize) {
+                *kept = result;
+            }
             command.steps += steps;
         }
-        backlogs.iter().filter(|it| !it.commands.is_empty()).map(Backlog::shortened).collect()
-    }
-}
-
-impl<'a> Backlog<'a> {
-    /// Each has the id that it would give an order.
-    #[inline]
-    fn instructions(&self, round: &Round) -> impl Iterator<Item = (&'a Instruction, OrderId)> {
-        self.commands.iter().flat_map(|it| {
-            let instructions = match it.action {
-                Action::Trade { instructions, .. } => instructions.as_slice(),
-                _ => &[],
-            };
-            instructions.iter().zip(it.place..).map(|(it, place)| (it, round.id_at(place)))
-        })
-    }
-
-    /// After a round, in which it has run some of its steps. Counting them again could take long.
-    fn shortened(&self) -> Self {
-        Self { steps: self.steps.div_ceil(2), ..*self }
+        backlogs.iter().filter(|it| !it.is_empty()).map(Backlog::shortened).collect()
     }
 }

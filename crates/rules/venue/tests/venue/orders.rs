@@ -1,5 +1,7 @@
 //! Each kind of order, and each reason to refuse one.
 
+mod authorisation;
+
 use tidewater_venue::{ACCOUNT_ORDERS_MAX, AGENTS_MAX};
 use wire::Side::{Buy, Sell};
 use wire::*;
