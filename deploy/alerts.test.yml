@@ -310,6 +310,24 @@ tests:
         exp_samples:
           - { labels: '{alertname="TidewaterHistoryUpkeepOverdue", instance="hung"}', value: 1 }
 
+  - name: a standby's damaged copy is an alert, and so is an old one unless it is soon deleted
+    interval: 1m
+    input_series:
+      - series: tidewater_standby_damaged_total{instance="at-start"}
+        values: 1x10
+      - series: tidewater_standby_damaged_total{instance="sound"}
+        values: 0x10
+      - series: tidewater_standby_retained_copies{instance="sound"}
+        values: 0x7 1 1 0
+      - series: tidewater_standby_retained_copies{instance="kept"}
+        values: 1x10
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - { labels: '{alertname="TidewaterStandbyDamaged", instance="at-start"}', value: 1 }
+          - { labels: '{alertname="TidewaterStandbyRetainsCopy", instance="kept"}', value: 1 }
+
   - name: replicas that are cut off do not count toward a majority
     interval: 5s
     input_series:

@@ -243,6 +243,20 @@ groups:
         annotations:
           summary: "The standby of {{ $labels.ledger }} at {{ $labels.instance }} is down, or over a second behind"
           action: "A lost site would cost all that it lacks. Read its log, and check its clock, its disk and its bandwidth."
+      - alert: TidewaterStandbyDamaged
+        # Damage that is found at a start is counted before the first scrape.
+        expr: increase(tidewater_standby_damaged_total[1h]) > 0 or (tidewater_standby_damaged_total > 0 unless tidewater_standby_damaged_total offset 1h)
+        labels: { severity: critical }
+        annotations:
+          summary: "The standby of {{ $labels.ledger }} at {{ $labels.instance }} found its copy damaged"
+          action: "It fetches a new copy by itself, and cannot be restored until then. Check its disk."
+      - alert: TidewaterStandbyRetainsCopy
+        expr: tidewater_standby_retained_copies > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The standby of {{ $labels.ledger }} at {{ $labels.instance }} keeps an old copy, which may hold blocks that the ledger lacks"
+          action: "If the ledger was restored or came back from old disks, the copy has what was lost. Otherwise delete it. See the runbook's 'Run a standby'."
       - alert: TidewaterStandbyDiverged
         expr: increase(tidewater_standby_divergences_total[1h]) > 0
         labels: { severity: critical }

@@ -11,7 +11,7 @@ use futures::FutureExt;
 use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use wire::stream::{Request, Response};
-use wire::{Event, KEYS, Record, Refusal, ReplicaStatus, Restore, Stamp, decode};
+use wire::{BlockInfo, Event, KEYS, Record, Refusal, ReplicaStatus, Restore, Stamp, decode};
 
 use crate::backoff::Backoff;
 use crate::lateness::{Moves, earlier_follower};
@@ -25,6 +25,8 @@ const QUIET_MAX: Duration = Duration::from_secs(8);
 /// How long a replica that does not answer is waited for, once most of the others lack the next
 /// record. It may have it, and a restart takes less. Meanwhile the others go on dropping records.
 const GONE_PATIENCE: Duration = Duration::from_secs(10);
+/// How long the search for one block's record may take.
+const SEARCH_PATIENCE: Duration = GONE_PATIENCE.saturating_mul(3);
 
 /// A reader of one ledger's records, on a connection of its own.
 pub struct Records {
@@ -102,6 +104,38 @@ impl Ledger {
     pub fn summaries(&self, after: u64, last_restore: Option<Restore>) -> Summaries {
         let restored = last_restore.map(|restore| restore.stamp);
         Summaries(self.reader(after, Source::Summaries { restored }))
+    }
+
+    /// Whether this very block is part of the ledger, which must have gone past it or into a later term.
+    /// `None` if no replica answers, or their records no longer tell.
+    pub async fn has_block(&self, block: BlockInfo) -> Option<bool> {
+        let search = async {
+            let statuses = self.statuses(QUIET_MIN).await.into_iter().flatten();
+            if statuses
+                .map(|it| it.executed)
+                .any(|it| it.term > block.term && it.number <= block.number)
+            {
+                return Some(false);
+            }
+            let mut restore = None;
+            loop {
+                match self.summaries(block.number.checked_sub(1)?, restore).next().await.ok()? {
+                    Summary::Restored(all) => restore = all.last().copied(),
+                    // A block with nothing for a history leaves no summary.
+                    Summary::Record(it, _) if it.term == Record::SUMMARY_TERM => {
+                        return (it.number == block.number)
+                            .then_some(it.block.stamp == block.stamp);
+                    }
+                    Summary::Record(it, _) => {
+                        return Some(
+                            (it.number, it.term, it.block.stamp)
+                                == (block.number, block.term, block.stamp),
+                        );
+                    }
+                }
+            }
+        };
+        timeout(SEARCH_PATIENCE, search).await.ok()?
     }
 
     fn reader(&self, after: u64, source: Source) -> Records {

@@ -22,6 +22,7 @@ use wire::{
     BlockInfo, Deployment, DeploymentId, Key, LedgerId, LogEntry, Query, ReplicaStatus, Role, View,
 };
 
+use crate::log_tail::{self, Tail};
 use crate::{Error, Result, files, rehearsal};
 
 /// A running replica or standby may retire a file in the middle of a copy, which then looks damaged.
@@ -29,7 +30,7 @@ const ATTEMPTS: u32 = 3;
 /// Large writes suit a disk that is across a network.
 const WRITE_BYTES: usize = 1 << 20;
 /// How long each replica has to say whether it leads.
-const STATUS_WAIT: Duration = Duration::from_secs(2);
+pub(crate) const STATUS_WAIT: Duration = Duration::from_secs(2);
 /// A client looks for a leader for a second before it reads from a lone replica.
 const SURVIVOR_WAIT: Duration = Duration::from_secs(4);
 /// How long the survivors may take to notice that their leader has gone.
@@ -38,6 +39,8 @@ const LEADER_FORGOTTEN: Duration = Duration::from_secs(2);
 const STAGING: &str = ".copy-";
 /// Without this file a folder holds no ledger, so a restore moves it into place last.
 const SNAPSHOT: &str = "snapshot";
+/// In a backup that may lack saved blocks or hold others, the reason.
+const WARNING: &str = "warning.txt";
 
 /// A copy of a data folder under a temporary name, and the state that it leads to.
 struct Copy<R> {
@@ -45,27 +48,56 @@ struct Copy<R> {
     state: Ledger<R>,
     /// Whether the source had been proved, and not written to since.
     was_proved: bool,
+    /// Whether the source names a block that it must reach, as a backup and a standby do.
+    is_named: bool,
+    warning: Option<String>,
+    uncommitted: usize,
 }
 
-/// Copies the replica's folder `data` to the new folder `backup`, and returns its last block.
+/// What a copy demands of its source.
+#[derive(Clone, Copy)]
+pub enum Demand<'a> {
+    /// Only that it holds some state. Whatever it has lost becomes a warning.
+    Nothing,
+    /// That it has lost nothing.
+    Whole,
+    /// The same, and blocks that this ledger never committed are left out.
+    Committed(&'a client::Ledger),
+}
+
+/// What a new backup holds.
+pub struct Taken {
+    pub last: BlockInfo,
+    /// How many blocks of the source were left out, since the ledger has others in their place.
+    pub uncommitted: usize,
+    /// Why it may lack saved blocks, or hold others. A restore repeats this.
+    pub warning: Option<String>,
+}
+
+/// Copies the replica's folder `data` to the new folder `backup`.
 pub async fn take<R: Rules>(
     of: (DeploymentId, LedgerId),
     data: &Path,
     backup: &Path,
-) -> Result<BlockInfo> {
+    demand: Demand<'_>,
+) -> Result<Taken> {
     files::require_absent(backup)?;
     let beside = cluster::files::parent(backup);
-    let Copy { folder, state, .. } = Copy::<R>::make(of, data, beside).await?;
+    let Copy { folder, state, warning, uncommitted, .. } =
+        Copy::<R>::make(of, data, beside, demand).await?;
     let host = Host::real();
     let marked = consensus::mark_backup(&host, folder.path()).await;
     drop(host.disk.remove_witness_folder(folder.path()));
     marked?;
     files::create(&folder.path().join(LAST_BLOCK), &files::to_json(state.last()))?;
+    if let Some(warning) = &warning {
+        files::create(&folder.path().join(WARNING), warning)?;
+    }
     fs::rename(folder.path(), backup)
         .and_then(|()| cluster::files::sync_name(backup))
         .map_err(cluster::Error::io("write", backup))?;
     drop(folder.keep());
-    Ok(*state.last())
+    Ok(Taken { last: *state.last(), uncommitted, warning })
 }
 
 /// What a restore puts in force.
@@ -74,6 +106,8 @@ pub struct Restored {
     pub last: BlockInfo,
     /// Whether the backup names its last block, which shows that it is whole. Old backups do not.
     pub is_known_whole: bool,
+    /// The one that was given when the backup was taken.
+    pub warning: Option<String>,
     /// Any of these that was replaced after the backup has its power back.
     pub authorities: Vec<Authority>,
 }
@@ -96,11 +130,9 @@ pub async fn restore<R: Rules>(
     require_empty(data)?;
     host.disk.folder(data).map_err(cluster::Error::io("create", data))?;
     let restored = async {
-        // A standby that is running may name a later block by the time that its log has been copied.
-        let named = ledger_folder(backup).join(LAST_BLOCK);
-        let named = named.exists().then(|| files::read_json(&named)).transpose()?;
-        let copy = Copy::<R>::make((deployment.id, ledger.id()), backup, data).await?;
-        require_whole(backup, named, &copy)?;
+        let copy =
+            Copy::<R>::make((deployment.id, ledger.id()), backup, data, Demand::Whole).await?;
+        require_backup(backup, &copy)?;
         rehearsal::require_contained(deployment, ledger.id(), copy.state.replicas())?;
         let staged = copy.folder.path();
         if deployment.is_rehearsal() {
@@ -122,7 +154,8 @@ pub async fn restore<R: Rules>(
         move_files(staged, data).map_err(cluster::Error::io("write", data))?;
         Ok(Restored {
             last: *copy.state.last(),
-            is_known_whole: named.is_some(),
+            is_known_whole: copy.is_named,
+            warning: copy.warning,
             authorities: authorities(&copy.state),
         })
     };
@@ -134,30 +167,19 @@ fn ledger_folder(path: &Path) -> PathBuf {
     fs::canonicalize(path.join(CURRENT)).unwrap_or_else(|_| path.to_owned())
 }
 
-/// Refuses a backup that has lost blocks since it was taken.
+/// Refuses a folder that may have lost its newest files unseen.
 ///
-/// One from an earlier release names no block. But proving it began a last log file, with no entries.
-fn require_whole<R: Rules>(backup: &Path, named: Option<BlockInfo>, copy: &Copy<R>) -> Result<()> {
-    let reached = copy.state.last();
-    let cause = if let Some(taken) = named {
-        if (reached.term, reached.number) >= (taken.term, taken.number) {
-            return Ok(());
-        }
-        format!(
-            "it was taken at block {} and now ends at block {}, so some of its log-* files are \
-             missing or cut short; copy it again, or use another backup",
-            taken.number, reached.number
-        )
-    } else if copy.was_proved {
+/// A backup from an earlier release names no block. But proving it began a last log file, with no entries.
+fn require_backup<R: Rules>(backup: &Path, copy: &Copy<R>) -> Result<()> {
+    if copy.is_named || copy.was_proved {
         return Ok(());
-    } else {
-        format!(
-            "its log does not end as a backup's does, so its newest log-* files may be missing; copy \
-             it again, or use another backup. To accept it as it is, up to block {}, give it to \
-             `tidewater operator backup` as --data, and restore the result",
-            reached.number
-        )
-    };
+    }
+    let cause = format!(
+        "its log does not end as a backup's does, so its newest log-* files may be missing; copy \
+         it again, or use another backup. To accept it as it is, up to block {}, give it to \
+         `tidewater operator backup` as --data, and restore the result",
+        copy.state.last().number
+    );
     Err(Error::BadBackup { path: backup.to_owned(), cause })
 }
 
@@ -185,7 +207,7 @@ async fn require_stopped(ledger: &client::Ledger) -> Result<()> {
 }
 
 /// Whether the replicas that answered have a leader, or are enough to elect one.
-fn is_running(answers: &[ReplicaStatus]) -> bool {
+pub(crate) fn is_running(answers: &[ReplicaStatus]) -> bool {
     // The leader may be a replacement that this machine's file does not list.
     let is_led = |it: &ReplicaStatus| {
         it.role == Role::Leader || it.role == Role::Follower && it.leader.is_some()
@@ -251,23 +273,40 @@ fn authorities<R: Rules>(state: &Ledger<R>) -> Vec<Authority> {
 
 impl<R: Rules> Copy<R> {
     /// Copies `source` into a new folder in `parent`.
-    async fn make(of: (DeploymentId, LedgerId), source: &Path, parent: &Path) -> Result<Self> {
+    async fn make(
+        of: (DeploymentId, LedgerId),
+        source: &Path,
+        parent: &Path,
+        demand: Demand<'_>,
+    ) -> Result<Self> {
+        // A loss is accepted only once it has shown in every attempt.
+        let strict = if matches!(demand, Demand::Nothing) { Demand::Whole } else { demand };
         for _ in 1..ATTEMPTS {
-            match Self::attempt(of, source, parent).await {
+            match Self::attempt(of, source, parent, strict).await {
                 Err(Error::BadBackup { .. }) => {}
                 copy => return copy,
             }
         }
-        Self::attempt(of, source, parent).await
+        Self::attempt(of, source, parent, demand).await
     }
 
-    async fn attempt(of: (DeploymentId, LedgerId), source: &Path, parent: &Path) -> Result<Self> {
+    async fn attempt(
+        of: (DeploymentId, LedgerId),
+        source: &Path,
+        parent: &Path,
+        demand: Demand<'_>,
+    ) -> Result<Self> {
         let private = Permissions::from_mode(0o700);
         let folder =
             tempfile::Builder::new().prefix(STAGING).permissions(private).tempdir_in(parent);
         let folder = folder.map_err(cluster::Error::io("write in", parent))?;
-        Source::read(&ledger_folder(source))
+        let from = ledger_folder(source);
+        // A standby that is running may name a later block by the time that its log has been copied.
+        let (named, mut warning) =
+            (read_note(&from.join(LAST_BLOCK))?, read_note(&from.join(WARNING))?);
+        Source::read(&from)
             .and_then(|it| it.write(folder.path()))
+            .and_then(|()| evict(folder.path()))
             .map_err(cluster::Error::io("copy", source))?;
 
         let host = Host::real();
@@ -276,9 +315,6 @@ impl<R: Rules> Copy<R> {
         let bad = |cause: String| Error::BadBackup { path: source.to_owned(), cause };
         let contents =
             contents?.ok_or_else(|| bad("it holds no ledger, or a damaged one".into()))?;
-        if let Some(damage) = contents.damage {
-            return Err(bad(format!("{damage}; use another replica's copy")));
-        }
         let loaded = Ledger::<R>::load_parts(contents.state.cuts);
         let is_ours = |state: &Ledger<R>| (state.gate().deployment, state.gate().ledger) == of;
         let other = "it is of another ledger or deployment";
@@ -287,13 +323,81 @@ impl<R: Rules> Copy<R> {
             Ok(_) => return Err(bad(other.into())),
             Err(error) => return Err(bad(format!("{other}, or its state is wrong: {error}"))),
         };
-        for entry in contents.entries {
-            let Some(bytes) = entry.block else { continue };
-            let block = CheckedBlock::check(LogEntry::read(bytes)?.1, state.links());
-            state.apply(entry.position.index, entry.position.term, &block);
+        let (mut blocks, mut bodies) = (vec![], vec![]);
+        for consensus::Entry { position, block } in contents.entries {
+            let Some(bytes) = block else { continue };
+            let wire::Block { stamp, height, .. } = LogEntry::read(bytes.clone())?.1;
+            blocks.push(BlockInfo { number: position.index, term: position.term, stamp, height });
+            bodies.push(bytes);
         }
-        Ok(Self { folder, state, was_proved: contents.was_read })
+        let end = *blocks.last().unwrap_or(state.last());
+        let refuse = |cause: &str| {
+            bad(format!(
+                "{cause}; use another replica's copy, or another backup. If nothing better is left, \
+                 `tidewater operator backup --as-is` accepts it, up to block {}",
+                end.number
+            ))
+        };
+        if let Some(loss) = contents.damage.or_else(|| shortfall(named.as_deref()?, end)) {
+            let Demand::Nothing = demand else { return Err(refuse(&loss)) };
+            warning =
+                Some(format!("it may lack saved blocks, since its source was damaged: {loss}"));
+        }
+        let mut committed = blocks.len();
+        // A standby has only committed blocks, and a backup's were judged when it was taken.
+        if named.is_none() {
+            let tail = match demand {
+                Demand::Committed(ledger) => log_tail::judge(ledger, &blocks).await,
+                _ => Tail::Unchecked,
+            };
+            match tail {
+                Tail::Committed(count) => committed = count,
+                Tail::Outdated => return Err(refuse("the ledger has gone on without it, and can no longer show that its last blocks committed")),
+                Tail::Unchecked => _ = warning.get_or_insert("the ledger did not confirm that its last blocks committed, so a restore may run commands that were refused".into()),
+            }
+        }
+        if let Some(first) = blocks.get(committed) {
+            let cut = consensus::truncate_folder(&host, folder.path(), first.number).await;
+            drop(host.disk.remove_witness_folder(folder.path()));
+            cut?;
+        }
+        for (at, bytes) in blocks[..committed].iter().zip(bodies) {
+            let block = CheckedBlock::check(LogEntry::read(bytes)?.1, state.links());
+            state.apply(at.number, at.term, &block);
+        }
+        let (is_named, uncommitted) = (named.is_some(), blocks.len() - committed);
+        Ok(Self { folder, state, was_proved: contents.was_read, is_named, warning, uncommitted })
     }
+}
+
+/// Has the proof read what the disk holds, and not the page cache.
+fn evict(folder: &Path) -> io::Result<()> {
+    let folder = Host::real().disk.folder(folder)?;
+    folder.list()?.iter().try_for_each(|name| folder.open(name)?.evict())
+}
+
+/// The text of a small file, if it is there.
+fn read_note(path: &Path) -> Result<Option<String>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        read => Ok(Some(
+            String::from_utf8_lossy(&read.map_err(cluster::Error::io("read", path))?).into(),
+        )),
+    }
+}
+
+/// What is wrong with a log that stops at `end`, given the text that names the block that it must reach.
+fn shortfall(named: &str, end: BlockInfo) -> Option<String> {
+    let Ok(named) = serde_json::from_str::<BlockInfo>(named) else {
+        return Some(format!("its {LAST_BLOCK} is damaged"));
+    };
+    ((end.term, end.number) < (named.term, named.number)).then(|| {
+        format!(
+            "it had reached block {} and now ends at block {}, so some of its log-* files are \
+             missing or cut short",
+            named.number, end.number
+        )
+    })
 }
 
 fn move_files(source: &Path, destination: &Path) -> io::Result<()> {

@@ -8,6 +8,7 @@ mod card;
 mod error;
 pub mod files;
 pub mod founding;
+mod log_tail;
 pub mod machine;
 pub mod proposal;
 pub mod rehearsal;

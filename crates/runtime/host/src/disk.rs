@@ -100,4 +100,9 @@ pub trait File: Send + Sync + 'static {
 
     /// Makes the contents and size durable. After a failure nothing is known about either.
     fn sync(&self) -> io::Result<()>;
+
+    /// Forgets any cached copy of the synced bytes, so that the next read shows what the disk has.
+    fn evict(&self) -> io::Result<()> {
+        Ok(())
+    }
 }

@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 use crate::index::Source;
 use crate::janitor::Janitor;
 use crate::part::PartWriter;
-use crate::recover::recover;
+use crate::recover::{OnLoss, recover, verify};
 use crate::shared::{Change, Completion, Shared, View};
 use crate::writer::Writer;
 use crate::{
@@ -45,10 +45,22 @@ impl Store {
         owner: Option<Vec<u8>>,
         options: Options,
     ) -> Result<(Self, Recovery)> {
+        Self::open_with(host, path, owner, options, OnLoss::Repair).await
+    }
+
+    /// The same, with a choice of what to do if the folder has lost writes.
+    pub async fn open_with(
+        host: &Host,
+        path: &Path,
+        owner: Option<Vec<u8>>,
+        options: Options,
+        on_loss: OnLoss,
+    ) -> Result<(Self, Recovery)> {
         let reader = host.worker("log-reader", ());
         let (machine, path) = (host.clone(), path.to_owned());
-        let (writer, recovery) =
-            reader.run(move |()| recover(&machine, &path, owner.as_deref(), options)).await?;
+        let (writer, recovery) = reader
+            .run(move |()| recover(&machine, &path, owner.as_deref(), options, on_loss))
+            .await?;
         let (shared, janitor) = (writer.shared.clone(), writer.janitor.clone());
         Ok((Self { shared, writer: host.worker("log", writer), janitor, reader }, recovery))
     }
@@ -149,6 +161,13 @@ impl Store {
             *self.shared.loss.lock() = None;
         }
         Ok(())
+    }
+
+    /// Reads the whole folder back, and fails with [`Error::Damaged`] unless a start would find every
+    /// write that has completed. It changes nothing. The log goes on meanwhile, but snapshots wait.
+    pub async fn verify(&self) -> Result<()> {
+        let shared = self.shared.clone();
+        self.janitor.run(move |_| verify(&shared)).await
     }
 
     /// Completes when every earlier change has.

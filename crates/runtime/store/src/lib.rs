@@ -36,6 +36,7 @@ pub use error::{Error, Result};
 pub use handle::{Store, Synced};
 pub use packed::{Packed, Packer};
 pub use part::{Part, PartReader};
+pub use recover::OnLoss;
 pub use snapshot::{Header, Manifest, Snapshot};
 
 /// The kinds of file that hold a store's contents.

@@ -13,6 +13,7 @@ use host::{Folder, Host};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::batch::Mark;
 use crate::janitor::{BLANK_PREFIX, Janitor};
 use crate::replay::Replay;
 use crate::segment::{Segment, Used};
@@ -20,10 +21,19 @@ use crate::shared::{Change, Shared, View};
 use crate::snapshot::{self, Checked};
 use crate::witness::{Testimony, Witness};
 use crate::writer::Writer;
-use crate::{Condition, Doubt, Error, Options, Recovery, Result, loss, part};
+use crate::{Condition, Doubt, Error, FileKind, LogId, Options, Recovery, Result, loss, part};
 
 /// Snapshots of versions 1 and 2 were written under this name.
 const DRAFT_PREFIX: &str = "snapshot-draft-";
+
+/// What a start does with a folder that has lost writes.
+#[derive(Clone, Copy)]
+pub enum OnLoss {
+    /// It keeps what precedes the damage and sets the rest aside, for a store that peers can heal.
+    Repair,
+    /// It fails with [`Error::Damaged`], and changes nothing. To end before `reaching` is a loss too.
+    Refuse { reaching: LogId },
+}
 
 /// Blocks until the store's first write of this start is synced.
 pub(crate) fn recover(
@@ -31,6 +41,7 @@ pub(crate) fn recover(
     path: &Path,
     owner: Option<&[u8]>,
     options: Options,
+    on_loss: OnLoss,
 ) -> Result<(Writer, Recovery)> {
     let folder = host.disk.folder(path)?;
     let lock = folder.lock().map_err(|error| match error.kind() {
@@ -43,7 +54,10 @@ pub(crate) fn recover(
     }
     let testimony = witness.read()?;
 
-    let mut found = Found::survey(&*folder, testimony)?;
+    let mut found = Found::survey(&*folder, testimony.map(|it| it.mark))?;
+    if let OnLoss::Refuse { reaching } = on_loss {
+        found.require_intact(found.last() >= Some(reaching))?;
+    }
     let recovery = found.judge(testimony);
     let mut first_write = Vec::new();
     match recovery.condition {
@@ -79,17 +93,36 @@ pub(crate) fn recover(
         folder,
         options,
         view: Mutex::new(view),
+        mark: Mutex::new(mark.unwrap_or_default()),
         spare: Mutex::new(None),
         failure: watch::Sender::new(None),
         clock: host.clock.clone(),
         lock: Mutex::new(Some(lock)),
     });
-    let (janitor, mark) = (host.worker("log-janitor", janitor), mark.unwrap_or_default());
+    let janitor = host.worker("log-janitor", janitor);
     let snapshot = snapshot.map(|checked| checked.adopt(&shared, &janitor)).transpose()?;
     shared.view.lock().snapshot = snapshot;
-    let mut writer = Writer { shared, janitor, witness, segments, offset, ordered: 0, mark, state };
+    let mut writer = Writer { shared, janitor, witness, segments, offset, ordered: 0, state };
     writer.start(first_write)?;
     Ok((writer, recovery))
+}
+
+/// Reads an open store's folder from the disk, as a start would. It must run on the janitor's thread,
+/// so that no file is replaced or removed meanwhile.
+pub(crate) fn verify(Shared { folder, mark, .. }: &Shared) -> Result<()> {
+    for name in folder.list()?.iter().filter(|name| FileKind::of(name).is_some()) {
+        folder.open(name)?.evict()?;
+    }
+    let check = |synced: Mark| {
+        let found = Found::survey(&**folder, Some(synced))?;
+        found.require_intact(found.replay.holds_witnessed)
+    };
+    // Writes during the reading can look like damage, so they wait for a second look.
+    let synced = *mark.lock();
+    check(synced).or_else(|_| {
+        let paused = mark.lock();
+        check(*paused)
+    })
 }
 
 /// The contents of the data folder.
@@ -101,12 +134,12 @@ struct Found {
 }
 
 impl Found {
-    fn survey(folder: &dyn Folder, testimony: Option<Testimony>) -> Result<Self> {
+    fn survey(folder: &dyn Folder, witnessed: Option<Mark>) -> Result<Self> {
         let names = folder.list()?;
         let numbers: Vec<u64> = names.iter().filter_map(|name| Segment::number_in(name)).collect();
         let (replay, checked) = thread::scope(|scope| {
             let checking = scope.spawn(|| Checked::open(folder));
-            let replay = Replay::run(folder, &numbers, testimony.map(|testimony| testimony.mark));
+            let replay = Replay::run(folder, &numbers, witnessed);
             (replay, checking.join().expect("checking never panics"))
         });
         let replay = replay?;
@@ -129,6 +162,15 @@ impl Found {
         let snapshot = self.snapshot.as_ref().map(|snapshot| snapshot.header.last);
         let was_idle = self.replay.ends_at_start && self.replay.state.snapshot == snapshot;
         Recovery { condition, damage, torn_write: self.replay.ends_in_torn_write(), was_idle }
+    }
+
+    fn last(&self) -> Option<LogId> {
+        self.replay.index.last().max(self.snapshot.as_ref().map(|it| it.header.last))
+    }
+
+    fn require_intact(&self, has_its_end: bool) -> Result<()> {
+        let cut = || (!has_its_end).then(|| "the end of the log is missing".to_owned());
+        self.damage().or_else(cut).map_or(Ok(()), |damage| Err(Error::Damaged(damage)))
     }
 
     fn damage(&self) -> Option<String> {

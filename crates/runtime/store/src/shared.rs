@@ -7,7 +7,7 @@ use host::{Clock, Folder, FolderLock};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::batch::State;
+use crate::batch::{Mark, State};
 use crate::index::{Index, Ticket};
 use crate::segment::Segment;
 use crate::{Entry, Error, Floor, LogId, Options, Result, Snapshot};
@@ -16,6 +16,8 @@ pub(crate) struct Shared {
     pub(crate) folder: Arc<dyn Folder>,
     pub(crate) options: Options,
     pub(crate) view: Mutex<View>,
+    /// The log's last synced write. It is locked while the next is made.
+    pub(crate) mark: Mutex<Mark>,
     /// The next segment, once the janitor has it ready.
     pub(crate) spare: Mutex<Option<Segment>>,
     pub(crate) failure: watch::Sender<Option<Error>>,

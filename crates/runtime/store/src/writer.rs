@@ -9,7 +9,7 @@ use std::sync::Arc;
 use host::Worker;
 
 use crate::Result;
-use crate::batch::{Batch, Mark, Record, State};
+use crate::batch::{Batch, Record, State};
 use crate::index::Ticket;
 use crate::janitor::{FILL_BYTES, Janitor};
 use crate::segment::{Place, Segment, Used};
@@ -28,7 +28,6 @@ pub(crate) struct Writer {
     pub(crate) offset: u64,
     /// How much of the next segment the janitor has been asked for.
     pub(crate) ordered: u64,
-    pub(crate) mark: Mark,
     pub(crate) state: State,
 }
 
@@ -67,7 +66,7 @@ impl Writer {
         if !draft.batch.is_empty() {
             self.sync(draft.batch)?;
         }
-        self.witness.update(self.mark)?;
+        self.witness.update(*self.shared.mark.lock())?;
 
         let mut view = self.shared.view.lock();
         for (index, ticket, place) in draft.places {
@@ -120,11 +119,12 @@ impl Writer {
 
     fn sync(&mut self, batch: Batch) -> Result<()> {
         let segment = self.segment();
-        let (bytes, mark) = batch.finish(segment.salt, self.mark);
+        let mut last = self.shared.mark.lock();
+        let (bytes, mark) = batch.finish(segment.salt, *last);
         segment.file.write_at(self.offset, &bytes)?;
         segment.file.sync()?;
         self.offset += bytes.len() as u64;
-        self.mark = mark;
+        *last = mark;
         Ok(())
     }
 

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use host::Host;
 use openraft::EntryPayload;
-use store::{Header, Snapshot, Store};
+use store::{Header, OnLoss, Snapshot, Store};
 use tokio::time::Instant;
 
 use crate::format::skip::next_term;
@@ -73,7 +73,7 @@ pub struct Contents {
     pub state: Saved,
     /// The entries after that state. The last few may never have committed.
     pub entries: Vec<crate::Entry>,
-    /// What was wrong, if the folder had to be cut back to an earlier point.
+    /// What was wrong, if the folder has been cut back to an earlier point, now or at an earlier start.
     pub damage: Option<String>,
     /// Whether its log ends in the write that an earlier [`read_folder`] left.
     pub was_read: bool,
@@ -82,6 +82,8 @@ pub struct Contents {
 /// Reads a folder that no replica is using, or gives `None` if it holds no state.
 pub async fn read_folder(host: &Host, path: &Path) -> Result<Option<Contents>, StartError> {
     let Opened { store, damage, was_idle: was_read, .. } = open(host, path, None).await?;
+    let unhealed = "its replica has lost saved writes, and has not caught up since";
+    let damage = damage.or(store.loss().map(|_| unhealed.to_owned()));
     let mut contents = None;
     if let Some(snapshot) = store.snapshot() {
         let stored = store.read(snapshot.last().index + 1..u64::MAX, u64::MAX).await?;
@@ -90,6 +92,13 @@ pub async fn read_folder(host: &Host, path: &Path) -> Result<Option<Contents>, S
     }
     store.close().await?;
     Ok(contents)
+}
+
+/// Drops the entries from index `from` on, in a folder that no replica is using.
+pub async fn truncate_folder(host: &Host, path: &Path, from: u64) -> Result<(), StartError> {
+    let store = open(host, path, None).await?.store;
+    store.truncate(from).await?;
+    Ok(store.close().await?)
 }
 
 pub(crate) fn decode_entries(stored: Vec<store::Entry>) -> io::Result<Vec<crate::Entry>> {
@@ -176,7 +185,17 @@ pub(crate) async fn open(
     path: &Path,
     owner: Option<Vec<u8>>,
 ) -> Result<Opened, store::Error> {
-    let (store, recovery) = Store::open_for(host, path, owner, store::Options::default()).await?;
+    open_with(host, path, owner, OnLoss::Repair).await
+}
+
+pub(crate) async fn open_with(
+    host: &Host,
+    path: &Path,
+    owner: Option<Vec<u8>>,
+    on_loss: OnLoss,
+) -> Result<Opened, store::Error> {
+    let (store, recovery) =
+        Store::open_with(host, path, owner, store::Options::default(), on_loss).await?;
     if let Some(damage) = &recovery.damage {
         let set_aside = store.loss().unwrap_or_default();
         tracing::warn!(damage, ?set_aside, "the disk is damaged, and must be healed from peers");

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use host::tls::PublicKey;
 use host::{Host, Worker};
 use parking_lot::Mutex;
-use store::{Header, Snapshot, SnapshotCopy, Store};
+use store::{Header, OnLoss, Snapshot, SnapshotCopy, Store};
 use tokio::sync::{Semaphore, watch};
 
 use super::Shipment;
@@ -41,6 +41,9 @@ pub enum Fault {
     /// The copy can be taken no further, and a new one must be seeded.
     #[error("{0}")]
     Stuck(String),
+    /// The copy cannot be restored as it is.
+    #[error("{0}")]
+    Damaged(String),
     #[error(transparent)]
     Fatal(StartError),
 }
@@ -48,7 +51,7 @@ pub enum Fault {
 impl From<store::Error> for Fault {
     fn from(error: store::Error) -> Self {
         match error {
-            store::Error::Damaged(damage) => Self::Stuck(damage),
+            store::Error::Damaged(damage) => Self::Damaged(damage),
             error => Self::Fatal(error.into()),
         }
     }
@@ -75,16 +78,21 @@ pub struct Mirror {
 }
 
 impl Mirror {
-    /// Opens a copy of `group`, or an empty folder for one. Another group's is left as it is.
-    pub async fn open(host: &Host, path: &Path, group: String) -> Result<Self, StartError> {
+    /// Opens a copy of `group` that has reached the entry `synced`, or with none, a folder for a new
+    /// one. A copy that is damaged, ends sooner or is another group's is left as it is.
+    pub async fn open(
+        host: &Host,
+        path: &Path,
+        group: String,
+        synced: Option<Position>,
+    ) -> Result<Self, Fault> {
         let (disk, folder) = (host.disk.clone(), path.to_owned());
         let header = host.compute(move || Header::read(&*disk.folder(&folder)?)).await?;
         if header.is_some_and(|it| !names_group(&it, &group)) {
-            return Err(StartError::ForeignFolder(path.to_owned()));
+            return Err(Fault::Fatal(StartError::ForeignFolder(path.to_owned())));
         }
-        let store = folder::open(host, path, None).await?.store;
-        // It has promised nothing to anyone, so whatever it lost is only fetched again.
-        store.clear_loss().await?;
+        let on_loss = synced.map_or(OnLoss::Repair, |it| OnLoss::Refuse { reaching: it.stored() });
+        let store = folder::open_with(host, path, None, on_loss).await?.store;
         let (parts, unsynced) = (host.worker("snapshot", None), Semaphore::new(UNSYNCED_BYTES_MAX));
         let (headers, received, checked) = Default::default();
         Ok(Self { group, store, parts, unsynced: unsynced.into(), headers, received, checked })
@@ -93,6 +101,32 @@ impl Mirror {
     /// Its last entry, synced or not, unless it has no snapshot yet.
     pub fn last(&self) -> Option<Position> {
         self.store.snapshot().and(folder::last(&self.store))
+    }
+
+    /// The entry after which a replica should ship. That is the one before the last, so that the last
+    /// can be compared: replicas that all come back with old disks use the same positions again.
+    pub fn resume_after(&self) -> Option<Position> {
+        let last = self.last()?;
+        let before = last.index.checked_sub(1).and_then(|index| self.store.id_at(index));
+        Some(before.or(self.store.purged()).map_or(last, Position::from))
+    }
+
+    /// The newest entry of its log that has a block.
+    pub async fn last_block(&self) -> Result<Option<crate::Entry>, Fault> {
+        let indexes = (0..=self.last().map_or(0, |it| it.index)).rev();
+        for index in indexes.take_while(|it| self.store.id_at(*it).is_some()) {
+            let entry =
+                folder::decode_entries(self.store.read(index..index + 1, u64::MAX).await?)?.pop();
+            if let Some(entry) = entry.filter(|it| it.block.is_some()) {
+                return Ok(Some(entry));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Reads the copy back from its disk, and fails unless a restore would find all that is synced.
+    pub async fn verify(&self) -> Result<(), Fault> {
+        Ok(self.store.verify().await?)
     }
 
     /// Whether a seed has begun to arrive, and is not yet whole.
@@ -157,10 +191,20 @@ impl Mirror {
 
     async fn append(
         &self,
-        records: Vec<Record>,
+        mut records: Vec<Record>,
         synced: impl FnOnce() + Send + 'static,
     ) -> Result<(), Fault> {
         let mut last = folder::last(&self.store).ok_or(Fault::Refused("it sent no snapshot"))?;
+        if records.first().is_some_and(|it| it.position.index == last.index) {
+            let Record { position, payload } = records.remove(0);
+            let own = self.store.read(last.index..last.index + 1, u64::MAX).await?.pop();
+            if position != last || own.is_some_and(|it| it.payload != payload) {
+                return Err(Fault::Stuck(format!(
+                    "the replicas have another entry {}",
+                    last.index
+                )));
+            }
+        }
         for record in &records {
             let Position { term, index } = record.position;
             if index != last.index + 1

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use host::Host;
 use tidewater_consensus::standby::{Fault, Mirror, Unshipped};
-use tidewater_consensus::{Seat, StateMachine, read_folder};
+use tidewater_consensus::{Position, Seat, StateMachine, read_folder};
 use tokio::time::{sleep, timeout};
 
 use crate::group::{ALL, Group, fill, holder, ms, short_log};
@@ -15,7 +15,11 @@ use crate::list::List;
 const COPY: &str = "copy";
 
 async fn open(host: &Host) -> Mirror {
-    Mirror::open(host, Path::new(COPY), "test".into()).await.unwrap()
+    reopen(host, None).await.unwrap()
+}
+
+async fn reopen(host: &Host, synced: Option<Position>) -> Result<Mirror, Fault> {
+    Mirror::open(host, Path::new(COPY), "test".into(), synced).await
 }
 
 fn list() -> List {
@@ -31,7 +35,7 @@ async fn follow(
     synced: &Arc<AtomicU64>,
 ) -> Fault {
     let feeding = async {
-        let mut shipper = group.consensus(seat).ship(mirror.last()).unwrap();
+        let mut shipper = group.consensus(seat).ship(mirror.resume_after()).unwrap();
         loop {
             let executed = group.replica(seat).list.0.lock().position;
             let (shipped, synced) = (shipper.next(executed).await.unwrap(), synced.clone());
@@ -74,7 +78,7 @@ async fn a_power_cut_at_any_moment_leaves_a_whole_backup_with_all_that_was_calle
         sleep(ms(200)).await;
         let (mut checked, lives) = (vec![], [300].into_iter().chain(1..80));
         for life in lives {
-            let mirror = open(&site.start()).await;
+            let mirror = reopen(&site.start(), checked.last().copied()).await.unwrap();
             let following = follow((&group, follower), (&mirror, list()), &synced);
             timeout(ms(life), following).await.expect_err("nothing is wrong");
             checked.extend(mirror.checked());
@@ -158,4 +162,49 @@ async fn a_seed_needs_the_signatures_of_two_known_holders() {
     assert!(mirror.last().is_none() && !mirror.has_partial_seed());
     mirror.receive(&seed, &ALL.map(|seat| holder(seat, 0).1.key), || ()).await.unwrap();
     assert!(mirror.has_partial_seed() || mirror.last().is_some());
+}
+
+/// A mirror with all that `seat` has.
+async fn caught_up(group: &Group, seat: Seat, host: &Host) -> Mirror {
+    let mirror = open(host).await;
+    let synced = Arc::default();
+    timeout(ms(1_000), follow((group, seat), (&mirror, list()), &synced)).await.unwrap_err();
+    mirror
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_cannot_be_read_or_ends_too_soon_is_left_as_it_is() {
+    let (group, follower, _) = busy_group(6).await;
+    let site = group.world.machine("standby");
+    let mirror = caught_up(&group, follower, &site.start()).await;
+    mirror.close().await;
+    let (last, image) = (mirror.last().unwrap(), site.disk_image());
+    let refuses = async |synced| {
+        let opened = reopen(&site.start(), Some(synced)).await;
+        matches!(opened, Err(Fault::Damaged(_))) && site.disk_image() == image
+    };
+    assert!(refuses(Position { index: last.index + 1, ..last }).await);
+    for file in image.keys().filter(|it| !it.to_str().unwrap().contains("blank")) {
+        site.make_unreadable(file);
+        assert!(refuses(last).await, "{file:?}");
+        site.restore_disk(&image);
+    }
+    assert_eq!(reopen(&site.start(), Some(last)).await.unwrap().last(), Some(last));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_is_not_continued_from_a_log_that_has_another_block_at_its_last_position() {
+    let mut twins = vec![];
+    for block in ["kept", "other"] {
+        let (group, follower, _) = busy_group(7).await;
+        group.propose(group.cast().await[0], block);
+        sleep(ms(200)).await;
+        twins.push((group, follower));
+    }
+    let [(first, seat), (second, other_seat)] = &twins[..] else { unreachable!() };
+    let mirror = caught_up(first, *seat, &first.world.machine("standby").start()).await;
+    assert_eq!(mirror.last(), Some(second.replica(*other_seat).list.0.lock().position));
+    let synced = Arc::default();
+    let fault = timeout(ms(1_000), follow((second, *other_seat), (&mirror, list()), &synced)).await;
+    assert!(matches!(fault, Ok(Fault::Stuck(_))), "{fault:?}");
 }

@@ -171,6 +171,11 @@ impl File for OpenFile {
     fn sync(&self) -> io::Result<()> {
         about(&self.path, "sync", self.file.sync_data())
     }
+
+    fn evict(&self) -> io::Result<()> {
+        let advised = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
+        about(&self.path, "evict", advised.map_err(Into::into))
+    }
 }
 
 #[test]

@@ -14,7 +14,7 @@ use wire::BlockInfo;
 
 const COPY_PREFIX: &str = "copy-";
 const NEXT_LINK: &str = "current.draft";
-/// Marks a copy that only an operator may delete.
+/// Marks a copy that may hold blocks which the ledger lacks, so that it is not swept.
 const RETAINED: &str = "before-restore";
 
 /// Its changes reach the disk in the order made, whether or not they are awaited.
@@ -61,21 +61,38 @@ impl Folder {
 
     /// Notes a block that the copy has on disk, so that a restore can tell that it is whole.
     pub async fn note(&self, number: u64, block: BlockInfo) -> io::Result<()> {
-        self.write(number, LAST_BLOCK, serde_json::to_vec(&block)?).await
+        let (copy, bytes) = (self.copy(number), serde_json::to_vec(&block)?);
+        self.files.run(move |files| files.disk.folder(&copy)?.replace(LAST_BLOCK, &bytes)).await
     }
 
     /// Keeps a copy from being swept.
     pub async fn retain(&self, number: u64) -> io::Result<()> {
-        self.write(number, RETAINED, vec![]).await
+        let copy = self.copy(number);
+        self.files.run(move |files| files.retain(&copy)).await
     }
 
-    async fn write(&self, number: u64, name: &'static str, bytes: Vec<u8>) -> io::Result<()> {
-        let copy = self.copy(number);
-        self.files.run(move |files| files.disk.folder(&copy)?.replace(name, &bytes)).await
+    /// Undoes [`retain`](Self::retain).
+    pub async fn release(&self, number: u64) -> io::Result<()> {
+        let mark = self.copy(number).join(RETAINED);
+        self.files
+            .run(move |_| if mark.try_exists()? { fs::remove_file(mark) } else { Ok(()) })
+            .await
+    }
+
+    pub async fn count_retained(&self) -> io::Result<usize> {
+        let is_retained = |copy: &fs::DirEntry| {
+            copy.file_name() != CURRENT && copy.path().join(RETAINED).exists()
+        };
+        self.files
+            .run(move |files| Ok(fs::read_dir(&files.path)?.flatten().filter(is_retained).count()))
+            .await
     }
 
     pub async fn make_current(&self, number: u64) -> io::Result<()> {
         let link = move |files: &mut Files| {
+            if files.current()? == Some(number) {
+                return Ok(());
+            }
             let folder = files.disk.folder(&files.path)?;
             drop(folder.remove(NEXT_LINK));
             os::unix::fs::symlink(name_of(number), files.path.join(NEXT_LINK))?;
@@ -97,11 +114,18 @@ impl Files {
     fn current(&self) -> io::Result<Option<u64>> {
         match fs::read_link(self.path.join(CURRENT)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            target => Ok(number_in(&target?).filter(|it| self.path.join(name_of(*it)).exists())),
+            target => match number_in(&target?) {
+                Some(number) if self.path.join(name_of(number)).try_exists()? => Ok(Some(number)),
+                _ => Ok(None),
+            },
         }
     }
 
-    /// Without the link, a copy with a noted block may be the only good one, so it is kept too.
+    fn retain(&self, copy: &Path) -> io::Result<()> {
+        if copy.try_exists()? { self.disk.folder(copy)?.replace(RETAINED, b"") } else { Ok(()) }
+    }
+
+    /// Without the link, a copy with a noted block may be the only good one, so it is retained.
     fn sweep(&self) -> io::Result<u64> {
         let current = self.current()?;
         let linked = fs::read_link(self.path.join(CURRENT)).ok().and_then(|it| number_in(&it));
@@ -109,8 +133,10 @@ impl Files {
         for entry in fs::read_dir(&self.path)? {
             let path = entry?.path();
             let Some(number) = number_in(&path) else { continue };
-            let may_be_only = current.is_none() && path.join(LAST_BLOCK).exists();
-            if current == Some(number) || may_be_only || path.join(RETAINED).exists() {
+            if current.is_none() && path.join(LAST_BLOCK).try_exists()? {
+                self.retain(&path)?;
+            }
+            if current == Some(number) || path.join(RETAINED).try_exists()? {
                 highest = highest.max(number);
             } else {
                 drop(self.disk.remove_witness_folder(&path));

@@ -20,18 +20,26 @@ pub struct Metrics {
     complete: Mutex<Option<Arc<Copy>>>,
     pub seeds: Counter,
     pub divergences: Counter,
+    pub damaged: Counter,
     pub received_bytes: Counter,
+    pub retained: Gauge,
 }
 
 impl Metrics {
     pub fn new(host: Host) -> Self {
-        let (complete, seeds, divergences, received_bytes) = Default::default();
+        let (complete, seeds, divergences, damaged, received_bytes, retained) = Default::default();
         let started = Stamp(host.clock.wall_micros());
-        Self { host, started, complete, seeds, divergences, received_bytes }
+        Self { host, started, complete, seeds, divergences, damaged, received_bytes, retained }
     }
 
     pub fn show(&self, complete: &Arc<Copy>) {
         *self.complete.lock() = Some(complete.clone());
+    }
+
+    /// Stops showing a copy that cannot be restored.
+    pub fn note_damage(&self, copy: u64) {
+        self.complete.lock().take_if(|it| it.number == copy);
+        self.damaged.inc();
     }
 
     pub fn render(&self) -> String {
@@ -49,9 +57,18 @@ impl Metrics {
                 "The age of the newest synced block, by this machine's clock",
                 lag.as_secs_f64(),
             ),
-            ("block", "The newest block that is synced in its complete copy", block as f64),
+            (
+                "block",
+                "The newest block that is synced in its complete copy, or 0 if that is damaged",
+                block as f64,
+            ),
             ("checked_block", "The last block whose state had the replicas' hash", checked as f64),
             ("unchecked_bytes", "The log that a restore would execute", unchecked as f64),
+            (
+                "retained_copies",
+                "Old copies that may hold blocks which the ledger lacks",
+                self.retained.get() as f64,
+            ),
         ] {
             let gauge = Gauge::<f64, AtomicU64>::default();
             gauge.set(value);
@@ -60,6 +77,7 @@ impl Metrics {
         for (name, help, counter) in [
             ("seeds", "New copies that were completed", &self.seeds),
             ("divergences", "States that differed from the replicas'", &self.divergences),
+            ("damaged", "Copies that were found damaged", &self.damaged),
             ("received_bytes", "Bytes of log and snapshots received", &self.received_bytes),
         ] {
             registry.register(name, help, counter.clone());

@@ -1,14 +1,16 @@
 //! Follows a ledger from another site, without voting.
 //!
 //! **The promise.** From its first seed on, the folder holds a backup that can be restored, however the
-//! process or the machine stops. A copy that can be taken no further stays until a new one has been
-//! checked and has passed it.
+//! process or the machine stops. The copy is read back regularly, and a damaged one is never shown as
+//! complete, nor changed. A copy that can be taken no further is deleted only once a new one has been
+//! read back and has passed it, and the ledger's records have its last block.
 
 mod executor;
 mod folder;
 mod metrics;
 mod source;
 
+use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,8 +21,8 @@ use host::Host;
 use ledger::Rules;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
-use wire::{BlockInfo, Deployment, LedgerId, Refusal, Stamp};
+use tokio::time::{Instant, sleep};
+use wire::{BlockInfo, Deployment, LedgerId, LogEntry, Refusal, Stamp};
 
 use self::folder::Folder;
 use self::metrics::Metrics;
@@ -32,6 +34,10 @@ use crate::{Error, monitor};
 const NOTING_GAP: Duration = Duration::from_secs(1);
 /// How often a new copy is looked at, until it can take over. It is also the pause before one begins.
 const SEEDING_GAP: Duration = Duration::from_millis(100);
+/// The pause between two readings of the complete copy. Damage then shows well within an alert's minute.
+const VERIFYING_GAP: Duration = Duration::from_secs(10);
+/// A slow reading lengthens the pause to this many times its own length, up to 200 s, to leave the disk to the log.
+const VERIFYING_GAP_TIMES: u32 = 20;
 
 pub struct Config {
     pub deployment: Arc<Deployment>,
@@ -54,6 +60,8 @@ struct Copy {
 struct Outgoing {
     number: u64,
     last: Option<Position>,
+    /// Its last block, if that is known for sure.
+    block: Option<BlockInfo>,
 }
 
 struct Standby<R> {
@@ -95,72 +103,101 @@ impl<R: Rules> Standby<R> {
         Ok(Self { host, group, folder, machine, source, metrics })
     }
 
-    async fn run(mut self) -> Result<std::convert::Infallible, Error> {
-        let mut outgoing = None;
-        if let Some((number, noted)) = self.folder.current().await? {
-            let copy = self.open(number).await?;
-            if copy.mirror.last().is_some() {
-                copy.synced.send_replace(noted.map(|block| (block, block.stamp)));
-                self.metrics.show(&copy);
-                self.keep(&copy, None, true).await?;
-            }
-            outgoing = Some(Outgoing { number, last: copy.mirror.last() });
-            copy.mirror.close().await;
-        }
+    async fn run(mut self) -> Result<Infallible, Error> {
+        let mut outgoing = match self.folder.current().await? {
+            Some((number, noted)) => Some(self.resume(number, noted).await?),
+            None => None,
+        };
         loop {
-            let copy = self.open(self.folder.sweep().await?).await?;
-            self.keep(&copy, outgoing, false).await?;
-            copy.mirror.close().await;
-            // The link says which is complete, even if `keep` was interrupted as it moved that.
-            if self.folder.current().await?.is_some_and(|(number, _)| number == copy.number) {
-                outgoing = Some(Outgoing { number: copy.number, last: copy.mirror.last() });
+            let number = self.folder.sweep().await?;
+            if let Some(copy) = self.open(number, None).await? {
+                let ended = self.keep(&copy, outgoing, false).await?;
+                // The link says which is complete, even if `keep` was interrupted as it moved that.
+                if self.folder.current().await?.is_some_and(|(current, _)| current == number) {
+                    outgoing = Some(ended);
+                }
             }
             sleep(SEEDING_GAP).await;
         }
     }
 
-    async fn open(&self, number: u64) -> Result<Arc<Copy>, Error> {
-        let mirror =
-            Mirror::open(&self.host, &self.folder.copy(number), self.group.clone()).await?;
-        Ok(Arc::new(Copy { number, mirror, synced: watch::Sender::new(None) }))
+    /// Goes on with the complete copy, until it must be replaced.
+    async fn resume(&mut self, number: u64, noted: Option<BlockInfo>) -> Result<Outgoing, Error> {
+        let last = Some(noted.map(position_of).unwrap_or_default());
+        let Some(copy) = self.open(number, last).await? else {
+            return Ok(Outgoing { number, last, block: None });
+        };
+        copy.synced.send_replace(noted.map(|block| (block, block.stamp)));
+        self.metrics.show(&copy);
+        self.keep(&copy, None, true).await
     }
 
-    /// Fills and checks `copy`, until it must be replaced.
+    /// Gives `None` if the copy is damaged, or ends before `synced`.
+    async fn open(
+        &mut self,
+        number: u64,
+        synced: Option<Position>,
+    ) -> Result<Option<Arc<Copy>>, Error> {
+        match Mirror::open(&self.host, &self.folder.copy(number), self.group.clone(), synced).await
+        {
+            Ok(mirror) => {
+                Ok(Some(Arc::new(Copy { number, mirror, synced: watch::Sender::new(None) })))
+            }
+            Err(fault) => self.give_up(number, fault).map(|()| None),
+        }
+    }
+
+    /// Fills and checks `copy` until it must be replaced, and then closes it.
     async fn keep(
         &mut self,
         copy: &Arc<Copy>,
         outgoing: Option<Outgoing>,
         is_current: bool,
-    ) -> Result<(), Error> {
+    ) -> Result<Outgoing, Error> {
         let Self { folder, machine, source, metrics, .. } = self;
-        let noting = async {
+        let ledger = source.ledger.clone();
+        let tending = async {
             if !is_current {
                 take_over(folder, copy, outgoing).await?;
                 metrics.show(copy);
                 metrics.seeds.inc();
             }
-            let mut synced = copy.synced.subscribe();
-            while synced.changed().await.is_ok() {
-                let (block, _) = synced.borrow_and_update().expect("it changes only to a block");
-                folder.note(copy.number, block).await?;
-                sleep(NOTING_GAP).await;
-            }
-            Ok::<(), Error>(())
+            tokio::try_join!(
+                keep_noting(folder, copy),
+                keep_verifying(folder, copy, metrics),
+                delete_if_contained(folder, &ledger, outgoing, copy),
+            )
         };
         let fault = tokio::select! {
-            Err(error) = noting => return Err(error),
+            Err(fault) = tending => fault,
             fault = copy.mirror.execute(machine) => fault,
             ended = source.fill(copy) => match ended {
                 Ended::Fault(fault) => fault,
                 Ended::ReplicasTooOld => return Err(Error::ReplicasTooOld),
             },
         };
+        self.give_up(copy.number, fault)?;
+        let ended = Outgoing {
+            number: copy.number,
+            last: copy.mirror.last(),
+            block: copy.last_block().await,
+        };
+        copy.mirror.close().await;
+        Ok(ended)
+    }
+
+    /// Reports why a copy must be replaced, or fails if the standby cannot go on.
+    fn give_up(&mut self, copy: u64, fault: Fault) -> Result<(), Error> {
         match fault {
             Fault::Fatal(error) => return Err(error.into()),
             Fault::Diverged(_) => {
                 tracing::error!(%fault, "a new copy will be seeded from another replica");
-                metrics.divergences.inc();
-                source.move_on();
+                self.metrics.divergences.inc();
+                self.source.move_on();
+            }
+            Fault::Damaged(_) => {
+                tracing::error!(copy, %fault, "the copy is damaged, and a new one will be seeded");
+                self.metrics.note_damage(copy);
             }
             _ => tracing::warn!(%fault, "a new copy will be seeded"),
         }
@@ -168,30 +205,92 @@ impl<R: Rules> Standby<R> {
     }
 }
 
-/// Makes `copy` the complete one, once it has been checked and holds all that the `outgoing` one does.
-async fn take_over(folder: &Folder, copy: &Copy, outgoing: Option<Outgoing>) -> Result<(), Error> {
+impl Copy {
+    async fn last_block(&self) -> Option<BlockInfo> {
+        let Ok(Some(entry)) = self.mirror.last_block().await else {
+            let synced = self.synced.borrow().map(|(block, _)| block);
+            return synced.filter(|it| Some(position_of(*it)) == self.mirror.last());
+        };
+        let wire::Block { stamp, height, .. } = LogEntry::read(entry.block?).ok()?.1;
+        Some(BlockInfo { number: entry.position.index, term: entry.position.term, stamp, height })
+    }
+}
+
+fn position_of(block: BlockInfo) -> Position {
+    Position { term: block.term, index: block.number }
+}
+
+/// Makes `copy` the complete one, once it has been checked and read back, and has passed the `outgoing` one.
+async fn take_over(folder: &Folder, copy: &Copy, outgoing: Option<Outgoing>) -> Result<(), Fault> {
     let passed = outgoing.and_then(|it| it.last).unwrap_or_default();
     let block = loop {
         let synced = copy.synced.borrow().map(|(block, _)| block);
-        match synced.filter(|it| Position { term: it.term, index: it.number } >= passed) {
+        match synced.filter(|it| position_of(*it) >= passed) {
             Some(block) if copy.mirror.checked().is_some() => break block,
             _ => sleep(SEEDING_GAP).await,
         }
     };
-    // It may be the only holder of blocks that a restore gave up.
-    if let Some(old) =
-        outgoing.filter(|it| it.last.is_some() && has_skipped(passed.term, block.term))
-    {
+    copy.mirror.verify().await?;
+    if let Some(old) = outgoing {
         folder.retain(old.number).await?;
-        let path = folder.copy(old.number);
-        tracing::warn!(
-            ?path,
-            "the ledger has been restored, so the old copy stays until you delete it"
-        );
     }
     folder.note(copy.number, block).await?;
     folder.make_current(copy.number).await?;
     tracing::info!(block = block.number, "the new copy is complete");
-    folder.sweep().await?;
     Ok(())
+}
+
+/// Deletes the `outgoing` copy if the ledger is shown to have all of it. That the `new` one has passed
+/// it shows nothing, since the ledger may have gone back and made other blocks.
+async fn delete_if_contained(
+    folder: &Folder,
+    ledger: &client::Ledger,
+    outgoing: Option<Outgoing>,
+    new: &Copy,
+) -> Result<(), Fault> {
+    let Some(old) = outgoing else { return Ok(()) };
+    // After a restore, a survivor may still have the records of blocks that were given up.
+    let term = new.mirror.last().unwrap_or_default().term;
+    if let Some(block) = old.block.filter(|it| !has_skipped(it.term, term))
+        && ledger.has_block(block).await == Some(true)
+    {
+        folder.release(old.number).await?;
+        folder.sweep().await?;
+    } else {
+        let path = folder.copy(old.number);
+        tracing::warn!(
+            ?path,
+            "the old copy may hold blocks that the ledger lacks, so it stays until you delete it"
+        );
+    }
+    Ok(())
+}
+
+async fn keep_noting(folder: &Folder, copy: &Copy) -> Result<Infallible, Fault> {
+    let mut synced = copy.synced.subscribe();
+    loop {
+        let newest = *synced.borrow_and_update();
+        if let Some((block, _)) = newest {
+            folder.note(copy.number, block).await?;
+        }
+        sleep(NOTING_GAP).await;
+        synced.changed().await.expect("the copy has the sender");
+    }
+}
+
+async fn keep_verifying(
+    folder: &Folder,
+    copy: &Copy,
+    metrics: &Metrics,
+) -> Result<Infallible, Fault> {
+    let mut took = Duration::ZERO;
+    loop {
+        metrics.retained.set(folder.count_retained().await? as i64);
+        sleep(VERIFYING_GAP.max(took * VERIFYING_GAP_TIMES)).await;
+        let began = Instant::now();
+        copy.mirror.verify().await?;
+        // A restore needs the link too.
+        folder.make_current(copy.number).await?;
+        took = began.elapsed().min(VERIFYING_GAP);
+    }
 }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use wire::stream::{Request, Response};
 use wire::{KEYS, Refusal, Span, Stamp};
 
-use super::{Config, Copy, Metrics};
+use super::{Config, Copy, Metrics, position_of};
 
 /// A follower is left once it has been silent for a pace and this long, or is that far behind.
 const QUIET_MIN: Duration = Duration::from_millis(400);
@@ -40,7 +40,7 @@ enum Left {
 
 pub struct Source {
     host: Host,
-    ledger: client::Ledger,
+    pub ledger: client::Ledger,
     pace: Duration,
     seat: usize,
     /// Replicas tried since the last shipment.
@@ -120,7 +120,7 @@ impl Source {
             Ok(Err(error)) => return Left::Other(error.to_string()),
             Err(_) => return Left::Other("it does not answer, or its peers do not".into()),
         };
-        let after = copy.mirror.last().map(|it| (it.term, it.index));
+        let after = copy.mirror.resume_after().map(|it| (it.term, it.index));
         let mut shipments = connection.subscribe(0, &Request::Log { after }, Overflow::Wait);
         // A seed's first shipment is large too.
         let (began, mut quiet) =
@@ -142,7 +142,9 @@ impl Source {
             self.too_old.remove(&self.seat);
             self.metrics.received_bytes.inc_by(shipment.len() as u64);
             let (before, synced) = (copy.mirror.last(), copy.synced.clone());
-            let note = move || _ = newest.map(|it| synced.send_replace(Some(it)));
+            // A replica may be one entry short of the copy.
+            let reached = newest.filter(|(block, _)| Some(position_of(*block)) >= before);
+            let note = move || _ = reached.map(|it| synced.send_replace(Some(it)));
             match copy
                 .mirror
                 .receive(&shipment, &self.ledger.identities().map(|it| it.0), note)

@@ -226,3 +226,32 @@ async fn files_cut_spliced_and_scribbled_on_never_cause_a_panic_or_a_wrong_entry
         heals(&machine, store).await;
     }
 }
+
+#[tokio::test]
+async fn an_open_store_finds_every_flipped_bit_that_would_cost_a_start_anything() {
+    let machine = used_machine().await;
+    let (store, _) = open(&machine).await;
+    store.truncate(17).await.unwrap();
+    append_each(&store, entries(1, 17..18)).await;
+    store.verify().await.unwrap();
+    let mut found = 0;
+    for (file, bytes) in machine.disk_image() {
+        for bit in (0..bytes.len() as u64 * 8).step_by(101) {
+            machine.flip_bit(&file, bit);
+            if store.verify().await.is_ok() {
+                let other = crate::rig::machine(2);
+                other.restore_disk(&machine.disk_image());
+                let (copy, recovery) = open(&other).await;
+                assert!(
+                    recovery.damage.is_none() && holds_everything(&copy).await,
+                    "{file:?} {bit}"
+                );
+            } else {
+                found += 1;
+            }
+            machine.flip_bit(&file, bit);
+        }
+    }
+    assert!(found > 100, "{found}");
+    store.verify().await.unwrap();
+}

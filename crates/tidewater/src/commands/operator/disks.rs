@@ -1,10 +1,10 @@
 //! Tasks on a replica's data folder.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use collateral::Collateral;
 use host::Host;
-use operations::backup::{self, Restored};
+use operations::backup::{self, Demand, Restored, Taken};
 use operations::{files, rehearsal};
 use serde_json::json;
 use venue::Versioned;
@@ -28,6 +28,9 @@ pub struct Backup {
     /// A new folder for the backup. It holds no secrets
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
+    /// Take what the folder holds, even if it has lost saved blocks or has some that the ledger lacks
+    #[arg(long)]
+    as_is: bool,
 }
 
 /// Fill a data folder from a backup. The ledger then signs nothing until its links are repaired
@@ -84,13 +87,27 @@ impl Backup {
     pub async fn run(self, output: Output) -> Outcome {
         let (client, ledger) = self.ledger.open()?;
         let of = (client.deployment().id, ledger.id());
-        let last = match ledger.id() {
-            LedgerId::VENUE => backup::take::<Versioned>(of, &self.data, &self.out).await?,
-            _ => backup::take::<Collateral>(of, &self.data, &self.out).await?,
+        let Self { data, out, .. } = &self;
+        let demand = if self.as_is { Demand::Nothing } else { Demand::Committed(&ledger) };
+        let Taken { last, uncommitted, warning } = match ledger.id() {
+            LedgerId::VENUE => backup::take::<Versioned>(of, data, out, demand).await?,
+            _ => backup::take::<Collateral>(of, data, out, demand).await?,
         };
-        let text =
-            format!("{} holds {} up to block {}.", self.out.display(), ledger.name(), last.number);
-        output.show(&json!({ "ledger": ledger.name(), "last": last }), text)
+        warn(out, warning.as_deref());
+        let mut text =
+            format!("{} holds {} up to block {}.", out.display(), ledger.name(), last.number);
+        if uncommitted > 0 {
+            text += &format!(
+                " It leaves out {uncommitted} later block(s) that the ledger lacks, which --as-is would keep."
+            );
+        }
+        output.show(&json!({ "ledger": ledger.name(), "last": last, "left_out": uncommitted, "warning": warning }), text)
+    }
+}
+
+fn warn(backup: &Path, warning: Option<&str>) {
+    if let Some(warning) = warning {
+        eprintln!("warning: {}: {warning}", backup.display());
     }
 }
 
@@ -99,12 +116,13 @@ impl Restore {
         let Self { backup, data, .. } = &self;
         let (client, ledger) = self.ledger.open()?;
         let (deployment, name) = (client.deployment(), ledger.name());
-        let Restored { last, is_known_whole, authorities } = match ledger.id() {
+        let Restored { last, is_known_whole, warning, authorities } = match ledger.id() {
             LedgerId::VENUE => {
                 backup::restore::<Versioned>(&ledger, deployment, backup, data).await?
             }
             _ => backup::restore::<Collateral>(&ledger, deployment, backup, data).await?,
         };
+        warn(backup, warning.as_deref());
         if !is_known_whole {
             eprintln!(
                 "warning: {} has no last-block.json, so it cannot be shown to be whole. It ends at \
@@ -124,7 +142,7 @@ impl Restore {
             last.number,
             table(["ROLE", "KEY"], keys)
         );
-        output.show(&json!({ "ledger": name, "last": last, "known_whole": is_known_whole, "authorities": authorities }), text)
+        output.show(&json!({ "ledger": name, "last": last, "known_whole": is_known_whole, "warning": warning, "authorities": authorities }), text)
     }
 }
 

@@ -1,11 +1,15 @@
 //! A standby at another site, and the loss of all five replicas.
 
+mod backups;
+
 use std::cell::Cell;
+use std::path::PathBuf;
 use std::process::Stdio;
 use std::time::Duration;
 
 use tokio::process::Child;
 
+use self::backups::{flip_a_bit_of, last_of};
 use super::disasters::{Repairing, back_up, destroy_disks, restore_and_start};
 use super::founding::{Service, unused_host};
 use super::*;
@@ -41,11 +45,22 @@ impl Standby {
 
     async fn restart(&mut self, rig: &Rig) {
         self.kill().await;
-        let path = rig.site().folder().join(format!("standby-{}.log", self.address));
-        let log = fs::File::options().create(true).append(true).open(path).unwrap();
+        let log = fs::File::options().create(true).append(true).open(self.log(rig)).unwrap();
         let mut command = script(&rig.shell, runbook("Run a standby").next(), &self.variables);
         self.process = Some(command.stdout(Stdio::null()).stderr(log).spawn().unwrap());
         becomes(true, async || tokio::net::TcpStream::connect(&self.address).await.is_ok()).await;
+    }
+
+    fn log(&self, rig: &Rig) -> PathBuf {
+        rig.site().folder().join(format!("standby-{}.log", self.address))
+    }
+
+    /// Waits until it has decided to keep an old copy.
+    async fn retains(&self, rig: &Rig) {
+        let said = async || {
+            fs::read_to_string(self.log(rig)).unwrap().contains("stays until you delete it")
+        };
+        becomes(true, said).await;
     }
 
     pub async fn metric(&self, name: &str) -> u64 {
@@ -235,4 +250,78 @@ async fn a_standby_goes_on_checking_hashes_when_only_one_founder_is_left() {
         standby.metric("checked_block").await > newest
     };
     becomes(true, checked).await;
+}
+
+#[tokio::test]
+async fn a_standby_keeps_the_blocks_that_five_old_disks_have_lost() {
+    let mut rig = Rig::start().await;
+    assert!(rig.verdict().await.is_clean());
+    let (rig, all) = (&rig, || (0..5).map(|seat| replica(SALTMARSH, seat)));
+    let each_disk = async |script: &str| {
+        for seat in 0..5 {
+            run(&rig.shell, script, &machine(rig, SALTMARSH, seat)).await;
+        }
+        all().for_each(|it| rig.cluster.start(it).unwrap());
+    };
+    rig.cluster.kill_all(all());
+    each_disk("cp -r $DATA $DATA.image").await;
+    let mut standby = Standby::start(rig, SALTMARSH, "standby").await;
+    standby.passes(rig, "block").await;
+    standby.kill().await;
+    let held = last_of(rig, "standby --out held").await;
+
+    destroy_disks(rig, SALTMARSH);
+    each_disk("mv $DATA.image $DATA").await;
+    // A new client has seen none of the lost blocks.
+    let term = async || {
+        let ledger = rig.cluster.client().ledger(SALTMARSH).unwrap().clone();
+        persist(|| ledger.overview()).await.unwrap().at.term
+    };
+    while term().await <= held.term {
+        rig.cluster.kill_all(all());
+        each_disk("true").await;
+    }
+    standby.restart(rig).await;
+    standby.retains(rig).await;
+    becomes(1, || standby.metric("retained_copies")).await;
+    assert_eq!(last_of(rig, "standby/copy-1 --out old").await, held);
+}
+
+#[tokio::test]
+async fn a_standby_replaces_a_damaged_copy_and_neither_shows_nor_changes_one_that_it_cannot() {
+    let mut rig = Rig::start().await;
+    assert!(rig.verdict().await.is_clean());
+    let (rig, current) = (&rig, rig.shell.path().join("standby/current"));
+    let mut standby = Standby::start(rig, SALTMARSH, "standby").await;
+    let mint = async |standby: &Standby, name| {
+        standby.passes(rig, "block").await;
+        let owner = rig.funded(name, 7).await.key();
+        standby.passes(rig, "block").await;
+        standby.passes(rig, "block").await;
+        owner
+    };
+    flip_a_bit_of(mint(&standby, "ann").await, &current);
+    becomes(vec!["copy-2".to_owned()], async || copies(rig, "standby")).await;
+    assert_eq!(standby.metric("damaged_total").await, 1);
+    assert_restorable(rig, "saltmarsh", "standby").await;
+
+    // Without its link, nothing says what a copy holds.
+    standby.kill().await;
+    fs::remove_file(&current).unwrap();
+    standby.restart(rig).await;
+    let bob = mint(&standby, "bob").await;
+    assert_eq!(copies(rig, "standby"), ["copy-2", "copy-3"]);
+
+    destroy_disks(rig, SALTMARSH);
+    standby.kill().await;
+    let held = last_of(rig, "standby --out held").await;
+    let (file, sound) = flip_a_bit_of(bob, &current);
+    standby.restart(rig).await;
+    becomes(1, || standby.metric("damaged_total")).await;
+    assert_eq!(standby.metric("block").await, 0);
+    rig.shell
+        .fails("operator backup --ledger saltmarsh --data standby --out cut", 1, "bad_backup")
+        .await;
+    fs::write(file, sound).unwrap();
+    assert_eq!(last_of(rig, "standby --out mended").await, held);
 }

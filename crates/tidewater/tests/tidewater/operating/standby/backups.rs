@@ -1,0 +1,90 @@
+//! A backup holds every block that its source had saved, and none that the ledger never committed.
+
+use std::path::PathBuf;
+
+use super::*;
+
+/// The last block of a backup of Saltmarsh that is taken with these words after `--data`.
+pub async fn last_of(rig: &Rig, words: &str) -> BlockInfo {
+    let words = format!("operator backup --ledger saltmarsh --data {words}");
+    serde_json::from_value(rig.shell.json(&words).await["last"].take()).unwrap()
+}
+
+/// Damages the log in `folder` where it names `key`. Returns the file, and what it held before.
+pub fn flip_a_bit_of(key: Key, folder: &Path) -> (PathBuf, Vec<u8>) {
+    let files = fs::read_dir(folder).unwrap().map(Result::unwrap);
+    let mut logs = files.filter(|it| it.file_name().to_str().unwrap().starts_with("log-"));
+    let found = logs.find_map(|log| {
+        let bytes = fs::read(log.path()).unwrap();
+        Some((bytes.windows(32).position(|it| it == key.0)?, log.path(), bytes))
+    });
+    let (at, path, bytes) = found.expect("the log names the key");
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, &[bytes[at] ^ 1], at as u64).unwrap();
+    (path, bytes)
+}
+
+fn data(rig: &Rig, seat: u8) -> String {
+    text(&rig.site().data(replica(SALTMARSH, seat)))
+}
+
+#[tokio::test]
+async fn a_folder_that_has_lost_blocks_is_backed_up_only_as_it_is_and_its_restore_warns() {
+    let rig = &Rig::start().await;
+    let ann = rig.funded("ann", 7).await.key();
+    rig.funded("bob", 7).await;
+    let saved = rig.ledger(SALTMARSH).overview().await.unwrap().at.number;
+    let status = async || rig.ledger(SALTMARSH).statuses(PATIENCE).await.swap_remove(0).ok();
+    becomes(true, async || status().await.is_some_and(|it| it.executed.number > saved)).await;
+    rig.cluster.stop((0..5).map(|seat| replica(SALTMARSH, seat))).await;
+    let folder = data(rig, 0);
+    let whole = last_of(rig, &format!("{folder} --out short")).await;
+    let later = serde_json::to_string(&BlockInfo { number: whole.number + 1, ..whole }).unwrap();
+    fs::write(rig.shell.path().join("short/last-block.json"), later).unwrap();
+
+    flip_a_bit_of(ann, folder.as_ref());
+    rig.cluster.start(replica(SALTMARSH, 0)).unwrap();
+    becomes(true, async || status().await.is_some_and(|it| it.lost_data)).await;
+    for (number, source) in [&*folder, "short"].into_iter().enumerate() {
+        let back_up =
+            format!("operator backup --ledger saltmarsh --data {source} --out cut-{number}");
+        assert!(rig.shell.fails(&back_up, 1, "bad_backup").await.contains("--as-is"));
+        rig.shell.text(&format!("{back_up} --as-is")).await;
+        let restore =
+            format!("operator restore cut-{number} --ledger saltmarsh --data new-{number}");
+        let warning = rig.shell.json(&restore).await["warning"].to_string();
+        assert!(warning.contains("may lack saved blocks"), "{warning}");
+    }
+}
+
+#[tokio::test]
+async fn a_backup_of_a_deposed_leader_leaves_out_the_blocks_that_never_committed() {
+    let rig = &Rig::start().await;
+    let (old, logged, shared) = loop {
+        rig.funded("ann", 1).await;
+        let old = rig.cluster.leader(SALTMARSH).await.unwrap().0;
+        let others = || (0..5).filter(|seat| *seat != old).map(|seat| replica(SALTMARSH, seat));
+        rig.cluster.kill_all(others());
+        let status =
+            async || rig.ledger(SALTMARSH).statuses(PATIENCE).await.swap_remove(old.into());
+        becomes(true, async || status().await.is_ok_and(|it| it.role != Role::Leader)).await;
+        rig.cluster.kill(replica(SALTMARSH, old));
+        let mut ends = vec![];
+        for seat in 0..5 {
+            ends.push(last_of(rig, &format!("{} --out end", data(rig, seat))).await);
+            fs::remove_dir_all(rig.shell.path().join("end")).unwrap();
+        }
+        others().for_each(|it| rig.cluster.start(it).unwrap());
+        let logged = ends.remove(old.into());
+        // The leader may have stepped down before it cut another block.
+        if ends.iter().all(|it| it.number < logged.number) {
+            break (old, logged, ends);
+        }
+        rig.cluster.start(replica(SALTMARSH, old)).unwrap();
+    };
+    rig.funded("bob", 1).await;
+    let kept = last_of(rig, &format!("{} --out backup", data(rig, old))).await;
+    assert!(shared.contains(&kept), "{kept:?} is not among {shared:?}");
+    assert_eq!(last_of(rig, "backup --out again").await, kept);
+    assert_eq!(last_of(rig, &format!("{} --out all --as-is", data(rig, old))).await, logged);
+}
