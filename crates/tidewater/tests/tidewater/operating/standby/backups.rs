@@ -60,8 +60,9 @@ async fn a_folder_that_has_lost_blocks_is_backed_up_only_as_it_is_and_its_restor
 #[tokio::test]
 async fn a_backup_of_a_deposed_leader_leaves_out_the_blocks_that_never_committed() {
     let rig = &Rig::start().await;
+    let newest = async || persist(|| rig.ledger(SALTMARSH).overview()).await.unwrap().at;
     let (old, logged, shared) = loop {
-        rig.funded("ann", 1).await;
+        newest().await;
         let old = rig.cluster.leader(SALTMARSH).await.unwrap().0;
         let others = || (0..5).filter(|seat| *seat != old).map(|seat| replica(SALTMARSH, seat));
         rig.cluster.kill_all(others());
@@ -82,7 +83,7 @@ async fn a_backup_of_a_deposed_leader_leaves_out_the_blocks_that_never_committed
         }
         rig.cluster.start(replica(SALTMARSH, old)).unwrap();
     };
-    rig.funded("bob", 1).await;
+    becomes(true, async || newest().await.term > logged.term).await;
     let kept = last_of(rig, &format!("{} --out backup", data(rig, old))).await;
     assert!(shared.contains(&kept), "{kept:?} is not among {shared:?}");
     assert_eq!(last_of(rig, "backup --out again").await, kept);

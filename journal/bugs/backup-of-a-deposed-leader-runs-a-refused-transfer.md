@@ -1,0 +1,13 @@
+# A backup of a deposed leader ran a transfer that had been refused
+
+**Found by** an independent test of changes to a running deployment.
+
+**How it showed.** A leader logged a transfer and died, and the ledger then refused it. After a restore from that replica's backup, the payee had the money.
+
+**Cause.** A backup kept the whole log, committed or not.
+
+**Fix.** `operator backup` asks the ledger. A replica that has executed as far in the same term settles it. After a later term, a binary search of the records finds the last committed block, and the copy is cut there. If the records are gone, the folder is refused.
+
+**Cost.** The command waits up to 2 s for a silent replica, and 10 s for an election. If no replica that answers has gone further, the last blocks stay, with a warning: a survivor's log looks the same whether or not they were saved, and cutting them could lose confirmed writes.
+
+**Test.** `a_backup_of_a_deposed_leader_leaves_out_the_blocks_that_never_committed` in `crates/tidewater/tests/tidewater/operating/backups.rs`.

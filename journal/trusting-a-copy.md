@@ -1,0 +1,12 @@
+# When a copy is trusted
+
+Histories, standbys and backups each trusted a copy for its name, its length or its position. The rule is now that nothing is replaced or deleted until its other copy has been synced, read from the disk and shown to contain it. What cannot be shown is kept.
+
+| Question | Choice | What lost, and why |
+| --- | --- | --- |
+| Is this the history's backup? | A random id in the backup, noted by the history for that path | Checking for a mount point: a backup need not be on one. Letting any backup by hand reset the note: a scheduled one would do so while the disk is away |
+| Should a backup have this segment? | Yes, unless a separate mark gives it up | Reading the gateway's tombstones that way, which excused exactly the segments with no other copy |
+| When are old copies read? | 1 GiB in each round, and all of them in a backup by hand | All in each round: terabytes every ten minutes |
+| Does the ledger contain a standby's old copy? | Its record of the copy's last block has the same stamp | Comparing terms and indexes: five old disks use them again. A new answer from the shipper: its log is purged just when the question arises |
+| How does a running standby check itself? | The survey that a start makes, on the janitor's thread, repeated with the log paused if it finds anything | Executing the copy, as a restore does: twice the memory. Always pausing the log: that would show as lag |
+| What about a log's last blocks? | Ask the ledger, and keep them with a warning if nobody knows | Cutting at the last block that the replica knew to be committed: a survivor can hold saved blocks past it |
