@@ -8,7 +8,7 @@ use super::{Facts, Finding, listed};
 const NEARLY_EMPTY: u64 = 20;
 
 pub(super) fn check(facts: &Facts) -> Vec<Finding> {
-    let mut findings = vec![];
+    let mut findings = Vec::from_iter(shortfalls(facts));
     if let Some(listings) = &facts.listings {
         findings.extend(prices(facts, listings));
         findings.extend(assets(facts, listings));
@@ -22,6 +22,25 @@ pub(super) fn check(facts: &Facts) -> Vec<Finding> {
         findings.extend(assets.flat_map(|(risk, listed)| limits(risk, &listed.asset.name)));
     }
     findings
+}
+
+fn shortfalls(facts: &Facts) -> Option<Finding> {
+    let ShortfallPage { shortfalls, unrepaired } =
+        &facts.ledgers[LedgerId::VENUE.index()].shortfalls;
+    // The hold that awaits those links has a finding of its own.
+    let is_held = facts.risk.as_ref().is_none_or(|it| it.pause == Some(Pause::Restored));
+    let ledgers =
+        unrepaired.iter().filter(|_| !is_held).flat_map(|it| facts.ledgers.get(it.index()));
+    let hidden = ledgers.map(|it| format!("any that the link with {} hides", it.name));
+    let debts = shortfalls.iter().map(|it| format!("${} of {}", it.value, it.account));
+    let all = listed(&Vec::from_iter(hidden.chain(debts)))?;
+    Some(Finding::error(
+        "repair_shortfalls",
+        format!(
+            "nothing is paid or released until the operators decide who bears a restore's bad debts: {all}"
+        ),
+        "`tidewater operator shortfalls` lists them, and says what to propose",
+    ))
 }
 
 fn prices(facts: &Facts, listings: &Listings) -> impl Iterator<Item = Finding> {

@@ -135,6 +135,8 @@ pub struct Context {
     pub work: Work,
     /// Whether this is the first block after a restore from a backup.
     pub restored: bool,
+    /// How long ago the first block after the last restore was, if there has been one.
+    pub since_restore: Option<Span>,
     /// Whether it is the first of its term, or comes over `stale_after / 2` after the last. Links
     /// may then be stale through no fault of theirs.
     pub interrupted: bool,
@@ -238,6 +240,11 @@ pub enum LinkState {
 impl Context {
     pub fn peer(&self, ledger: LedgerId) -> Option<&Peer> {
         self.peers.iter().find(|peer| peer.ledger == ledger)
+    }
+
+    /// Whether this is the first block of a restored ledger's hold, or its first under this version.
+    pub fn begins_hold(&self) -> bool {
+        self.restored || self.held && self.upgraded_from.is_some()
     }
 
     #[inline]
