@@ -1,6 +1,7 @@
 //! The operator's procedures. Each test runs the shell blocks of one section of the docs, as written.
 
 mod audited;
+mod backups;
 mod changes;
 pub mod disasters;
 mod founding;

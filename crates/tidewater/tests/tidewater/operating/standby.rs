@@ -1,7 +1,5 @@
 //! A standby at another site, and the loss of all five replicas.
 
-mod backups;
-
 use std::cell::Cell;
 use std::path::PathBuf;
 use std::process::Stdio;
@@ -9,7 +7,7 @@ use std::time::Duration;
 
 use tokio::process::Child;
 
-use self::backups::{flip_a_bit_of, last_of};
+use super::backups::{flip_a_bit_of, last_of};
 use super::disasters::{Repairing, back_up, destroy_disks, restore_and_start};
 use super::founding::{Service, unused_host};
 use super::*;
