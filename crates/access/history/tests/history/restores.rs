@@ -56,6 +56,19 @@ fn a_later_backup_of_the_first_chain_undoes_all_that_followed_the_first_restore(
     assert_eq!(entries(&writer), [(1, false), (2, true), (2, true), (2, false)]);
 }
 
+/// An open bug: `journal/bugs/history-calls-a-restored-fill-undone.md`.
+#[test]
+#[should_panic(expected = "it is still undone")]
+fn an_entry_stands_again_once_a_later_backup_has_brought_its_block_back() {
+    let (_folder, mut writer) = open();
+    writer.store(&[filled(1, 1, "-1"), filled(2, 2, "-2")]).unwrap();
+    writer.rewind(LedgerId::VENUE, &[restore(1, 50)], &[]).unwrap();
+    // Block 2 is in this backup's snapshot, so the ledger has no record of it to send.
+    writer.rewind(LedgerId::VENUE, &[restore(2, 90)], &[]).unwrap();
+    writer.store(&[filled(3, 90, "-3")]).unwrap();
+    assert!(entries(&writer).contains(&(2, false)), "it is still undone");
+}
+
 #[test]
 fn a_statement_waits_for_a_restore_that_the_history_has_not_seen() {
     let (_folder, mut writer) = open();
