@@ -27,7 +27,7 @@ pub(crate) struct Backing {
     stale_link: Option<LedgerId>,
     /// Whether some of `withheld` is cash that rests on others' prices in doubt.
     fund_in_doubt: bool,
-    /// Whether some of it was locked while a report was overdue.
+    /// Whether some of it was locked while a report was overdue, or was seized without a price.
     awaits_report: bool,
 }
 
@@ -116,6 +116,12 @@ impl AccountRef<'_> {
                 }
             }
         }
+        if self.may_have_provisional_cash() {
+            let provisional = self.provisional_cash();
+            backing.cash -= provisional;
+            backing.withheld += provisional;
+            backing.awaits_report |= provisional > Usd::ZERO;
+        }
         backing.counted_cash = treasury.cash_share().of(backing.cash);
         if backing.counted_cash < backing.cash {
             self.explain_share(treasury, &mut backing);
@@ -174,7 +180,9 @@ impl AccountRef<'_> {
     pub(crate) fn first_doubt(&self) -> Option<Refusal> {
         let markets =
             self.account.positions().iter().map(|it| Priced::Market { market: it.market });
-        let assets = self.account.holdings.iter().map(|it| Priced::Asset { asset: it.asset });
+        let assets = self.account.holdings.iter().map(|it| it.asset);
+        let assets = assets.chain(self.provisional_sales().map(|(asset, _)| asset));
+        let assets = assets.map(|asset| Priced::Asset { asset });
         markets.chain(assets).find_map(|of| self.shared.listings.doubt_about(of))
     }
 

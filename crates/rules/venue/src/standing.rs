@@ -4,7 +4,7 @@
 //! An account is closed only if it is short with the prices in doubt at their better values. Value
 //! leaves it only if it is covered at the worse.
 
-use wire::{Amount, Usd};
+use wire::{Amount, Change, Usd};
 
 use crate::math::{mul_div_floor, worth_floor};
 use crate::scopes::{AccountMut, AccountRef};
@@ -22,8 +22,16 @@ pub(crate) struct Standing {
     pub credit: Usd,
     /// The credit that lapsed claims would give.
     pub lapsed_credit: Usd,
-    /// The cash from unconfirmed seizures on liens that may have expired.
+    /// The cash from unconfirmed seizures on liens that may have expired, or on sealed claims.
     pub overdue: Usd,
+    /// The part of `overdue` whose liens cannot have expired yet.
+    sealed_cash: Usd,
+    /// The cash from seizures that wait for a price.
+    pub provisional: Usd,
+    /// The part of `fetch` and `balance` on which no loss may rest.
+    unreliable: Usd,
+    /// The most that the end of a grace or of a doubt can add to that.
+    pub may_turn_unreliable: Usd,
     /// The part of `lapsed_credit` and `overdue` that a grace excuses.
     pub excused: Usd,
     /// What seizing every claim would raise at the last accepted prices.
@@ -44,13 +52,18 @@ pub(crate) struct Standing {
     /// What its claims in doubt may count for beyond their credit. With the value of its positions
     /// in doubt, that is all the benefit that it gets, so dust cannot put off a liquidation.
     claims_benefit: Usd,
-    /// How far `credit` would fall at the worse values.
+    /// How far `credit` and provisional cash would fall at the worse values.
     credit_at_risk: Usd,
 }
 
 impl Standing {
     pub fn equity(&self) -> Usd {
         self.credit + self.balance - self.overdue
+    }
+
+    /// The equity that views give, which the certified records also prove.
+    pub fn shown_equity(&self) -> Usd {
+        self.equity() + self.sealed_cash
     }
 
     /// The equity that liquidation goes by.
@@ -117,10 +130,10 @@ impl Standing {
         (self.owes() - self.exposure.unpriced).max(Usd::ZERO)
     }
 
-    /// What would be left if every claim were seized, with what was locked during a doubt at the
-    /// price that is being reported, if any.
+    /// What would be left if every claim that can be relied on were seized, with what was locked
+    /// during a doubt at the price that is being reported, if any.
     pub fn solvency(&self) -> Usd {
-        self.accepted_solvency() - self.fallen_fetch
+        self.accepted_solvency() - self.fallen_fetch - self.unreliable
     }
 
     /// The same with all its claims, at the last accepted prices.
@@ -136,6 +149,11 @@ impl Standing {
     /// What it owes beyond all that it did not lock during a doubt.
     pub fn left_for_added_units(&self) -> Usd {
         (self.added_fetch - self.accepted_solvency()).max(Usd::ZERO)
+    }
+
+    /// What it owes beyond all the units that a report has vouched for.
+    pub fn left_for_unreported_units(&self) -> Usd {
+        (self.added_fetch + self.unreported_fetch - self.accepted_solvency()).max(Usd::ZERO)
     }
 
     /// The solvency that rests on units which were locked during a doubt, or while a report was overdue.
@@ -196,8 +214,53 @@ impl AccountRef<'_> {
             } else if self.before_fall(asset).is_some() {
                 standing.unreported_fetch += asset.fetch(self.added_units(holding));
             }
+            if holding.is_ageing() && self.shared.has(Change::SEALED) {
+                standing = self.with_seal(standing, holding);
+            }
+        }
+        if self.may_have_provisional_cash() {
+            standing = self.with_provisional_cash(standing);
         }
         standing
+    }
+
+    #[cold]
+    fn with_seal(&self, mut standing: Standing, holding: &Holding) -> Standing {
+        let (asset, claimed) = (self.asset(holding), holding.live() + holding.lapsed());
+        let counted = |units| asset.fetch(units) - self.fallen_fetch(holding, units);
+        let (reliable, overdue) = (claimed - self.unreliable_claims(holding), holding[Phase::Overdue]);
+        standing.unreliable += counted(claimed) - counted(reliable) + self.unreliable_cash(holding);
+        standing.may_turn_unreliable += asset.fetch(overdue.claimed) + overdue.seized_value;
+        standing.overdue += holding.sealed_cash();
+        standing.sealed_cash += holding.sealed_cash();
+        standing
+    }
+
+    /// Until it is settled, a provisional seizure gives no more solvency than its units would.
+    #[cold]
+    fn with_provisional_cash(&self, mut standing: Standing) -> Standing {
+        for (asset, sale) in self.provisional_sales() {
+            let lacking = sale.raised - self.shared.listings[asset].fetch(sale.units);
+            standing.unreliable += lacking.max(Usd::ZERO);
+            standing.provisional += sale.raised;
+        }
+        standing.in_doubt |= standing.provisional > Usd::ZERO;
+        standing.credit_at_risk += standing.provisional;
+        standing.may_turn_unreliable += standing.provisional;
+        standing
+    }
+
+    /// What a reported fall or an old price takes off the fetch of `claimed` units of a holding.
+    fn fallen_fetch(&self, holding: &Holding, claimed: Amount) -> Usd {
+        let asset = self.asset(holding);
+        let price = self.shared.price_of_added_units(asset).unwrap_or_default();
+        if price >= asset.pricing.price {
+            return Usd::ZERO;
+        }
+        let fetch = asset.fetch(claimed) - asset.fetch(self.held_before_fall(asset, claimed));
+        let counted = claimed.min(holding.live() + self.excused_claims(holding));
+        let counted = counted - self.held_before_fall(asset, counted);
+        fetch - worth_floor(counted, price, asset.terms.conversion_fee).min(fetch)
     }
 
     #[cold]
@@ -209,13 +272,7 @@ impl AccountRef<'_> {
         standing.credit -= fallen;
         let fetch = asset.fetch(claimed) - asset.fetch(self.held_before_fall(asset, claimed));
         standing.added_fetch += fetch;
-        let price = self.shared.price_of_added_units(asset).unwrap_or_default();
-        if price < asset.pricing.price {
-            let fee = asset.terms.conversion_fee;
-            let counted = live + self.excused_claims(holding);
-            let counted = counted - self.held_before_fall(asset, counted);
-            standing.fallen_fetch += fetch - worth_floor(counted, price, fee).min(fetch);
-        }
+        standing.fallen_fetch += self.fallen_fetch(holding, claimed);
         standing.credit_at_risk += asset.credit(live) - fallen - asset.credit_low(live - added);
         standing.claims_benefit +=
             asset.credit(live - added) + asset.credit(self.excused_claims(holding));
@@ -258,12 +315,15 @@ impl AccountRef<'_> {
         self.account.holdings.iter().filter(|it| self.link(it).is_dark()).map(lost).sum()
     }
 
-    /// Solvency at the worse values, without the liens on dark links that may have expired.
+    /// Solvency at the worse values, without the claims and cash that cannot be relied on.
     pub(crate) fn sure_solvency(&self, standing: &Standing) -> Usd {
         let fetch = |holding: &Holding| {
             let (asset, mut claimed) = (self.asset(holding), holding.live() + holding.lapsed());
             let mut late = Usd::ZERO;
-            if self.link(holding).is_dark() {
+            if self.shared.has(Change::SEALED) {
+                claimed -= self.unreliable_claims(holding);
+                late = self.unreliable_cash(holding);
+            } else if self.link(holding).is_dark() {
                 claimed -= holding[Phase::Overdue].claimed;
                 late = holding[Phase::Overdue].seized_value;
             }
@@ -271,6 +331,6 @@ impl AccountRef<'_> {
             asset.fetch(claimed) - asset.at_risk(claimed, asset.terms.conversion_fee) - late
         };
         let holdings = self.account.holdings.iter().filter(|holding| !holding.is_pending());
-        standing.balance - standing.exposure.at_risk + holdings.map(fetch).sum()
+        standing.balance - standing.exposure.at_risk - standing.provisional + holdings.map(fetch).sum()
     }
 }

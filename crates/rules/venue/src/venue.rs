@@ -150,6 +150,7 @@ impl Rules for Venue {
         let is_whole =
             by_market == [markets.len(); 2] && self.treasury.assets.len() == assets.len();
         table::require(is_whole, "the venue's parts differ in their markets or assets")?;
+        self.traders.claims.rare.provisional = self.treasury.index_provisional();
         thread::scope(|scope| {
             let others = [
                 scope.spawn(|| self.traders.claims.reindex()),

@@ -88,7 +88,7 @@ impl Venue {
             cash,
             balance: standing.balance,
             credit: standing.credit,
-            equity: standing.equity(),
+            equity: standing.shown_equity(),
             maintenance: exposure.maintenance,
             initial: exposure.required(),
             free: backing.available() - exposure.required(),

@@ -45,7 +45,11 @@ pub(crate) enum Entry {
     },
     /// A seizure has been issued for so much cash.
     Issued(Usd),
+    /// A seizure that has just been issued waits for a price.
     Held(Box<HeldSeizure>),
+    /// One that has reached its pool does.
+    HeldInPool(Box<HeldSeizure>),
+    HeldRevised(Box<HeldSeizure>),
     /// A seizure has reached its pool.
     Confirmed {
         id: SeizureId,
@@ -86,11 +90,16 @@ impl Bookkeeping for Treasury {
                 self.counts.seizures += 1;
             }
             Entry::Held(seizure) => totals.held.add(*seizure),
+            Entry::HeldInPool(seizure) => {
+                totals.held.add(*seizure);
+                totals.held.confirm(seizure.id);
+            }
+            Entry::HeldRevised(seizure) => totals.held.revise(*seizure),
             Entry::Confirmed { id, ledger, owner, amount, reason } => {
                 totals.pool += amount;
-                match reason {
-                    SeizureReason::Held => totals.held.confirm(id),
-                    _ => totals.outflow.add_seizure(amount),
+                totals.held.confirm(id);
+                if reason != SeizureReason::Held {
+                    totals.outflow.add_seizure(amount);
                 }
                 self.uncounted.push(Count { ledger, owner, asset, amount, is_payout: false });
             }
@@ -99,9 +108,7 @@ impl Bookkeeping for Treasury {
                 self.fund.booked -= seizure.value;
                 self.counts.late_seizures += 1;
                 totals.supply.lose(seizure.amount);
-                if seizure.reason == SeizureReason::Held {
-                    totals.held.cancel(seizure.id);
-                }
+                totals.held.remove(seizure.id);
             }
         }
     }

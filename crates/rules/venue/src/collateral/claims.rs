@@ -22,6 +22,10 @@ impl Shared {
         retally(holdings, (place.asset, place.expiry), (upper, &self.links), added, removed);
     }
 
+    pub(crate) fn may_have_expired(&self, place: Place) -> bool {
+        self.links.estimate(place.ledger).is_some_and(|upper| place.expiry <= upper)
+    }
+
     pub(crate) fn claim_view(&self, place: Place, amount: Amount) -> wire::Claim {
         let Place { asset, expiry, .. } = place;
         let stage = self.links.stage(place.ledger, expiry);
@@ -87,6 +91,7 @@ impl Changing<'_> {
         // Restaging moves their amounts between tallies only while they are listed.
         self.restage();
         self.claims.remove_seizures(place, seizures);
+        seizures.iter().for_each(|it| self.forget_sealed_seizure(place, it));
         let tally = Tally::seizures(seizures);
         self.retally_account(place, Tally::default(), tally);
         treasury.post(place.asset, Entry::InFlight { old: tally.seized, new: Amount::ZERO });

@@ -7,7 +7,8 @@
 //! come to rest on a price which nobody reports.
 //!
 //! A feed dies some seconds before its price turns old. So a lock while a report is overdue backs no
-//! new risk either until a report vouches for it, and counts as added if a doubt comes first.
+//! new risk either, and pays last too, until a report vouches for it. It counts as added if a doubt
+//! comes first.
 
 use wire::{Amount, AssetId, Price, Priced, Span, Usd};
 
@@ -85,6 +86,9 @@ impl AccountRef<'_> {
     /// reported price, those of one asset pay nothing that those of another could. Units with a
     /// current report go first. Otherwise worthless units could pay a debt, and set sound ones free.
     pub(super) fn left_for_added_units(&self, asset: AssetId) -> Usd {
+        if !self.shared.listings[asset].pricing.in_doubt() {
+            return self.last_standing().left_for_unreported_units();
+        }
         let is_reported = |asset: &AssetState| self.shared.price_of_added_units(asset).is_some();
         let [mut own, mut others, mut ahead] = [Usd::ZERO; 3];
         for holding in self.account.holdings.iter() {

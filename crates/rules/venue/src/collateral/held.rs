@@ -1,24 +1,29 @@
-//! Seizing while a reported fall is unconfirmed.
+//! Seizing at a price that is in doubt.
 //!
-//! The venue must take units before their lien expires, but it need not price them then. So the last
-//! seizure pays at the old price, and a second one takes what more it would need at the reported
-//! price. Those units are held for their owner. When the doubt ends, the venue keeps as many as the
-//! accepted price requires and sends the rest back.
+//! The venue must take units before their lien expires, but it need not price them then. So such a
+//! seizure is *provisional*. It pays at the old price, and its cash backs no new risk, release or
+//! payout. If a fall has been reported, a second seizure takes what more it would need at the reported
+//! price, and those units are held for their owner.
 //!
-//! A true fall thus costs the fund nothing that the claims could cover, and a wrong report costs the
-//! owner only a delay. Both steps use the ordinary `Seize` and `Payout` messages.
+//! When the doubt ends, the venue keeps as many held units as the accepted price requires and sends
+//! the rest back. Any difference that remains is settled in cash. So the fund buys at the accepted
+//! price, and a wrong report costs the owner only a delay.
 
 use ledger::Context;
 use wire::{
-    Amount, AssetId, Event, HeldSeizure, HeldUnits, Key, LedgerId, PAGE_MAX, Payout, PayoutId,
-    SeizureId, Usd,
+    Amount, AssetId, CashReason, Change, Seizure, Event, HeldSeizure, HeldUnits, Key, LedgerId, PAGE_MAX, Payout, PayoutId,
+    SeizureId, SeizureReason, Usd,
 };
 
+use super::bookkeeping::{Bookkeeping, Entry};
 use crate::budget::Budget;
+use crate::change::Changing;
 use crate::math::{amount_ceil, clamp_unsigned, mul_div_ceil, worth_floor};
 use crate::parts::{Shared, Treasury};
 use crate::scopes::{AccountRef, Custody};
+use crate::state::claim_rows::Amendment;
 use crate::state::claims::Place;
+use crate::state::provisional::{Provisional, Sale};
 
 impl AccountRef<'_> {
     /// Revises a seizure at `place` that would raise `value` at the old price, toward `owed`. Returns
@@ -39,6 +44,68 @@ impl AccountRef<'_> {
         let in_proportion = Amount(clamp_unsigned(mul_div_ceil(all.wide(), value.0, owed.0)));
         (value, amount_ceil(value, reported, fee).min(in_proportion))
     }
+
+    /// Its provisional seizures, by asset.
+    pub(crate) fn provisional_sales(&self) -> impl Iterator<Item = (AssetId, Sale)> {
+        let own = || self.claims.rare().provisional.of(self.account.key);
+        self.may_have_provisional_cash().then(own).into_iter().flatten()
+    }
+
+    #[inline]
+    pub(crate) fn may_have_provisional_cash(&self) -> bool {
+        !self.claims.rare().provisional.is_empty() && self.shared.has(Change::REPRICED)
+    }
+
+    #[cold]
+    pub(crate) fn provisional_cash(&self) -> Usd {
+        self.provisional_sales().map(|(_, it)| it.raised).sum()
+    }
+}
+
+impl Changing<'_> {
+    /// Records those of a plan's `seizures` that wait for a price. One that is followed by held units
+    /// shares their record.
+    pub(super) fn await_prices(
+        &mut self,
+        treasury: &mut impl Bookkeeping,
+        seizures: &[(Place, Seizure)],
+    ) {
+        let mut seizures = seizures.iter().map(|(_, it)| it).peekable();
+        while let Some(&Seizure { id, asset, amount: paid, value: raised, .. }) = seizures.next() {
+            let is_provisional = self.shared.listings[asset].pricing.in_doubt()
+                && self.shared.has(Change::REPRICED);
+            let (id, amount) = match seizures.next_if(|it| it.reason == SeizureReason::Held) {
+                Some(held) => (held.id, held.amount),
+                None if is_provisional => (id, Amount::ZERO),
+                None => continue,
+            };
+            let record = HeldSeizure { id, account: self.account.key, asset, amount, paid, raised };
+            self.claims.amend(Amendment::AwaitPrice(record));
+            treasury.post(asset, Entry::Held(Box::new(record)));
+        }
+    }
+
+    /// Takes a late seizure out of its record, and keeps the other's part if two shared that.
+    pub(super) fn stop_awaiting_price(&mut self, treasury: &mut impl Bookkeeping, late: SeizureId) {
+        let [own, next] = [0, 1].map(|it| self.claims.rare().provisional.get(SeizureId(late.0 + it)));
+        if own.is_some() {
+            self.claims.amend(Amendment::StopAwaitingPrice(late));
+        }
+        let shared = own.or(next).filter(|it| it.amount.min(it.paid) > Amount::ZERO);
+        let Some(shared) = shared.filter(|_| self.shared.has(Change::REPRICED)) else { return };
+        let (left, entry): (_, fn(_) -> _) = match shared.id == late {
+            true => {
+                let (id, amount) = (SeizureId(late.0 - 1), Amount::ZERO);
+                (HeldSeizure { id, amount, ..shared }, Entry::HeldInPool)
+            }
+            false => {
+                let (paid, raised) = Default::default();
+                (HeldSeizure { paid, raised, ..shared }, Entry::HeldRevised)
+            }
+        };
+        self.claims.amend(Amendment::AwaitPrice(left));
+        treasury.post(left.asset, entry(Box::new(left)));
+    }
 }
 
 impl Custody<'_> {
@@ -46,7 +113,8 @@ impl Custody<'_> {
         while let Some(asset) = self.treasury.asset_to_settle(self.shared)
             && budget.step()
         {
-            self.settle_next_held(context, asset);
+            let oldest = self.treasury[asset].held.pooled().next();
+            self.settle_held(context, oldest.expect("the asset has one to settle"));
         }
         self.reckon();
     }
@@ -57,18 +125,20 @@ impl Custody<'_> {
         let assets = self.shared.listings.assets.iter();
         let assets = assets.filter(|it| it.terms.ledger == ledger && !it.has_fallen());
         for asset in Vec::from_iter(assets.map(|it| it.terms.id)) {
-            while self.treasury[asset].held.has_pooled() {
-                self.settle_next_held(context, asset);
+            let holding = self.treasury[asset].held.pooled().filter(|it| it.amount > Amount::ZERO);
+            for held in Vec::from_iter(holding) {
+                self.settle_held(context, held);
             }
         }
     }
 
-    fn settle_next_held(&mut self, context: &mut Context, asset: AssetId) {
+    fn settle_held(&mut self, context: &mut Context, held: HeldSeizure) {
+        let HeldSeizure { id: seizure, account, asset, amount, paid, raised } = held;
         let (listed, totals) = (&self.shared.listings[asset], &mut self.treasury[asset]);
-        let Some(held) = totals.held.pop_pooled() else { return };
-        let HeldSeizure { id: seizure, account, amount, paid, raised, .. } = held;
-        let needed =
-            amount_ceil(raised, listed.pricing.accepted_low(), listed.terms.conversion_fee);
+        totals.held.remove(seizure);
+        self.traders.claims.amend(Amendment::StopAwaitingPrice(seizure));
+        let (price, fee) = (listed.pricing.accepted_low(), listed.terms.conversion_fee);
+        let needed = amount_ceil(raised, price, fee);
         let kept = needed.clamp(paid, paid + amount) - paid;
         let returned = amount - kept;
         totals.outflow.add_seizure(kept);
@@ -78,6 +148,16 @@ impl Custody<'_> {
             let payout = Payout { id, to: account, asset, amount: returned, value, cut: value };
             let owner = self.traders.accounts.open(account);
             self.send_payout(context, owner, payout);
+        }
+        if self.shared.has(Change::REPRICED) {
+            let owner = self.traders.accounts.open(account);
+            let difference = worth_floor(paid + kept, price, fee) - raised;
+            self.change(owner, |owner, treasury| {
+                if needed != paid + kept && difference != Usd::ZERO {
+                    treasury.fund.booked += difference;
+                    owner.move_cash(context, difference, CashReason::Restated { asset });
+                }
+            });
         }
     }
 }
@@ -94,6 +174,13 @@ impl Treasury {
     /// While this is so, the fund's value lacks units that it is about to keep.
     pub(crate) fn has_held_units_to_settle(&self, shared: &Shared) -> bool {
         self.asset_to_settle(shared).is_some()
+    }
+
+    pub(crate) fn index_provisional(&self) -> Provisional {
+        let mut index = Provisional::default();
+        let records = self.assets.iter().flat_map(|it| it.held.after(None, usize::MAX));
+        records.for_each(|it| index.insert(it));
+        index
     }
 
     pub(crate) fn held_for(&self, owner: &Key) -> Vec<HeldUnits> {

@@ -103,10 +103,16 @@ impl Changing<'_> {
     ) {
         let Lock { mut place, known, addition } = lock;
         self.note_lock_in_sweep();
+        place.expiry = place.expiry.max(known.unwrap_or_default());
+        let is_sealed = self.read().arrives_sealed(place, known);
         if let Some(expiry) = known {
-            place = self.move_claim(treasury, Place { expiry, ..place }, expiry.max(place.expiry));
+            self.move_claim(treasury, Place { expiry, ..place }, place.expiry);
         }
         self.admit_claim(context, treasury, place, addition);
+        if is_sealed {
+            self.restage();
+            self.seal_through(place);
+        }
     }
 
     /// Adds to a claim as much of `added` as can be kept, and drops the rest back to its owner.
@@ -189,6 +195,7 @@ impl Changing<'_> {
         }
         let (new, amount) = (Place { expiry, ..old }, self.claims.amount(&old));
         let seizures: Vec<_> = self.claims.seizures_on(old).collect();
+        let sealed = Vec::from_iter(seizures.iter().filter(|it| self.read().was_sealed_for(old, it)));
         let reserve = self.free_reserve(treasury, old.asset);
         let unused = self.take_unused(old, amount);
         self.remove_seizures(treasury, old, &seizures);
@@ -197,6 +204,7 @@ impl Changing<'_> {
         self.replace_claim(treasury, new, None, amount);
         self.claims.remember(new);
         self.add_seizures(treasury, new, &seizures);
+        sealed.into_iter().for_each(|it| self.note_sealed_seizure(new, it));
         self.set_reserve(treasury, new.asset, reserve);
         self.add_unused(new, unused);
         self.have_aged(new);

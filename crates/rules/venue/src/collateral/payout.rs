@@ -231,7 +231,7 @@ impl Staged<'_> {
         let available =
             self.backing(treasury, &self.account.holdings, cash, engaged).cash.max(Usd::ZERO);
         if value > available {
-            let waits = value <= available + standing.exposure.at_risk;
+            let waits = value <= available + standing.exposure.at_risk + standing.provisional;
             let doubt = self.first_doubt().filter(|_| waits);
             return Err(doubt.unwrap_or(Refusal::CashShort { needed: value, available }));
         }

@@ -1,13 +1,16 @@
 //! Seizure takes what is owed, from the claims that it is surest to reach, earliest expiry first.
 //! An owner may put one asset ahead of the claims that still back new risk.
 //! The claim falls and cash rises at once, and a late result takes exactly that cash back.
+//!
+//! Every seizure, whatever its reason, is planned by [`AccountRef::add_to_plan`]. That alone decides
+//! which of a claim's units may pay, and what they raise.
 
 use std::ops::RangeInclusive;
 
 use ledger::Context;
 use smallvec::SmallVec;
 use wire::{
-    Amount, CashReason, ClaimChange, Event, Height, HeldSeizure, LedgerId, Message, Priced, Rate,
+    Amount, CashReason, Change, ClaimChange, Event, Height, LedgerId, Message, Priced, Rate,
     Refusal, Seizure, SeizureId, SeizureReason, Usd,
 };
 
@@ -23,6 +26,7 @@ use crate::state::claim_rows::Amendment;
 use crate::state::claims::Place;
 use crate::state::holding::Holding;
 use crate::state::links::Phase;
+use crate::state::listings::AssetState;
 
 /// An owner may ask for no further seizure on a lien that has this many unconfirmed. An extension
 /// moves them all, and counts as one step.
@@ -57,11 +61,13 @@ impl Plan {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Priority {
     price_in_doubt: bool,
+    is_sealed: bool,
     link_is_dark: bool,
     may_have_expired: bool,
     /// Whether it is far enough from expiry to wait behind the asset that its owner wants seized first.
     waits: bool,
-    /// Heights of different ledgers compare only as the time that is left.
+    /// Heights of different ledgers compare only as the time that is left. It is negated for a sealed
+    /// claim, since of those the last to expire is the likeliest to be reached.
     life: i128,
 }
 
@@ -84,14 +90,11 @@ impl AccountRef<'_> {
         if plan.is_complete() {
             return plan;
         }
-        // The first claim that is left in each span, and the span's last expiry.
+        // The first claim that is left in each span, and the span's last expiry in that order.
         let mut heads = SmallVec::<[_; 4]>::new();
         for holding in self.account.holdings.iter().filter(|holding| self.may_pay(holding)) {
             for span in self.seizable(holding).into_iter().flatten() {
-                let end = *span.end();
-                heads.extend(
-                    self.claims.of(self.id, holding.asset, span).next().map(|it| (it, end)),
-                );
+                heads.extend(self.first_to_pay(holding, span));
             }
         }
         while !plan.is_complete() && (!budget.is_spent() || plan.seizures.is_empty()) {
@@ -99,16 +102,39 @@ impl AccountRef<'_> {
             let Some(first) = first else { break };
             let ((place, claimed), end) = heads[first];
             if self.add_to_plan(&mut plan, place, claimed) == Amount::ZERO {
-                break;
+                if !self.shared.has(Change::UNSURE) {
+                    break;
+                }
+                heads.remove(first);
+                continue;
             }
             budget.spend(1);
-            match (!plan.is_complete()).then(|| self.claims.after(place, end)).flatten() {
+            let next = || match self.is_sealed(place) {
+                true => self.claims.before(place, end),
+                false => self.claims.after(place, end),
+            };
+            match (!plan.is_complete()).then(next).flatten() {
                 Some(next) => heads[first].0 = next,
                 None => _ = heads.remove(first),
             }
         }
         plan.ends_a_breach = reason == SeizureReason::Breach && plan.is_complete();
         plan
+    }
+
+    /// Of the claims that expire within `span`, the earliest that is not sealed and the latest that
+    /// is. Each comes with the expiry at which those that follow it end.
+    pub(crate) fn first_to_pay(
+        &self,
+        holding: &Holding,
+        span: RangeInclusive<Height>,
+    ) -> impl Iterator<Item = ((Place, Amount), Height)> + use<> {
+        let ((start, end), below) = (span.into_inner(), holding.sealed_below());
+        let unsealed = self.claims.of(self.id, holding.asset, start.max(below)..=end).next();
+        let sealed = (start < below).then(|| {
+            self.claims.of(self.id, holding.asset, start..=end.min(Height(below.0 - 1))).next_back()
+        });
+        unsealed.zip(Some(end)).into_iter().chain(sealed.flatten().zip(Some(start)))
     }
 
     /// The expiries of a holding's claims that surely have time left, and of those that may have.
@@ -137,13 +163,21 @@ impl AccountRef<'_> {
         let link_is_dark = self.shared.links[place.ledger].is_dark();
         let waits = self.account.preferences().seize_first.is_some_and(|it| it != place.asset)
             && self.shared.links.stage(place.ledger, place.expiry) == wire::Stage::Backing;
-        Priority { price_in_doubt, link_is_dark, may_have_expired: life <= 0, waits, life }
+        let (is_sealed, may_have_expired) = (self.is_sealed(place), life <= 0);
+        let life = if is_sealed { -life } else { life };
+        Priority { price_in_doubt, is_sealed, link_is_dark, may_have_expired, waits, life }
     }
 
     /// Whether a holding has units that may pay.
     pub(crate) fn may_pay(&self, holding: &Holding) -> bool {
-        self.held_before_fall(self.asset(holding), Amount(1)) > Amount::ZERO
+        self.units_that_pay_first(self.asset(holding)) != Some(Amount::ZERO)
             || self.left_for_added_units(holding.asset) > Usd::ZERO
+    }
+
+    /// How many units of `asset` may pay any debt, if it has added some that no report vouches for.
+    fn units_that_pay_first(&self, asset: &AssetState) -> Option<Amount> {
+        self.before_fall(asset)
+            .filter(|_| asset.pricing.in_doubt() || self.shared.has(Change::UNSURE))
     }
 
     /// Plans to take up to `most` of the claim at `place`, and returns how much.
@@ -152,9 +186,7 @@ impl AccountRef<'_> {
         let (asset, lien) = (place.asset, place.lien());
         let listed = &self.shared.listings[asset];
         let mut is_fallen = false;
-        if listed.pricing.in_doubt()
-            && let Some(held) = self.before_fall(listed)
-        {
+        if let Some(held) = self.units_that_pay_first(listed) {
             let planned = plan.seizures.iter().filter(|(_, it)| it.asset == asset);
             match held - held.min(planned.map(|(_, it)| it.amount).sum()) {
                 Amount::ZERO => is_fallen = true,
@@ -163,7 +195,8 @@ impl AccountRef<'_> {
         }
         if is_fallen {
             owed = owed.min(self.left_for_added_units(asset) - plan.fallen);
-            if owed <= Usd::ZERO {
+            // A call or a payment is asked for, and can wait for a report.
+            if owed <= Usd::ZERO || matches!(reason, SeizureReason::PoolShort | SeizureReason::Chosen) {
                 return Amount::ZERO;
             }
         }
@@ -293,12 +326,13 @@ impl AccountMut<'_> {
                 false => owner.reverse_seizure(context, treasury, &seizure),
             }
         };
-        // Its cash has counted since it was issued, unless its lien may have expired. So most results
+        // Its cash has counted since it was issued, unless its lien has lapsed. So most results
         // change no standing, and valuing the account would be most of their cost.
         let phase =
             self.shared.links.phase(place.expiry, self.shared.links.bound(place.ledger).upper);
         let may_empty = self.account.positions().is_empty();
-        match executed && phase == Phase::Backing && !may_empty {
+        let has_counted = phase == Phase::Backing && !self.read().was_sealed_for(place, &seizure);
+        match executed && has_counted && !may_empty {
             true => settle(&mut self.neutral()),
             false => self.change(settle),
         }
@@ -314,20 +348,7 @@ impl Changing<'_> {
             let now = self.shared.now;
             self.account.breaches.note_payment(now);
         }
-        // Only a last seizure holds units, and it takes one claim at a time.
-        if let [(_, first), (_, second)] = plan.seizures[..]
-            && second.reason == SeizureReason::Held
-        {
-            let held = HeldSeizure {
-                id: second.id,
-                account: self.account.key,
-                asset: second.asset,
-                amount: second.amount,
-                paid: first.amount,
-                raised: first.value,
-            };
-            treasury.post(second.asset, Entry::Held(Box::new(held)));
-        }
+        self.await_prices(treasury, &plan.seizures);
     }
 
     fn issue_seizure(
@@ -348,6 +369,9 @@ impl Changing<'_> {
         }
         context.emit(Event::Seizure { account, seizure, figures });
         self.add_seizures(treasury, place, &[seizure]);
+        if self.read().is_sealed(place) {
+            self.note_sealed_seizure(place, &seizure);
+        }
         self.cut_claim(context, treasury, place, amount, ClaimChange::Seized);
         self.move_cash(context, value, CashReason::Seizure { seizure: number });
         self.count_seizure_in_sweep(&seizure);
@@ -364,5 +388,6 @@ impl Changing<'_> {
         let reason = CashReason::LateSeizure { seizure: seizure.id };
         self.move_cash(context, -seizure.value, reason);
         treasury.post(seizure.asset, Entry::Late(Box::new(*seizure)));
+        self.stop_awaiting_price(treasury, seizure.id);
     }
 }

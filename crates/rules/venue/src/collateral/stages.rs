@@ -137,6 +137,9 @@ impl AccountRef<'_> {
             tallies[to] += sum;
         }
         holding.set_tallies(tallies);
+        if let Some(seal) = holding.seal_mut() {
+            seal.restage(old, new);
+        }
         holding.staged_at = upper;
         let claim = self.claims.of(self.id, asset, ..).next().map(|(place, _)| place.expiry);
         let seizure =

@@ -4,8 +4,9 @@
 //! unrealised gain. While it surely has one, positions are closed until its margin to free is used up.
 
 use ledger::Context;
-use wire::{Amount, ClaimChange, MICRO, MarketId, Size, Usd};
+use wire::{Amount, Change, ClaimChange, MICRO, MarketId, Size, Usd};
 
+use super::liquidation::Need;
 use crate::budget::Budget;
 use crate::math::{magnitude, mul_div_ceil, mul_div_floor};
 use crate::scopes::{AccountRef, Custody};
@@ -60,6 +61,31 @@ impl AccountRef<'_> {
         Size((lots * lot) as i64)
     }
 
+    /// Whether its lapsed claims have paid for all that rests on them, and are now to be sealed.
+    pub(super) fn has_served_lapse(&self, standing: &Standing) -> bool {
+        let permits = self.shared.permits();
+        let has_open_position = || {
+            self.account.positions().nets().any(|it| self.shared.listings[it.market].is_open())
+        };
+        // A liquidation that may wait for the book has equity without the lapsed claims.
+        let must_close = || match self.need_after_seizing(standing) {
+            Some(Need::Close(..)) => true,
+            Some(Need::Liquidate { lapsed }) => {
+                (lapsed || standing.is_deep(standing.excused_equity())) && has_open_position()
+            }
+            _ => false,
+        };
+        standing.has_lapsed
+            && self.shared.has(Change::SEALED)
+            && self.account.holdings.iter().any(|it| self.awaits_seal(it))
+            && self.shared.pause.is_none()
+            && permits.close_by_force
+            && permits.act_on_lapses
+            && !self.waits_for_a_price()
+            && !must_close()
+            && !self.has_unsealed_seizure_due(standing)
+    }
+
     /// Whether an account that needs nothing closed has lapsed claims that it can do without.
     pub(super) fn can_drop_lapsed(&self, standing: &Standing) -> bool {
         let is_droppable =
@@ -68,7 +94,7 @@ impl AccountRef<'_> {
             return false;
         }
         let sound = match self.account.positions().is_empty() {
-            _ if standing.owes() > Usd::ZERO => false,
+            _ if standing.balance < standing.provisional => false,
             true => standing.equity() >= Usd::ZERO,
             false => !standing.is_unsure() || standing.worse_gap() <= Usd::ZERO,
         };

@@ -1,7 +1,11 @@
-//! The last seizure. A lien expires without the venue's consent, so half-way through its window a
-//! lapsed claim also pays for all that is still unsure. The proceeds are its owner's cash.
+//! The last seizure. A lien expires without the venue's consent, so as a claim lapses it also pays
+//! for all that is still unsure, while the seizure has a whole window to land. The proceeds are its
+//! owner's cash. A grace puts that off for up to half a window.
 
-use wire::{Amount, Doubt, Price, Priced, SeizureReason, Usd};
+use std::ops::RangeInclusive;
+
+use smallvec::SmallVec;
+use wire::{Amount, Change, Doubt, Height, Price, Priced, SeizureReason, Usd};
 
 use crate::collateral::seizure::Plan;
 use crate::math::{value_floor, worth_floor};
@@ -10,11 +14,20 @@ use crate::standing::Standing;
 use crate::state::claims::Place;
 use crate::state::holding::Holding;
 use crate::state::links::Phase;
+use crate::state::permits::Excuse;
 use crate::state::pricing::Pricing;
 use crate::state::stake::NetPosition;
 
 /// How a claim that gives credit is valued.
 type Valuation = fn(&Pricing) -> Price;
+
+/// A claim that may make a last seizure.
+#[derive(Clone, Copy)]
+struct Payer<'a> {
+    holding: &'a Holding,
+    place: Place,
+    claimed: Amount,
+}
 
 /// The cash that an account lacks. A negative sum is cash to spare.
 #[derive(Clone, Copy)]
@@ -41,33 +54,50 @@ impl AccountRef<'_> {
         if !standing.has_lapsed {
             return None;
         }
-        let holdings = &self.account.holdings;
-        holdings.iter().find_map(|holding| self.half_way_claims(holding).next())?;
-        if self.waits_for_a_price() {
+        self.last_payers().into_iter().find_map(|it| self.last_seizure_from(standing, it))
+    }
+
+    /// Whether a claim that is not sealed has yet to make a last seizure.
+    pub(super) fn has_unsealed_seizure_due(&self, standing: &Standing) -> bool {
+        let mut unsealed = self.last_payers().into_iter().filter(|it| !self.is_sealed(it.place));
+        unsealed.any(|it| self.last_seizure_from(standing, it).is_some())
+    }
+
+    /// The claims that could make the next last seizure, in their order.
+    fn last_payers(&self) -> SmallVec<[Payer<'_>; 2]> {
+        let mut payers = SmallVec::<[_; 2]>::new();
+        for holding in self.account.holdings.iter() {
+            let claims = self.last_expiries(holding).map(|it| self.first_to_pay(holding, it));
+            let claims = claims.into_iter().flatten().filter(|_| self.may_pay(holding));
+            payers.extend(claims.map(|((place, claimed), _)| Payer { holding, place, claimed }));
+        }
+        if !payers.is_empty() && self.waits_for_a_price() {
+            payers.clear();
+        }
+        let turn = |it: &Payer| {
+            (self.is_in_doubt(it.holding), self.is_sealed(it.place), self.link(it.holding).is_dark())
+        };
+        payers.sort_by_key(turn);
+        if !self.shared.has(Change::COVER) {
+            payers.dedup_by_key(|it| turn(it));
+        }
+        payers
+    }
+
+    fn last_seizure_from(&self, standing: &Standing, payer: Payer) -> Option<Plan> {
+        let Payer { holding, place, claimed } = payer;
+        let in_doubt = self.is_in_doubt(holding);
+        // Turning a sure claim into cash risks nothing, so the others count their least.
+        let value: Valuation = if in_doubt { Pricing::reported_low } else { Pricing::low };
+        let lack = match in_doubt {
+            false => self.lack(standing, value),
+            true => self.left_for_claims_in_doubt(standing, place, value),
+        };
+        let lack = lack.plus(self.cash_to_replace(payer));
+        let owed = |units| lack.without(self.credit_taken(holding, place, units, value));
+        if owed(Amount::ZERO) <= Usd::ZERO {
             return None;
         }
-        let maybe_late =
-            holdings.iter().filter(|it| self.link(it).is_dark()).map(Holding::seized_value);
-        let maybe_late: Usd = maybe_late.sum();
-        let turns = [(false, false), (false, true), (true, false), (true, true)];
-        turns.into_iter().find_map(|turn @ (in_doubt, dark)| {
-            let has_turn = |it: &&Holding| {
-                (self.is_in_doubt(it), self.link(it).is_dark()) == turn && self.may_pay(it)
-            };
-            let (holding, (place, claimed)) = (holdings.iter().filter(has_turn))
-                .find_map(|it| Some((it, self.half_way_claims(it).next()?)))?;
-            // Turning a sure claim into cash risks nothing, so the others count their least.
-            let value: Valuation = if in_doubt { Pricing::reported_low } else { Pricing::low };
-            let lack = match in_doubt {
-                false => self.lack(standing, value),
-                true => self.left_for_claims_in_doubt(standing, value),
-            };
-            // A seizure on a dark link is itself unconfirmed, so it cannot stand in for another.
-            let lack = if dark { lack } else { lack.plus(maybe_late) };
-            let owed = |units| lack.without(self.credit_taken(holding, place, units, value));
-            if owed(Amount::ZERO) <= Usd::ZERO {
-                return None;
-            }
             let is_enough = |units| self.shared.listings[place.asset].fetch(units) >= owed(units);
             let units = match owed(claimed) > owed(Amount::ZERO) {
                 true => fewest_units(claimed, is_enough),
@@ -84,8 +114,32 @@ impl AccountRef<'_> {
             {
                 held.amount = claimed - paid;
             }
-            (paid > Amount::ZERO).then_some(plan)
-        })
+        (paid > Amount::ZERO).then_some(plan)
+    }
+
+    /// The cash from earlier seizures that may yet be taken back, and that `payer` must stand in for.
+    /// What it raises is surplus cash, which offsets this. So each link pays a debt at most once.
+    fn cash_to_replace(&self, Payer { holding, place, .. }: Payer) -> Usd {
+        let (link, may_have_expired) = (self.link(holding), self.shared.may_have_expired(place));
+        // A dark link may only be slow. But just after an outage, none has had time to answer.
+        let may_arrive = !link.is_dark()
+            || self.shared.has(Change::COVER) && !may_have_expired && link.excuses != Excuse::All;
+        // Whatever rests on a claim must be paid before it is sealed.
+        let is_relied_on =
+            self.shared.has(Change::SEALED) && !self.is_sealed(place) && !may_have_expired;
+        let maybe_late = |it: &Holding| {
+            let is_elsewhere = self.asset(it).terms.ledger != place.ledger;
+            match may_arrive && is_elsewhere && self.link(it).is_dark() {
+                true => it.seized_value(),
+                false if is_relied_on => self.unreliable_cash(it),
+                false => Usd::ZERO,
+            }
+        };
+        let sales = self.provisional_sales().filter(|_| !self.is_in_doubt(holding));
+        let provisional = sales.map(|(asset, sale)| {
+            (sale.raised - self.account.holding(asset).map_or(Usd::ZERO, maybe_late)).max(Usd::ZERO)
+        });
+        self.account.holdings.iter().map(maybe_late).chain(provisional).sum()
     }
 
     fn is_in_doubt(&self, holding: &Holding) -> bool {
@@ -94,7 +148,7 @@ impl AccountRef<'_> {
 
     /// Whether an outage has left it waiting for a report, which would not end a halt or clear a
     /// suspect price. A short outage renews the wait for each price, though not the wait for all.
-    fn waits_for_a_price(&self) -> bool {
+    pub(super) fn waits_for_a_price(&self) -> bool {
         let marks = self.account.positions().nets().map(|it| Priced::Market { market: it.market });
         let held = self.account.holdings.iter().filter(|it| it.live() + it.lapsed() > Amount::ZERO);
         marks.chain(held.map(|it| Priced::Asset { asset: it.asset })).any(|of| {
@@ -109,29 +163,35 @@ impl AccountRef<'_> {
 
     /// A claim in doubt is bought at a price that may be far too high. So it pays only what the
     /// other claims will not, and no margin unless used credit has lapsed.
-    fn left_for_claims_in_doubt(&self, standing: &Standing, value: Valuation) -> Lack {
-        let fetch = |claimed: fn(&Holding) -> Amount| -> Usd {
-            let holdings = self.account.holdings.iter();
-            let sure = holdings.filter(|it| !self.is_in_doubt(it) && !self.link(it).is_dark());
-            sure.map(|it| self.asset(it).fetch(claimed(it))).sum()
-        };
-        let lapsed = fetch(|it| it[Phase::Lapsed].claimed);
-        match self.unexcused_margin_to_free() > Usd::ZERO {
-            true => self.lack(standing, value).plus(-lapsed),
-            false => Lack { debt: -standing.balance - lapsed - fetch(Holding::live), margin: None },
+    fn left_for_claims_in_doubt(&self, standing: &Standing, payer: Place, value: Valuation) -> Lack {
+        let pays_last = self.shared.has(Change::UNSURE);
+        let [mut lapsed, mut live] = [Usd::ZERO; 2];
+        let holdings = self.account.holdings.iter();
+        for holding in holdings.filter(|it| !self.is_in_doubt(it) && !self.link(it).is_dark()) {
+            let (asset, mut units) = (self.asset(holding), holding[Phase::Lapsed].claimed);
+            if !self.is_sealed(payer) {
+                units = units.min(holding.lapsed() - self.sealed_claims(holding));
+            }
+            let sound = |units| if pays_last { self.vouched_for(asset, units) } else { units };
+            lapsed += asset.fetch(sound(units));
+            live += asset.fetch(sound(units + holding.live()) - sound(units));
         }
+        let (debt, margin) = match self.unexcused_margin_to_free() > Usd::ZERO {
+            true if !pays_last => return self.lack(standing, value).plus(-lapsed),
+            true => (-standing.balance - live, self.margin_to_keep(standing, value)),
+            false => (-standing.balance - live, None),
+        };
+        Lack { debt, margin }.plus(-lapsed)
     }
 
-    /// The claims that may have only half a window left, and are not known to have expired.
-    fn half_way_claims(&self, holding: &Holding) -> impl Iterator<Item = (Place, Amount)> {
-        let asset = self.asset(holding);
-        let upper = asset.pricing.known_price().and(self.shared.links.estimate(asset.terms.ledger));
-        let first = self.shared.links.seen(asset.terms.ledger).plus(1);
-        let expiries =
-            upper.map(|upper| first..=upper.plus(self.shared.links.protocol.window() / 2));
-        expiries
-            .into_iter()
-            .flat_map(move |expiries| self.claims.of(self.id, holding.asset, expiries))
+    /// The expiries of the claims whose last seizure is due, and that are not known to have expired.
+    fn last_expiries(&self, holding: &Holding) -> Option<RangeInclusive<Height>> {
+        let (asset, links) = (self.asset(holding), &self.shared.links);
+        let upper = asset.pricing.known_price().and(links.estimate(asset.terms.ledger))?;
+        let is_due_at_lapse =
+            self.shared.has(Change::SEALED) && self.link(holding).excuses == Excuse::Nothing;
+        let lead = links.protocol.window() / if is_due_at_lapse { 1 } else { 2 };
+        Some(links.seen(asset.terms.ledger).plus(1)..=upper.plus(lead))
     }
 
     fn margin_to_keep(&self, standing: &Standing, value: Valuation) -> Option<Usd> {

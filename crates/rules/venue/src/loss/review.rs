@@ -344,6 +344,9 @@ impl AccountMut<'_> {
             Some(_) => self.note(|queues, id| queues.trouble.closing.add(id)),
             None => {}
         }
+        if self.read().has_served_lapse(&standing) {
+            self.seal_after_sweep();
+        }
     }
 }
 
@@ -355,8 +358,8 @@ fn arm(watch: &Watch, id: AccountId, account: &Account, standing: &Standing) {
         standing.exposure.notional + at_level(standing.exposure.maintenance) + standing.fetch;
     for line in [Threshold::Breach, Threshold::Bankruptcy] {
         // A price that turns old takes all of that, and so may the first report of a small fall.
-        let slack =
-            slack(id, account, standing, line).map(|it| it - rounding - standing.added_solvency());
+        let may_go = standing.added_solvency() + standing.may_turn_unreliable;
+        let slack = slack(id, account, standing, line).map(|it| it - rounding - may_go);
         watch.arm(id, line, slack, gross + rounding);
     }
 }
@@ -368,7 +371,7 @@ fn slack(id: AccountId, account: &Account, standing: &Standing, line: Threshold)
         _ if id == FUND || !account.follows_prices() => None,
         Threshold::Bankruptcy if account.bankrupt || account.bad_debt.is_certain() => Some(Usd(-1)),
         // No price can hurt an account that has no positions and owes nothing.
-        _ if account.positions().is_empty() && standing.balance >= standing.overdue => None,
+        _ if account.positions().is_empty() && standing.balance >= standing.overdue + standing.provisional => None,
         Threshold::Bankruptcy => Some(standing.solvency()),
         Threshold::Breach if account.breached => None,
         Threshold::Breach => {

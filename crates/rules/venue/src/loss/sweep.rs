@@ -58,7 +58,8 @@ pub(crate) struct Swept {
     /// The bankrupt accounts that have something to close, by how far they get, and the reverse.
     queue: Sorted<(i128, AccountId)>,
     reach: PerAccount<i128>,
-    /// The debtors that gain by this move. Their debts count at the anchors until it ends.
+    /// The debtors that gain by this move. Their debts count at the anchors until it ends. Accounts
+    /// whose claims are to be sealed wait here too.
     pub(super) recovering: Sorted<AccountId>,
     /// The accounts that are bankrupt unless their added units get a price that is awaited.
     awaiting: Sorted<AccountId>,
@@ -216,6 +217,14 @@ impl AccountMut<'_> {
             }
             queues.swept.place(id, reach);
         });
+    }
+
+    /// A sweep may yet close the account at the anchors, where a loss may rest on its lapsed claims.
+    pub(super) fn seal_after_sweep(&mut self) {
+        match self.shared.current_move.has_begun {
+            true => self.note(|queues, id| queues.swept.recovering.add(id)),
+            false => self.seal_lapsed(),
+        }
     }
 
     pub(crate) fn note_lock_in_sweep(&mut self) {

@@ -5,12 +5,13 @@
 
 use std::ops::{Range, RangeBounds};
 
-use wire::{Amount, AssetId, Height, Key, Seizure, SeizureId, Stamp};
+use wire::{Amount, AssetId, Height, HeldSeizure, Key, Seizure, SeizureId, Stamp};
 
 use super::account::AccountId;
 use super::before_fall::BeforeFalls;
 use super::claims::{Claimed, Place};
 use super::holding::Tally;
+use super::provisional::Provisional;
 use super::stripes::Stripe;
 use super::sums::Sums;
 
@@ -38,6 +39,8 @@ pub(crate) struct Rare {
     pub before_falls: BeforeFalls,
     #[borsh(skip)]
     pub(super) sums: Sums,
+    #[borsh(skip)]
+    pub provisional: Provisional,
 }
 
 /// A change to one account's part of [`Rare`].
@@ -46,6 +49,8 @@ pub(crate) enum Amendment {
     Sum { place: Place, added: Tally, removed: Tally },
     LockAfterFall { asset: AssetId, owner: Key, units: Amount, now: Stamp },
     SeizureAfterFall { asset: AssetId, owner: Key, amount: Amount },
+    AwaitPrice(HeldSeizure),
+    StopAwaitingPrice(SeizureId),
 }
 
 #[derive(Clone, Copy)]
@@ -66,6 +71,8 @@ impl Rare {
             Amendment::SeizureAfterFall { asset, owner, amount } => {
                 self.before_falls.note_seizure(asset, owner, amount);
             }
+            Amendment::AwaitPrice(seizure) => self.provisional.insert(seizure),
+            Amendment::StopAwaitingPrice(id) => self.provisional.remove(id),
         }
     }
 }
@@ -105,7 +112,7 @@ impl dyn ClaimRows + '_ {
         account: AccountId,
         asset: AssetId,
         expiries: impl RangeBounds<Height>,
-    ) -> impl Iterator<Item = (Place, Amount)> {
+    ) -> impl DoubleEndedIterator<Item = (Place, Amount)> {
         let (first, last) = Place::span(account, asset, expiries);
         Stripe::range(self.claimed(account), first..=last)
             .map(|(place, claimed)| (place, claimed.amount))
@@ -116,6 +123,13 @@ impl dyn ClaimRows + '_ {
         let (_, last) = Place::span(place.account, place.asset, ..=by);
         let mut claims = Stripe::range(self.claimed(place.account), place..=last);
         claims.find(|it| it.0 > place).map(|(place, claimed)| (place, claimed.amount))
+    }
+
+    /// The claim that precedes the one at `place` in its account and asset, if that expires `from` a height.
+    pub fn before(&self, place: Place, from: Height) -> Option<(Place, Amount)> {
+        let (first, _) = Place::span(place.account, place.asset, from..);
+        let mut claims = Stripe::range(self.claimed(place.account), first..=place);
+        claims.rfind(|it| it.0 < place).map(|(place, claimed)| (place, claimed.amount))
     }
 
     pub fn seizures_of(

@@ -1,4 +1,4 @@
-//! The seized units of one asset that are held for their owners. See `collateral/held.rs`.
+//! The seizures of one asset that wait for its price, and the units that they hold. See `collateral/held.rs`.
 
 use std::ops::Bound::{Excluded, Unbounded};
 
@@ -27,38 +27,50 @@ impl Seizures {
         self.by_id.insert(seizure.id, seizure);
     }
 
-    fn remove(&mut self, id: SeizureId) -> HeldSeizure {
-        let seizure = self.by_id.remove(&id).expect("each held seizure has a record");
+    fn remove(&mut self, id: SeizureId) -> Option<HeldSeizure> {
+        let seizure = *self.by_id.get(&id)?;
+        self.by_id.remove(&id);
         self.total -= seizure.amount;
-        seizure
+        Some(seizure)
     }
 }
 
 impl Held {
     /// Records a seizure that has just been issued.
     pub fn add(&mut self, seizure: HeldSeizure) {
-        *self.by_owner.entry(seizure.account).or_default() += seizure.amount;
+        if seizure.amount > Amount::ZERO {
+            *self.by_owner.entry(seizure.account).or_default() += seizure.amount;
+        }
         self.in_flight.insert(seizure);
     }
 
+    /// Most seizures have no record, and then this does nothing.
     pub fn confirm(&mut self, id: SeizureId) {
-        self.pooled.insert(self.in_flight.remove(id));
+        if let Some(seizure) = self.in_flight.remove(id) {
+            self.pooled.insert(seizure);
+        }
     }
 
-    pub fn cancel(&mut self, id: SeizureId) {
-        let seizure = self.in_flight.remove(id);
-        self.take_from_owner(&seizure);
+    pub fn remove(&mut self, id: SeizureId) {
+        if let Some(seizure) = self.in_flight.remove(id).or_else(|| self.pooled.remove(id)) {
+            self.take_from_owner(&seizure);
+        }
+    }
+
+    /// Replaces a record with one that holds the same units.
+    pub fn revise(&mut self, seizure: HeldSeizure) {
+        for list in [&mut self.in_flight, &mut self.pooled] {
+            list.by_id.entry(seizure.id).and_modify(|it| *it = seizure);
+        }
     }
 
     pub fn has_pooled(&self) -> bool {
         !self.pooled.by_id.is_empty()
     }
 
-    /// Removes the oldest of the seizures that have reached the pool.
-    pub fn pop_pooled(&mut self) -> Option<HeldSeizure> {
-        let seizure = self.pooled.remove(self.pooled.by_id.get_min()?.0);
-        self.take_from_owner(&seizure);
-        Some(seizure)
+    /// The seizures that have reached the pool, oldest first.
+    pub fn pooled(&self) -> impl Iterator<Item = HeldSeizure> {
+        self.pooled.by_id.values().copied()
     }
 
     fn take_from_owner(&mut self, seizure: &HeldSeizure) {

@@ -1,5 +1,6 @@
 //! An account's claims and unconfirmed seizures in one asset, totalled by phase.
 
+use std::io;
 use std::ops::{AddAssign, Index, SubAssign};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -7,6 +8,7 @@ use wire::{Amount, AssetId, Height, Seizure, Usd};
 
 use super::collections::Inline;
 use super::links::{Links, Phase};
+use super::seal::Seal;
 
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Tally {
@@ -25,11 +27,39 @@ pub(crate) struct Holding {
     pub soonest: Height,
     backing: Tally,
     /// The tallies of the later phases, unless all are empty, as they nearly always are.
-    later: Option<Box<[Tally; 3]>>,
+    #[borsh(serialize_with = "write_later", deserialize_with = "read_later")]
+    later: Option<Box<Later>>,
     /// The room under the asset's cap that is kept for it. It is never more than its claims.
     pub reserve: Amount,
     /// The part of its claims that no position or withdrawal has come to rest on.
     pub unused: Amount,
+}
+
+#[derive(Clone, Default)]
+struct Later {
+    tallies: [Tally; 3],
+    seal: Seal,
+}
+
+/// Without a seal it is written as an optional list of tallies, which is the layout of version 4.
+fn write_later<W: io::Write>(later: &Option<Box<Later>>, writer: &mut W) -> io::Result<()> {
+    match later.as_deref() {
+        None => 0_u8.serialize(writer),
+        Some(Later { tallies, seal }) if *seal == Seal::default() => {
+            (1_u8, tallies).serialize(writer)
+        }
+        Some(Later { tallies, seal }) => (2_u8, tallies, seal).serialize(writer),
+    }
+}
+
+fn read_later<R: io::Read>(reader: &mut R) -> io::Result<Option<Box<Later>>> {
+    let (tallies, seal) = match u8::deserialize_reader(reader)? {
+        0 => return Ok(None),
+        1 => (BorshDeserialize::deserialize_reader(reader)?, Seal::default()),
+        2 => BorshDeserialize::deserialize_reader(reader)?,
+        _ => return Err(io::Error::new(io::ErrorKind::InvalidData, "a holding has no such form")),
+    };
+    Ok(Some(Box::new(Later { tallies, seal })))
 }
 
 /// An account's holdings, in order of asset. Most accounts have one or two.
@@ -75,13 +105,42 @@ impl Holding {
 
     /// In order of phase.
     pub fn tallies(&self) -> [Tally; 4] {
-        let [expiring, lapsed, overdue] = self.later.as_deref().copied().unwrap_or_default();
+        let [expiring, lapsed, overdue] = self.later.as_ref().map(|it| it.tallies).unwrap_or_default();
         [self.backing, expiring, lapsed, overdue]
     }
 
     pub fn set_tallies(&mut self, [backing, later @ ..]: [Tally; 4]) {
         self.backing = backing;
-        self.later = (later != [Tally::default(); 3]).then(|| Box::new(later));
+        match later == [Tally::default(); 3] {
+            true => self.later = None,
+            false => self.later.get_or_insert_default().tallies = later,
+        }
+    }
+
+    /// There is none while all its liens back new risk.
+    pub fn seal(&self) -> Option<&Seal> {
+        self.later.as_ref().map(|it| &it.seal)
+    }
+
+    pub fn seal_mut(&mut self) -> Option<&mut Seal> {
+        self.later.as_mut().map(|it| &mut it.seal)
+    }
+
+    /// Its claims that expire below this height are sealed.
+    pub fn sealed_below(&self) -> Height {
+        self.seal().map_or(Height(0), |it| it.below)
+    }
+
+    /// The unconfirmed cash from sealed claims whose liens cannot have expired yet.
+    #[inline]
+    pub fn sealed_cash(&self) -> Usd {
+        self.seal().map_or(Usd::ZERO, |it| it.cash - it.overdue_cash)
+    }
+
+    /// Whether any of its liens is past backing new risk.
+    #[inline]
+    pub fn is_ageing(&self) -> bool {
+        self.later.is_some()
     }
 
     /// Whether its link has never had a fresh echo.
@@ -101,7 +160,7 @@ impl Holding {
     }
 
     pub fn seized_value(&self) -> Usd {
-        let later = self.later.iter().flat_map(|later| later.iter());
+        let later = self.later.iter().flat_map(|later| &later.tallies);
         later.fold(self.backing.seized_value, |sum, tally| sum + tally.seized_value)
     }
 
@@ -147,7 +206,7 @@ impl Index<Phase> for Holding {
     fn index(&self, phase: Phase) -> &Tally {
         match (phase, &self.later) {
             (Phase::Backing, _) => &self.backing,
-            (_, Some(later)) => &later[phase as usize - 1],
+            (_, Some(later)) => &later.tallies[phase as usize - 1],
             (_, None) => {
                 &Tally { claimed: Amount::ZERO, seized: Amount::ZERO, seized_value: Usd::ZERO }
             }
