@@ -103,6 +103,8 @@ checks! {
     Overcharged = P4 "overcharged",
     /// A debt was not seized in a breach, at a settlement or for a short pool.
     MissedSeizure = P4 "missed_seizure",
+    /// A debt rested on a lien with less than a seizure window left, and its seizure was late.
+    BadDebt = P4 "bad_debt",
     /// An account was left in breach, though it could be closed.
     MissedLiquidation = P4 "missed_liquidation",
     /// Collateral behind a stale link backed new risk, a release or a payout.

@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
 use super::claim_set::ClaimSet;
+use super::seals::Losses;
 use super::sums::KeptSums;
 use crate::wide::{Wide, ZERO, wide};
 
@@ -18,6 +19,7 @@ pub static EMPTY: Book = Book {
     seizures: vec![],
     changed_in: 0,
     locked_at: Stamp(0),
+    losses: Losses { since_block: 0, total: ZERO },
 };
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -35,6 +37,8 @@ pub struct Book {
     /// When a lock last added to its claims, if the audit saw that.
     #[borsh(skip)]
     pub locked_at: Stamp,
+    #[borsh(skip)]
+    pub losses: Losses,
 }
 
 /// A position and the resting orders in its market.
@@ -117,6 +121,12 @@ impl Book {
 
     pub fn claim(&self, lien: LienId) -> Option<Held> {
         self.claims.get(lien)
+    }
+
+    /// All that it claims of an asset.
+    pub fn units(&self, asset: AssetId) -> Amount {
+        let claims = self.claims.iter().filter(|it| it.asset == asset);
+        Amount(claims.fold(0, |sum: u64, it| sum.saturating_add(it.amount.0)))
     }
 
     /// How many micro-dollars the venue's rounding, term by term, may differ from the model's.

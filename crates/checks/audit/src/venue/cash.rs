@@ -74,6 +74,9 @@ impl Venue {
             }
         }
         self.book_mut(account).cash += change;
+        if matches!(reason, CashReason::WriteDown | CashReason::Restated { .. }) {
+            self.note_loss(account, -change);
+        }
         self.compare_cash(account, cash, out);
         self.forget_if_empty(account);
     }

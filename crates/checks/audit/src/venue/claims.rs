@@ -55,6 +55,10 @@ impl Venue {
         self.watch.announce(before, claim, change);
         if change == ClaimChange::Locked && amount > Amount::ZERO {
             self.note_lock_in_doubt(account, claim.asset);
+            self.note_unreported_lock(account, claim.asset);
+        }
+        if matches!(change, ClaimChange::WrittenOff | ClaimChange::Lost) {
+            self.note_lost_claim(account, &claim.into(), amount);
         }
         let book = self.accounts.entry(account).or_default();
         book.claims.set(claim.into());

@@ -25,6 +25,13 @@ pub struct Falls {
     awaited_until: BTreeMap<AssetId, Stamp>,
 }
 
+impl Falls {
+    pub fn may_have_locked_since_a_report(&self, book: &Book) -> bool {
+        book.locked_at >= self.oldest_price
+            || self.followed_from.is_none_or(|first| first > self.oldest_price)
+    }
+}
+
 impl Venue {
     /// Ends a block.
     pub(super) fn note_oldest_price(&mut self) {
@@ -41,10 +48,8 @@ impl Venue {
         if !self.is_v4() || doubt.is_none() || self.doubts.of(of).is_some() {
             return;
         }
-        let Falls { followed_from, oldest_price, .. } = self.falls;
-        let saw_all = followed_from.is_some_and(|first| first <= oldest_price);
         for (account, book) in &mut self.accounts {
-            if (book.locked_at >= oldest_price || !saw_all)
+            if self.falls.may_have_locked_since_a_report(book)
                 && book.claims.iter().any(|it| it.asset == asset)
             {
                 book.locked_at = self.now.stamp;
@@ -87,11 +92,9 @@ impl Venue {
     /// Must be called before a lock adds to an account's claims.
     pub(super) fn note_lock_in_doubt(&mut self, account: Key, asset: AssetId) {
         if self.is_v3() && self.doubts.was_seen_to_begin(Priced::Asset { asset }) {
-            let claims = self.book(account).claims.iter().filter(|it| it.asset == asset);
             // A statement may only be putting units back.
-            let held = (self.block.restated.is_empty())
-                .then(|| claims.fold(0, |sum: u64, it| sum.saturating_add(it.amount.0)));
-            self.doubts.held_before.entry((asset, account)).or_insert(held.map(Amount));
+            let held = self.block.restated.is_empty().then(|| self.book(account).units(asset));
+            self.doubts.held_before.entry((asset, account)).or_insert(held);
         }
     }
 
@@ -135,10 +138,13 @@ impl Venue {
 
     /// The least solvency that an account may have without the units that it added during a doubt.
     fn solvency_before_adding(&self, account: Key) -> Wide {
-        let now = self.world.now();
-        let added = self.added_units(account, Lean::Maybe, |it| now.is_live(it));
-        now.solvency(self.book(account)).0
-            - added.map(|(asset, units)| self.world.fetches(asset, units)).sum::<Wide>()
+        self.world.now().solvency(self.book(account)).0 - self.fetch_of_added_units(account)
+    }
+
+    /// The most that those units would fetch.
+    pub(super) fn fetch_of_added_units(&self, account: Key) -> Wide {
+        let added = self.added_units(account, Lean::Maybe, |it| self.world.now().is_live(it));
+        added.map(|(asset, units)| self.world.fetches(asset, units)).sum()
     }
 
     /// The least and the most solvency that an account may have.
@@ -164,10 +170,12 @@ impl Venue {
         };
         let gives_credit = |it: &Held| now.counts(it.lien, it.expiry, Counting::Credit);
         let kept = self.added_units(account, Lean::Maybe, gives_credit).map(reported_fetch);
-        let lost = self.added_units(account, Lean::Surely, |_| true).map(least_fallen);
+        let is_unsealed = |it: &Held| !self.is_sealed(it, Lean::Surely);
+        let lost = self.added_units(account, Lean::Surely, is_unsealed).map(least_fallen);
         (
-            self.solvency_before_adding(account) + kept.sum::<Wide>(),
-            now.solvency(book).1 - lost.sum::<Wide>(),
+            self.solvency_before_adding(account) + kept.sum::<Wide>()
+                - self.unreliable(account, Lean::Maybe),
+            now.solvency(book).1 - lost.sum::<Wide>() - self.unreliable(account, Lean::Surely),
         )
     }
 

@@ -1,6 +1,9 @@
 //! Held units, from version 4. A seizure during a reported fall is followed by a second, of what
 //! more the first would need at the reported price. Those units are their owner's until the doubt
 //! ends. The venue then keeps what the accepted price requires, and sends the rest back.
+//!
+//! From version 5, every seizure at a price in doubt is provisional. Its cash frees nothing, and is
+//! corrected to what the units that are kept fetch at the accepted price.
 
 use std::collections::BTreeMap;
 
@@ -21,10 +24,31 @@ pub struct HeldSeizures {
     /// For each asset, the held units whose seizures are unconfirmed, and those in the pool.
     in_flight: BTreeMap<AssetId, Wide>,
     pooled: BTreeMap<AssetId, Wide>,
+    /// For each owner and asset, the units that its records have taken, and the cash that they raised.
+    sales: BTreeMap<(Key, AssetId), (Wide, Wide)>,
     idle_blocks: u64,
 }
 
 impl HeldSeizures {
+    /// Adds a record to its owner's sales, or with a `sign` of -1 takes it off.
+    fn count(&mut self, it: &HeldSeizure, sign: i128) {
+        let (units, raised) = self.sales.remove(&(it.account, it.asset)).unwrap_or_default();
+        let units = units + Wide(sign) * (wide(it.paid) + wide(it.amount));
+        if units > ZERO {
+            self.sales.insert((it.account, it.asset), (units, raised + Wide(sign) * wide(it.raised)));
+        }
+    }
+
+    fn insert(&mut self, it: HeldSeizure) {
+        self.remove(it.id);
+        self.count(&it, 1);
+        self.by_id.insert(it.id, it);
+    }
+
+    fn remove(&mut self, id: SeizureId) -> Option<HeldSeizure> {
+        self.by_id.remove(&id).inspect(|it| self.count(it, -1))
+    }
+
     pub fn pooled(&self, asset: AssetId) -> Wide {
         self.pooled.get(&asset).copied().unwrap_or(ZERO)
     }
@@ -32,6 +56,15 @@ impl HeldSeizures {
     pub fn total(&self, asset: AssetId) -> Wide {
         self.pooled(asset) + self.in_flight.get(&asset).copied().unwrap_or(ZERO)
     }
+}
+
+/// The next seizure among `later`, if it holds units of `lien`.
+fn held_next(lien: LienId, later: &[Event]) -> Option<&Seizure> {
+    let next = later.iter().find_map(|event| match event {
+        Event::Seizure { seizure, .. } => Some(seizure),
+        _ => None,
+    });
+    next.filter(|it| (it.lien, it.reason) == (lien, SeizureReason::Held))
 }
 
 impl Venue {
@@ -46,7 +79,36 @@ impl Venue {
             false => &mut self.held.pooled,
         };
         *totals.entry(it.asset).or_default() += wide(it.amount);
-        self.held.by_id.insert(it.id, it);
+        self.held.insert(it);
+    }
+
+    /// Records a seizure at a price in doubt, unless held units follow, whose record it shares.
+    pub(super) fn await_price(&mut self, account: Key, seizure: &Seizure, later: &[Event]) {
+        let Seizure { id, lien, asset, amount: paid, value: raised, .. } = *seizure;
+        if self.version.has(Change::REPRICED)
+            && self.doubts.of(Priced::Asset { asset }).is_some()
+            && held_next(lien, later).is_none()
+        {
+            self.hold(HeldSeizure { id, account, asset, amount: Amount::ZERO, paid, raised });
+        }
+    }
+
+    fn sales(&self, account: Key) -> impl Iterator<Item = (AssetId, (Wide, Wide))> {
+        let own = self.held.sales.range((account, AssetId(0))..=(account, AssetId(u16::MAX)));
+        own.filter(|_| self.version.has(Change::REPRICED)).map(|(key, sale)| (key.1, *sale))
+    }
+
+    pub(super) fn provisional_cash(&self, account: Key) -> Wide {
+        self.sales(account).map(|(_, (_, raised))| raised).sum()
+    }
+
+    /// What an account would be charged if its provisional seizures were settled now.
+    pub(super) fn provisional_loss(&self, account: Key) -> Wide {
+        let loss = |(asset, (units, raised)): (_, (Wide, Wide))| {
+            let units = Amount(units.0.try_into().unwrap_or(u64::MAX));
+            (raised - self.world.fetches(asset, units)).max(ZERO)
+        };
+        self.sales(account).map(loss).sum()
     }
 
     /// The units in a pool or on their way to it that are the venue's own.
@@ -93,16 +155,11 @@ impl Venue {
         let Some(reported) = self.reported_fall(asset).filter(|_| self.is_v4()) else { return };
         require!(
             out,
-            self.is_ending(claim),
+            self.is_ending(claim, Lean::Maybe),
             SeizedTooMuch,
             "{lien} was seized during a reported fall, before its last seizure was due"
         );
-        let next = later.iter().find_map(|event| match event {
-            Event::Seizure { seizure, .. } => Some(seizure),
-            _ => None,
-        });
-        let held = next.filter(|it| (it.lien, it.reason) == (lien, SeizureReason::Held));
-        let taken = wide(amount) + held.map_or(ZERO, |it| wide(it.amount));
+        let taken = wide(amount) + held_next(lien, later).map_or(ZERO, |it| wide(it.amount));
         let book = self.book(account);
         let claims = book.claims.iter().filter(|it| it.asset == asset);
         let claimed: Wide = claims.map(|it| wide(it.amount)).sum();
@@ -146,7 +203,19 @@ impl Venue {
 
     /// A late result leaves nothing to hold.
     pub(super) fn confirm_held(&mut self, id: SeizureId, executed: bool) {
-        if let Some(it) = self.held.by_id.remove(&id) {
+        let own = self.held.remove(id);
+        let next = self.held.by_id.get(&SeizureId(id.0.saturating_add(1))).copied();
+        if let Some(shared) = own.or(next).filter(|it| it.amount.min(it.paid) > Amount::ZERO)
+            && self.version.has(Change::REPRICED)
+            && !executed
+        {
+            // The other seizure of the two keeps its part.
+            self.held.insert(match shared.id == id {
+                true => HeldSeizure { id: SeizureId(id.0.saturating_sub(1)), amount: Amount::ZERO, ..shared },
+                false => HeldSeizure { paid: Amount::ZERO, raised: Usd::ZERO, ..shared },
+            });
+        }
+        if let Some(it) = own {
             *self.held.in_flight.entry(it.asset).or_default() -= wide(it.amount);
             if executed {
                 self.hold(it);
@@ -159,6 +228,7 @@ impl Venue {
         (account, id, asset): (Key, SeizureId, AssetId),
         kept: Amount,
         returned: Amount,
+        later: &[Event],
         out: &mut Findings,
     ) {
         self.held.idle_blocks = 0;
@@ -166,7 +236,7 @@ impl Venue {
             (it.account, it.asset, wide(it.amount)) == (account, asset, wide(kept) + wide(returned))
                 && !self.seized_from.contains_key(&id)
         };
-        let Some(it) = self.held.by_id.remove(&id).filter(is_right) else {
+        let Some(it) = self.held.remove(id).filter(is_right) else {
             return out.violate(
                 crate::Check::UnbackedPayout,
                 format_args!(
@@ -200,6 +270,34 @@ impl Venue {
         );
         self.stocks.of_mut(asset).add_to_pool(ZERO, wide(kept), self.now.stamp);
         self.block.returns.extend((returned > Amount::ZERO).then_some((account, asset, returned)));
+        if self.version.has(Change::REPRICED) && returned == Amount::ZERO {
+            self.check_repricing(&it, later, out);
+        }
+    }
+
+    /// The owner of a seizure that keeps all its units ends with what they fetch at the accepted price.
+    fn check_repricing(&mut self, it: &HeldSeizure, later: &[Event], out: &mut Findings) {
+        let HeldSeizure { id, account: owner, asset, amount, paid, raised } = *it;
+        let change = match later.first() {
+            Some(&Event::Cash { account, reason, change, .. })
+                if (account, reason) == (owner, CashReason::Restated { asset }) => wide(change),
+            _ => ZERO,
+        };
+        let (units, got) = (wide(paid) + wide(amount), wide(raised) + change);
+        let (price, lowest) = (self.world.scene.price(asset), self.lowest_reported(asset));
+        require!(
+            out,
+            self.units_to_raise(asset, got, price) <= units,
+            WrongLoss,
+            "{owner} keeps ${got} for the {units} of seizure {id}, whose price is {price}"
+        );
+        require!(
+            out,
+            self.units_to_raise(asset, got + Wide(1), lowest) >= units,
+            SeizedTooMuch,
+            "{owner} gets only ${got} for the {units} of seizure {id}, whose price is {price}"
+        );
+        self.expect_cash(owner, change);
     }
 
     /// Follows a payout that returns held units, and says whether it is one.
@@ -225,9 +323,11 @@ impl Venue {
                 format_args!("{amount} of asset {asset} was not sent back to {account}"),
             );
         }
-        let due = self.held.pooled.iter().find(|&(&asset, units)| {
-            *units > ZERO && self.doubts.of(Priced::Asset { asset }).is_none()
+        let due = self.held.by_id.values().find(|it| {
+            self.doubts.of(Priced::Asset { asset: it.asset }).is_none()
+                && !self.seized_from.contains_key(&it.id)
         });
+        let due = due.map(|it| (it.asset, wide(it.paid) + wide(it.amount)));
         let Some((asset, units)) = due.filter(|_| self.sweep.pause.is_none()) else {
             self.held.idle_blocks = 0;
             return;

@@ -9,7 +9,7 @@ use wire::*;
 use super::Venue;
 use super::account::{Book, Held};
 use super::links::Lean;
-use super::margin::Counting;
+use super::margin::{Counting, Valuer};
 use crate::Map;
 use crate::money::Executed;
 use crate::report::{Findings, require};
@@ -41,6 +41,16 @@ pub struct Lapses {
 }
 
 impl Watch {
+    /// Whether every lapse has been announced.
+    pub fn is_up_to_date(&self, now: Valuer) -> bool {
+        self.unannounced(now).is_none()
+    }
+
+    fn unannounced(&self, now: Valuer) -> Option<&(Height, LienId)> {
+        let mut earliest = self.credited.values().filter_map(BTreeSet::first);
+        earliest.find(|(expiry, lien)| now.stage(*lien, *expiry) == Stage::Lapsed)
+    }
+
     pub fn announce(&mut self, before: Option<Held>, claim: &Claim, change: ClaimChange) {
         if matches!(change, ClaimChange::Stage | ClaimChange::WrittenOff) {
             self.idle_blocks = 0;
@@ -130,9 +140,7 @@ impl Venue {
 
     /// Notices a claim that has lapsed by the bound, and that the venue goes on counting.
     pub(super) fn watch_lapses(&mut self, out: &mut Findings) {
-        let mut earliest = self.watch.credited.values().filter_map(BTreeSet::first);
-        let lapsed =
-            earliest.find(|(expiry, lien)| self.world.now().stage(*lien, *expiry) == Stage::Lapsed);
+        let lapsed = self.watch.unannounced(self.world.now());
         let Some(&(expiry, lien)) = lapsed.filter(|_| self.sweep.pause.is_none()) else {
             self.watch.idle_blocks = 0;
             return;
@@ -195,7 +203,7 @@ impl Venue {
     fn require_spare(&self, account: Key, lien: LienId, out: &mut Findings) {
         self.require_no_wait("the drop of a lapsed claim", out);
         let book = self.book(account);
-        let owed = -self.world.now().standing(book).balance();
+        let owed = self.provisional_cash(account) - self.world.now().standing(book).balance();
         let unconfirmed = self.unconfirmed_in_the_dark(book, Lean::Surely);
         require!(
             out,

@@ -34,6 +34,7 @@ mod prices;
 mod queue;
 mod repair;
 mod requests;
+mod seals;
 mod seizures;
 mod side_by_side;
 mod stops;
@@ -41,6 +42,7 @@ mod sums;
 mod sweep;
 mod trading;
 mod transfers;
+mod unreported;
 mod unused;
 mod views;
 mod write_down;
@@ -75,7 +77,9 @@ use self::patrol::Patrol;
 use self::prices::Reports;
 use self::repair::Repairs;
 use self::requests::Requests;
+use self::seals::Seals;
 use self::sweep::Sweep;
+use self::unreported::Unreported;
 use self::unused::Unused;
 use self::write_down::WriteDowns;
 use crate::money::Executed;
@@ -135,6 +139,10 @@ pub struct Venue {
     unused: Unused,
     #[borsh(skip)]
     falls: Falls,
+    #[borsh(skip)]
+    unreported: Unreported,
+    #[borsh(skip)]
+    seals: Seals,
     #[borsh(skip)]
     breaches: Breaches,
     /// A saved state has these after the rest of the model.
@@ -267,6 +275,8 @@ impl Venue {
             requests: Requests::founded(),
             unused: Unused::default(),
             falls: Falls::default(),
+            unreported: Unreported::default(),
+            seals: Seals::default(),
             breaches: Breaches::founded(),
             held: HeldSeizures::default(),
             preferences: Map::default(),
@@ -281,7 +291,9 @@ impl Venue {
         block: &Executed,
         out: &mut Findings,
     ) -> (Vec<(LedgerId, Message)>, Vec<SeizureCause>) {
+        self.note_overdue_reports(block.record.block.stamp);
         let passed = self.open(block, out);
+        self.unseal();
         self.fees.advance(self.now.stamp);
         let all = &block.record.effects.events;
         let mut events = all.iter().enumerate().peekable();
@@ -397,7 +409,7 @@ impl Venue {
                 self.issue_seizure(account, seizure, later, out)
             }
             Event::HeldSettled { account, seizure, asset, kept, returned } => {
-                self.settle_held((account, seizure, asset), kept, returned, out)
+                self.settle_held((account, seizure, asset), kept, returned, later, out)
             }
             Event::SeizureSettled { account, seizure, executed } => {
                 self.settle_seizure(account, seizure, executed, out)

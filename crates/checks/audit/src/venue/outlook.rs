@@ -87,6 +87,7 @@ impl Venue {
                 credit -= wide(value);
             }
         }
+        credit -= self.sealed_cash(book, lean.opposite());
         let in_doubt = book
             .positions()
             .filter(|it| self.is_in_doubt(Priced::Market { market: it.market }, lean));
@@ -114,6 +115,20 @@ impl Venue {
         let balance = then.standing(book).without_any_gain();
         self.world.now().standing(book).initial
             - then.cover(book, balance, Wide(i128::MAX), Counting::Credit)
+    }
+
+    /// The unconfirmed cash on dark links that the last seizure of `payer` stands in for. From version 5,
+    /// a claim on a dark link does so for the other links, while it may still be reached.
+    pub(super) fn covered_by(&self, book: &Book, payer: &Held, lean: Lean) -> Wide {
+        let (Held { lien, expiry, .. }, scene) = (*payer, &self.world.scene);
+        let is_slow = self.version.has(Change::COVER)
+            && !scene.may_have_expired(lien, expiry)
+            && (lean == Lean::Maybe || !self.may_be_in_grace());
+        let covers = is_slow || !self.is_dark(lien.ledger, lean.opposite());
+        let elsewhere = book.seizures.iter().map(|(it, _)| it).filter(|it| {
+            covers && it.lien.ledger != lien.ledger && self.is_dark(it.lien.ledger, lean)
+        });
+        elsewhere.map(|it| wide(it.value)).sum()
     }
 
     /// The cash from an account's seizures that dark links have yet to confirm.

@@ -1,6 +1,8 @@
 //! Looks for what the venue did not do. Each block values a few accounts, in turn, and follows any
 //! that is due a seizure or a close.
 
+use std::collections::BTreeMap;
+
 use wire::*;
 
 use super::Venue;
@@ -78,6 +80,7 @@ impl Venue {
             && self.sweep.pause.is_none()
             && !self.awaits_a_link(Lean::Maybe);
         let blocks_max = IDLE_BLOCKS_MAX + self.accounts.len() as u64 / ACCOUNTS_SEARCHED;
+        self.seal(idle, blocks_max);
         let mut suspects = std::mem::take(&mut self.patrol.suspects);
         suspects.retain_mut(|it| {
             let changed = self.book(it.account).changed_in > it.since;
@@ -175,7 +178,7 @@ impl Venue {
         }
         let outlook = std::cell::LazyCell::new(|| self.outlook(book, Lean::Maybe));
         let owes = || outlook.sure_debt() > book.rounding();
-        let can_pay = || owes() && book.claims.iter().any(|claim| self.is_seizable(claim));
+        let can_pay = || owes() && book.claims.iter().any(|claim| self.is_seizable(book, claim));
         match duty {
             Duty::SeizeInBreach if self.is_v3() => {
                 // The first test is implied by the second, and stops at the claim that gives enough.
@@ -192,10 +195,11 @@ impl Venue {
                     |it: &Held| it.asset == asset && now.credit(it, Counting::Backing) > ZERO;
                 self.own_units(asset) < wanted
                     && !self.is_in_doubt(Priced::Asset { asset }, Lean::Maybe)
+                    && !self.may_be_unreported(book, asset)
                     && owes()
                     && book.claims.iter().any(backs)
             }
-            Duty::Close => self.can_be_closed(book) || self.rests_on_added_units(account),
+            Duty::Close => self.can_be_closed(account) || self.rests_on_added_units(account),
             Duty::SeizeBeforeExpiry => {
                 // What was locked after a fall pays only a shortfall.
                 let is_old =
@@ -216,20 +220,19 @@ impl Venue {
 
     /// The claims that must now pay for what is unsure, and surely can.
     fn ending_claims<'a>(&'a self, book: &'a Book) -> impl Iterator<Item = &'a Held> {
-        book.claims.expiring(|it| self.is_ending(it)).filter(|it| {
+        book.claims.expiring(|it| self.is_ending(it, Lean::Surely)).filter(|it| {
             self.is_v3()
                 && self.world.now().heights_left(it) > 0
                 && self.world.fetches(it.asset, it.amount) > ZERO
                 && !self.waits_for_prices(book)
+                && !self.may_be_unreported(book, it.asset)
         })
     }
 
     fn owes_before_expiry(&self, book: &Book) -> bool {
-        let can_arrive =
-            self.ending_claims(book).map(|it| !self.is_dark(it.lien.ledger, Lean::Maybe));
-        can_arrive.max().is_some_and(|can_arrive| {
-            let unconfirmed =
-                if can_arrive { self.unconfirmed_in_the_dark(book, Lean::Surely) } else { ZERO };
+        let payers = BTreeMap::from_iter(self.ending_claims(book).map(|it| (it.lien.ledger, it)));
+        let unconfirmed = payers.values().map(|it| self.covered_by(book, it, Lean::Surely));
+        unconfirmed.max().is_some_and(|unconfirmed| {
             unconfirmed - self.world.now().standing(book).balance()
                 > book.rounding() + self.paid_before_claims_in_doubt(book)
         })
@@ -280,9 +283,10 @@ impl Venue {
     }
 
     /// Whether an account is in breach, and either too far to wait or met by an order on the book.
-    fn can_be_closed(&self, book: &Book) -> bool {
-        let now = self.world.now();
-        if !book.has_positions() || !now.is_in_breach(book, -book.rounding()) {
+    fn can_be_closed(&self, account: Key) -> bool {
+        let (book, now) = (self.book(account), self.world.now());
+        let slack = self.sealed_cash(book, Lean::Surely) - book.rounding();
+        if !book.has_positions() || !now.is_in_breach(book, slack) {
             return false;
         }
         let may_wait = self.may_be_in_grace() || self.awaits_top_ups(Lean::Maybe);
@@ -292,10 +296,10 @@ impl Venue {
         if self.may_be_in_grace() {
             return !self.is_v1() && now.solvency(book).1 + book.rounding() < ZERO;
         }
-        if now.is_deep_in_breach(book, -book.rounding()) {
+        if now.is_deep_in_breach(book, slack) {
             return true;
         }
-        let (solvency, notional) = (now.solvency(book).0, now.standing(book).notional);
+        let (solvency, notional) = (now.solvency(book).0 - self.unreliable(account, Lean::Maybe), now.standing(book).notional);
         let equity =
             now.cover(book, now.standing(book).balance(), Wide(i128::MAX), Counting::Credit);
         let margin = ONE.share(solvency.min(equity), notional);
@@ -314,12 +318,13 @@ impl Venue {
     }
 
     /// Whether a claim may be seized, and would fetch something.
-    pub(super) fn is_seizable(&self, claim: &Held) -> bool {
+    pub(super) fn is_seizable(&self, book: &Book, claim: &Held) -> bool {
         let now = self.world.now();
         let is_sure = now.heights_left(claim) > 0
             && self.doubts.of(Priced::Asset { asset: claim.asset }).is_none();
         now.is_live(claim)
             && (is_sure || self.is_v1())
+            && !self.may_be_unreported(book, claim.asset)
             && self.world.fetches(claim.asset, claim.amount) > ZERO
     }
 }

@@ -80,6 +80,12 @@ impl Reports {
         ranges.reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)))
     }
 
+    /// The least age that each reporter's latest word will have at `then`.
+    pub fn ages(&self, of: Priced, then: Stamp, terms: &VenueTerms) -> impl Iterator<Item = Span> {
+        let quotes = self.quotes.get(&of).into_iter().flatten();
+        quotes.filter(|it| terms.reporters.contains(&it.reporter)).map(move |it| it.age_at(then))
+    }
+
     pub fn is_fresh(&self, priced: Priced, terms: &VenueTerms) -> bool {
         self.recent(priced, terms).count() > terms.reporters.len() / 2
     }
@@ -160,6 +166,7 @@ impl Venue {
     pub(super) fn take_report(&mut self, reporter: Key, prices: Vec<(Priced, Price)>, seen: Stamp) {
         self.reports.take(reporter, &prices, self.now.stamp.since(seen));
         self.doubts.note_reports(&prices);
+        self.vouch(&prices);
     }
 
     pub(super) fn move_prices(

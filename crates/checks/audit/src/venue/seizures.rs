@@ -42,8 +42,11 @@ impl Venue {
             self.check_amount_seized(account, owed, &seizure, out);
             self.check_seizure_in_fall(account, (&claim, &seizure), owed, later, out);
             self.check_added_seized(account, &seizure, out);
+            self.check_unreported_seized(account, &seizure, out);
             self.check_lien_seized(account, &claim, seizure.reason, out);
+            self.await_price(account, &seizure, later);
         }
+        self.note_seizure_for_seals(account, &claim, &seizure);
         self.check_reason(account, &seizure, out);
         self.note_cause(account, &seizure);
         self.breaches.note_seizure(account, &seizure, self.now.stamp);
@@ -60,7 +63,7 @@ impl Venue {
     fn may_be_last(&self, claim: &Held, reason: SeizureReason) -> bool {
         self.is_v3()
             && reason == SeizureReason::Lapse
-            && self.is_ending(claim)
+            && self.is_ending(claim, Lean::Maybe)
             && self.sweep.pause.is_none()
     }
 
@@ -98,11 +101,14 @@ impl Venue {
                     + self.added_credit(account, &scene, Counting::Credit, Lean::Maybe)
                     + self.credit_that_falls(account, &scene, asset, amount)
             });
-            let unconfirmed = match self.is_dark(claim.lien.ledger, Lean::Surely) {
-                true => ZERO,
-                false => self.unconfirmed_in_the_dark(book, Lean::Maybe),
-            };
-            owed.max(gap.unwrap_or(owed)) + unconfirmed - self.paid_before(book, claim)
+            let unsure = self.covered_by(book, claim, Lean::Maybe)
+                + self.unreliable_cash(book, Lean::Maybe)
+                + self.provisional_cash(account);
+            let lapsed = self.paid_before(book, claim, |stage| stage == Stage::Lapsed);
+            let pays_first = self.version.has(Change::UNSURE);
+            let debt =
+                owed - self.paid_before(book, claim, |stage| pays_first && stage != Stage::Lapsed);
+            debt.max(gap.unwrap_or(debt)) + unsure - lapsed
         } else if self.is_v3() && reason != SeizureReason::Chosen && self.has_price_in_doubt(book) {
             self.outlook(book, Lean::Surely).sure_debt()
         } else {
@@ -111,15 +117,17 @@ impl Venue {
         most - self.cash_due(account)
     }
 
-    /// A claim in doubt pays only what the lapsed claims that are sure to arrive could not.
-    fn paid_before(&self, book: &Book, claim: &Held) -> Wide {
+    /// A claim in doubt pays only what the claims that are sure to arrive could not. This is what
+    /// those would fetch whose stage `counts`.
+    fn paid_before(&self, book: &Book, claim: &Held, counts: impl Fn(Stage) -> bool) -> Wide {
         let in_doubt = |it: &Held, lean| self.is_in_doubt(Priced::Asset { asset: it.asset }, lean);
         let comes_first = |it: &&Held| {
             in_doubt(claim, Lean::Surely)
                 && !in_doubt(it, Lean::Maybe)
                 && !self.is_dark(it.lien.ledger, Lean::Maybe)
-                && self.world.now().stage(it.lien, it.expiry) == Stage::Lapsed
-                && self.is_seizable(it)
+                && counts(self.world.now().stage(it.lien, it.expiry))
+                && (!self.is_sealed(it, Lean::Maybe) || self.sealed_cash(book, Lean::Maybe) == ZERO)
+                && self.is_seizable(book, it)
         };
         book.claims
             .iter()
@@ -261,12 +269,13 @@ impl Venue {
             "a short pool took {lien}, which backs no new risk"
         );
         // Version 2 leaves until last the prices in doubt and the liens that may be gone, and
-        // version 3 the dark links as well.
+        // version 3 the dark links as well. Version 5 does so with sealed claims, in an order of their own.
         let turn = |it: &Held, lean| {
             let (left, in_doubt) =
                 (now.heights_left(it), self.doubts.of(Priced::Asset { asset: it.asset }).is_some());
             (
                 in_doubt,
+                self.is_sealed(it, Lean::Surely),
                 self.is_v3() && self.is_dark(it.lien.ledger, lean),
                 left == 0 && !self.is_v1(),
                 self.waits_for_preferred(account, it),
@@ -278,7 +287,7 @@ impl Venue {
                 true => turn(other, Lean::Surely) < turn(claim, Lean::Surely),
                 false => turn(other, Lean::Maybe) < turn(claim, Lean::Surely),
             };
-            is_earlier && self.is_seizable(other) && (!is_call || serves(other))
+            is_earlier && !self.is_sealed(other, Lean::Maybe) && self.is_seizable(self.book(account), other) && (!is_call || serves(other))
         };
         if let Some(Held { lien: earlier, .. }) = self.book(account).claims.iter().find(comes_first)
         {
@@ -348,6 +357,7 @@ impl Venue {
             }
             self.expect_cash(account, -wide(seizure.value));
         }
+        self.check_late_seizure(account, &seizure, executed, out);
         if let Some(Verdict { executed: true, counts: true }) = verdict {
             self.repairs.totals.add_seized(account, seizure.asset, seizure.amount);
         }

@@ -194,7 +194,11 @@ impl Venue {
             if account != Key::FUND {
                 self.check_added_risk(account, fill.market, earlier, out);
                 self.use_credit(account);
+                self.forget_losses(account);
             }
+        } else {
+            // An account in breach may close for a fee that it cannot pay.
+            self.note_loss(account, wide(fill.fee));
         }
     }
 

@@ -67,8 +67,9 @@ impl AccountRef<'_> {
     fn last_payers(&self) -> SmallVec<[Payer<'_>; 2]> {
         let mut payers = SmallVec::<[_; 2]>::new();
         for holding in self.account.holdings.iter() {
-            let claims = self.last_expiries(holding).map(|it| self.first_to_pay(holding, it));
-            let claims = claims.into_iter().flatten().filter(|_| self.may_pay(holding));
+            let spans = self.last_expiries(holding).into_iter().flatten();
+            let claims = spans.flat_map(|it| self.first_to_pay(holding, it));
+            let claims = claims.filter(|_| self.may_pay(holding));
             payers.extend(claims.map(|((place, claimed), _)| Payer { holding, place, claimed }));
         }
         if !payers.is_empty() && self.waits_for_a_price() {
@@ -185,13 +186,15 @@ impl AccountRef<'_> {
     }
 
     /// The expiries of the claims whose last seizure is due, and that are not known to have expired.
-    fn last_expiries(&self, holding: &Holding) -> Option<RangeInclusive<Height>> {
+    fn last_expiries(&self, holding: &Holding) -> Option<[RangeInclusive<Height>; 2]> {
         let (asset, links) = (self.asset(holding), &self.shared.links);
         let upper = asset.pricing.known_price().and(links.estimate(asset.terms.ledger))?;
         let is_due_at_lapse =
             self.shared.has(Change::SEALED) && self.link(holding).excuses == Excuse::Nothing;
         let lead = links.protocol.window() / if is_due_at_lapse { 1 } else { 2 };
-        Some(links.seen(asset.terms.ledger).plus(1)..=upper.plus(lead))
+        let unexpired = links.seen(asset.terms.ledger).plus(1);
+        let (overdue, sure) = (unexpired..=upper, upper.plus(1).max(unexpired)..=upper.plus(lead));
+        Some(if self.shared.has(Change::SEALED) { [sure, overdue] } else { [overdue, sure] })
     }
 
     fn margin_to_keep(&self, standing: &Standing, value: Valuation) -> Option<Usd> {

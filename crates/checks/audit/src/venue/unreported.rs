@@ -1,0 +1,92 @@
+//! Units that were locked while a report was overdue. From version 5 they pay only what no other
+//! claim could, and nothing that was asked for, until the next report.
+
+use std::collections::BTreeMap;
+
+use wire::*;
+
+use super::Venue;
+use super::account::Book;
+use crate::report::{Findings, require};
+use crate::wide::{ZERO, wide};
+
+/// A report is overdue once the last is `price_age_max` divided by this old.
+const OVERDUE_DIVISOR: u64 = 4;
+
+#[derive(Default)]
+pub struct Unreported {
+    /// When each asset's report may last have been overdue.
+    overdue_at: BTreeMap<AssetId, Stamp>,
+    /// For each asset, at least what its owners held before a lock that is surely unreported.
+    held_before: BTreeMap<AssetId, BTreeMap<Key, Amount>>,
+}
+
+impl Venue {
+    fn overdue_after(&self) -> Span {
+        Span(self.world.terms.price_age_max.0 / OVERDUE_DIVISOR)
+    }
+
+    /// Must be called before the model takes the reports of the block that is stamped `now`. The
+    /// venue may read a report a pace late.
+    pub(super) fn note_overdue_reports(&mut self, now: Stamp) {
+        let late = now.after(self.world.protocol.pace);
+        for asset in self.world.assets() {
+            let ages = self.reports.ages(Priced::Asset { asset }, late, &self.world.terms);
+            let timely = ages.filter(|age| *age <= self.overdue_after()).count();
+            if timely <= self.world.terms.reporters.len() / 2
+                || !self.reports.is_settled(Priced::Asset { asset }, &self.world.terms)
+            {
+                self.unreported.overdue_at.insert(asset, now);
+            }
+        }
+    }
+
+    pub(super) fn vouch(&mut self, prices: &[(Priced, Price)]) {
+        let is_reported = |asset| prices.iter().any(|(of, _)| *of == Priced::Asset { asset });
+        self.unreported.held_before.retain(|asset, _| !is_reported(*asset));
+    }
+
+    pub(super) fn may_be_unreported(&self, book: &Book, asset: AssetId) -> bool {
+        let wait = self.overdue_after().0 + self.world.protocol.pace.0;
+        let overdue_at = self.unreported.overdue_at.get(&asset);
+        self.version.has(Change::UNSURE)
+            && self.falls.may_have_locked_since_a_report(book)
+            && overdue_at.is_some_and(|at| self.now.stamp.since(*at).0 <= wait)
+    }
+
+    /// Must be called before a lock adds to an account's claims.
+    pub(super) fn note_unreported_lock(&mut self, account: Key, asset: AssetId) {
+        let (of, terms) = (Priced::Asset { asset }, &self.world.terms);
+        let newest = self.reports.ages(of, self.now.stamp, terms).min();
+        // A statement may only be putting units back.
+        if newest > Some(self.overdue_after()) && self.block.restated.is_empty() {
+            let held = self.book(account).units(asset);
+            self.unreported.held_before.entry(asset).or_default().entry(account).or_insert(held);
+        }
+    }
+
+    pub(super) fn check_unreported_seized(&mut self, account: Key, it: &Seizure, out: &mut Findings) {
+        let Seizure { id, asset, amount, reason, .. } = *it;
+        let owners = self.unreported.held_before.get_mut(&asset);
+        let Some(held) = owners.and_then(|it| it.get_mut(&account)) else { return };
+        let held = std::mem::replace(held, *held - amount.min(*held));
+        let is_in_doubt = self.doubts.of(Priced::Asset { asset }).is_some();
+        if amount <= held || is_in_doubt || !self.version.has(Change::UNSURE) {
+            return;
+        }
+        let book = self.book(account);
+        let added = self.world.fetches(asset, book.units(asset).max(held) - held);
+        let short = match reason {
+            SeizureReason::PoolShort | SeizureReason::Chosen => ZERO,
+            _ => (added - self.world.now().solvency(book).0 - self.cash_due(account)).max(ZERO),
+        };
+        let others = self.fetch_of_added_units(account);
+        require!(
+            out,
+            self.world.fetches(asset, amount - held - Amount(1)) < short + others + book.rounding(),
+            SeizedTooMuch,
+            "seizure {id} takes {} that no report has vouched for, and the other claims lack ${short}",
+            wide(amount - held)
+        );
+    }
+}
