@@ -214,7 +214,7 @@ impl AccountRef<'_> {
             } else if self.before_fall(asset).is_some() {
                 standing.unreported_fetch += asset.fetch(self.added_units(holding));
             }
-            if holding.is_ageing() && self.shared.has(Change::SEALED) {
+            if holding.is_ageing() && self.shared.has(Change::SealedClaims) {
                 standing = self.with_seal(standing, holding);
             }
         }
@@ -228,7 +228,8 @@ impl AccountRef<'_> {
     fn with_seal(&self, mut standing: Standing, holding: &Holding) -> Standing {
         let (asset, claimed) = (self.asset(holding), holding.live() + holding.lapsed());
         let counted = |units| asset.fetch(units) - self.fallen_fetch(holding, units);
-        let (reliable, overdue) = (claimed - self.unreliable_claims(holding), holding[Phase::Overdue]);
+        let (reliable, overdue) =
+            (claimed - self.unreliable_claims(holding), holding[Phase::Overdue]);
         standing.unreliable += counted(claimed) - counted(reliable) + self.unreliable_cash(holding);
         standing.may_turn_unreliable += asset.fetch(overdue.claimed) + overdue.seized_value;
         standing.overdue += holding.sealed_cash();
@@ -320,7 +321,7 @@ impl AccountRef<'_> {
         let fetch = |holding: &Holding| {
             let (asset, mut claimed) = (self.asset(holding), holding.live() + holding.lapsed());
             let mut late = Usd::ZERO;
-            if self.shared.has(Change::SEALED) {
+            if self.shared.has(Change::SealedClaims) {
                 claimed -= self.unreliable_claims(holding);
                 late = self.unreliable_cash(holding);
             } else if self.link(holding).is_dark() {
@@ -331,6 +332,7 @@ impl AccountRef<'_> {
             asset.fetch(claimed) - asset.at_risk(claimed, asset.terms.conversion_fee) - late
         };
         let holdings = self.account.holdings.iter().filter(|holding| !holding.is_pending());
-        standing.balance - standing.exposure.at_risk - standing.provisional + holdings.map(fetch).sum()
+        standing.balance - standing.exposure.at_risk - standing.provisional
+            + holdings.map(fetch).sum()
     }
 }

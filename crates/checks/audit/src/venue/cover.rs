@@ -45,7 +45,8 @@ impl Venue {
         let worse = self.worse_scene(book);
         let now = worse.as_ref().map_or(now, |scene| self.world.under(scene));
         let standing = if worse.is_some() { now.standing(book) } else { standing };
-        let balance = standing.without_gain() + self.cash_due(account) - self.provisional_cash(account);
+        let balance =
+            standing.without_gain() + self.cash_due(account) - self.provisional_cash(account);
         let added = |counting| {
             worse.as_ref().map_or(ZERO, |it| self.added_credit(account, it, counting, Lean::Surely))
         };

@@ -63,7 +63,10 @@ impl Venue {
         }
         let (outlook, rounding) = (self.outlook(book, Lean::Maybe), book.rounding());
         let (debt, lack) = (outlook.sure_debt() - rounding, outlook.sure_lack());
-        if debt <= ZERO || lack <= rounding || !book.claims.iter().any(|it| self.is_seizable(book, it)) {
+        if debt <= ZERO
+            || lack <= rounding
+            || !book.claims.iter().any(|it| self.is_seizable(book, it))
+        {
             return;
         }
         let fetches = |it: &Held| self.world.fetches(it.asset, it.amount);

@@ -35,7 +35,8 @@ impl HeldSeizures {
         let (units, raised) = self.sales.remove(&(it.account, it.asset)).unwrap_or_default();
         let units = units + Wide(sign) * (wide(it.paid) + wide(it.amount));
         if units > ZERO {
-            self.sales.insert((it.account, it.asset), (units, raised + Wide(sign) * wide(it.raised)));
+            self.sales
+                .insert((it.account, it.asset), (units, raised + Wide(sign) * wide(it.raised)));
         }
     }
 
@@ -85,7 +86,7 @@ impl Venue {
     /// Records a seizure at a price in doubt, unless held units follow, whose record it shares.
     pub(super) fn await_price(&mut self, account: Key, seizure: &Seizure, later: &[Event]) {
         let Seizure { id, lien, asset, amount: paid, value: raised, .. } = *seizure;
-        if self.version.has(Change::REPRICED)
+        if self.version.has(Change::UnsureCashIsHeld)
             && self.doubts.of(Priced::Asset { asset }).is_some()
             && held_next(lien, later).is_none()
         {
@@ -95,7 +96,7 @@ impl Venue {
 
     fn sales(&self, account: Key) -> impl Iterator<Item = (AssetId, (Wide, Wide))> {
         let own = self.held.sales.range((account, AssetId(0))..=(account, AssetId(u16::MAX)));
-        own.filter(|_| self.version.has(Change::REPRICED)).map(|(key, sale)| (key.1, *sale))
+        own.filter(|_| self.version.has(Change::UnsureCashIsHeld)).map(|(key, sale)| (key.1, *sale))
     }
 
     pub(super) fn provisional_cash(&self, account: Key) -> Wide {
@@ -206,12 +207,16 @@ impl Venue {
         let own = self.held.remove(id);
         let next = self.held.by_id.get(&SeizureId(id.0.saturating_add(1))).copied();
         if let Some(shared) = own.or(next).filter(|it| it.amount.min(it.paid) > Amount::ZERO)
-            && self.version.has(Change::REPRICED)
+            && self.version.has(Change::UnsureCashIsHeld)
             && !executed
         {
             // The other seizure of the two keeps its part.
             self.held.insert(match shared.id == id {
-                true => HeldSeizure { id: SeizureId(id.0.saturating_sub(1)), amount: Amount::ZERO, ..shared },
+                true => HeldSeizure {
+                    id: SeizureId(id.0.saturating_sub(1)),
+                    amount: Amount::ZERO,
+                    ..shared
+                },
                 false => HeldSeizure { paid: Amount::ZERO, raised: Usd::ZERO, ..shared },
             });
         }
@@ -270,7 +275,7 @@ impl Venue {
         );
         self.stocks.of_mut(asset).add_to_pool(ZERO, wide(kept), self.now.stamp);
         self.block.returns.extend((returned > Amount::ZERO).then_some((account, asset, returned)));
-        if self.version.has(Change::REPRICED) && returned == Amount::ZERO {
+        if self.version.has(Change::UnsureCashIsHeld) && returned == Amount::ZERO {
             self.check_repricing(&it, later, out);
         }
     }
@@ -280,7 +285,10 @@ impl Venue {
         let HeldSeizure { id, account: owner, asset, amount, paid, raised } = *it;
         let change = match later.first() {
             Some(&Event::Cash { account, reason, change, .. })
-                if (account, reason) == (owner, CashReason::Restated { asset }) => wide(change),
+                if (account, reason) == (owner, CashReason::Restated { asset }) =>
+            {
+                wide(change)
+            }
             _ => ZERO,
         };
         let (units, got) = (wide(paid) + wide(amount), wide(raised) + change);

@@ -103,7 +103,8 @@ impl Venue {
 
     pub(super) fn check_breach(&mut self, account: Key, out: &mut Findings) {
         let (book, now) = (self.book(account), self.world.now());
-        let slack = book.rounding() + self.fallen_credit(book) + self.sealed_cash(book, Lean::Maybe);
+        let slack =
+            book.rounding() + self.fallen_credit(book) + self.sealed_cash(book, Lean::Maybe);
         if !now.is_in_breach(book, slack) && !book.is_uncertain() {
             let standing = now.standing(book);
             let (balance, needed) = (standing.balance(), standing.maintenance);

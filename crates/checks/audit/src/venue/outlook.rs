@@ -121,7 +121,7 @@ impl Venue {
     /// a claim on a dark link does so for the other links, while it may still be reached.
     pub(super) fn covered_by(&self, book: &Book, payer: &Held, lean: Lean) -> Wide {
         let (Held { lien, expiry, .. }, scene) = (*payer, &self.world.scene);
-        let is_slow = self.version.has(Change::COVER)
+        let is_slow = self.version.has(Change::DoubtfulSeizuresAreCovered)
             && !scene.may_have_expired(lien, expiry)
             && (lean == Lean::Maybe || !self.may_be_in_grace());
         let covers = is_slow || !self.is_dark(lien.ledger, lean.opposite());

@@ -299,7 +299,10 @@ impl Venue {
         if now.is_deep_in_breach(book, slack) {
             return true;
         }
-        let (solvency, notional) = (now.solvency(book).0 - self.unreliable(account, Lean::Maybe), now.standing(book).notional);
+        let (solvency, notional) = (
+            now.solvency(book).0 - self.unreliable(account, Lean::Maybe),
+            now.standing(book).notional,
+        );
         let equity =
             now.cover(book, now.standing(book).balance(), Wide(i128::MAX), Counting::Credit);
         let margin = ONE.share(solvency.min(equity), notional);

@@ -74,7 +74,8 @@ impl Venue {
         let standing = now.standing(book);
         let needed = (standing.maintenance + book.rounding()).times(level)
             + book.rounding()
-            + self.fallen_credit(book);
+            + self.fallen_credit(book)
+            + self.sealed_cash(book, super::links::Lean::Maybe);
         let equity = now.cover(book, standing.balance(), needed, Counting::Credit);
         require!(
             out,

@@ -40,7 +40,7 @@ pub struct Losses {
 
 impl Venue {
     pub(super) fn seals_claims(&self) -> bool {
-        self.version.has(Change::SEALED)
+        self.version.has(Change::SealedClaims)
     }
 
     /// Must be called once the model has the block's bounds. A lapse that is undone is unsealed.
@@ -77,7 +77,8 @@ impl Venue {
             *highest = self.world.scene.price(asset).max(*highest);
         }
         let waits = self.is_disturbed() || self.may_await_a_price();
-        self.seals.idle_blocks += u64::from(idle && !waits && self.watch.is_up_to_date(self.world.now()));
+        self.seals.idle_blocks +=
+            u64::from(idle && !waits && self.watch.is_up_to_date(self.world.now()));
         if self.seals.idle_blocks >= blocks_max {
             let lapsed = self.world.scene.ledgers().map(|it| (it, self.last_lapsed(it))).collect();
             self.seals.sealed = std::mem::replace(&mut self.seals.lapsed, lapsed);

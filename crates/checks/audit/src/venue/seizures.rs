@@ -105,7 +105,7 @@ impl Venue {
                 + self.unreliable_cash(book, Lean::Maybe)
                 + self.provisional_cash(account);
             let lapsed = self.paid_before(book, claim, |stage| stage == Stage::Lapsed);
-            let pays_first = self.version.has(Change::UNSURE);
+            let pays_first = self.version.has(Change::UnsureUnitsPayLast);
             let debt =
                 owed - self.paid_before(book, claim, |stage| pays_first && stage != Stage::Lapsed);
             debt.max(gap.unwrap_or(debt)) + unsure - lapsed
@@ -287,7 +287,10 @@ impl Venue {
                 true => turn(other, Lean::Surely) < turn(claim, Lean::Surely),
                 false => turn(other, Lean::Maybe) < turn(claim, Lean::Surely),
             };
-            is_earlier && !self.is_sealed(other, Lean::Maybe) && self.is_seizable(self.book(account), other) && (!is_call || serves(other))
+            is_earlier
+                && !self.is_sealed(other, Lean::Maybe)
+                && self.is_seizable(self.book(account), other)
+                && (!is_call || serves(other))
         };
         if let Some(Held { lien: earlier, .. }) = self.book(account).claims.iter().find(comes_first)
         {

@@ -49,7 +49,7 @@ impl Venue {
     pub(super) fn may_be_unreported(&self, book: &Book, asset: AssetId) -> bool {
         let wait = self.overdue_after().0 + self.world.protocol.pace.0;
         let overdue_at = self.unreported.overdue_at.get(&asset);
-        self.version.has(Change::UNSURE)
+        self.version.has(Change::UnsureUnitsPayLast)
             && self.falls.may_have_locked_since_a_report(book)
             && overdue_at.is_some_and(|at| self.now.stamp.since(*at).0 <= wait)
     }
@@ -65,13 +65,18 @@ impl Venue {
         }
     }
 
-    pub(super) fn check_unreported_seized(&mut self, account: Key, it: &Seizure, out: &mut Findings) {
+    pub(super) fn check_unreported_seized(
+        &mut self,
+        account: Key,
+        it: &Seizure,
+        out: &mut Findings,
+    ) {
         let Seizure { id, asset, amount, reason, .. } = *it;
         let owners = self.unreported.held_before.get_mut(&asset);
         let Some(held) = owners.and_then(|it| it.get_mut(&account)) else { return };
         let held = std::mem::replace(held, *held - amount.min(*held));
         let is_in_doubt = self.doubts.of(Priced::Asset { asset }).is_some();
-        if amount <= held || is_in_doubt || !self.version.has(Change::UNSURE) {
+        if amount <= held || is_in_doubt || !self.version.has(Change::UnsureUnitsPayLast) {
             return;
         }
         let book = self.book(account);

@@ -11,8 +11,8 @@
 
 use ledger::Context;
 use wire::{
-    Amount, AssetId, CashReason, Change, Seizure, Event, HeldSeizure, HeldUnits, Key, LedgerId, PAGE_MAX, Payout, PayoutId,
-    SeizureId, SeizureReason, Usd,
+    Amount, AssetId, CashReason, Change, Event, HeldSeizure, HeldUnits, Key, LedgerId, PAGE_MAX,
+    Payout, PayoutId, Seizure, SeizureId, SeizureReason, Usd,
 };
 
 use super::bookkeeping::{Bookkeeping, Entry};
@@ -53,7 +53,7 @@ impl AccountRef<'_> {
 
     #[inline]
     pub(crate) fn may_have_provisional_cash(&self) -> bool {
-        !self.claims.rare().provisional.is_empty() && self.shared.has(Change::REPRICED)
+        !self.claims.rare().provisional.is_empty() && self.shared.has(Change::UnsureCashIsHeld)
     }
 
     #[cold]
@@ -73,7 +73,7 @@ impl Changing<'_> {
         let mut seizures = seizures.iter().map(|(_, it)| it).peekable();
         while let Some(&Seizure { id, asset, amount: paid, value: raised, .. }) = seizures.next() {
             let is_provisional = self.shared.listings[asset].pricing.in_doubt()
-                && self.shared.has(Change::REPRICED);
+                && self.shared.has(Change::UnsureCashIsHeld);
             let (id, amount) = match seizures.next_if(|it| it.reason == SeizureReason::Held) {
                 Some(held) => (held.id, held.amount),
                 None if is_provisional => (id, Amount::ZERO),
@@ -87,12 +87,15 @@ impl Changing<'_> {
 
     /// Takes a late seizure out of its record, and keeps the other's part if two shared that.
     pub(super) fn stop_awaiting_price(&mut self, treasury: &mut impl Bookkeeping, late: SeizureId) {
-        let [own, next] = [0, 1].map(|it| self.claims.rare().provisional.get(SeizureId(late.0 + it)));
+        let [own, next] =
+            [0, 1].map(|it| self.claims.rare().provisional.get(SeizureId(late.0 + it)));
         if own.is_some() {
             self.claims.amend(Amendment::StopAwaitingPrice(late));
         }
         let shared = own.or(next).filter(|it| it.amount.min(it.paid) > Amount::ZERO);
-        let Some(shared) = shared.filter(|_| self.shared.has(Change::REPRICED)) else { return };
+        let Some(shared) = shared.filter(|_| self.shared.has(Change::UnsureCashIsHeld)) else {
+            return;
+        };
         let (left, entry): (_, fn(_) -> _) = match shared.id == late {
             true => {
                 let (id, amount) = (SeizureId(late.0 - 1), Amount::ZERO);
@@ -149,7 +152,7 @@ impl Custody<'_> {
             let owner = self.traders.accounts.open(account);
             self.send_payout(context, owner, payout);
         }
-        if self.shared.has(Change::REPRICED) {
+        if self.shared.has(Change::UnsureCashIsHeld) {
             let owner = self.traders.accounts.open(account);
             let difference = worth_floor(paid + kept, price, fee) - raised;
             self.change(owner, |owner, treasury| {

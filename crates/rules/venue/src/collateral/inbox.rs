@@ -195,7 +195,8 @@ impl Changing<'_> {
         }
         let (new, amount) = (Place { expiry, ..old }, self.claims.amount(&old));
         let seizures: Vec<_> = self.claims.seizures_on(old).collect();
-        let sealed = Vec::from_iter(seizures.iter().filter(|it| self.read().was_sealed_for(old, it)));
+        let sealed =
+            Vec::from_iter(seizures.iter().filter(|it| self.read().was_sealed_for(old, it)));
         let reserve = self.free_reserve(treasury, old.asset);
         let unused = self.take_unused(old, amount);
         self.remove_seizures(treasury, old, &seizures);

@@ -62,7 +62,7 @@ impl AccountRef<'_> {
     pub(super) fn arrives_sealed(&self, place: Place, known: Option<Height>) -> bool {
         let links = &self.shared.links;
         if links.stage(place.ledger, place.expiry) != Stage::Lapsed
-            || !self.shared.has(Change::SEALED)
+            || !self.shared.has(Change::SealedClaims)
         {
             return false;
         }

@@ -102,7 +102,7 @@ impl AccountRef<'_> {
             let Some(first) = first else { break };
             let ((place, claimed), end) = heads[first];
             if self.add_to_plan(&mut plan, place, claimed) == Amount::ZERO {
-                if !self.shared.has(Change::UNSURE) {
+                if !self.shared.has(Change::UnsureUnitsPayLast) {
                     break;
                 }
                 heads.remove(first);
@@ -177,7 +177,7 @@ impl AccountRef<'_> {
     /// How many units of `asset` may pay any debt, if it has added some that no report vouches for.
     fn units_that_pay_first(&self, asset: &AssetState) -> Option<Amount> {
         self.before_fall(asset)
-            .filter(|_| asset.pricing.in_doubt() || self.shared.has(Change::UNSURE))
+            .filter(|_| asset.pricing.in_doubt() || self.shared.has(Change::UnsureUnitsPayLast))
     }
 
     /// Plans to take up to `most` of the claim at `place`, and returns how much.
@@ -196,7 +196,9 @@ impl AccountRef<'_> {
         if is_fallen {
             owed = owed.min(self.left_for_added_units(asset) - plan.fallen);
             // A call or a payment is asked for, and can wait for a report.
-            if owed <= Usd::ZERO || matches!(reason, SeizureReason::PoolShort | SeizureReason::Chosen) {
+            if owed <= Usd::ZERO
+                || matches!(reason, SeizureReason::PoolShort | SeizureReason::Chosen)
+            {
                 return Amount::ZERO;
             }
         }

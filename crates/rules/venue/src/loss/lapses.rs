@@ -64,9 +64,8 @@ impl AccountRef<'_> {
     /// Whether its lapsed claims have paid for all that rests on them, and are now to be sealed.
     pub(super) fn has_served_lapse(&self, standing: &Standing) -> bool {
         let permits = self.shared.permits();
-        let has_open_position = || {
-            self.account.positions().nets().any(|it| self.shared.listings[it.market].is_open())
-        };
+        let has_open_position =
+            || self.account.positions().nets().any(|it| self.shared.listings[it.market].is_open());
         // A liquidation that may wait for the book has equity without the lapsed claims.
         let must_close = || match self.need_after_seizing(standing) {
             Some(Need::Close(..)) => true,
@@ -76,7 +75,7 @@ impl AccountRef<'_> {
             _ => false,
         };
         standing.has_lapsed
-            && self.shared.has(Change::SEALED)
+            && self.shared.has(Change::SealedClaims)
             && self.account.holdings.iter().any(|it| self.awaits_seal(it))
             && self.shared.pause.is_none()
             && permits.close_by_force

@@ -76,10 +76,14 @@ impl AccountRef<'_> {
             payers.clear();
         }
         let turn = |it: &Payer| {
-            (self.is_in_doubt(it.holding), self.is_sealed(it.place), self.link(it.holding).is_dark())
+            (
+                self.is_in_doubt(it.holding),
+                self.is_sealed(it.place),
+                self.link(it.holding).is_dark(),
+            )
         };
         payers.sort_by_key(turn);
-        if !self.shared.has(Change::COVER) {
+        if !self.shared.has(Change::DoubtfulSeizuresAreCovered) {
             payers.dedup_by_key(|it| turn(it));
         }
         payers
@@ -99,22 +103,22 @@ impl AccountRef<'_> {
         if owed(Amount::ZERO) <= Usd::ZERO {
             return None;
         }
-            let is_enough = |units| self.shared.listings[place.asset].fetch(units) >= owed(units);
-            let units = match owed(claimed) > owed(Amount::ZERO) {
-                true => fewest_units(claimed, is_enough),
-                false => claimed,
-            };
-            let mut plan = Plan::new(owed(units), SeizureReason::Lapse);
-            let paid = self.add_to_plan(&mut plan, place, claimed);
-            // Holding part of an excused claim takes credit too. Seizing again for that would never end.
-            if plan.is_complete()
-                && let [_, (_, held)] = &mut plan.seizures[..]
-                && self.counted_claims(holding) > Amount::ZERO
-                && self.is_excused(place)
-                && owed(paid + held.amount) > owed(paid)
-            {
-                held.amount = claimed - paid;
-            }
+        let is_enough = |units| self.shared.listings[place.asset].fetch(units) >= owed(units);
+        let units = match owed(claimed) > owed(Amount::ZERO) {
+            true => fewest_units(claimed, is_enough),
+            false => claimed,
+        };
+        let mut plan = Plan::new(owed(units), SeizureReason::Lapse);
+        let paid = self.add_to_plan(&mut plan, place, claimed);
+        // Holding part of an excused claim takes credit too. Seizing again for that would never end.
+        if plan.is_complete()
+            && let [_, (_, held)] = &mut plan.seizures[..]
+            && self.counted_claims(holding) > Amount::ZERO
+            && self.is_excused(place)
+            && owed(paid + held.amount) > owed(paid)
+        {
+            held.amount = claimed - paid;
+        }
         (paid > Amount::ZERO).then_some(plan)
     }
 
@@ -124,10 +128,12 @@ impl AccountRef<'_> {
         let (link, may_have_expired) = (self.link(holding), self.shared.may_have_expired(place));
         // A dark link may only be slow. But just after an outage, none has had time to answer.
         let may_arrive = !link.is_dark()
-            || self.shared.has(Change::COVER) && !may_have_expired && link.excuses != Excuse::All;
+            || self.shared.has(Change::DoubtfulSeizuresAreCovered)
+                && !may_have_expired
+                && link.excuses != Excuse::All;
         // Whatever rests on a claim must be paid before it is sealed.
         let is_relied_on =
-            self.shared.has(Change::SEALED) && !self.is_sealed(place) && !may_have_expired;
+            self.shared.has(Change::SealedClaims) && !self.is_sealed(place) && !may_have_expired;
         let maybe_late = |it: &Holding| {
             let is_elsewhere = self.asset(it).terms.ledger != place.ledger;
             match may_arrive && is_elsewhere && self.link(it).is_dark() {
@@ -164,8 +170,13 @@ impl AccountRef<'_> {
 
     /// A claim in doubt is bought at a price that may be far too high. So it pays only what the
     /// other claims will not, and no margin unless used credit has lapsed.
-    fn left_for_claims_in_doubt(&self, standing: &Standing, payer: Place, value: Valuation) -> Lack {
-        let pays_last = self.shared.has(Change::UNSURE);
+    fn left_for_claims_in_doubt(
+        &self,
+        standing: &Standing,
+        payer: Place,
+        value: Valuation,
+    ) -> Lack {
+        let pays_last = self.shared.has(Change::UnsureUnitsPayLast);
         let [mut lapsed, mut live] = [Usd::ZERO; 2];
         let holdings = self.account.holdings.iter();
         for holding in holdings.filter(|it| !self.is_in_doubt(it) && !self.link(it).is_dark()) {
@@ -190,11 +201,11 @@ impl AccountRef<'_> {
         let (asset, links) = (self.asset(holding), &self.shared.links);
         let upper = asset.pricing.known_price().and(links.estimate(asset.terms.ledger))?;
         let is_due_at_lapse =
-            self.shared.has(Change::SEALED) && self.link(holding).excuses == Excuse::Nothing;
+            self.shared.has(Change::SealedClaims) && self.link(holding).excuses == Excuse::Nothing;
         let lead = links.protocol.window() / if is_due_at_lapse { 1 } else { 2 };
         let unexpired = links.seen(asset.terms.ledger).plus(1);
         let (overdue, sure) = (unexpired..=upper, upper.plus(1).max(unexpired)..=upper.plus(lead));
-        Some(if self.shared.has(Change::SEALED) { [sure, overdue] } else { [overdue, sure] })
+        Some(if self.shared.has(Change::SealedClaims) { [sure, overdue] } else { [overdue, sure] })
     }
 
     fn margin_to_keep(&self, standing: &Standing, value: Valuation) -> Option<Usd> {

@@ -371,7 +371,11 @@ fn slack(id: AccountId, account: &Account, standing: &Standing, line: Threshold)
         _ if id == FUND || !account.follows_prices() => None,
         Threshold::Bankruptcy if account.bankrupt || account.bad_debt.is_certain() => Some(Usd(-1)),
         // No price can hurt an account that has no positions and owes nothing.
-        _ if account.positions().is_empty() && standing.balance >= standing.overdue + standing.provisional => None,
+        _ if account.positions().is_empty()
+            && standing.balance >= standing.overdue + standing.provisional =>
+        {
+            None
+        }
         Threshold::Bankruptcy => Some(standing.solvency()),
         Threshold::Breach if account.breached => None,
         Threshold::Breach => {

@@ -105,7 +105,8 @@ impl Holding {
 
     /// In order of phase.
     pub fn tallies(&self) -> [Tally; 4] {
-        let [expiring, lapsed, overdue] = self.later.as_ref().map(|it| it.tallies).unwrap_or_default();
+        let [expiring, lapsed, overdue] =
+            self.later.as_ref().map(|it| it.tallies).unwrap_or_default();
         [self.backing, expiring, lapsed, overdue]
     }
 
