@@ -228,10 +228,9 @@ impl AccountRef<'_> {
     fn with_seal(&self, mut standing: Standing, holding: &Holding) -> Standing {
         let (asset, claimed) = (self.asset(holding), holding.live() + holding.lapsed());
         let counted = |units| asset.fetch(units) - self.fallen_fetch(holding, units);
-        let (reliable, overdue) =
-            (claimed - self.unreliable_claims(holding), holding[Phase::Overdue]);
+        let reliable = claimed - self.sealed_claims(holding);
         standing.unreliable += counted(claimed) - counted(reliable) + self.unreliable_cash(holding);
-        standing.may_turn_unreliable += asset.fetch(overdue.claimed) + overdue.seized_value;
+        standing.may_turn_unreliable += holding[Phase::Overdue].seized_value;
         standing.overdue += holding.sealed_cash();
         standing.sealed_cash += holding.sealed_cash();
         standing
@@ -316,18 +315,20 @@ impl AccountRef<'_> {
         self.account.holdings.iter().filter(|it| self.link(it).is_dark()).map(lost).sum()
     }
 
-    /// Solvency at the worse values, without the claims and cash that cannot be relied on.
+    /// Solvency at the worse values, without the liens on dark links that may have expired.
     pub(crate) fn sure_solvency(&self, standing: &Standing) -> Usd {
         let fetch = |holding: &Holding| {
             let (asset, mut claimed) = (self.asset(holding), holding.live() + holding.lapsed());
             let mut late = Usd::ZERO;
+            let mut lost = self.sealed_claims(holding);
             if self.shared.has(Change::SealedClaims) {
-                claimed -= self.unreliable_claims(holding);
                 late = self.unreliable_cash(holding);
-            } else if self.link(holding).is_dark() {
-                claimed -= holding[Phase::Overdue].claimed;
-                late = holding[Phase::Overdue].seized_value;
             }
+            if self.link(holding).is_dark() {
+                lost = lost.max(holding[Phase::Overdue].claimed);
+                late = holding[Phase::Overdue].seized_value + holding.sealed_cash();
+            }
+            claimed -= lost;
             claimed = self.held_before_fall(asset, claimed);
             asset.fetch(claimed) - asset.at_risk(claimed, asset.terms.conversion_fee) - late
         };

@@ -127,11 +127,17 @@ impl Venue {
 
     /// The part of that from unconfirmed seizures.
     pub(super) fn unreliable_cash(&self, book: &Book, lean: Lean) -> Wide {
+        // It counts while the lapse of another lien that may have expired is being served.
+        let has_no_turn = |ledger| {
+            let upper = self.world.scene.bound(ledger).upper.map(Height::estimate);
+            self.seals.sealed.get(&ledger).copied() >= upper
+        };
         let is_unreliable = |it @ &&(Seizure { lien, .. }, expiry): &&(Seizure, Height)| {
             self.is_from_sealed(it, lean)
                 || lean == Lean::Maybe && book.is_uncertain()
                 || self.world.scene.may_have_expired(lien, expiry)
                     && !self.is_excused(lien, expiry, lean.opposite())
+                    && (lean == Lean::Maybe || has_no_turn(lien.ledger))
         };
         let seizures = book.seizures.iter().filter(|_| self.seals_claims());
         seizures.filter(is_unreliable).map(|(it, _)| wide(it.value)).sum()

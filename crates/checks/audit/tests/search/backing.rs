@@ -24,6 +24,9 @@ pub struct Backing {
     before_fall: BTreeMap<(Key, AssetId), Amount>,
     /// The accounts that the present sweep has found bankrupt. It may close one in a later block.
     swept: BTreeSet<Key>,
+    /// The seizures from claims that had lapsed.
+    from_lapsed: BTreeSet<SeizureId>,
+    expiries: BTreeMap<LienId, Height>,
 }
 
 /// What the judge knows beyond the books.
@@ -35,12 +38,22 @@ pub struct Scene<'a> {
     pub reports: &'a BTreeMap<Priced, (Stamp, Price)>,
     pub graces: &'a BTreeSet<LedgerId>,
     pub now: Stamp,
+    pub block: u64,
     pub since_outage: Span,
     /// Whether the block is a pace after the last, and may do the usual amount of work.
     pub has_room: bool,
 }
 
 impl Scene<'_> {
+    /// Whether nothing kept the venue from attending to an account in this block.
+    pub fn is_chance(&self, protocol: Protocol) -> bool {
+        let books = self.change.after;
+        self.has_room
+            && books.risk.pause.is_none()
+            && self.since_outage.0 >= protocol.seizure_window.0 / 10
+            && !books.is_any_awaited()
+    }
+
     /// Whether an asset's last report is so old that its feed may have died.
     pub fn is_overdue(&self, asset: AssetId) -> bool {
         let age_max = self.change.before.listings.terms.price_age_max;
@@ -108,9 +121,14 @@ fn credit_ends_before_its_lien(scene: &Scene, key: Key, account: &Account) -> Ve
 }
 
 /// The cash from seizures that a link which is down has yet to confirm.
-fn unconfirmed(books: &Books, account: &Account) -> f64 {
+fn unconfirmed(books: &Books, account: &Account, but_for: Option<LedgerId>) -> f64 {
     let seizures = account.seizures.iter().filter(|it| books.is_down(it.lien.ledger));
-    seizures.map(|it| real(it.value.0)).sum()
+    seizures.filter(|it| Some(it.lien.ledger) != but_for).map(|it| real(it.value.0)).sum()
+}
+
+/// The cash from seizures that wait for a price.
+fn provisional(books: &Books, key: Key) -> f64 {
+    books.held.iter().filter(|it| it.account == key).map(|it| real(it.raised.0)).sum()
 }
 
 impl Backing {
@@ -121,13 +139,16 @@ impl Backing {
             relied_on: BTreeSet::new(),
             before_fall: BTreeMap::new(),
             swept: BTreeSet::new(),
+            from_lapsed: BTreeSet::new(),
+            expiries: BTreeMap::new(),
         }
     }
 
     pub fn judge(&mut self, scene: &Scene, key: Key, counts: &mut Counts) -> Verdict {
         let account = &scene.change.after.accounts[&key];
         let exposure = Exposure::of(scene.change.after, account);
-        self.follow_falls(scene, key);
+        self.follow_lapses(scene.change, key);
+        self.follow_falls(scene, key)?;
         credit_ends_before_its_lien(scene, key, account)?;
         self.positions_have_collateral(scene, key, account, &exposure)?;
         self.liens_pay_before_they_expire(scene, key, account, &exposure)?;
@@ -151,7 +172,21 @@ impl Backing {
         is_swept
     }
 
-    fn follow_falls(&mut self, scene: &Scene, key: Key) {
+    fn follow_lapses(&mut self, change: &Change, key: Key) {
+        self.expiries.extend(change.claims(key).map(|it| (it.0.lien, it.0.expiry)));
+        let has_lapsed =
+            |lien| change.claims(key).any(|it| (it.0.lien, it.0.stage) == (lien, Stage::Lapsed));
+        let seizures = change.seizures(key).map(|it| it.0);
+        self.from_lapsed.extend(seizures.filter(|it| has_lapsed(it.lien)).map(|it| it.id));
+    }
+
+    /// The most heights that a claim has left when its last seizure is due.
+    fn last_seizure_lead(&self, scene: &Scene, claim: &Claim) -> u64 {
+        self.protocol.window() / if scene.graces.contains(&claim.lien.ledger) { 2 } else { 1 }
+    }
+
+    /// Units that were locked while a report was overdue pay nothing while sound claims are left.
+    fn follow_falls(&mut self, scene: &Scene, key: Key) -> Verdict {
         let change = scene.change;
         let in_doubt = |asset| {
             change.after.doubt(Priced::Asset { asset }).is_some() || scene.is_overdue(asset)
@@ -165,9 +200,19 @@ impl Backing {
             }
         }
         for (seizure, _) in change.seizures(key).filter(|it| it.0.reason != SeizureReason::Held) {
-            let entry = self.before_fall.entry((key, seizure.asset));
-            entry.and_modify(|held| *held -= seizure.amount.min(*held));
+            let Some(held) = self.before_fall.get_mut(&(key, seizure.asset)) else { continue };
+            let is_unreported = seizure.amount > *held
+                && change.after.doubt(Priced::Asset { asset: seizure.asset }).is_none();
+            *held -= seizure.amount.min(*held);
+            let account = &change.after.accounts[&key];
+            let sound = account.claims.iter().filter(|it| is_live(it) && !in_doubt(it.asset));
+            let sound: f64 = sound.map(|it| change.after.fetch(it.asset, it.amount)).sum();
+            let spare = sound.min(sound + real(account.margin.balance.0));
+            require(!is_unreported || spare <= CENT, || {
+                format!("unreported units: {seizure:?} leaves {key} sound claims of {spare}")
+            })?;
         }
+        Ok(())
     }
 
     fn held_before_fall(&self, books: &Books, key: Key, asset: AssetId) -> Option<Amount> {
@@ -192,11 +237,7 @@ impl Backing {
 
     /// Fails once the venue has let too many chances pass while `is_due`.
     fn wait(&mut self, scene: &Scene, key: Key, what: &'static str, is_due: bool) -> bool {
-        let books = scene.change.after;
-        let is_chance = scene.has_room
-            && books.risk.pause.is_none()
-            && scene.since_outage.0 >= self.protocol.seizure_window.0 / 10
-            && !books.is_any_awaited();
+        let is_chance = scene.is_chance(self.protocol);
         let missed = self.missed.entry((key, what)).or_default();
         // It takes one step at a time, and a close's fee is a new debt.
         let has_acted = scene.change.claims(key).any(|it| it.1 == ClaimChange::Seized)
@@ -237,15 +278,18 @@ impl Backing {
     ) -> Verdict {
         let books = scene.change.after;
         let is_ending = |it: &&Claim| {
-            (1..=self.protocol.window() / 2).contains(&books.heights_left(it))
+            (1..=self.last_seizure_lead(scene, it)).contains(&books.heights_left(it))
                 && books.fetch(it.asset, it.amount) > CENT
         };
         let ending = Vec::from_iter(account.claims.iter().filter(is_ending));
         let is_added =
             |it: &&Claim| self.held_before_fall(books, key, it.asset) == Some(Amount::ZERO);
         // What was locked during a doubt does not stand in for a seizure that may yet land.
-        let can_arrive = ending.iter().any(|it| books.bound(it.lien.ledger).fresh && !is_added(it));
-        let debt = if can_arrive { unconfirmed(books, account) } else { 0.0 } - exposure.balance;
+        let can_arrive = ending.iter().filter(|it| {
+            (books.bound(it.lien.ledger).fresh || scene.graces.is_empty()) && !is_added(it)
+        });
+        let elsewhere = can_arrive.map(|it| unconfirmed(books, account, Some(it.lien.ledger)));
+        let debt = elsewhere.fold(0.0, f64::max) - exposure.balance;
         // A claim in doubt pays only what the others could not.
         let is_sure = |it: &Claim| books.doubt(Priced::Asset { asset: it.asset }).is_none();
         let first = account.claims.iter().filter(|it| {
@@ -295,7 +339,8 @@ impl Backing {
         };
         let spare = before + real(seizure.value.0) - books.worth(seizure.asset, Amount(1)) - CENT;
         let claim = scene.change.claims(key).map(|it| it.0).find(|it| it.lien == seizure.lien);
-        let is_ending = books.heights_left(claim.unwrap()) <= self.protocol.window() / 2;
+        let is_ending =
+            claim.is_some_and(|it| books.heights_left(it) <= self.last_seizure_lead(scene, it));
         // The positions that were closed after it were still there, and their gains unrealised.
         let closed = scene
             .change
@@ -310,10 +355,16 @@ impl Backing {
                 || closed > 0.0;
             let gap =
                 exposure.initial + exposure.unrealised.max(0.0) + reported_loss(scene, account);
-            let waiting = match books.is_down(seizure.lien.ledger) {
-                true => 0.0,
-                false => unconfirmed(books, account),
+            let may_be_late = |it: &&Seizure| {
+                let (ledger, expiry) = (it.lien.ledger, self.expiries[&it.lien]);
+                let may_have_expired =
+                    books.bound(ledger).upper.map(Height::estimate) >= Some(expiry);
+                ledger != seizure.lien.ledger && books.is_down(ledger)
+                    || it.id != seizure.id
+                        && (may_have_expired || self.from_lapsed.contains(&it.id))
             };
+            let waiting = account.seizures.iter().filter(may_be_late).map(|it| real(it.value.0));
+            let waiting = waiting.sum::<f64>() + provisional(books, key);
             waiting + if is_stuck { gap + closed } else { 0.0 }
         } else {
             -exposure.in_doubt
@@ -363,7 +414,7 @@ fn collateral_leaves_only_if_spare(
         (_, false) => 0.0,
         (_, true) => 2.0 * price,
     };
-    let mut had = exposure.balance - unconfirmed(books, account);
+    let mut had = exposure.balance - unconfirmed(books, account, None).max(provisional(books, key));
     for it in &account.positions {
         let (size, mark) = (real(it.size.wide()), books.mark(it.market));
         had += size * (worse(Priced::Market { market: it.market }, mark, size < 0.0) - mark);

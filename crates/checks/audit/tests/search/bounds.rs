@@ -10,6 +10,7 @@ use crate::Counts;
 use crate::backing::{Backing, Scene};
 use crate::books::{Books, holding, real};
 use crate::crowds::{ample_margin_is_never_short, risk_is_covered};
+use crate::expiries::Expiries;
 use crate::true_prices::TruePrices;
 use crate::world::PACE;
 
@@ -21,8 +22,8 @@ const HOUR: Span = Span::hours(1);
 macro_rules! require {
     ($bounds:expr, $holds:expr, $($text:tt)+) => {
         let holds: bool = $holds;
-        if !holds && $bounds.fault.is_none() {
-            $bounds.fault = Some(format!("{} (block {})", format_args!($($text)+), $bounds.block));
+        if !holds {
+            $bounds.faults.push(format!("{} (block {})", format_args!($($text)+), $bounds.block));
         }
     };
 }
@@ -30,10 +31,11 @@ macro_rules! require {
 pub struct Bounds {
     /// As the last block left them.
     pub books: Books,
-    pub fault: Option<String>,
+    pub faults: Vec<String>,
     pub counts: Counts,
     pub true_prices: TruePrices,
     backing: Backing,
+    expiries: Expiries,
     protocol: Protocol,
     block: u64,
     term: u64,
@@ -176,15 +178,23 @@ impl Change<'_> {
         })
     }
 
-    /// The cash that write-downs and late seizures took from an account.
+    /// How much less the claims of `account` would fetch after the block than before it.
+    pub fn fall_of(&self, account: &Account) -> f64 {
+        let fall = |&Claim { asset, amount, .. }: &Claim| {
+            (self.before.fetch(asset, amount) - self.after.fetch(asset, amount)).max(0.0)
+        };
+        account.claims.iter().map(fall).sum()
+    }
+
+    /// The cash that write-downs, late seizures and repricing took from an account.
     pub fn taken_back(&self, key: Key) -> f64 {
         self.sum(|event| match event {
             Event::Cash {
                 account,
-                reason: CashReason::WriteDown | CashReason::LateSeizure { .. },
+                reason: CashReason::WriteDown | CashReason::LateSeizure { .. } | CashReason::Restated { .. },
                 change,
                 ..
-            } if *account == key => Some(-real(change.0)),
+            } if *account == key => Some(real(-change.0).max(0.0)),
             _ => None,
         })
     }
@@ -206,10 +216,11 @@ impl Bounds {
     pub fn new(protocol: Protocol, books: Books) -> Self {
         let (traders, assets, interval, reports, orders, requests, heights, graces) =
             Default::default();
-        let (fault, counts, block, now, came_back, free_until, sound_at) = Default::default();
+        let (faults, counts, block, now, came_back, free_until, sound_at) = Default::default();
         Self {
             books,
-            fault,
+            faults,
+            expiries: Expiries::default(),
             counts,
             true_prices: TruePrices::default(),
             backing: Backing::new(protocol),
@@ -234,6 +245,7 @@ impl Bounds {
 
     pub fn note_home_block(&mut self, ledger: LedgerId, record: &Record) {
         self.heights.insert(ledger, record.block.height);
+        self.expiries.note_home_block(ledger, record);
         for event in &record.effects.events {
             self.true_prices.note_home_event(event);
             if let Event::Pool { asset, amount } = event {
@@ -329,15 +341,21 @@ impl Bounds {
         let scene = Scene {
             change,
             now: self.now,
+            block: self.block,
             heights: &self.heights,
             reports: &self.reports,
             graces: &self.graces,
             since_outage: self.now.since(self.came_back.max(self.timed_at.unwrap_or_default())),
             has_room,
         };
-        let verdict = (self.true_prices.judge(&scene, key, old))
-            .and_then(|()| self.backing.judge(&scene, key, &mut self.counts));
-        require!(self, verdict.is_ok(), "{}", verdict.unwrap_err());
+        let verdicts = [
+            self.true_prices.judge(&scene, key, old),
+            self.expiries.judge(&scene, self.protocol, (key, old), &mut self.counts),
+            self.backing.judge(&scene, key, &mut self.counts),
+        ];
+        for verdict in verdicts {
+            require!(self, verdict.is_ok(), "{}", verdict.unwrap_err());
+        }
     }
 
     fn note_commands(&mut self, record: &Record, change: &Change) {
@@ -435,6 +453,7 @@ impl Bounds {
             Event::LockReturned { cause: ReturnCause::SupplyCap, .. } => "locks cut by a cap",
             Event::Payout { account: Key::FUND, .. } => "draws",
             Event::Payout { .. } => "payouts",
+            Event::Cash { reason: CashReason::Restated { .. }, .. } => "repriced seizures",
             Event::Cash { reason: CashReason::Transfer { .. }, .. } => "transfers of cash",
             Event::Order { change: OrderChange::Triggered, .. } => "stops fired",
             Event::Order { change: OrderChange::Amended, .. } => "amendments",
@@ -678,10 +697,7 @@ impl Bounds {
         old: &Account,
         new: &Account,
     ) {
-        let Change { before, after, .. } = change;
-        let fall =
-            |asset, amount| (before.fetch(asset, amount) - after.fetch(asset, amount)).max(0.0);
-        let fallen: f64 = old.claims.iter().map(|it| fall(it.asset, it.amount)).sum();
+        let (after, fallen) = (change.after, change.fall_of(old));
         let expired = change.claims(key).filter(|it| it.1 == ClaimChange::WrittenOff);
         let expired: f64 = expired.map(|(it, _, amount)| after.fetch(it.asset, amount)).sum();
         let trader = self.traders.entry(key).or_default();

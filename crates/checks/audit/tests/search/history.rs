@@ -18,6 +18,7 @@ mod crashes;
 mod crowds;
 mod families;
 mod faults;
+mod lags;
 mod order_options;
 mod power_cuts;
 
@@ -122,6 +123,35 @@ pub const COLLAPSES: Mix = Mix {
     ],
     diligence: [0.0, 0.15, 0.5],
     opening: |_| {},
+};
+
+/// Relays that lag steadily, and owners who keep lapsed liens until they expire.
+pub const LAGS: Mix = Mix {
+    name: "only_an_outage",
+    kinds: steps![
+        lag 8, jump_at_an_expiry 3, extend_briefly 2, climb_a_ladder 2, owe_on_two_bad_links 2,
+        open_briefly 5, quote 3, leave 3, withdraw 4, jump 3, drift 6, renew 2, lock_late 1, link 2,
+        silence 1, halt 1, collapse 1, outage 1, election 1
+    ],
+    themes: &[("", ""), ("", "link silence halt collapse outage election lock_late")],
+    diligence: [0.2, 0.5, 0.8],
+    opening: |history| {
+        history.world.start_replica();
+        history.world.allowance = Block::ALLOWANCE_USUAL;
+    },
+};
+
+/// Debtors who have sound collateral, and try to pay with units whose price is unsure.
+pub const UNSURE: Mix = Mix {
+    name: "unsure_units",
+    kinds: steps![
+        pay_with_unreported_units 5, lapse_in_a_fall 4, prefer 3, flap 3, add_cheap_units 3,
+        take_home 4, leave 3, withdraw 5, jump 2, drift 4, confirm 2, halt 1, lag 1, link 1, outage 1,
+        terms 1
+    ],
+    themes: &[("", ""), ("", "lag link outage terms")],
+    diligence: [0.0, 0.3, 0.6],
+    opening: |history| history.world.start_replica(),
 };
 
 /// Power cuts in which the venue's clocks lose time, among other faults and collapses.
@@ -259,7 +289,7 @@ impl History {
             let is_in = |names: &str| names.split(' ').any(|it| it == *name);
             weight * u32::from(!is_in(dropped)) * if is_in(favoured) { 5 } else { 1 }
         };
-        let mut history = Self::found(seed, verbose);
+        let mut history = Self::found(seed, Version::CURRENT, verbose);
         let diligence = history.pick(&mix.diligence);
         (mix.opening)(&mut history);
         for step in steps.iter().filter(|_| !mix.kinds.is_empty()) {
@@ -281,19 +311,30 @@ impl History {
 
     /// What the fund and the winners gain, in dollars, from one step of `mix` and the recovery after it.
     pub fn funds_result(mix: &Mix, step: &str, seed: u64, verbose: bool) -> f64 {
-        let (.., take) = mix.kinds.iter().find(|it| it.0 == step).expect("a step of this mix");
-        let mut history = Self::found(seed, verbose);
+        let mut history = Self::found(seed, Version::CURRENT, verbose);
         let before = history.world.books().risk.fund_value;
-        history.world.allowance = Block::ALLOWANCE_USUAL;
-        take(&mut history);
-        history.recover();
+        history.take_only(mix, step);
         assert_eq!(history.world.fault(), None, "{step} {seed}");
         let books = history.world.books();
         let written_down: Usd = books.accounts.values().map(|it| it.written_down).sum();
         real((books.risk.fund_value - written_down - before).0)
     }
 
-    fn found(seed: u64, verbose: bool) -> Self {
+    /// Every bound that one step of `mix` passes, on a venue that runs `version`.
+    pub fn faults_of(mix: &Mix, step: &str, seed: u64, version: Version) -> Vec<String> {
+        let mut history = Self::found(seed, version, false);
+        history.take_only(mix, step);
+        history.world.bounds.faults
+    }
+
+    fn take_only(&mut self, mix: &Mix, step: &str) {
+        let (.., take) = mix.kinds.iter().find(|it| it.0 == step).expect("a step of this mix");
+        self.world.allowance = Block::ALLOWANCE_USUAL;
+        take(self);
+        self.recover();
+    }
+
+    fn found(seed: u64, version: Version, verbose: bool) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut it = deployment(2);
         let stale_after = Span(6 * PACE.0);
@@ -322,6 +363,7 @@ impl History {
             traders_max: TRADERS_MAX,
             has_families: false,
         };
+        history.world.venue.version = version;
         history.world.pass(4);
         if history.rng.random() {
             history.caps();
@@ -336,6 +378,7 @@ impl History {
     fn mend(&mut self) {
         for home in &mut self.world.homes {
             (home.hears, home.sends, home.stalled) = (true, true, false);
+            (home.inbound.lag, home.outbound.lag) = (0, 0);
         }
         self.world.feeds.iter_mut().for_each(|feed| feed.2 = false);
         if self.world.books().listings.suspects().next().is_some() {

@@ -7,6 +7,7 @@ mod backing;
 mod books;
 mod bounds;
 mod crowds;
+mod expiries;
 mod history;
 mod true_prices;
 mod world;
@@ -18,6 +19,8 @@ use history::{
     ATTACKS, CHOICES, COLLAPSES, CRASHES, CROWDS, FAMILIES, FAULTS, History, Mix, POWER_CUTS,
     QUEUES, STEPS,
 };
+
+use wire::Version;
 
 const THREADS_MAX: usize = 8;
 
@@ -71,6 +74,32 @@ fn margin_is_backed_through_faults_that_overlap() {
 fn a_stale_price_costs_the_fund_nothing_and_a_wrong_one_costs_no_owner() {
     let wanted = ["held units kept", "held units returned", "bankruptcies", "pauses", "graces"];
     search(&COLLAPSES, 30, &wanted);
+}
+
+#[test]
+fn only_an_outage_of_a_window_leaves_bad_debt() {
+    let wanted = ["late seizures", "write-offs", "bankruptcies", "liens that were reached in time"];
+    search(&history::LAGS, 30, &wanted);
+}
+
+#[test]
+fn unsure_units_pay_last_and_at_the_accepted_price() {
+    search(&history::UNSURE, 20, &["calls", "repriced seizures", "held units kept"]);
+}
+
+#[test]
+fn the_losses_that_version_4_allowed_are_found() {
+    for (mix, step, bound) in [
+        (&history::LAGS, "jump_at_an_expiry", "early bad debt"),
+        (&history::LAGS, "extend_briefly", "early bad debt"),
+        (&history::LAGS, "climb_a_ladder", "early bad debt"),
+        (&history::LAGS, "owe_on_two_bad_links", "expiry past a debt"),
+        (&history::UNSURE, "pay_with_unreported_units", "unreported units"),
+        (&history::UNSURE, "lapse_in_a_fall", "unsure sale"),
+    ] {
+        let mut faults = (0..40).flat_map(|seed| History::faults_of(mix, step, seed, Version::V4));
+        assert!(faults.any(|it| it.starts_with(bound)), "{step} passed no bound of {bound}");
+    }
 }
 
 #[test]

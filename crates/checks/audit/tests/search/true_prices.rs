@@ -1,7 +1,8 @@
 //! What a stale or wrong collateral price may cost, judged at the prices that really hold.
 //!
 //! A feed's price is true whether or not it is being reported. An account may cost the fund what its
-//! collateral lost while it was locked. It gains nothing by locking more after the fall.
+//! collateral lost while it was locked. It gains nothing by locking more after the fall, and neither
+//! gains nor loses by a seizure at a price in doubt.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,6 +20,17 @@ pub struct TruePrices {
     traders: BTreeMap<Key, Trader>,
     /// The payouts that return held units, until their own ledgers have made them.
     returning: BTreeSet<PayoutId>,
+    sales: BTreeMap<(Key, AssetId), Sale>,
+}
+
+/// What an owner has given of an asset while its price was in doubt, and has got for that.
+#[derive(Default)]
+struct Sale {
+    seizures: BTreeSet<SeizureId>,
+    units: f64,
+    cash: f64,
+    /// What a unit has fetched in each block since, while the price was not in doubt.
+    prices: Vec<f64>,
 }
 
 /// One account, since the venue last had the true price of all its collateral.
@@ -45,6 +57,35 @@ fn reported(books: &Books, asset: AssetId) -> f64 {
 
 fn after_fee(books: &Books, asset: AssetId) -> f64 {
     1.0 - real(books.asset(asset).conversion_fee.wide())
+}
+
+impl Sale {
+    fn follow(&mut self, event: &Event, of: (Key, AssetId), in_doubt: bool) {
+        let (units, cash) = match *event {
+            Event::Seizure { account, seizure, .. }
+                if in_doubt && (account, seizure.asset) == of =>
+            {
+                self.seizures.insert(seizure.id);
+                (seizure.amount.wide(), seizure.value)
+            }
+            Event::SeizureSettled { seizure, executed: false, .. }
+                if self.seizures.contains(&seizure.id) =>
+            {
+                (-seizure.amount.wide(), -seizure.value)
+            }
+            Event::HeldSettled { account, asset, returned, .. } if (account, asset) == of => {
+                (-returned.wide(), Usd::ZERO)
+            }
+            Event::Cash { account, reason: CashReason::Restated { asset }, change, .. }
+                if (account, asset) == of =>
+            {
+                (0, change)
+            }
+            _ => return,
+        };
+        self.units += real(units);
+        self.cash += real(cash.0);
+    }
 }
 
 impl Trader {
@@ -101,6 +142,7 @@ impl TruePrices {
             };
         }
         self.follow_seizures(change, key)?;
+        self.sales_are_fair(change, key)?;
         self.costs_the_fund_no_more(after, key)
     }
 
@@ -122,13 +164,17 @@ impl TruePrices {
                         trader.excused += real(late.amount.wide()) * self.now[&late.asset];
                     }
                 }
-                Event::HeldSettled { account, seizure, asset, kept, .. } if account == key => {
-                    let first = trader.bought[&SeizureId(seizure.0 - 1)];
+                Event::HeldSettled { account, seizure, asset, kept, .. }
+                    if account == key && trader.bought[&seizure].reason == SeizureReason::Held =>
+                {
+                    // If the first was late, nothing is kept.
+                    let first = trader.bought.get(&SeizureId(seizure.0 - 1));
+                    let (paid, raised) = first.map(|it| (it.amount, it.value)).unwrap_or_default();
                     trader.bought.entry(seizure).and_modify(|it| it.amount = kept);
-                    let taken = books.worth(asset, first.amount + kept - Amount(1))
+                    let taken = books.worth(asset, (paid + kept).max(Amount(1)) - Amount(1))
                         * after_fee(change.before, asset);
-                    if kept > Amount::ZERO && taken > real(first.value.0) + CENT {
-                        return Err(format!("held units: {key} gave {taken} for {}", first.value));
+                    if kept > Amount::ZERO && taken > real(raised.0) + CENT {
+                        return Err(format!("held units: {key} gave {taken} for {raised}"));
                     }
                 }
                 Event::Payout { account, payout }
@@ -137,6 +183,35 @@ impl TruePrices {
                     self.returning.insert(payout.id);
                 }
                 _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Once a price is accepted, what was seized during its doubt has been bought at that price.
+    fn sales_are_fair(&mut self, change: &Change, key: Key) -> Verdict {
+        let books = change.after;
+        for &asset in self.now.keys() {
+            let in_doubt = books.doubt(Priced::Asset { asset }).is_some();
+            let mut sale = self.sales.remove(&(key, asset)).unwrap_or_default();
+            change.events.iter().for_each(|it| sale.follow(it, (key, asset), in_doubt));
+            if sale.seizures.is_empty() {
+                continue;
+            }
+            let fees = [change.before, books].map(|it| after_fee(it, asset));
+            sale.prices.extend(fees.iter().filter(|_| !in_doubt).map(|it| it * books.price(asset)));
+            if in_doubt
+                || books.held.iter().any(|it| (it.account, it.asset) == (key, asset))
+                || books.accounts[&key].seizures.iter().any(|it| sale.seizures.contains(&it.id))
+            {
+                self.sales.insert((key, asset), sale);
+                continue;
+            }
+            let Sale { units, cash, prices, .. } = sale;
+            if prices.iter().all(|it| cash > units * it + CENT)
+                || prices.iter().all(|it| cash < units * it - CENT)
+            {
+                return Err(format!("unsure sale: {key} got {cash} for {units} at {}", prices[0]));
             }
         }
         Ok(())

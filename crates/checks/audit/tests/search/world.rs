@@ -3,7 +3,7 @@
 //! Signatures take most of the time, so the pace is slow, and a checkpoint is signed only when a
 //! relay carries it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use fixtures::{Follower, Solo, key};
 use ledger::{CheckedBlock, Rules};
@@ -45,10 +45,26 @@ pub struct Home {
     pub hears: bool,
     pub sends: bool,
     pub stalled: bool,
-    /// The newest checkpoint to it and from it, until a relay carries that.
-    inbound: Option<link::Unsigned>,
-    outbound: Option<link::Unsigned>,
+    pub inbound: Lane,
+    pub outbound: Lane,
     has_mail: bool,
+}
+
+/// One direction of a link.
+#[derive(Default)]
+pub struct Lane {
+    /// How many paces behind its relay runs.
+    pub lag: u64,
+    /// The checkpoints that have yet to be carried, each with the pace in which it was made.
+    waiting: VecDeque<(u64, link::Unsigned)>,
+}
+
+impl Lane {
+    /// The newest checkpoint that has had time to arrive by the pace `now`.
+    fn take(&mut self, now: u64) -> Option<link::Unsigned> {
+        let due = self.waiting.partition_point(|(made, _)| made + self.lag <= now);
+        self.waiting.drain(..due).next_back().map(|(_, it)| it)
+    }
 }
 
 struct Recorder {
@@ -66,8 +82,8 @@ impl World {
             hears: true,
             sends: true,
             stalled: false,
-            inbound: None,
-            outbound: None,
+            inbound: Lane::default(),
+            outbound: Lane::default(),
             has_mail: true,
         };
         let venue = Solo::found(deployment, VENUE);
@@ -108,7 +124,8 @@ impl World {
         let is_due = self.paces.is_multiple_of(IDLE_PACES) || self.books().in_grace;
         let mut proofs = vec![];
         for index in 0..self.homes.len() {
-            if is_due || self.homes[index].has_mail {
+            let Home { inbound, outbound, has_mail, .. } = &self.homes[index];
+            if is_due || *has_mail || inbound.lag + outbound.lag > 0 {
                 self.relay_to(index);
                 proofs.extend(self.relay_from(index));
             }
@@ -168,13 +185,16 @@ impl World {
         let answer = self.venue.ledger.query(&Query::Outcome { command });
         if !matches!(&answer, Ok(View::Outcome(Some(it))) if it.outcome == Err(Refusal::PricesStale))
         {
-            self.bounds.fault.get_or_insert(format!("old report: {answer:?}"));
+            self.bounds.faults.push(format!("old report: {answer:?}"));
         }
     }
 
     fn relay_to(&mut self, index: usize) {
         let home = &mut self.homes[index];
-        if let Some(unsigned) = home.inbound.take_if(|_| home.hears && !home.stalled) {
+        if home.hears
+            && !home.stalled
+            && let Some(unsigned) = home.inbound.take(self.paces)
+        {
             self.venue.certificates = Vec::from_iter(self.venue.certify(&unsigned));
             let proofs =
                 [URGENT_LANE, ORDINARY_LANE].map(|it| self.venue.proofs_for(&home.solo, it));
@@ -185,7 +205,8 @@ impl World {
 
     fn relay_from(&mut self, index: usize) -> Vec<Proof> {
         let home = &mut self.homes[index];
-        let Some(unsigned) = home.outbound.take_if(|_| home.sends) else { return vec![] };
+        let unsigned = home.sends.then(|| home.outbound.take(self.paces));
+        let Some(unsigned) = unsigned.flatten() else { return vec![] };
         home.solo.certificates = Vec::from_iter(home.solo.certify(&unsigned));
         home.solo.proofs_for(&self.venue, URGENT_LANE)
     }
@@ -225,7 +246,7 @@ impl World {
         let receipts = self.commit_at_venue(vec![], commands);
         let books = [self.books(), &Books::read(&twin, &self.accounts)];
         if let Err(fault) = is_as_if_alone([&receipts, &alone], books) {
-            self.bounds.fault.get_or_insert(fault);
+            self.bounds.faults.push(fault);
         }
     }
 
@@ -261,7 +282,7 @@ impl World {
         let home = &mut self.homes[index];
         let block = home.solo.block(proofs, commands);
         let (record, checkpoints) = self.recorder.commit(&mut home.solo, block);
-        home.outbound = checkpoints.into_iter().next_back().or(home.outbound.take());
+        home.outbound.waiting.extend(checkpoints.into_iter().map(|it| (self.paces, it)));
         home.has_mail |= !record.block.commands.is_empty() && !record.effects.sent.is_empty();
         self.bounds.note_home_block(home.solo.id(), &record);
     }
@@ -275,7 +296,7 @@ impl World {
         }
         for unsigned in checkpoints {
             let index = unsigned.checkpoint.destination.index() - 1;
-            self.homes[index].inbound = Some(unsigned);
+            self.homes[index].inbound.waiting.push_back((self.paces, unsigned));
         }
         for sent in &record.effects.sent {
             self.homes[sent.destination.index() - 1].has_mail = true;
@@ -289,7 +310,7 @@ impl World {
     pub fn fault(&self) -> Option<String> {
         let found = self.recorder.auditor.report().violations.first();
         let found = found.map(|it| format!("audit {}: {it}", it.check.code()));
-        self.bounds.fault.clone().or(found)
+        self.bounds.faults.first().cloned().or(found)
     }
 }
 

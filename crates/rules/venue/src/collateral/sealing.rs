@@ -29,19 +29,13 @@ impl AccountRef<'_> {
         }
     }
 
-    /// The claims of `holding` on which no loss may rest: those that are sealed or may have expired.
-    pub(crate) fn unreliable_claims(&self, holding: &Holding) -> Amount {
-        match self.link(holding).excuses {
-            Excuse::All => self.sealed_claims(holding),
-            _ => self.sealed_claims(holding).max(holding[Phase::Overdue].claimed),
-        }
-    }
-
-    /// The same for the cash from its unconfirmed seizures.
+    /// The unconfirmed cash of `holding` on which no loss may rest: what came from sealed claims, and
+    /// from liens that may have expired. Those still count while such a lien is excused or has its turn.
     pub(crate) fn unreliable_cash(&self, holding: &Holding) -> Usd {
-        match self.link(holding).excuses {
-            Excuse::All => holding.seal().map_or(Usd::ZERO, |it| it.cash),
-            _ => holding[Phase::Overdue].seized_value + holding.sealed_cash(),
+        let has_turn = holding[Phase::Overdue].claimed > self.sealed_claims(holding);
+        match has_turn || self.link(holding).excuses == Excuse::All {
+            true => holding.seal().map_or(Usd::ZERO, |it| it.cash),
+            false => holding[Phase::Overdue].seized_value + holding.sealed_cash(),
         }
     }
 

@@ -60,7 +60,9 @@ impl Held {
     /// Replaces a record with one that holds the same units.
     pub fn revise(&mut self, seizure: HeldSeizure) {
         for list in [&mut self.in_flight, &mut self.pooled] {
-            list.by_id.entry(seizure.id).and_modify(|it| *it = seizure);
+            if list.by_id.contains_key(&seizure.id) {
+                list.by_id.insert(seizure.id, seizure);
+            }
         }
     }
 

@@ -57,9 +57,9 @@ fn a_halted_position_shelters_no_other_from_a_lapse() {
 #[test]
 fn a_halt_that_outlasts_a_lien_keeps_initial_margin_as_cash() {
     let mut desk = halted_long("100");
-    desk.pass(minutes(34));
+    desk.pass(minutes(19));
     assert_eq!(seized(&desk), []);
-    desk.pass(minutes(17));
+    desk.pass(minutes(32));
     assert_eq!((desk.claimed('A'), desk.margin('A').cash), (n("0"), n("8000")));
 }
 
@@ -328,7 +328,7 @@ fn a_collapsed_claim_pays_no_margin_that_a_healthy_lapsed_claim_can() {
     desk.lock_for('A', USD, "3000", minutes(49));
     let collapsed = desk.lock_for('A', ETH, "5", minutes(50));
     collapse_eth(&mut desk);
-    let mut desk = desk.with_long(USD, "7000", "800", minutes(55));
+    let mut desk = desk.with_long(USD, "7000", "800", minutes(49));
     desk.pass(minutes(56));
     assert_eq!((desk.position('A'), seized_from(&desk, collapsed)), (n("800"), n("0")));
     assert!(desk.margin('A').cash > n("7000"));

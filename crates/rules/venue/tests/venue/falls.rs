@@ -174,18 +174,18 @@ fn a_wrong_report_of_a_fall_does_not_bankrupt_a_trader_who_has_topped_up() {
     assert_eq!((desk.position('A'), desk.solvency('A')), (n("1000"), n("965300")));
 }
 
-/// ETH is reported at 100. `A` owes 9,700 beyond its dollars, on 500 ETH that are nearly half-way.
-pub fn debt_on_a_lapsed_top_up() -> (Desk, LienId) {
+/// ETH is reported at 100. `A` owes 9,700 beyond its dollars, on 500 ETH that are about to lapse.
+pub fn debt_on_a_lapsing_top_up() -> (Desk, LienId) {
     let mut desk = eth_at("100")(usual().with_long(USD, "10300", "1000", DAY));
     let added = desk.lock_for('A', ETH, "500", minutes(31));
     desk.report_marks(&["80"]);
-    desk.pass(minutes(15));
+    desk.pass(Span::seconds(30));
     (desk, added)
 }
 
 #[test]
 fn a_debt_that_rests_on_it_waits_for_the_operators_and_costs_the_fund_nothing() {
-    let (mut desk, added) = debt_on_a_lapsed_top_up();
+    let (mut desk, added) = debt_on_a_lapsing_top_up();
     assert!(seized(&desk).iter().all(|it| it.0 != added) && desk.dropped(added) == n("0"));
     desk.price(ETH, "100.000001");
     desk.pass(minutes(1));
@@ -264,7 +264,8 @@ fn a_lock_while_a_report_is_overdue_backs_and_pays_nothing_until_the_report_come
     for (is_dead, outcome) in [(true, "prices_stale"), (false, "ok")] {
         desk.dead_feeds = is_dead;
         assert_eq!(code(desk.clone().place('A', limit(Side::Buy, "5000", "100"))), outcome);
-        assert_eq!(code(desk.clone().release('A', dollars, Some("10000"))), outcome);
+        let released = if is_dead { "9000" } else { "10000" };
+        assert_eq!(desk.clone().release('A', dollars, Some("10000")), Ok(n(released)));
         assert_eq!(code(desk.clone().run('A', Action::PayDebt { lien, value: None })), outcome);
     }
 }

@@ -3,7 +3,7 @@
 use wire::*;
 
 use crate::desk::*;
-use crate::falls::debt_on_a_lapsed_top_up;
+use crate::falls::debt_on_a_lapsing_top_up;
 use crate::usual::*;
 
 /// All that the venue has sent `A` from the pools.
@@ -24,7 +24,7 @@ fn held(desk: &Desk) -> Vec<Amount> {
 
 /// ETH is reported at 100 for 2,000, and the last seizure has paid a debt of 9,700 with it.
 fn after_the_last_seizure() -> Desk {
-    let (mut desk, added) = debt_on_a_lapsed_top_up();
+    let (mut desk, added) = debt_on_a_lapsing_top_up();
     desk.pass(minutes(2));
     assert!(seized(&desk).ends_with(&[(added, n("4.974359")), (added, n("94.512821"))]));
     desk.venue = reload(&desk.venue);
@@ -76,7 +76,7 @@ fn their_return_uses_none_of_the_outflow_limit() {
 #[test]
 fn none_is_returned_until_its_seizure_has_landed_or_if_that_was_late() {
     for (executed, back) in [(true, "94.512821"), (false, "0")] {
-        let (mut desk, _) = debt_on_a_lapsed_top_up();
+        let (mut desk, _) = debt_on_a_lapsing_top_up();
         desk.wait(minutes(2));
         desk.report_price(ETH, "2000");
         assert_eq!((held(&desk).len(), returned(&desk)), (1, n("0")));

@@ -237,7 +237,8 @@ fn a_stage_that_goes_back_takes_its_margin_to_free_with_it() {
     desk.price(FERRO, "0.9");
     desk.dead_feeds = true;
     desk.wait(minutes(17));
-    assert_eq!(desk.claimed('A'), n("13000"), "it is kept while the position is in doubt");
+    let kept = (desk.claimed('A'), desk.margin('A').cash);
+    assert_eq!(kept, (n("12500"), n("500")), "it is kept while the position is in doubt");
 
     desk.queue_top_up('A', lien, "0", DAY);
     desk.dead_feeds = false;
@@ -308,7 +309,8 @@ fn a_lapse_is_not_missed_when_the_bound_goes_back_and_returns_before_the_pass_ha
     (desk.stalled, desk.allowance) = (Span(0), 512);
     desk.tick();
     desk.mark("97");
-    assert_eq!(from_a(&desk), [(lien, n("10")), (lien, n("20"))]);
+    let values = Vec::from_iter(desk.account('A').seizures.iter().map(|it| it.value));
+    assert_eq!(values, [n("10"), n("20")]);
 }
 
 #[test]
@@ -325,7 +327,7 @@ fn a_lapsed_claim_that_its_owner_released_closes_nothing_later() {
     desk.set_status(BTC, MarketStatus::Open);
     desk.inbox.push((lien.ledger, Message::ReleaseAsked { lien, owner: key('A'), amount: None }));
     desk.tick();
-    assert_eq!(desk.dropped(lien), n("5000"));
+    assert_eq!((desk.dropped(lien), desk.margin('A').cash), (n("4067"), n("933")));
     desk.price(FERRO, "0.7");
     desk.pass(minutes(1));
     assert_eq!(desk.position('A'), n("1000"));

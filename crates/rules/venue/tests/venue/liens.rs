@@ -72,12 +72,12 @@ fn with_old_prices_a_lapse_seizes_but_drops_nothing_that_backs_a_position() {
     let lien = desk.account('A').claims[0].lien;
     desk.mark("99");
     desk.reporting = false;
-    desk.wait(minutes(30));
+    desk.wait(minutes(15));
     assert_eq!(desk.claimed('A'), n("10000"), "the debt is not sure");
     desk.wait(minutes(1));
     // The debt of 100, and 495 of initial margin.
     assert_eq!((desk.account('A').seizures[0].amount, desk.claimed('A')), (n("595"), n("9405")));
-    desk.wait(minutes(16));
+    desk.wait(minutes(31));
     assert_eq!(
         (desk.claimed('A'), desk.dropped(lien), desk.position('A')),
         (n("0"), n("0"), n("100"))

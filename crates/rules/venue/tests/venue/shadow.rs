@@ -207,7 +207,8 @@ impl Shadow {
                 }
             }
             Event::HeldSettled { seizure, kept, returned, .. } => {
-                assert_eq!(self.for_owners.remove(&seizure).unwrap().amount, kept + returned);
+                let held = self.for_owners.remove(&seizure).map_or(Amount::ZERO, |it| it.amount);
+                assert_eq!(held, kept + returned);
             }
             Event::Payout { payout, .. } => {
                 self.book(payout.asset, -payout.amount.wide(), -payout.value)
@@ -230,6 +231,7 @@ impl Shadow {
                 assert_eq!(change, whole);
                 self.dust += dust;
             }
+            CashReason::Restated { asset } => self.book(asset, 0, change),
             CashReason::Rounding => self.dust -= change.0 * FINE,
             _ => {}
         }

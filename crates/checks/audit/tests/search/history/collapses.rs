@@ -27,7 +27,7 @@ impl History {
     }
 
     /// One party is long in one account and short in another, on stablecoins. Returns the long.
-    fn both_sides(&mut self) -> usize {
+    pub(super) fn both_sides(&mut self) -> usize {
         let market = self.market();
         let accounts = [(); 2].map(|()| self.newcomer(12_000.0, STABLE));
         self.cross(accounts, market, self.lots(market, 100_000.0), 1.0);
@@ -102,6 +102,64 @@ impl History {
         let long = self.both_sides();
         self.pick(&[Self::fall_in_silence, Self::fall_in_view])(self);
         self.lose_on_cheap_units(long);
+    }
+
+    /// A debtor locks an asset just after its feed dies, and has the debt seized before the price is old.
+    pub(super) fn pay_with_unreported_units(&mut self) {
+        self.begin_afresh();
+        let (debtor, asset) = (self.newcomer(100_000.0, STABLE), self.pick(&ASSETS[1..]));
+        let vouched = self.pick(&[0.0, 0.0, 2_000.0]);
+        self.lock(debtor, asset, vouched, LIFE_LONG);
+        let winner = self.lose(debtor);
+        self.lock(debtor, STABLE, 1.0, LIFE_MIN);
+        let paces = self.pick(&[5, 6, 7]);
+        self.world.pass_promptly(paces);
+        let feed = self.feed_of(asset);
+        self.scale(feed, 1);
+        self.world.feeds[feed].2 = true;
+        self.world.pass_promptly(1);
+        let life = self.pick(&[Span::hours(1), LIFE_LONG]);
+        self.lock(debtor, asset, 100_000.0, life);
+        self.world.deliver(LedgerId(2));
+        let preference = Preference::SeizeFirst { asset: Some(asset) };
+        let action = match self.rng.random() {
+            true => (debtor, Action::Prefer { account: None, preference }),
+            false => {
+                (winner, Action::Payout { asset, value: Usd::whole(4_000), cut_max: Rate::ONE })
+            }
+        };
+        self.world.act(vec![action]);
+        self.world.pass_promptly(2);
+        self.release_all(debtor);
+    }
+
+    /// A halted position rests partly on a short lien, whose asset falls or is said to. Its owner
+    /// leaves with what it can.
+    pub(super) fn lapse_in_a_fall(&mut self) {
+        self.begin_afresh();
+        let (market, asset) = (self.market(), self.pick(&ASSETS[1..]));
+        let parties = [self.newcomer(6_000.0, STABLE), self.lasting(100_000.0)];
+        self.lock(parties[0], asset, 10_000.0, Span::seconds(190));
+        self.world.deliver(LedgerId(2));
+        let dollars = self.pick(&[20_000.0, 120_000.0]);
+        self.cross(parties, market, self.lots(market, dollars), 1.0);
+        self.drift();
+        self.world.operate(Operation::SetMarketStatus { market, status: MarketStatus::Halted });
+        let feed = self.feed_of(asset);
+        let (old, percent) = (self.world.feeds[feed].1, self.pick(&[1, 1, 5, 1_500]));
+        self.scale(feed, percent);
+        self.world.feeds[feed].2 = self.rng.random();
+        self.world.pass(30);
+        self.world.operate(Operation::SetMarketStatus { market, status: MarketStatus::Open });
+        self.world.pass(1);
+        if self.rng.random() {
+            self.cross(parties, market, -self.lots(market, dollars), 1.0);
+            self.release_all(parties[0]);
+            self.withdraw();
+        }
+        if self.rng.random_bool(0.3) {
+            self.world.feeds[feed].1 = old;
+        }
     }
 
     /// The reporters say far too little of an asset for a while, and then correct it.
