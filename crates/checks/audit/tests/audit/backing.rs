@@ -7,13 +7,20 @@ use wire::*;
 
 use crate::world::*;
 
-const HOUR: Span = Span::hours(1);
+pub const HOUR: Span = Span::hours(1);
 /// A lien of this life backs new risk for a second, lapses after three, and has expired after seven.
-const BRIEF: Span = Span::seconds(7);
+pub const BRIEF: Span = Span::seconds(7);
 const OTHER: MarketId = MarketId(1);
 
 #[track_caller]
 fn version_2_is_caught(check: Check, words: &str, history: impl Fn(&mut World)) {
+    is_caught(Version::V2, check, words, history);
+}
+
+/// Requires that `history` is clean under `old` and the current rules, and fails `check` if the
+/// blocks of `old` claim to be of the next version.
+#[track_caller]
+pub fn is_caught(old: Version, check: Check, words: &str, history: impl Fn(&mut World)) {
     let run = |version| {
         let mut world = World::found_with(version, |deployment| {
             for market in &mut deployment.markets {
@@ -26,15 +33,16 @@ fn version_2_is_caught(check: Check, words: &str, history: impl Fn(&mut World)) 
         world.tape
     };
     run(Version::CURRENT);
-    let mut tape = run(Version::V2);
-    tape.of(VENUE).for_each(|record| record.block.version = Version::V3);
+    let mut tape = run(old);
+    let next = Version::try_from(u16::from(old) + 1).unwrap();
+    tape.of(VENUE).for_each(|record| record.block.version = next);
     let report = tape.audit();
     let found = report.violations.iter().any(|it| it.check == check && it.detail.contains(words));
     assert!(found, "no {check:?} that says {words:?}:\n{report}");
 }
 
 /// "long" locks, and buys 100 contracts at 100.
-fn buy_on(world: &mut World, asset: AssetId, units: u64, life: Span) -> LienId {
+pub fn buy_on(world: &mut World, asset: AssetId, units: u64, life: Span) -> LienId {
     let lien = world.lock(&trader("long"), asset, units, life);
     world.pass(2);
     world.trade(&trader("long"), &trader("short"), 100);
@@ -46,12 +54,12 @@ fn limit(market: MarketId, side: Side, contracts: i64, price: u64) -> NewOrder {
     NewOrder::new(market, side, Size::whole(contracts), kind)
 }
 
-fn halt(world: &mut World, market: MarketId) {
+pub fn halt(world: &mut World, market: MarketId) {
     let status = MarketStatus::Halted;
     world.operate(VENUE, Operation::SetMarketStatus { market, status }).unwrap();
 }
 
-fn move_to(world: &mut World, mark: u64) {
+pub fn move_to(world: &mut World, mark: u64) {
     world.marks[0] = Price::whole(mark);
     world.pass(2);
 }

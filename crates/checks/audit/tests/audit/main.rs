@@ -3,6 +3,7 @@
 mod backing;
 mod crashes;
 mod doctored;
+mod expiries;
 mod extremes;
 mod falls;
 mod false_alarms;

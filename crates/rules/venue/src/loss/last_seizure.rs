@@ -98,7 +98,16 @@ impl AccountRef<'_> {
             false => self.lack(standing, value),
             true => self.left_for_claims_in_doubt(standing, place, value),
         };
-        let lack = lack.plus(self.cash_to_replace(payer));
+        // Whatever debt rests on a claim must be paid before it is sealed.
+        let is_relied_on = self.shared.has(Change::SealedClaims)
+            && !self.is_sealed(place)
+            && !self.shared.may_have_expired(place);
+        let lack = Lack {
+            debt: lack.debt + self.cash_to_replace(payer, is_relied_on),
+            margin: lack
+                .margin
+                .map(|it| it + self.cash_to_replace(payer, is_relied_on && !in_doubt)),
+        };
         let owed = |units| lack.without(self.credit_taken(holding, place, units, value));
         if owed(Amount::ZERO) <= Usd::ZERO {
             return None;
@@ -124,16 +133,13 @@ impl AccountRef<'_> {
 
     /// The cash from earlier seizures that may yet be taken back, and that `payer` must stand in for.
     /// What it raises is surplus cash, which offsets this. So each link pays a debt at most once.
-    fn cash_to_replace(&self, Payer { holding, place, .. }: Payer) -> Usd {
+    fn cash_to_replace(&self, Payer { holding, place, .. }: Payer, is_relied_on: bool) -> Usd {
         let (link, may_have_expired) = (self.link(holding), self.shared.may_have_expired(place));
         // A dark link may only be slow. But just after an outage, none has had time to answer.
         let may_arrive = !link.is_dark()
             || self.shared.has(Change::DoubtfulSeizuresAreCovered)
                 && !may_have_expired
                 && link.excuses != Excuse::All;
-        // Whatever rests on a claim must be paid before it is sealed.
-        let is_relied_on =
-            self.shared.has(Change::SealedClaims) && !self.is_sealed(place) && !may_have_expired;
         let maybe_late = |it: &Holding| {
             let is_elsewhere = self.asset(it).terms.ledger != place.ledger;
             match may_arrive && is_elsewhere && self.link(it).is_dark() {

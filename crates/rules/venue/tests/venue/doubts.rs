@@ -326,9 +326,11 @@ fn a_collapsed_claim_pays_no_margin_that_a_healthy_lapsed_claim_can() {
     let mut desk = usual();
     desk.lock('A', ETH, "5");
     desk.lock_for('A', USD, "3000", minutes(49));
+    let expiry = desk.now.after(minutes(50));
     let collapsed = desk.lock_for('A', ETH, "5", minutes(50));
     collapse_eth(&mut desk);
-    let mut desk = desk.with_long(USD, "7000", "800", minutes(49));
+    let life = expiry.since(desk.now);
+    let mut desk = desk.with_long(USD, "7000", "800", life);
     desk.pass(minutes(56));
     assert_eq!((desk.position('A'), seized_from(&desk, collapsed)), (n("800"), n("0")));
     assert!(desk.margin('A').cash > n("7000"));

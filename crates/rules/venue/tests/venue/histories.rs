@@ -203,7 +203,7 @@ pub fn kind_of(event: &Event) -> Option<String> {
 #[test]
 fn money_is_conserved_and_events_rebuild_every_account() {
     let kinds = "Deleverage Funding Lapse Lapsed LateSeizure Liquidation Locked Order Payout PayoutCut \
-         PoolFunded Released Repayment Rounding SeizeBreach SeizeHeld SeizeLapse SeizePoolShort SeizeRelease SeizeSettlement Seized \
+         PoolFunded Released Repayment Restated Rounding SeizeBreach SeizeHeld SeizeLapse SeizePoolShort SeizeRelease SeizeSettlement Seized \
          Seizure Stage Takeover WriteDown WrittenOff";
     // Held units are rare, so spare seeds run until every kind has been reached.
     let (mut reached, spare) = (BTreeSet::new(), u64::MAX - 400..u64::MAX);

@@ -153,12 +153,11 @@ fn the_last_of_the_sealed_liens_to_expire_pays_for_collateral_that_has_fallen() 
     it.slide(minutes(51), "0.0001");
     it.desk.marks[BTC.index()] = n("95");
     it.desk.price(FERRO, "0.1");
-    it.desk.confirm('A', false);
     it.desk.finish_work();
     let account = it.desk.account('A');
     let last = it.expiries.last().unwrap().0;
     assert!(account.seizures.iter().any(|it| it.lien == last), "{:?}", account.seizures);
-    assert_eq!(it.unpaid(), n("0"));
+    assert_eq!((it.unpaid(), it.late), (n("0"), 0));
 }
 
 #[test]

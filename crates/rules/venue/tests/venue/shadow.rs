@@ -45,6 +45,7 @@ struct Rebuilt {
     /// The orders that have expired or were cancelled with their group.
     ended: BTreeSet<OrderId>,
     announced: bool,
+    lapsed: BTreeSet<LienId>,
     /// What it held of each asset before it locked more at a price in doubt.
     before_fall: BTreeMap<AssetId, i128>,
 }
@@ -73,7 +74,10 @@ impl Shadow {
                 !in_breach || rebuilt.announced || desk.venue.has_work(),
                 "a breach was missed"
             );
-            rebuilt.announced &= in_breach;
+            // The cash from a sealed claim ends no breach until it is confirmed.
+            let unsure = account.seizures.iter().filter(|it| rebuilt.lapsed.contains(&it.lien));
+            let sure_equity = account.margin.equity - unsure.map(|it| it.value).sum();
+            rebuilt.announced &= sure_equity < account.margin.maintenance;
             let fetch = worth(&account, &listings, |it| it.conversion_fee, Stage::Lapsed);
             bad_debt += (-account.margin.balance - fetch).max(Usd::ZERO);
         }
@@ -148,7 +152,8 @@ impl Shadow {
     fn apply(&mut self, event: &Event) {
         match *event {
             Event::Claim { account, claim, change, amount } => {
-                let claims = &mut self.of(account).claims;
+                let Rebuilt { claims, lapsed, .. } = self.of(account);
+                lapsed.extend((claim.stage == Stage::Lapsed).then_some(claim.lien));
                 let before = claims.remove(&claim.lien).map_or(Amount::ZERO, |it| it.0);
                 let after =
                     if change == ClaimChange::Locked { before + amount } else { before - amount };

@@ -138,7 +138,8 @@ fn their_cash_frees_nothing_until_the_price_is_accepted() {
         let (mut desk, dollars) = after_a_lapse_in_doubt("5000", "94", reported);
         desk.set_status(BTC, MarketStatus::Open);
         desk.wait(Span::seconds(2));
-        desk.cross('B', 'A', "5000");
+        desk.cross('B', 'A', &desk.position('A').to_string());
+        desk.pass(Span::seconds(2));
         desk.venue = reload(&desk.venue);
         desk.release('A', dollars, None).unwrap();
         // The rest of the dollars are left to expire.
@@ -169,7 +170,9 @@ fn a_seizure_is_repriced_only_if_it_landed_whatever_became_of_its_held_units() {
     {
         let (mut desk, _) = crate::falls::debt_on_a_lapsing_top_up();
         desk.wait(minutes(2));
-        for (seizure, executed) in desk.account('A').seizures.iter().zip(results) {
+        for (seizure, executed) in
+            desk.account('A').seizures.iter().zip([true].into_iter().chain(results))
+        {
             let result = Message::SeizureResult { seizure: seizure.id, executed };
             desk.inbox.push((seizure.lien.ledger, result));
         }

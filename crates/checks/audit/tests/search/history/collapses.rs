@@ -112,7 +112,7 @@ impl History {
         self.lock(debtor, asset, vouched, LIFE_LONG);
         let winner = self.lose(debtor);
         self.lock(debtor, STABLE, 1.0, LIFE_MIN);
-        let paces = self.pick(&[5, 6, 7]);
+        let paces = self.pick(&[3, 4, 5]);
         self.world.pass_promptly(paces);
         let feed = self.feed_of(asset);
         self.scale(feed, 1);

@@ -47,7 +47,7 @@ impl History {
         };
         let mut claims = self.world.books().accounts.values().flat_map(|it| &it.claims);
         if let Some(claim) = claims.find(is_wrong).copied() {
-            self.world.bounds.fault.get_or_insert(format!("early lapse: {claim:?}"));
+            self.world.bounds.faults.push(format!("early lapse: {claim:?}"));
         }
         self.mend();
     }
