@@ -53,7 +53,13 @@ impl Venue {
             }
             (_, View::Listings(listings)) => self.import_listings(listings),
             (_, View::Risk(risk)) => self.import_risk(&risk),
-            (_, View::HeldSeizures(page)) => page.into_iter().for_each(|it| self.hold(it)),
+            (_, View::HeldSeizures(page)) => {
+                for it in page {
+                    // Its lapse may still free margin, if the price is accepted lower.
+                    self.lapses.carry(it.account, wide(it.raised));
+                    self.hold(it);
+                }
+            }
             (Query::Preferences { account }, View::Preferences(chosen)) => {
                 self.import_preferences(account, chosen)
             }

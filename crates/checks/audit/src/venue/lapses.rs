@@ -234,9 +234,11 @@ impl Venue {
         for account in carrying {
             self.let_unused_stand_in(account);
             let book = self.book(account);
-            let is_sure = !self.has_price_in_doubt(book) && !book.is_uncertain();
+            let is_sure = !self.has_price_in_doubt(book)
+                && !book.is_uncertain()
+                && self.provisional_cash(account) == ZERO;
             if is_sure
-                && self.worse_gap(book) < -book.rounding()
+                && self.worse_gap(book) + self.sealed_cash(book, Lean::Maybe) < -book.rounding()
                 && self.lapses.carried(account) > ZERO
             {
                 self.lapses.forget(account);

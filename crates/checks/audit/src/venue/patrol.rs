@@ -204,9 +204,9 @@ impl Venue {
                 // What was locked after a fall pays only a shortfall.
                 let is_old =
                     |it: &Held| self.held_before_fall(account, it.asset) > Some(Amount::ZERO);
-                self.owes_before_expiry(book)
-                    && (self.ending_claims(book).any(is_old)
-                        || self.solvency(account).1 < -book.rounding())
+                let solvency = || self.solvency(account).1 + self.unreliable(account, Lean::Surely);
+                self.owes_before_expiry(book, is_old)
+                    || self.owes_before_expiry(book, |_| true) && solvency() < -book.rounding()
             }
             Duty::Back => self.is_v3() && book.has_positions() && self.is_unbacked(book),
         }
@@ -229,8 +229,9 @@ impl Venue {
         })
     }
 
-    fn owes_before_expiry(&self, book: &Book) -> bool {
-        let payers = BTreeMap::from_iter(self.ending_claims(book).map(|it| (it.lien.ledger, it)));
+    fn owes_before_expiry(&self, book: &Book, may_pay: impl Fn(&Held) -> bool) -> bool {
+        let payers = self.ending_claims(book).filter(|it| may_pay(it));
+        let payers = BTreeMap::from_iter(payers.map(|it| (it.lien.ledger, it)));
         let unconfirmed = payers.values().map(|it| self.covered_by(book, it, Lean::Surely));
         unconfirmed.max().is_some_and(|unconfirmed| {
             unconfirmed - self.world.now().standing(book).balance()

@@ -34,7 +34,7 @@ pub fn is_caught(old: Version, check: Check, words: &str, history: impl Fn(&mut 
     };
     run(Version::CURRENT);
     let mut tape = run(old);
-    let next = Version::try_from(u16::from(old) + 1).unwrap();
+    let next = if old == Version::V2 { Version::V3 } else { Version::V5 };
     tape.of(VENUE).for_each(|record| record.block.version = next);
     let report = tape.audit();
     let found = report.violations.iter().any(|it| it.check == check && it.detail.contains(words));

@@ -79,14 +79,14 @@ fn fallen_units_pay_a_debt_that_sound_ones_cover() {
 
 #[test]
 fn fallen_units_are_bought_at_their_old_price() {
-    is_caught(Version::V4, Check::SeizedTooMuch, "no longer in doubt", |world| {
+    is_caught(Version::V4, Check::WrongLoss, "whose price is 0.1", |world| {
         lapse_in_a_fall(world, 300, 100)
     });
 }
 
 #[test]
 fn a_seizure_is_repriced_wrongly() {
-    for (error, check) in [(1, Check::WrongLoss), (-1, Check::SeizedTooMuch)] {
+    for (error, check) in [(2, Check::WrongLoss), (-2, Check::SeizedTooMuch)] {
         let mut world = World::found(HOUR);
         world.lock(&trader("short"), DOLLARS, 1_000_000, HOUR);
         lapse_in_a_fall(&mut world, 300, 100);

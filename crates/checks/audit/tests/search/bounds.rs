@@ -536,10 +536,13 @@ impl Bounds {
         let [one, all] = caps.map(|it| real(it.wide()));
         interval.caps = (interval.caps.0.max(one), interval.caps.1.max(all));
 
-        // Within the block it may have been worth more, before it repaid, or lost on a position.
+        // Within the block it may have been worth more, before it repaid or repriced, or lost on a position.
         let mut swing = change.sum(|event| match event {
             Event::Cash { account: Key::FUND, reason: CashReason::Repayment, change, .. } => {
                 Some(-real(change.0))
+            }
+            Event::Cash { reason: CashReason::Restated { .. }, change, .. } => {
+                Some(real(change.0).max(0.0))
             }
             _ => None,
         });

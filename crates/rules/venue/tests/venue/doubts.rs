@@ -325,7 +325,7 @@ fn seized_from(desk: &Desk, lien: LienId) -> Amount {
 fn a_collapsed_claim_pays_no_margin_that_a_healthy_lapsed_claim_can() {
     let mut desk = usual();
     desk.lock('A', ETH, "5");
-    desk.lock_for('A', USD, "3000", minutes(49));
+    desk.queue_lock(key('A'), USD, n("3000"), minutes(50));
     let expiry = desk.now.after(minutes(50));
     let collapsed = desk.lock_for('A', ETH, "5", minutes(50));
     collapse_eth(&mut desk);
