@@ -47,7 +47,7 @@ export function describe(event, name, expiry, refund) {
         funding: () => name.market(market),
         late_seizure: () => `seizure ${seizure} came after its lien's expiry, and is reversed`,
         payout_cut: () => `what payout ${payout} lost to a deficit, or to rounding`,
-        restated: () => `a repair found a difference in ${name.asset(asset)}`,
+        restated: () => `a repair or a repriced seizure made a difference in ${name.asset(asset)}`,
         write_down: () => "this balance's share of the insurance fund's loss",
         transfer: () => "to or from another account of the same parent",
         repayment: () => "the fund gives back what a write-down took",

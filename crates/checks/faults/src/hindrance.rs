@@ -47,7 +47,8 @@ struct Way {
     caps: Arc<Mutex<BTreeMap<Hindered, Instant>>>,
 }
 
-pub(crate) fn passage(conditions: watch::Receiver<Conditions>) -> Passage {
+/// Hinders a relay's proofs as `conditions` say from moment to moment.
+pub fn passage(conditions: watch::Receiver<Conditions>) -> Passage {
     let caps = Arc::default();
     Arc::new(move |route, proofs| {
         let way = Way { route, conditions: conditions.clone(), caps: Arc::clone(&caps) };

@@ -15,7 +15,7 @@ mod net;
 mod uplink;
 
 pub use alarm::Alarm;
-pub use hindrance::{Hindered, Hindrance};
+pub use hindrance::{Hindered, Hindrance, passage};
 pub use hooks::{Conditions, Hooks, Slowness, Switch};
 pub use hostile::run_hostile;
 pub use mischief::Hostility;

@@ -107,6 +107,9 @@ impl Cluster {
         if setup.has_latecomer {
             cluster.add_actor("latecomer", Job::User, actors::latecomer);
         }
+        if setup.lags().is_some() {
+            cluster.add_actor("laddering-trader", Job::User, actors::laddering_trader);
+        }
         if setup.has_upgrade() {
             cluster.add_actor("activators", Job::User, actors::activators);
         }

@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use faults::{Hindered, Hindrance};
 use fixtures::{key, key_set};
 use host::Random;
 use wire::{
@@ -43,6 +44,19 @@ pub(crate) struct Setup {
 impl Setup {
     pub(crate) fn has_upgrade(&self) -> bool {
         self.first_version < Version::CURRENT
+    }
+
+    /// In some seeds, every link runs steadily behind throughout the storm. Most stay fresh even so.
+    pub(crate) fn lags(&self) -> Option<Vec<Hindered>> {
+        let random = Random::from_seed(self.seed.rotate_left(48));
+        let Protocol { stale_after, seizure_window, .. } = self.deployment.protocol;
+        let lag = |ledger| {
+            let most = if random.one_in(4) { seizure_window.0 } else { stale_after.0 / 2 };
+            let by = Hindrance::Lag(Span(random.range(most / 2..most)));
+            Hindered { links: vec![(LedgerId::VENUE, ledger)], by }
+        };
+        let ledgers = self.deployment.peers_of(LedgerId::VENUE);
+        matches!(self.seed % 32, 16 | 22).then(|| ledgers.map(lag).collect())
     }
 
     pub(crate) fn draw(seed: u64) -> Self {

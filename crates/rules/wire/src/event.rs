@@ -105,8 +105,8 @@ pub enum Event {
     /// Collateral ledger: `amount` entered or left an owner's free balance, which is now `free`.
     /// Version 1 of the rules recorded only the `Balance`.
     Transfer { owner: Key, asset: AssetId, kind: TransferKind, amount: Amount, free: Amount },
-    /// Venue: the price of a held seizure's units is now known. A `Payout` with no value follows for
-    /// any that are `returned`.
+    /// Venue: the price of a provisional seizure's units is now known. A `Payout` with no value
+    /// follows for any held units that are `returned`.
     HeldSettled { account: Key, seizure: SeizureId, asset: AssetId, kept: Amount, returned: Amount },
     /// Venue: the account made this choice. Each is set back to its default when the account empties.
     Preferred { account: Key, preference: Preference },
@@ -251,7 +251,7 @@ pub enum CashReason {
     },
     /// What the fund paid a bankrupt account under version 1 of the rules.
     BadDebt,
-    /// A difference that a repair found in `asset`.
+    /// A difference in `asset` that a repair found, or that its accepted price made to a provisional seizure.
     Restated {
         asset: AssetId,
     },

@@ -27,7 +27,7 @@ const TRADERS_MAX: usize = 32;
 /// A stablecoin on the first ledger, and two volatile assets on the second.
 const ASSETS: [AssetId; 3] = [AssetId(0), AssetId(1), AssetId(2)];
 const STABLE: AssetId = ASSETS[0];
-const WINDOW: Span = Span::seconds(100);
+pub const WINDOW: Span = Span::seconds(100);
 /// The shortest life that a lien may have. It lapses in under a minute.
 const LIFE_MIN: Span = Span::seconds(150);
 const LIFE_LONG: Span = Span::hours(100);
@@ -277,6 +277,8 @@ pub struct History {
     world: World,
     rng: ChaCha8Rng,
     markets: u16,
+    /// The seizure window, in paces.
+    window: u64,
     orders: u128,
     traders_max: usize,
     has_families: bool,
@@ -289,7 +291,7 @@ impl History {
             let is_in = |names: &str| names.split(' ').any(|it| it == *name);
             weight * u32::from(!is_in(dropped)) * if is_in(favoured) { 5 } else { 1 }
         };
-        let mut history = Self::found(seed, Version::CURRENT, verbose);
+        let mut history = Self::found(seed, (Version::CURRENT, WINDOW), verbose);
         let diligence = history.pick(&mix.diligence);
         (mix.opening)(&mut history);
         for step in steps.iter().filter(|_| !mix.kinds.is_empty()) {
@@ -311,7 +313,7 @@ impl History {
 
     /// What the fund and the winners gain, in dollars, from one step of `mix` and the recovery after it.
     pub fn funds_result(mix: &Mix, step: &str, seed: u64, verbose: bool) -> f64 {
-        let mut history = Self::found(seed, Version::CURRENT, verbose);
+        let mut history = Self::found(seed, (Version::CURRENT, WINDOW), verbose);
         let before = history.world.books().risk.fund_value;
         history.take_only(mix, step);
         assert_eq!(history.world.fault(), None, "{step} {seed}");
@@ -320,11 +322,11 @@ impl History {
         real((books.risk.fund_value - written_down - before).0)
     }
 
-    /// Every bound that one step of `mix` passes, on a venue that runs `version`.
-    pub fn faults_of(mix: &Mix, step: &str, seed: u64, version: Version) -> Vec<String> {
-        let mut history = Self::found(seed, version, false);
+    /// Every bound that one step of `mix` passes, under a version of the rules and a seizure window.
+    pub fn faults_of(mix: &Mix, step: &str, seed: u64, rules: (Version, Span)) -> Vec<String> {
+        let mut history = Self::found(seed, rules, false);
         history.take_only(mix, step);
-        history.world.bounds.faults
+        history.world.fault().into_iter().chain(history.world.bounds.faults).collect()
     }
 
     fn take_only(&mut self, mix: &Mix, step: &str) {
@@ -334,11 +336,11 @@ impl History {
         self.recover();
     }
 
-    fn found(seed: u64, version: Version, verbose: bool) -> Self {
+    fn found(seed: u64, (version, window): (Version, Span), verbose: bool) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut it = deployment(2);
         let stale_after = Span(6 * PACE.0);
-        it.protocol = Protocol { pace: PACE, stale_after, seizure_window: WINDOW, ..it.protocol };
+        it.protocol = Protocol { pace: PACE, stale_after, seizure_window: window, ..it.protocol };
         it.venue.reporters.truncate(1);
         it.venue.settlement_interval = Span::seconds(*[45, 120, 3_600].choose(&mut rng).unwrap());
         it.assets.push(Asset { id: ASSETS[2], name: "THIRD".into(), ..it.assets[1].clone() });
@@ -359,6 +361,7 @@ impl History {
             world: World::found(&it, prices, verbose),
             rng,
             markets,
+            window: it.protocol.window(),
             orders: 0,
             traders_max: TRADERS_MAX,
             has_families: false,

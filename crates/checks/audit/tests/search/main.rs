@@ -20,7 +20,7 @@ use history::{
     QUEUES, STEPS,
 };
 
-use wire::Version;
+use wire::{Span, Version};
 
 const THREADS_MAX: usize = 8;
 
@@ -83,6 +83,17 @@ fn only_an_outage_of_a_window_leaves_bad_debt() {
 }
 
 #[test]
+fn no_lag_leaves_bad_debt_at_the_default_window() {
+    for step in ["jump_at_an_expiry", "extend_briefly", "climb_a_ladder", "owe_on_two_bad_links"] {
+        let faults = |seed, version| {
+            History::faults_of(&history::LAGS, step, seed, (version, Span::seconds(30 * 60)))
+        };
+        let seed = (0..40).find(|seed| !faults(*seed, Version::V4).is_empty()).expect(step);
+        assert_eq!(faults(seed, Version::CURRENT), [""; 0], "{step} {seed}");
+    }
+}
+
+#[test]
 fn unsure_units_pay_last_and_at_the_accepted_price() {
     search(&history::UNSURE, 20, &["calls", "repriced seizures", "held units kept"]);
 }
@@ -97,7 +108,8 @@ fn the_losses_that_version_4_allowed_are_found() {
         (&history::UNSURE, "pay_with_unreported_units", "unreported units"),
         (&history::UNSURE, "lapse_in_a_fall", "unsure sale"),
     ] {
-        let mut faults = (0..40).flat_map(|seed| History::faults_of(mix, step, seed, Version::V4));
+        let mut faults = (0..40)
+            .flat_map(|seed| History::faults_of(mix, step, seed, (Version::V4, history::WINDOW)));
         assert!(faults.any(|it| it.starts_with(bound)), "{step} passed no bound of {bound}");
     }
 }

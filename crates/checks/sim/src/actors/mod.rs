@@ -4,6 +4,7 @@ mod activators;
 mod examiner;
 mod families;
 mod impostor;
+mod laddering;
 mod latecomer;
 mod observer;
 mod office;
@@ -19,14 +20,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use faults::Hostility;
+use faults::{Conditions, Hostility};
 use host::{Host, Random};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use wire::{Deployment, Price};
 
 pub(crate) use activators::activators;
 pub(crate) use examiner::examiner;
 pub(crate) use impostor::impostor;
+pub(crate) use laddering::laddering_trader;
 pub(crate) use latecomer::latecomer;
 pub(crate) use observer::observer;
 pub(crate) use office::office;
@@ -50,6 +53,8 @@ pub(crate) struct Stage {
     /// Seats that the operators are yet to be asked to give to their next holder.
     seats_to_replace: Arc<Mutex<Vec<Seat>>>,
     closed: Arc<AtomicBool>,
+    /// What holds up every relay, in a seed whose links lag.
+    lags: Option<watch::Sender<Conditions>>,
     /// The venue must keep its first link keys meanwhile, since the latecomer was founded with them.
     awaits_latecomer: Arc<AtomicBool>,
     /// Commands and queries that traders and operators still wait for.
@@ -65,6 +70,9 @@ impl Stage {
             marks: Arc::new(Mutex::new(marks)),
             seats_to_replace: Arc::default(),
             closed: Arc::default(),
+            lags: setup
+                .lags()
+                .map(|hindered| watch::Sender::new(Conditions { hindered, ..Default::default() })),
             awaits_latecomer: Arc::new(setup.has_latecomer.into()),
             calls_open: Arc::default(),
         }
@@ -74,9 +82,20 @@ impl Stage {
         self.seats_to_replace.lock().push(seat);
     }
 
-    /// Traders and operators begin nothing more.
+    /// Traders and operators begin nothing more, and relays catch up.
     pub(crate) fn close(&self) {
         self.closed.store(true, Ordering::Relaxed);
+        if let Some(lags) = &self.lags {
+            lags.send_replace(Conditions::default());
+        }
+    }
+
+    fn relay_config(&self) -> relay::Config {
+        let mut config = relay::Config::new(self.deployment.clone());
+        if let Some(lags) = &self.lags {
+            config.passage = faults::passage(lags.subscribe());
+        }
+        config
     }
 
     fn is_open(&self) -> bool {
@@ -85,13 +104,13 @@ impl Stage {
 }
 
 pub(crate) async fn relay(host: Host, stage: Stage) {
-    let stopped = relay::run(host, relay::Config::new(stage.deployment)).await;
+    let stopped = relay::run(host, stage.relay_config()).await;
     stage.logbook.fail(format_args!("a relay stopped: {stopped:?}"));
 }
 
 /// Misbehaves in one way, on one link.
 pub(crate) async fn hostile_relay(host: Host, stage: Stage) {
-    let mut config = relay::Config::new(stage.deployment);
+    let mut config = stage.relay_config();
     config.ledgers = vec![*host.random.pick(&config.ledgers)];
     let hostility = *host.random.pick(&Hostility::ALL);
     stage.logbook.count(&variant_name("hostile relay", &hostility));

@@ -128,8 +128,7 @@ impl Custody<'_> {
         let assets = self.shared.listings.assets.iter();
         let assets = assets.filter(|it| it.terms.ledger == ledger && !it.has_fallen());
         for asset in Vec::from_iter(assets.map(|it| it.terms.id)) {
-            let holding = self.treasury[asset].held.pooled().filter(|it| it.amount > Amount::ZERO);
-            for held in Vec::from_iter(holding) {
+            for held in Vec::from_iter(self.treasury[asset].held.pooled()) {
                 self.settle_held(context, held);
             }
         }

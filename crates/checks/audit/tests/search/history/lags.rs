@@ -3,14 +3,15 @@
 use rand::RngExt;
 use wire::*;
 
-use super::{ASSETS, History, LIFE_LONG, LIFE_MIN, STABLE, WINDOW};
+use super::{ASSETS, History, LIFE_LONG, STABLE};
 use crate::world::PACE;
 
-const WINDOW_PACES: u64 = WINDOW.0 / PACE.0;
-/// In paces. The first two leave a link fresh, and the last is most of a window.
-const LAGS: [u64; 5] = [2, 3, 7, 12, 16];
-
 impl History {
+    /// The shortest life that a lien may have, in paces.
+    fn life_min(&self) -> u64 {
+        self.window * 3 / 2
+    }
+
     /// Mends every fault, so that a step can open positions.
     pub(super) fn begin_afresh(&mut self) {
         self.mend();
@@ -41,7 +42,9 @@ impl History {
     }
 
     fn lag_link(&mut self, index: usize) {
-        let lags = (self.pick(&LAGS), self.pick(&[0, 0, 1, 7]));
+        // The first two leave the link fresh.
+        let inbound = self.pick(&[2, 3, 7, self.window * 3 / 5, self.window - 4]);
+        let lags = (inbound, self.pick(&[0, 0, 1, 7]));
         let home = &mut self.world.homes[index];
         (home.inbound.lag, home.outbound.lag) = lags;
     }
@@ -60,10 +63,10 @@ impl History {
     fn keep_a_spare_lien(&mut self, left: u64) -> usize {
         self.begin_afresh();
         let long = self.both_sides();
-        self.lock(long, STABLE, 50_000.0, LIFE_MIN);
+        self.lock(long, STABLE, 50_000.0, Span(self.life_min() * PACE.0));
         self.world.deliver(LedgerId(1));
         self.lag_link(0);
-        self.trickle(LIFE_MIN.0 / PACE.0 - left);
+        self.trickle(self.life_min() - left);
         long
     }
 
@@ -77,7 +80,7 @@ impl History {
     }
 
     pub(super) fn jump_at_an_expiry(&mut self) {
-        let left = self.pick(&[1, 2, 5, 11, 15]);
+        let left = self.pick(&[1, 2, 5, self.window / 2 + 1, self.window - 5]);
         self.keep_a_spare_lien(left);
         self.fall_past_an_expiry();
     }
@@ -100,32 +103,32 @@ impl History {
     pub(super) fn climb_a_ladder(&mut self) {
         self.begin_afresh();
         let (market, parties) = (self.market(), [self.newcomer(0.0, STABLE), self.lasting(1e5)]);
-        let (least, size) = (LIFE_MIN.0 / PACE.0, self.lots(market, 100_000.0));
-        self.lock(parties[0], STABLE, 12_000.0, Span((least + WINDOW_PACES) * PACE.0));
+        let (least, size) = (self.life_min(), self.lots(market, 100_000.0));
+        self.lock(parties[0], STABLE, 12_000.0, Span((least + self.window) * PACE.0));
         self.world.deliver(LedgerId(1));
         self.cross(parties, market, size, 1.0);
-        for rung in (0..WINDOW_PACES).step_by(self.pick(&[1, 2])) {
+        for rung in (0..self.window).step_by(self.window as usize / self.pick(&[20, 10])) {
             self.lock(parties[0], STABLE, 5_500.0, Span((least + rung) * PACE.0));
         }
         self.world.deliver(LedgerId(1));
         self.lag_link(0);
-        let early = self.pick(&[3, 6, 12]);
+        let early = self.pick(&[3, 6, self.window * 3 / 5]);
         self.trickle(least - early);
         self.cross(parties, market, -size, 0.951);
-        self.world.pass(WINDOW_PACES + early);
+        self.world.pass(self.window + early);
     }
 
     /// A debtor has a lien on each ledger. The link of the first to lapse is dead, and the other is slow.
     pub(super) fn owe_on_two_bad_links(&mut self) {
         self.begin_afresh();
         let (debtor, dead) = (self.newcomer(0.0, STABLE), self.pick(&[0, 1]));
-        for (index, life) in [(dead, 190), (1 - dead, 230)] {
-            self.lock(debtor, ASSETS[index], 20_000.0, Span::seconds(life));
+        for (index, more) in [(dead, 8), (1 - dead, 16)] {
+            self.lock(debtor, ASSETS[index], 20_000.0, Span((self.life_min() + more) * PACE.0));
             self.world.deliver(self.world.books().asset(ASSETS[index]).ledger);
         }
         self.lose(debtor);
         (self.world.homes[dead].hears, self.world.homes[dead].sends) = (false, self.rng.random());
         self.lag_link(1 - dead);
-        self.world.pass(48);
+        self.world.pass(self.life_min() + 18);
     }
 }
