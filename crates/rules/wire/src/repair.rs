@@ -3,8 +3,10 @@
 use crate::derives::*;
 use crate::*;
 
-/// The most totals or differences in one answer.
+/// The most totals, differences or shortfalls in one answer.
 pub const PAGE_MAX: usize = 10_000;
+/// The most charges in one proposal, which three operators must each read.
+pub const CHARGES_MAX: usize = 200;
 
 /// One ledger's half of a link's repair.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -125,4 +127,37 @@ pub enum Subject {
 pub struct StatementPage {
     pub statement: Option<Statement>,
     pub differences: Vec<Difference>,
+}
+
+/// What a repair left `account` owing beyond its collateral. While there is any, the venue pays and
+/// releases nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Shortfall {
+    pub account: Key,
+    pub value: Usd,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct ShortfallPage {
+    pub shortfalls: Vec<Shortfall>,
+    /// The links that have not been repaired since the venue was restored. Each may hide more.
+    pub unrepaired: Vec<LedgerId>,
+}
+
+impl ShortfallPage {
+    pub fn is_empty(&self) -> bool {
+        self.shortfalls.is_empty() && self.unrepaired.is_empty()
+    }
+}
+
+/// Cash that `payer` gives toward the [`Shortfall`] of `debtor`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Charge {
+    pub debtor: Key,
+    pub payer: Key,
+    pub value: Usd,
 }

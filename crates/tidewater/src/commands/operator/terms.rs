@@ -10,6 +10,7 @@ use super::assets;
 use super::catalog::Catalog;
 use super::changes::{require, require_venue};
 use super::names::require_old_order;
+use super::shortfalls::parse_charge;
 use crate::failure::{Failure, Outcome};
 use crate::target::{ledger_named, unknown};
 
@@ -111,6 +112,21 @@ Example:
     /// At the venue: end the grace that follows an outage, for links that are not coming back
     #[command(after_help = "Example:\n  tidewater operator propose … end-grace")]
     EndGrace,
+    /// At the venue: pay the shortfalls of a repair from the accounts that got the money back
+    #[command(
+        after_help = "Example:\n  tidewater operator propose … charge-shortfalls DEBTOR:PAYER:2900"
+    )]
+    ChargeShortfalls {
+        /// The two accounts' public keys, and the dollars that go from the payer to the debtor
+        #[arg(value_name = "DEBTOR:PAYER:DOLLARS", required = true, value_parser = parse_charge)]
+        charges: Vec<Charge>,
+    },
+    /// At the venue: let the insurance fund bear the shortfalls of a repair
+    #[command(after_help = "Example:\n  tidewater operator propose … accept-shortfalls 3000")]
+    AcceptShortfalls {
+        /// The most dollars that they may come to
+        total_max: Usd,
+    },
 }
 
 #[derive(Clone, clap::Args)]
@@ -199,6 +215,11 @@ impl VenueChange {
                 Operation::SetSupplyCap { asset: catalog.asset(&asset)?.id, cap }
             }
             Self::EndGrace => Operation::EndGrace,
+            Self::ChargeShortfalls { charges } => {
+                require(Refusal::unless_within("charges", charges.len(), CHARGES_MAX))?;
+                Operation::ChargeShortfalls { charges }
+            }
+            Self::AcceptShortfalls { total_max } => Operation::AcceptShortfalls { total_max },
         })
     }
 }
@@ -246,7 +267,13 @@ fn require_new(is_new: bool, name: &str, command: &str) -> Outcome {
 fn suspect(listings: &Listings, name: &str) -> Outcome<Priced> {
     let found = listings.suspects().find(|(it, ..)| it.eq_ignore_ascii_case(name));
     let absent = || Failure::bad_input("invalid", format!("no price called {name:?} is suspect"));
-    found.map(|(_, of, _)| of).ok_or_else(absent)
+    // A restored venue's hold shows a price that has moved as old, even if it is also suspect.
+    let mut old = listings.assets.iter().filter(|it| it.doubt == Some(Doubt::Old));
+    let old = old.find(|it| it.asset.name.eq_ignore_ascii_case(name));
+    found
+        .map(|(_, of, _)| of)
+        .or(old.map(|it| Priced::Asset { asset: it.asset.id }))
+        .ok_or_else(absent)
 }
 
 /// `value` with each `TERM=VALUE` set. What identifies it cannot be set.
