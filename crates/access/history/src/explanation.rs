@@ -152,7 +152,9 @@ fn summary(
         {
             let name = names.asset(asset);
             vec![
-                format!("Seizure {id} took {amount} {name} of lien {lien}, and added ${value} to the account's cash."),
+                format!(
+                    "Seizure {id} took {amount} {name} of lien {lien}, and added ${value} to the account's cash."
+                ),
                 "The claim had lapsed, so it also paid for positions that could not be closed \
                  or for seizures that may be late. What is not owed stays the account's."
                     .to_owned(),

@@ -275,15 +275,21 @@ impl Venue {
         );
         self.stocks.of_mut(asset).add_to_pool(ZERO, wide(kept), self.now.stamp);
         self.block.returns.extend((returned > Amount::ZERO).then_some((account, asset, returned)));
-        if self.version.has(Change::UnsureCashIsHeld) && returned == Amount::ZERO {
-            self.check_repricing(&it, later, out);
+        if self.version.has(Change::UnsureCashIsHeld) {
+            self.check_repricing(&HeldSeizure { amount: kept, ..it }, later, out);
         }
     }
 
-    /// The owner of a seizure that keeps all its units ends with what they fetch at the accepted price.
+    /// The owner ends with what the units that are kept fetch at the accepted price.
     fn check_repricing(&mut self, it: &HeldSeizure, later: &[Event], out: &mut Findings) {
         let HeldSeizure { id, account: owner, asset, amount, paid, raised } = *it;
-        let change = match later.first() {
+        let is_return = |it: &&Event| {
+            matches!(
+                it,
+                Event::Payout { .. } | Event::Cash { reason: CashReason::Payout { .. }, .. }
+            )
+        };
+        let change = match later.iter().find(|it| !is_return(it)) {
             Some(&Event::Cash { account, reason, change, .. })
                 if (account, reason) == (owner, CashReason::Restated { asset }) =>
             {

@@ -85,6 +85,19 @@ fn fallen_units_are_bought_at_their_old_price() {
 }
 
 #[test]
+fn a_rise_after_a_wrong_report_returns_the_held_units_and_adds_cash() {
+    is_caught(Version::V4, Check::SeizedTooMuch, "gets only", |world| {
+        buy_on(world, COINS, 200, BRIEF);
+        move_to(world, 95);
+        world.trade(&trader("short"), &trader("long"), 100);
+        world.coin_price = Price(100_000);
+        world.pass(75);
+        world.coin_price = Price::whole(12);
+        world.pass(3);
+    });
+}
+
+#[test]
 fn a_seizure_is_repriced_wrongly() {
     for (error, check) in [(2, Check::WrongLoss), (-2, Check::SeizedTooMuch)] {
         let mut world = World::found(HOUR);
