@@ -182,3 +182,25 @@ fn a_seizure_is_repriced_only_if_it_landed_whatever_became_of_its_held_units() {
         assert!((desk.margin('A').cash - n(cash)).0.abs() < 1_000, "{:?}", desk.margin('A'));
     }
 }
+
+#[test]
+fn a_sound_lien_near_its_expiry_pays_before_a_longer_one_whose_feed_is_dead() {
+    for (life, is_dark) in [(20, false), (14, false), (14, true)] {
+        let mut desk = usual();
+        desk.fund_pool(USD, "400000");
+        desk.lock_for('A', ETH, "50", minutes(46 + life));
+        desk.lose('A', 20_000);
+        desk.dead_feeds = true;
+        desk.block_after(minutes(46), vec![]);
+        desk.wait(Span::seconds(28));
+        let dollars = desk.lock_for('A', USD, "20000", minutes(10));
+        desk.set_link(USD, !is_dark);
+        desk.pass(minutes(2));
+        desk.confirm('A', true);
+        desk.set_link(USD, true);
+        desk.pass(minutes(20));
+        accept(&mut desk, "20");
+        assert_eq!((seized(&desk)[0], worth(&desk, 20)), ((dollars, n("20000")), 975));
+        assert!(desk.risk().fund_value >= n("400000"));
+    }
+}
