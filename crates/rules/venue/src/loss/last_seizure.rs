@@ -150,7 +150,10 @@ impl AccountRef<'_> {
         };
         let sales = self.provisional_sales().filter(|_| !self.is_in_doubt(holding));
         let provisional = sales.map(|(asset, sale)| {
-            (sale.raised - self.account.holding(asset).map_or(Usd::ZERO, maybe_late)).max(Usd::ZERO)
+            let listed = &self.shared.listings[asset];
+            let sure = if listed.pricing.in_doubt() { Usd::ZERO } else { listed.fetch(sale.units) };
+            (sale.raised - sure - self.account.holding(asset).map_or(Usd::ZERO, maybe_late))
+                .max(Usd::ZERO)
         });
         self.account.holdings.iter().map(maybe_late).chain(provisional).sum()
     }

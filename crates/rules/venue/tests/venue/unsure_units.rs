@@ -204,3 +204,13 @@ fn a_sound_lien_near_its_expiry_pays_before_a_longer_one_whose_feed_is_dead() {
         assert!(desk.risk().fund_value >= n("400000"));
     }
 }
+
+#[test]
+fn a_price_that_is_accepted_before_the_seizure_is_confirmed_takes_no_second_payment() {
+    let (mut desk, _) = crate::falls::debt_on_a_lapsing_top_up();
+    desk.wait(minutes(2));
+    let before = seized(&desk);
+    desk.price(ETH, "100.000001");
+    desk.wait(Span::seconds(2));
+    assert_eq!((seized(&desk), desk.account('A').seizures.len()), (before, 3));
+}
