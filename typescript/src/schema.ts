@@ -1535,6 +1535,12 @@ export interface components {
             attestations: components["schemas"]["Attestation"][];
             checkpoint: components["schemas"]["Checkpoint"];
         };
+        /** @description Cash that `payer` gives toward the [`Shortfall`] of `debtor`. */
+        Charge: {
+            debtor: components["schemas"]["Key"];
+            payer: components["schemas"]["Key"];
+            value: components["schemas"]["Usd"];
+        };
         /** @description What a ledger says about one of its links after executing a block. */
         Checkpoint: {
             /** Format: u-int64 */
@@ -2963,6 +2969,14 @@ export interface components {
             identities: components["schemas"]["KeySet"];
             /** @enum {string} */
             type: "confirm_replicas";
+        } | {
+            charges: components["schemas"]["Charge"][];
+            /** @enum {string} */
+            type: "charge_shortfalls";
+        } | {
+            total_max: components["schemas"]["Usd"];
+            /** @enum {string} */
+            type: "accept_shortfalls";
         };
         /**
          * @description Why an open order changed.
@@ -4116,6 +4130,19 @@ export interface components {
         SeizureReason: "breach" | "release" | "lapse" | "settlement" | "pool_short" | "chosen" | "held";
         /** @enum {string} */
         Severity: "error" | "warning";
+        /**
+         * @description What a repair left `account` owing beyond its collateral. While there is any, the venue pays and
+         *     releases nothing.
+         */
+        Shortfall: {
+            account: components["schemas"]["Key"];
+            value: components["schemas"]["Usd"];
+        };
+        ShortfallPage: {
+            shortfalls: components["schemas"]["Shortfall"][];
+            /** @description The links that have not been repaired since the venue was restored. Each may hide more. */
+            unrepaired: components["schemas"]["LedgerId"][];
+        };
         /** @enum {string} */
         Side: "buy" | "sell";
         /** @description An Ed25519 signature. */
@@ -4474,6 +4501,14 @@ export interface components {
             /** @enum {string} */
             type: "revoked";
             value: components["schemas"]["CommandId"][];
+        } | {
+            /** @enum {string} */
+            type: "shortfalls";
+            value: components["schemas"]["ShortfallPage"];
+        } | {
+            /** @enum {string} */
+            type: "repair_prices";
+            value: components["schemas"]["AssetPrice"][];
         };
         /** @description The value that an account's orders have traded. The larger of the two decides its tier. */
         Volume: {
@@ -4538,6 +4573,7 @@ export type CapKind = components['schemas']['CapKind'];
 export type CashReason = components['schemas']['CashReason'];
 export type Cause = components['schemas']['Cause'];
 export type Certificate = components['schemas']['Certificate'];
+export type Charge = components['schemas']['Charge'];
 export type Checkpoint = components['schemas']['Checkpoint'];
 export type ChosenMargin = components['schemas']['ChosenMargin'];
 export type Claim = components['schemas']['Claim'];
@@ -4721,6 +4757,8 @@ export type Seizure = components['schemas']['Seizure'];
 export type SeizureId = components['schemas']['SeizureId'];
 export type SeizureReason = components['schemas']['SeizureReason'];
 export type Severity = components['schemas']['Severity'];
+export type Shortfall = components['schemas']['Shortfall'];
+export type ShortfallPage = components['schemas']['ShortfallPage'];
 export type Side = components['schemas']['Side'];
 export type Signature = components['schemas']['Signature'];
 export type Signed = components['schemas']['Signed'];
