@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use client::{Client, Ledger};
 use ledger::{TotalsByOwner, count_between};
 use serde_json::Value;
+use wire::stream::Consistency;
 use wire::*;
 
 use crate::{Card, Error, Result, files};
@@ -206,6 +207,10 @@ pub async fn cash_at_stake([venue, home]: &[End; 2]) -> Result<Usd> {
     let (listings, risk) = (venue.ledger.listings().await?.value, venue.ledger.risk().await?.value);
     let supplies = home.ledger.supply().await?.value;
     let ignores_caps = runs(&venue.ledger, Change::RepairKeepsValues).await?;
+    let held_seizures =
+        venue.ledger.query(Query::HeldSeizures { after: None }, Consistency::Linearizable).await;
+    // Version 3 holds none, and refuses the query.
+    let holds_units = held_seizures.is_ok_and(|it| it.value != View::HeldSeizures(vec![]));
     let listed = listings.assets.iter().filter(|it| it.asset.ledger == home.ledger.id());
     // Either ledger may have forgotten an asset that the other knows.
     let assets = supplies.iter().map(|it| &it.asset).chain(listed.clone().map(|it| &it.asset));
@@ -229,6 +234,8 @@ pub async fn cash_at_stake([venue, home]: &[End; 2]) -> Result<Usd> {
             owed += seized + unpaid;
             unseized += (-seized).max(0);
         }
+        // Held units whose seizure the ledger forgot are listed twice, as not seized and as not returned.
+        units += if holds_units { unseized } else { 0 };
         // An asset with no cap yet counts nothing of its pool.
         if let Some(booked) = booked.filter(|it| {
             it.supply_cap > Amount::ZERO || listed.is_some_and(|it| it.price.is_some())

@@ -20,6 +20,7 @@ impl Venue {
         context: &mut Context,
         work: impl FnOnce(&mut Self, &mut Context) -> T,
     ) -> T {
+        let (first_event, last_payout) = (context.events.len(), self.treasury.counts.last_payout);
         let result = if context.runner.threads() == 1 && context.runner.shards(0) == 1 {
             work(self, context)
         } else {
@@ -36,6 +37,9 @@ impl Venue {
             result
         };
         self.do_chores();
+        if self.treasury.counts.last_payout != last_payout {
+            self.note_returns(&context.events[first_event..]);
+        }
         result
     }
 }

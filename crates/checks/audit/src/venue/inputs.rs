@@ -143,6 +143,7 @@ impl Venue {
                 *self.deposits.entry((source, asset)).or_default() += wide(amount)
             }
             Message::StatementEnd { .. } => {
+                self.expect_stated_results(source);
                 self.repairs.take(source, message);
                 self.block.after_statement.insert(source, vec![]);
             }

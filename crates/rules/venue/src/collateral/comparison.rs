@@ -1,6 +1,6 @@
 //! Comparing a finished statement with the venue's books. Nothing here changes them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::{Peer, count_between};
 use wire::{
@@ -34,7 +34,7 @@ pub(super) struct Comparison {
     pub vacated: Vec<(Place, Amount)>,
     /// The units of reversed seizures that turn up in a lien or a pool.
     pub recovered: BTreeMap<AssetId, Amount>,
-    /// The undelivered payouts, if the statement agrees.
+    /// The undelivered payouts if the statement agrees, and otherwise only the returns of held units.
     pub resent: Vec<(Key, AssetId, Amount)>,
     /// Each pool once those are sent, and what more it holds that must wait for a higher cap.
     pub pools: Vec<(AssetId, Amount, Amount)>,
@@ -71,12 +71,10 @@ impl Custody<'_> {
         for (difference, units) in &of_totals {
             *owed.entry(difference.asset).or_default() += units;
             let is_listed = self.asset_of(ledger, difference.asset).is_some();
-            // A sub-account's units could not leave such a ledger, so it gets its cash back instead.
-            let is_stranded = difference.account.is_sub_account()
-                && peer.version < Version::V4
-                && self.shared.has(Change::RepairChecksVersions);
-            comparison.agreed &=
-                difference.subject == Subject::Paid && *units > 0 && is_listed && !is_stranded;
+            comparison.agreed &= difference.subject == Subject::Paid
+                && *units > 0
+                && is_listed
+                && !self.is_stranded(peer, difference.account);
         }
         let assets = self.shared.listings.assets.iter().filter(|it| it.terms.ledger == ledger);
         let pools = Vec::from_iter(assets.map(|asset| {
@@ -88,11 +86,13 @@ impl Custody<'_> {
         });
 
         self.plan_moves(ledger, stated, &of_totals, &mut comparison);
+        let returns = self.undelivered_returns(peer, stated, &of_totals);
         for (difference, units) in of_totals {
-            match comparison.agreed {
-                true => {
-                    comparison.resent.push((difference.account, difference.asset, clamp(units)))
-                }
+            let Difference { account, asset, subject, .. } = difference;
+            match comparison.agreed
+                || subject == Subject::Paid && returns.contains(&(account, asset))
+            {
+                true => comparison.resent.push((account, asset, clamp(units))),
                 false => comparison.differences.push(difference),
             }
         }
@@ -107,6 +107,45 @@ impl Custody<'_> {
         };
         comparison.is_valued = comparison.differences.iter().all(is_valued);
         comparison
+    }
+
+    /// Whether units paid to `account` could not leave the ledger, so that it must get cash instead.
+    fn is_stranded(&self, peer: &Peer, account: Key) -> bool {
+        account.is_sub_account()
+            && peer.version < Version::V4
+            && self.shared.has(Change::RepairChecksVersions)
+    }
+
+    /// The owners who lack no more than the held units that were sent back to them, as far as the pool
+    /// has those. The venue never bought those units, so it must not pay cash for them.
+    fn undelivered_returns(
+        &self,
+        peer: &Peer,
+        stated: &Stated,
+        of_totals: &[(Difference, i128)],
+    ) -> BTreeSet<(Key, AssetId)> {
+        let returned = &self.treasury.repairs.find(peer.ledger).expect("a linked ledger").returned;
+        let (mut pools, mut owners) = (stated.pools.clone(), BTreeSet::new());
+        for of_owner in of_totals
+            .chunk_by(|(one, _), (next, _)| (one.account, one.asset) == (next.account, next.asset))
+        {
+            let &[.., (Difference { account, asset, subject: Subject::Paid, .. }, units)] =
+                of_owner
+            else {
+                continue;
+            };
+            let pool = pools.entry(asset).or_default();
+            let most = returned.get(&(account, asset)).map_or(Amount::ZERO, |it| *it.min(pool));
+            // If the ledger has forgotten the seizure too, the units are still in their lien.
+            if of_owner.iter().all(|(_, units)| *units > 0)
+                && units <= most.wide()
+                && !self.is_stranded(peer, account)
+            {
+                *pool -= clamp(units);
+                owners.insert((account, asset));
+            }
+        }
+        owners
     }
 
     /// A claim with its seizures in flight.
@@ -281,10 +320,8 @@ impl Custody<'_> {
         let moved: i128 = moved.map(|(_, amount)| amount.wide()).sum();
         let expired = comparison.expired.iter().filter(|it| it.0.asset == id);
         let moved = (moved - expired.map(|it| it.1.wide()).sum::<i128>()).max(0);
-        let (resent, freed) = match comparison.agreed {
-            true => (clamp(owed), Amount::ZERO),
-            false => (Amount::ZERO, cut + totals.in_flight),
-        };
+        let resent: Amount = comparison.resent.iter().filter(|it| it.1 == id).map(|it| it.2).sum();
+        let freed = if comparison.agreed { Amount::ZERO } else { cut + totals.in_flight };
         let most = totals.pool.wide() + totals.room().wide() + freed.wide() + resent.wide();
         let mut most = most - moved;
         // Cash stands against the booked units, so they need no room. They must not overflow a sum.
@@ -292,7 +329,7 @@ impl Custody<'_> {
         if kept > most && self.shared.has(Change::RepairKeepsValues) {
             most = kept;
         }
-        let counted = clamp(uncapped.min(most));
+        let counted = clamp(uncapped.min(most)).max(resent);
         comparison.pools.push((id, counted - resent, pool - counted));
         // The owners may have been paid more than the venue knew of, and no figure can be negative.
         let lift = (-booked).max(0);

@@ -3,10 +3,10 @@
 
 use std::sync::Arc;
 
-use ledger::Context;
+use ledger::{Context, Rules, count_between};
 use wire::{
-    Amount, AssetId, CashReason, ClaimChange, Difference, Event, Height, Key, LedgerId, LienId,
-    Message, PayoutId, Seizure, Statement, Usd,
+    Amount, AssetId, CashReason, Change, ClaimChange, Difference, Event, Height, Key, LedgerId,
+    LienId, Message, PayoutId, Seizure, Statement, Usd,
 };
 
 use super::comparison::{Comparison, Cut};
@@ -23,21 +23,17 @@ impl Venue {
         stated: Stated,
         height: Height,
     ) {
-        self.custody().settle_held_units_on(context, ledger);
-        self.do_chores();
-        let peer = context.peer(ledger).expect("a linked ledger");
-        let comparison = self.custody().compare(peer, &stated, height);
-        let differences = &comparison.differences;
-        let cash_moved = differences.iter().map(|it| Usd(it.cash.0.abs())).sum();
-        let statement = Statement {
-            stamp: self.shared.now,
-            height,
-            agreed: comparison.agreed,
-            applied: comparison.is_valued && cash_moved <= stated.cash_max,
-            cash_moved,
-            cash_max: stated.cash_max,
-            differences: differences.len() as u64,
+        self.confirm_stated_seizures(context, ledger, &stated);
+        let judge = |it: &mut Self, context: &mut Context| {
+            it.judge_statement(context, ledger, &stated, height)
         };
+        let has_held = self.treasury.assets.iter().any(|it| it.held.has_pooled());
+        // A statement that is refused must settle no held units.
+        let tried = (has_held && self.shared.has(Change::RepairKeepsValues))
+            .then(|| table::trial(self, Self::tables, |it| judge(it, &mut context.clone())));
+        let refused = tried.filter(|(statement, _)| !statement.applied);
+        let (statement, comparison) = refused.unwrap_or_else(|| judge(self, context));
+        let differences = &comparison.differences;
         context.emit(Event::Restated { ledger, statement });
         let events = differences.iter().map(|&difference| Event::Difference { ledger, difference });
         context.events.extend(events);
@@ -55,6 +51,62 @@ impl Venue {
             self.shared.links.forget_proven(ledger);
         }
         self.treasury.repairs.of(ledger).last = Some(Arc::new((statement, comparison.differences)));
+    }
+
+    /// A restored venue may have forgotten the results of seizures that are in flight in its backup. Those
+    /// that the stated totals show to have run keep the value that they were made at.
+    fn confirm_stated_seizures(
+        &mut self,
+        context: &mut Context,
+        ledger: LedgerId,
+        stated: &Stated,
+    ) {
+        let books = self.treasury.repairs.of(ledger);
+        if books.skips_seizures || !self.shared.has(Change::RepairKeepsValues) {
+            return;
+        }
+        for (own, theirs) in books.totals.differences(&stated.totals) {
+            let Some(owner) = self.traders.accounts.find(&own.owner) else { continue };
+            let mut in_flight =
+                Vec::from_iter(self.traders.claims.seizures_of(owner, own.asset, ..));
+            in_flight.sort_unstable_by_key(|(_, it)| it.id);
+            let mut unexplained = count_between(own.seized, theirs.seized);
+            for (_, Seizure { id, amount, .. }) in in_flight {
+                if amount.wide() <= unexplained {
+                    unexplained -= amount.wide();
+                    self.custody().settle_seizure(context, ledger, id, true);
+                }
+            }
+        }
+        self.do_chores();
+    }
+
+    /// Settles the link's held units, and compares the books that this leaves.
+    fn judge_statement(
+        &mut self,
+        context: &mut Context,
+        ledger: LedgerId,
+        stated: &Stated,
+        height: Height,
+    ) -> (Statement, Comparison) {
+        let first_event = context.events.len();
+        self.custody().settle_held_units_on(context, ledger);
+        self.note_returns(&context.events[first_event..]);
+        self.do_chores();
+        let peer = context.peer(ledger).expect("a linked ledger");
+        let comparison = self.custody().compare(peer, stated, height);
+        let differences = &comparison.differences;
+        let cash_moved = differences.iter().map(|it| Usd(it.cash.0.abs())).sum();
+        let statement = Statement {
+            stamp: self.shared.now,
+            height,
+            agreed: comparison.agreed,
+            applied: comparison.is_valued && cash_moved <= stated.cash_max,
+            cash_moved,
+            cash_max: stated.cash_max,
+            differences: differences.len() as u64,
+        };
+        (statement, comparison)
     }
 }
 

@@ -3,34 +3,60 @@
 //!
 //! A statement changes nothing until its end, or an account could be judged on half of its liens.
 
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledger::stored::{read_flag_and, write_flag_and};
 use ledger::{Context, LinkState, Reading, TotalsByOwner};
 use wire::{
-    Amount, AssetId, Difference, Height, Key, LedgerId, Message, PAGE_MAX, Refusal, Statement,
-    StatementPage, Totals, Usd,
+    Amount, AssetId, Change, Difference, Event, Height, Key, LedgerId, Message, PAGE_MAX, Refusal,
+    Statement, StatementPage, Totals, Usd,
 };
 
 use crate::Venue;
 use crate::state::WARM_BATCH;
 use crate::state::collections::Sorted;
 
+/// How many owners' returns of held units are remembered for a link. Every cut stores them all.
+const RETURNS_MAX: usize = 10_000;
+
 /// One for each collateral ledger.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Repairs(Vec<LinkBooks>);
 
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default)]
 pub(super) struct LinkBooks {
     /// Seizures count once they are confirmed, and payouts once they are issued.
     pub totals: TotalsByOwner,
     /// Whether results may still arrive that the ledger sent under version 1, and did not count.
     pub skips_seizures: bool,
+    /// From version 5: the held units that were sent back to each owner.
+    pub returned: Sorted<(Key, AssetId), Amount>,
     /// From the venue's half of a repair until a statement is applied.
     pub arriving: Option<Stated>,
     pub last: Option<Arc<(Statement, Vec<Difference>)>>,
     /// The epoch of the last repair whose statement was applied, or the greatest if that is not known.
     applied_epoch: u32,
+}
+
+impl BorshSerialize for LinkBooks {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { totals, skips_seizures, returned, arriving, last, applied_epoch } = self;
+        totals.serialize(writer)?;
+        write_flag_and(*skips_seizures, &Vec::from_iter(returned.iter()), writer)?;
+        (arriving, last, applied_epoch).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for LinkBooks {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let totals = TotalsByOwner::deserialize_reader(reader)?;
+        let (skips_seizures, returned): (_, Vec<_>) = read_flag_and(reader)?;
+        let (arriving, last, applied_epoch) = BorshDeserialize::deserialize_reader(reader)?;
+        let returned = Sorted::from_iter(returned);
+        Ok(Self { totals, skips_seizures, returned, arriving, last, applied_epoch })
+    }
 }
 
 /// A statement, or as much of it as has arrived.
@@ -143,6 +169,26 @@ impl Repairs {
 }
 
 impl Venue {
+    /// Remembers the held units that `events` send back, so that a repair can send them again.
+    pub(crate) fn note_returns(&mut self, events: &[Event]) {
+        for event in events {
+            if let Event::HeldSettled { account, asset, returned: Amount(units @ 1..), .. } = *event
+                && self.shared.has(Change::RepairKeepsValues)
+            {
+                let returned = &mut self
+                    .treasury
+                    .repairs
+                    .of(self.shared.listings[asset].terms.ledger)
+                    .returned;
+                if returned.len() >= RETURNS_MAX {
+                    **returned = returned.without_min().1;
+                }
+                let total = returned.entry((account, asset)).or_default();
+                total.0 = total.0.saturating_add(units);
+            }
+        }
+    }
+
     /// Takes a message that concerns a repair or arrives during one, and says whether it did.
     pub(crate) fn collect_statement(
         &mut self,

@@ -63,3 +63,69 @@ fn no_restore_gives_or_costs_the_owner_of_held_units_anything() {
     }
     assert!(returns > SEEDS / 4, "held units went back in only {returns} histories");
 }
+
+/// The last seizure holds 7,600 of Ann's units, and no relay has carried it.
+fn with_held_units() -> World {
+    let mut world = before_the_last_seizure();
+    while world.account(ANN).held.is_empty() {
+        world.pass(Span::millis(100));
+    }
+    assert_eq!(world.account(ANN).held[0].amount, salt(7_600));
+    world
+}
+
+#[track_caller]
+fn assert_ann_has_her_units(world: &mut World) {
+    world.relay();
+    assert!(!world.statement().0.agreed);
+    assert_eq!((world.free(ANN) + world.locked(ANN), world.cash(ANN)), (salt(14_600), usd(0)));
+    world.assert_sound();
+}
+
+#[test]
+fn a_return_that_its_ledger_never_got_is_sent_again_whatever_else_differs() {
+    let mut world = with_held_units();
+    world.relay();
+    let backup = world.clone();
+    world.at_home(BOB, Action::Extend { lien: BOBS, life: Span::hours(48) }).unwrap();
+    world.relay();
+    world.restore_home(&backup);
+    world.salt_price = Price::whole(1);
+    world.relay();
+    world.reload_venue();
+    world.repair(NO_LIMIT);
+    assert_ann_has_her_units(&mut world);
+}
+
+#[test]
+fn held_units_that_were_in_flight_in_the_backup_are_not_bought() {
+    let mut world = with_held_units();
+    let backup = world.clone();
+    world.relay();
+    world.salt_price = Price::whole(1);
+    world.relay();
+    world.release(BOB, BOBS, 1).unwrap();
+    world.relay();
+    world.restore_venue(&backup);
+    world.repair(0);
+    assert_ann_has_her_units(&mut world);
+}
+
+#[test]
+fn a_refused_statement_settles_no_held_units() {
+    let mut world = with_held_units();
+    world.relay();
+    let backup = world.clone();
+    world.release(BOB, BOBS, 1).unwrap();
+    world.deposit(5).unwrap();
+    world.relay();
+    world.restore_venue(&backup);
+    world.salt_price = Price::whole(1);
+    world.repair(4);
+    assert_eq!(
+        (world.statement().0.applied, world.account(ANN).held),
+        (false, backup.account(ANN).held)
+    );
+    world.repair(5);
+    assert_ann_has_her_units(&mut world);
+}

@@ -156,6 +156,30 @@ impl Venue {
         behind.iter().for_each(|message| self.expect_message(ledger, message, out));
     }
 
+    /// From version 5, an owner's seizures in flight are confirmed, oldest first, by as many units as the
+    /// statement has seized from it beyond the venue's count.
+    pub(super) fn expect_stated_results(&mut self, ledger: LedgerId) {
+        let counts = !self.repairs.uncounted.contains(&ledger)
+            && self.version.has(Change::RepairKeepsValues);
+        let Some(stated) = self.repairs.statements.get(&ledger).filter(|_| counts) else { return };
+        for Totals { owner, asset, seized, .. } in stated.totals.iter() {
+            let all = self.book(owner).seizures.iter().map(|(it, _)| *it);
+            let mut own =
+                Vec::from_iter(all.filter(|it| (it.lien.ledger, it.asset) == (ledger, asset)));
+            let results = &mut self.block.results;
+            own.sort_by_key(|it| (!results.contains_key(&it.id), it.id));
+            let mut left = excess(self.repairs.totals.get(owner, asset).seized, seized);
+            for Seizure { id, amount, .. } in own {
+                if wide(amount) <= left {
+                    results.entry(id).or_insert(super::Verdict { executed: true, counts });
+                }
+                if results.get(&id).is_some_and(|it| it.executed && it.counts) {
+                    left -= wide(amount);
+                }
+            }
+        }
+    }
+
     fn in_flight(&self, owner: Key, lien: LienId) -> Wide {
         let seizures = self.book(owner).seizures.iter().filter(|(it, _)| it.lien == lien);
         seizures.map(|(seizure, _)| wide(seizure.amount)).sum()
@@ -211,6 +235,13 @@ impl Venue {
         }
         for ((account, asset, subject), (booked, stated)) in due {
             let subject = decode(&subject).unwrap_or(Subject::Pool);
+            // A return of held units is sent again instead, which `take_pools` requires.
+            if subject == Subject::Paid
+                && excess(booked, stated) < ZERO
+                && self.version.has(Change::RepairKeepsValues)
+            {
+                continue;
+            }
             out.violate(
                 Check::WrongRepair,
                 format_args!("{account}'s {subject:?} in asset {asset} went from {booked} to {stated}, and is not listed"),

@@ -130,9 +130,16 @@ impl Venue {
         let may_be_lower = self.is_v4() && self.sweep.pause.is_some();
         let lowest = if may_be_lower { self.lowest_reported(asset) } else { price };
         let PausedReports { is_from_restore, ranges, .. } = &self.repairs.reports;
-        let since_restore =
-            ranges.get(&Priced::Asset { asset }).filter(|_| *is_from_restore && statement.applied);
+        let of = Priced::Asset { asset };
+        // An audit usually starts from the state just after a restore.
+        let is_outdated = *is_from_restore
+            || self.sweep.pause == Some(Pause::Restored)
+                && !self.lacks_reports()
+                && self.reports.is_settled(of, &self.world.terms);
+        let since_restore = ranges.get(&of).filter(|_| is_outdated);
         let prices = match self.version.has(Change::RepairKeepsValues) {
+            // It may have been refused for a price from before any report that the audit has seen.
+            true if !statement.applied && self.sweep.pause.is_some() => return,
             true => since_restore.copied().unwrap_or_else(|| self.accepted_range(asset)),
             false => [lowest, price],
         };
