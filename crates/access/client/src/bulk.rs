@@ -31,7 +31,7 @@ impl Trader {
             let result = self.release_with_limit(*lien, None, Some(left)).await;
             match &result {
                 Ok(Released { seizures, .. }) => {
-                    left -= seizures.iter().map(|it| it.value).sum::<Usd>().min(left);
+                    seizures.iter().for_each(|it| left -= it.value.max(Usd::ZERO).min(left));
                     owes = !seizures.is_empty();
                 }
                 Err(Error::Refused(why)) => owes = !matches!(why, Refusal::SeizureTooLarge { .. }),

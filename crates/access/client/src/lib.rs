@@ -37,6 +37,7 @@ mod meanings;
 mod names;
 mod order_options;
 mod outbox;
+mod proof_clock;
 mod proofs;
 mod proven;
 mod queries;
@@ -86,6 +87,7 @@ pub use trader::{Placed, Released, Trader};
 pub use versions::VersionSurvey;
 pub use whereabouts::{
     InFlight, LienWhereabouts, PayoutInFlight, Whereabouts, whereabouts, whereabouts_on,
+    whereabouts_to_act_on,
 };
 
 /// A hash map whose order is the same in every run, as the simulator needs. No server picks its keys.
@@ -115,7 +117,7 @@ pub struct Options {
     pub order_deadline: Span,
     /// Through a gateway: how far ahead of this machine's clock a ledger's may be said to be. Past
     /// that nothing is signed unless three replicas confirm it, since a gateway could hold the command
-    /// until a time that suits it.
+    /// until a time that suits it. It also limits how far ahead a proof may be dated.
     pub clock_skew_max: Span,
     /// How long one call keeps trying. Beyond `deadline`, a resend learns whether the command ran.
     pub patience: Duration,
@@ -188,6 +190,23 @@ impl Client {
     /// The same deployment through each ledger's [`follower`](Ledger::follower). Not for commands.
     pub fn followers(&self) -> Self {
         Self { ledgers: self.ledgers.iter().map(Ledger::follower).collect(), ..self.clone() }
+    }
+
+    /// The same client with [`Options::proves_reads`] off.
+    pub fn without_proofs(&self) -> Self {
+        Self {
+            ledgers: self.ledgers.iter().map(|it| it.checked_by(None)).collect(),
+            ..self.clone()
+        }
+    }
+
+    /// The same client, but its reads take three link keys' signatures with nobody's word that those
+    /// keys are still in force. That works while a link is dark. A gateway that holds retired keys could
+    /// forge such a read, so use it only to choose commands that do no harm if they are needless.
+    pub fn without_witnesses(&self) -> Self {
+        let verifier = Arc::new(self.verifier.without_witnesses());
+        let relaxed = |it: &Ledger| it.checked_by(it.verifier().map(|_| &verifier));
+        Self { ledgers: self.ledgers.iter().map(relaxed).collect(), ..self.clone() }
     }
 
     pub fn deployment(&self) -> &Arc<Deployment> {

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use wire::stream::{Consistency, Evidence, Request, Response, Selection};
 use wire::*;
 
+use crate::proof_clock::ProofClock;
 use crate::{At, Client, Error, KeyMemory, Ledger, Result, SeenKeys};
 
 /// How long linked ledgers have to answer before the replicas are asked too, and how long those then have.
@@ -25,6 +26,8 @@ const REPLICAS_AFTER: Duration = Duration::from_millis(250);
 const REPLICAS_WAIT: Duration = Duration::from_secs(5);
 /// Keys may be rotated between the two ledgers' states, which a later pair then agrees on.
 const TRIES: usize = 3;
+/// An answer that is dated further than this from the clock casts doubt on the clock.
+const CLOCK_DOUBT: Span = Span::seconds(3);
 
 /// A value that three of a ledger's link keys have signed for.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,17 +38,26 @@ pub struct Proven<T> {
     pub value: T,
 }
 
+/// Keys, and a time when they were in force.
+type Confirmation = (KeySet, Stamp);
+
 /// What a client's ledgers share to check proofs.
+#[derive(Clone)]
 pub(crate) struct Verifier {
     deployment: Arc<Deployment>,
     /// By ledger: where proofs come from, which is a follower or the gateway.
     provers: Vec<Ledger>,
     age_max: Span,
+    skew_max: Span,
+    clocks: Arc<[ProofClock]>,
+    /// By ledger: the stamp and the time of the newest state that was accepted.
+    newest: Arc<Mutex<Vec<(Stamp, Stamp)>>>,
+    needs_witnesses: bool,
     memory: Arc<dyn KeyMemory>,
-    /// By ledger: the keys that were last confirmed, and a time when they were in force.
-    confirmed: Mutex<Vec<Option<(KeySet, Stamp)>>>,
+    /// By ledger: the keys that were last confirmed.
+    confirmed: Arc<Mutex<Vec<Option<Confirmation>>>>,
     /// By ledger: when three of its replicas last said that it has no proofs.
-    lacked_proofs: Mutex<Vec<Option<Instant>>>,
+    lacked_proofs: Arc<Mutex<Vec<Option<Instant>>>>,
     /// The same without the gateway, if there is one.
     direct: Option<Box<Verifier>>,
 }
@@ -96,6 +108,21 @@ impl Client {
         self.verifier.holdings(self.ledger(ledger)?.id(), owner, from).await
     }
 
+    /// The venue's assets. If this client proves its reads, so are their names, ledgers, prices,
+    /// haircuts and fees.
+    pub async fn listed_assets(&self) -> Result<Vec<ListedAsset>> {
+        let venue = self.venue();
+        let Some(verifier) = venue.verifier() else {
+            return Ok(venue.listings().await?.value.assets);
+        };
+        let read =
+            verifier.query(venue.checked_by(None), Query::Listings, Consistency::Linearizable);
+        match read.await?.value {
+            View::Listings(listings) => Ok(listings.assets),
+            _ => Err(Error::Protocol { expected: "the view that was asked for" }),
+        }
+    }
+
     /// Refuses a state whose keys are older than those that this client remembers.
     pub fn require_latest_keys(&self, state: &Authentic) -> Result<(), Fault> {
         self.verifier.recall(state).map(drop)
@@ -108,7 +135,7 @@ impl Client {
 
     /// The earliest stamp that a state could have and be recent enough.
     pub fn earliest_provable(&self) -> Stamp {
-        self.verifier.earliest()
+        self.verifier.earliest(LedgerId::VENUE)
     }
 }
 
@@ -122,19 +149,41 @@ impl Verifier {
             provers: ledgers.iter().map(Ledger::follower).collect(),
             age_max: options.proof_age_max,
             memory: options.key_memory.clone(),
-            confirmed: vec![None; ledgers.len()].into(),
-            lacked_proofs: vec![None; ledgers.len()].into(),
+            skew_max: options.clock_skew_max.max(certified::CLOCK_SKEW_MAX),
+            clocks: ledgers.iter().map(ProofClock::of).collect(),
+            newest: Arc::new(vec![Default::default(); ledgers.len()].into()),
+            needs_witnesses: true,
+            confirmed: Arc::new(vec![None; ledgers.len()].into()),
+            lacked_proofs: Arc::new(vec![None; ledgers.len()].into()),
             direct,
             deployment,
         }
     }
 
-    fn now(&self) -> Stamp {
-        Stamp(self.provers[0].host().clock.wall_micros())
+    pub fn without_witnesses(&self) -> Self {
+        Self { needs_witnesses: false, ..self.clone() }
     }
 
-    fn earliest(&self) -> Stamp {
-        Stamp(self.now().0.saturating_sub(self.age_max.0))
+    fn now(&self, ledger: LedgerId) -> Stamp {
+        self.clocks[ledger.index()].now()
+    }
+
+    fn earliest(&self, ledger: LedgerId) -> Stamp {
+        Stamp(self.now(ledger).0.saturating_sub(self.age_max.0))
+    }
+
+    /// No read is older than an earlier one. That one binds only while it is recent, since a restore
+    /// can set a ledger's stamps back.
+    fn least_stamp(&self, ledger: LedgerId) -> Stamp {
+        let ((stamp, time), earliest) = (self.newest.lock()[ledger.index()], self.earliest(ledger));
+        if time >= earliest { stamp } else { earliest }
+    }
+
+    fn note_accepted(&self, ledger: LedgerId, stamp: Stamp, time: Stamp) {
+        let newest = &mut self.newest.lock()[ledger.index()];
+        if self.needs_witnesses && time > newest.1 {
+            *newest = (stamp, time);
+        }
     }
 
     /// Also tells whether the price of any of its collateral is in doubt.
@@ -181,7 +230,8 @@ impl Verifier {
         from: Stamp,
         value: impl Fn(&Authentic, &[Vec<Record>]) -> Result<T, Fault>,
     ) -> Result<Proven<T>> {
-        let (prover, mut from) = (&self.provers[ledger.index()], from.max(self.earliest()));
+        let (prover, mut from) =
+            (&self.provers[ledger.index()], from.max(self.least_stamp(ledger)));
         let unproven = |fault| prover.unproven(fault);
         for tries_left in (0..TRIES).rev() {
             let proof = prover.state_proof(from, Selection::Owner(owner)).await?;
@@ -193,6 +243,7 @@ impl Verifier {
             let records = authentic.records(&proof.trees, Some(&owner)).map_err(unproven)?;
             match self.confirm_keys(&authentic).await {
                 Ok(()) => {
+                    self.note_accepted(ledger, at.stamp, time);
                     return Ok(Proven {
                         at,
                         time,
@@ -210,7 +261,43 @@ impl Verifier {
 
     fn check<'a>(&self, proof: &'a StateProof, ledger: LedgerId) -> Result<Authentic<'a>, Fault> {
         let authentic = proof.certified.verify(&self.deployment, ledger)?;
-        require_recent(authentic.state().time(), self.now(), self.age_max).map(|()| authentic)
+        self.require_recent(ledger, authentic.state().time()).map(|()| authentic)
+    }
+
+    fn require_recent(&self, ledger: LedgerId, time: Stamp) -> Result<(), Fault> {
+        let now = self.now(ledger);
+        match (now..=now.after(self.skew_max)).contains(&time) {
+            true => Ok(()),
+            false => require_recent(time, now, self.age_max),
+        }
+    }
+
+    /// Compares the clock with the `stamp` of a gateway's answer. If they are far apart, the replicas
+    /// are asked which is right.
+    async fn check_clock(&self, ledger: LedgerId, stamp: Stamp) -> Result<()> {
+        let is_within = |time: Stamp, behind: Span, ahead: Span| {
+            let now = self.now(ledger);
+            now.since(time) <= behind && time.since(now) <= ahead
+        };
+        if is_within(stamp, CLOCK_DOUBT, CLOCK_DOUBT) {
+            return Ok(());
+        }
+        let prover = &self.provers[ledger.index()];
+        let proof = prover.state_proof(Stamp(0), Selection::None).await?;
+        let signed = proof.certified.verify(&self.deployment, ledger);
+        let offset = signed.map_err(|fault| prover.unproven(fault))?.state().clock_offset;
+        let time = Stamp(stamp.0.saturating_sub(offset.0));
+        if !is_within(time, CLOCK_DOUBT, CLOCK_DOUBT) {
+            self.clocks[ledger.index()].adjust(stamp, time).await;
+        }
+        if is_within(time, self.age_max.max(CLOCK_DOUBT), self.skew_max) {
+            return Ok(());
+        }
+        Err(prover.unproven(format_args!(
+            "it is dated {time:.0}, this machine's clock says {:.0}, and no three replicas confirm \
+             that date; check the clock",
+            self.now(ledger)
+        )))
     }
 
     /// The keys that are remembered of a state's ledger, unless they outdate it.
@@ -224,15 +311,20 @@ impl Verifier {
 
     /// Whether keys that were in force at `time` may still be taken. A healthy link's news can be
     /// `stale_after` older than the state that holds it.
-    fn is_recent_news(&self, time: Stamp) -> bool {
-        time.after(self.deployment.protocol.stale_after) >= self.earliest()
+    fn is_recent_news(&self, ledger: LedgerId, time: Stamp) -> bool {
+        time.after(self.deployment.protocol.stale_after) >= self.earliest(ledger)
     }
 
     async fn confirm_keys(&self, state: &Authentic<'_>) -> Result<(), Fault> {
         self.recall(state)?;
+        if !self.needs_witnesses {
+            return Ok(());
+        }
         let (ledger, signed) = (state.state().ledger, SeenKeys::of(state));
         let confirmed = self.confirmed.lock()[ledger.index()];
-        if confirmed.is_some_and(|(keys, time)| keys == signed.keys && self.is_recent_news(time)) {
+        if confirmed
+            .is_some_and(|(keys, time)| keys == signed.keys && self.is_recent_news(ledger, time))
+        {
             return Ok(());
         }
         let answer = timeout(self.provers[0].patience(), self.ask_witnesses(state)).await;
@@ -251,11 +343,12 @@ impl Verifier {
     /// hidden by the gateway.
     async fn ask_witnesses(&self, state: &Authentic<'_>) -> Result<Option<Stamp>, Fault> {
         let ask = async |peer: LedgerId| {
-            let proof = self.provers[peer.index()].state_proof(self.earliest(), Selection::None);
+            let proof =
+                self.provers[peer.index()].state_proof(self.earliest(peer), Selection::None);
             let Ok(proof) = proof.await else { return Ok(None) };
             let witness = self.check(&proof, peer).ok().filter(|it| self.recall(it).is_ok());
             let time = witness.map_or(Ok(None), |it| state.confirmed_at(&it, Span(u64::MAX)))?;
-            Ok(time.filter(|time| self.is_recent_news(*time)))
+            Ok(time.filter(|time| self.is_recent_news(state.state().ledger, *time)))
         };
         let ask_replicas = sleep(REPLICAS_AFTER).then(|()| self.ask_replicas(state));
         let peers = self.deployment.peers_of(state.state().ledger);
@@ -270,7 +363,8 @@ impl Verifier {
     }
 
     async fn ask_replicas(&self, state: &Authentic<'_>) -> Result<Option<Stamp>, Fault> {
-        let (ledger, earliest) = (state.state().ledger, self.earliest());
+        let ledger = state.state().ledger;
+        let earliest = self.earliest(ledger);
         match timeout(REPLICAS_WAIT, self.keys_of_replicas(ledger)).await {
             Ok(Ok(Some(keys))) if state.descends_from(&keys) => Ok(Some(earliest)),
             Ok(Ok(Some(_))) => Err(Fault::OutdatedKeys(ledger)),
@@ -280,7 +374,7 @@ impl Verifier {
 
     /// The keys that three replicas have a recent state of, or none if three say that there are no proofs.
     async fn keys_of_replicas(&self, ledger: LedgerId) -> Result<Option<KeySet>> {
-        let asked = Evidence::State { from: self.earliest(), records: Selection::None };
+        let asked = Evidence::State { from: self.earliest(ledger), records: Selection::None };
         let keys = |response| match response {
             Response::Evidence(bytes) => {
                 Some(Some(self.check(&decode(&bytes).ok()?, ledger).ok()?.signers().keys))
@@ -348,6 +442,7 @@ impl Verifier {
         query: &Query,
         answer: &At<View>,
     ) -> Result<At<View>> {
+        self.check_clock(ledger, answer.at.stamp).await?;
         match self.overlay(ledger, query, answer, Stamp(0)).await {
             Ok(newest) if newest.value != answer.value && newest.at.stamp < answer.at.stamp => {
                 self.overlay(ledger, query, answer, answer.at.stamp).await
@@ -386,6 +481,15 @@ impl Verifier {
                 let account = Account { margin, positions, claims, seizures, ..*told };
                 At { at, value: View::Account(Box::new(account)) }
             }
+            (Query::Listings, View::Listings(told)) => {
+                let assets = |state: &Authentic, _: &[Vec<Record>]| {
+                    let proven = Valuation::of(state.state(), self.deployment.protocol)?;
+                    Ok(assets_of(&proven.totals.assets, &told.assets))
+                };
+                let Proven { at, value, .. } =
+                    self.read(LedgerId::VENUE, Key([0; 32]), from, assets).await?;
+                At { at, value: View::Listings(Listings { assets: value, ..told }) }
+            }
             _ => return Err(Error::Protocol { expected: "the view that was asked for" }),
         })
     }
@@ -394,6 +498,24 @@ impl Verifier {
 /// Whether a proof covers the answer to `query`.
 pub(crate) fn is_provable(query: &Query) -> bool {
     matches!(query, Query::Account { .. } | Query::Margin { .. } | Query::Holdings { .. })
+}
+
+/// The `proven` terms of each asset, with its issuer and the age of its price as they were `told`.
+fn assets_of(proven: &[certified::AssetCount], told: &[ListedAsset]) -> Vec<ListedAsset> {
+    let each = (0..).zip(proven).zip(told).map(|((id, proven), told)| ListedAsset {
+        asset: Asset {
+            id: AssetId(id),
+            name: proven.name.clone(),
+            ledger: proven.ledger,
+            issuer: told.asset.issuer,
+            haircut: proven.haircut,
+            conversion_fee: proven.conversion_fee,
+        },
+        price: Some(proven.price).filter(|it| *it > Price::ZERO),
+        fresh: told.fresh && !proven.in_doubt,
+        doubt: told.doubt,
+    });
+    each.collect()
 }
 
 /// The `proven` figures, and those that depend on orders as they were `told`. While a collateral price is

@@ -39,11 +39,13 @@ impl Whereabouts {
             let sum = totals.entry(it.asset).or_insert_with(|| empty(it.asset, at_home));
             sum.liens += 1;
             if let Some(lien) = it.lien {
-                sum.locked = sum.locked.map(|locked| locked + lien.remaining);
+                sum.locked =
+                    sum.locked.map(|locked| Amount(locked.0.saturating_add(lien.remaining.0)));
             }
             if let Some(claim) = it.claim {
-                sum.claimed = sum.claimed.map(|claimed| claimed + claim.amount);
-                sum.credit = sum.credit.map(|credit| credit + claim.credit);
+                sum.claimed =
+                    sum.claimed.map(|claimed| Amount(claimed.0.saturating_add(claim.amount.0)));
+                sum.credit = sum.credit.map(|credit| Usd(credit.0.saturating_add(claim.credit.0)));
             }
         }
         totals.into_values().collect()

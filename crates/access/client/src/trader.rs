@@ -51,6 +51,11 @@ impl Trader {
         Self { called: Some(Instant::now()), ..self }
     }
 
+    /// The same key with a client that is [without proofs](Client::without_proofs).
+    pub fn without_proofs(&self) -> Self {
+        Self { client: self.client.without_proofs(), ..self.clone() }
+    }
+
     /// The account that orders go to.
     pub fn key(&self) -> Key {
         self.principal.unwrap_or(self.key.public())
@@ -185,6 +190,13 @@ impl Trader {
     /// Replaces the keeper of this key's `asset`, or with `None` stops it at once.
     pub async fn approve_keeper(&self, asset: AssetId, terms: Option<KeeperTerms>) -> Result<()> {
         self.execute_as_owner(Action::ApproveKeeper { asset, terms }).await.map(drop)
+    }
+
+    /// Stops the keeper of an `asset` on its `home`, even if the deployment file does not list it.
+    pub async fn revoke_keeper(&self, home: LedgerId, asset: AssetId) -> Result<()> {
+        self.require_owner()?;
+        let action = self.addressed(Action::ApproveKeeper { asset, terms: None });
+        self.client.ledger(home)?.execute(&self.key, action).await.map(drop)
     }
 
     /// Gives free funds to the venue's insurance fund.

@@ -79,7 +79,27 @@ pub async fn whereabouts(client: &Client, account: Key, within: Duration) -> Whe
     whereabouts_on(client, &client.ledgers()[1..], account, within).await
 }
 
-/// The same for only these collateral ledgers, so that it does not wait for any other.
+/// The same, for choosing which liens to extend or release. A ledger whose read cannot be proven, as
+/// while its link is dark, is read again [without witnesses](Client::without_witnesses). It then has
+/// both an `at` and an `error`.
+pub async fn whereabouts_to_act_on(client: &Client, account: Key, within: Duration) -> Whereabouts {
+    let proven = whereabouts(client, account, within).await;
+    if client.venue().verifier().is_none() || proven.ledgers.iter().all(|it| it.error.is_none()) {
+        return proven;
+    }
+    let mut signed = whereabouts(&client.without_witnesses(), account, within).await;
+    for (it, proven) in signed.ledgers.iter_mut().zip(proven.ledgers) {
+        if it.at.is_some() && proven.at.is_none() {
+            let name = &it.name;
+            it.error = Some(format!(
+                "{name} answers, but its keys were not confirmed, as happens while a link is dark"
+            ));
+        }
+    }
+    signed
+}
+
+/// [`whereabouts`] for only these collateral ledgers, so that it does not wait for any other.
 pub async fn whereabouts_on(
     client: &Client,
     homes: &[Ledger],
@@ -264,7 +284,9 @@ impl Sides<'_> {
             liens.entry(claim.lien).or_default().claim = Some(*claim);
         }
         for seizure in self.account.iter().flat_map(|account| &account.seizures) {
-            liens.entry(seizure.lien).and_modify(|parts| parts.seizing += seizure.amount);
+            liens.entry(seizure.lien).and_modify(|parts| {
+                parts.seizing = Amount(parts.seizing.0.saturating_add(seizure.amount.0))
+            });
         }
         for message in self.locks.into_iter().flatten() {
             if let Message::Locked { lien, added, .. } = *message {

@@ -60,10 +60,11 @@ impl Watch {
         Arrival { returned: returned.ok().flatten().or(unheard), ..arrival }
     }
 
-    async fn returned(self, lien: Lien, added: Amount) -> Option<Amount> {
+    /// How much of it the venue sends back, however long that takes to see.
+    pub async fn returned(self, lien: Lien, added: Amount) -> Option<Amount> {
         let (mut feed, Start { block, unheard: mut earlier, locked }) = self.0?;
         // Otherwise someone else has added to it meanwhile.
-        (lien.locked - added == locked).then_some(())?;
+        (lien.locked.0.checked_sub(added.0) == Some(locked.0)).then_some(())?;
         let (mut left, mut returned) = (added, Amount::ZERO);
         while left > Amount::ZERO {
             let Ok(FeedItem::Update { at, events, .. }) = feed.next().await else { return None };
@@ -101,7 +102,8 @@ impl Start {
             Message::Locked { lien, added, .. } if lien == id => added,
             _ => Amount::ZERO,
         });
-        Some(Self { block: venue.at.number, unheard: unheard.sum(), locked })
+        let unheard = Amount(unheard.map(|it| it.0).try_fold(0, u64::checked_add)?);
+        Some(Self { block: venue.at.number, unheard, locked })
     }
 }
 

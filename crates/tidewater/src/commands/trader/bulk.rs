@@ -33,7 +33,7 @@ struct Failures(Vec<(LienId, Error)>);
 impl Selection {
     /// The selected liens, soonest to expire first, and how each ledger answered.
     async fn find(&self, trader: &Trader) -> Outcome<(Vec<LienWhereabouts>, Vec<Reading>)> {
-        let mut all = client::whereabouts(trader.client(), trader.key(), READ_WAIT).await;
+        let mut all = client::whereabouts_to_act_on(trader.client(), trader.key(), READ_WAIT).await;
         if let Some(name) = &self.asset {
             let asset = names::held_asset(trader.client(), name).await?;
             all.liens.retain(|it| it.asset == asset.id);
@@ -72,7 +72,9 @@ impl Selection {
         output: Output,
     ) -> Outcome {
         let (liens, ledgers) = self.find(trader).await?;
-        require_answers(&ledgers[..1])?;
+        if ledgers[0].at.is_none() {
+            require_answers(&ledgers[..1])?;
+        }
         let claimed = Vec::from_iter(liens.iter().filter(|it| it.claim.is_some()));
         let ids = Vec::from_iter(claimed.iter().map(|it| it.id));
         let (mut sums, mut failures) = (BTreeMap::<AssetId, Amount>::new(), Failures::default());
@@ -82,7 +84,8 @@ impl Selection {
         {
             match result {
                 Ok(done) => {
-                    *sums.entry(it.asset).or_default() += done.amount;
+                    let sum = sums.entry(it.asset).or_default();
+                    sum.0 = sum.0.saturating_add(done.amount.0);
                     released
                         .push(json!({ "lien": lien, "asset": it.asset, "amount": done.amount }));
                     seizures.extend(done.seizures);
@@ -113,7 +116,8 @@ impl Selection {
             "released": released, "seizures": seizures, "failed": failures.json(), "arrived": left.is_some(),
         });
         output.show(&data, sections.join("\n\n"))?;
-        failures.require_none().map_err(|it| it.after(!released.is_empty()))
+        let outcome = failures.require_none().and(require_answers(&ledgers[..1]));
+        outcome.map_err(|it| it.after(!released.is_empty()))
     }
 
     /// How many liens are left once no release is in flight, if that takes only a moment.

@@ -41,9 +41,7 @@ impl OptionArgs {
             slippage: self.bracket_slippage,
         };
         let expires_at = match self.expires_in {
-            Some(life) => {
-                Some(trader.client().venue().margin(trader.key()).await?.at.stamp.after(life))
-            }
+            Some(life) => Some(trader.client().venue().now().await?.after(life)),
             None => None,
         };
         Ok(OrderOptions {

@@ -238,7 +238,9 @@ async fn releasable(from: &Trader, release: Action) -> Outcome<Option<Amount>> {
 }
 
 async fn find_lien(owner: &Trader, id: LienId) -> Outcome<Option<Lien>> {
-    Ok(owner.holdings(id.ledger).await?.liens.into_iter().find(|it| it.id == id))
+    let client = owner.client().without_witnesses();
+    let holdings = client.ledger(id.ledger)?.holdings(owner.key()).await?.value;
+    Ok(holdings.liens.into_iter().find(|it| it.id == id))
 }
 
 /// Waits for a drop from the lien `id` that is passed on `to` that account.
@@ -308,7 +310,8 @@ impl Sweep {
         let (sub, parent) = self.parent.between(&self.name, &Member::Main).await?;
         parent.require_owner_of_both(&sub.key(), &parent)?;
         let client = sub.client();
-        let (before, labels) = tokio::join!(survey(client, sub.key()), Labels::read(client));
+        let survey = || client::whereabouts_to_act_on(client, sub.key(), READ_WAIT);
+        let (before, labels) = tokio::join!(survey(), Labels::read(client));
         let claimed = before.liens.iter().filter(|it| it.claim.is_some());
         let liens = Vec::from_iter(claimed.filter_map(|it| it.lien));
         let ids = Vec::from_iter(liens.iter().map(|it| it.id));
@@ -325,7 +328,7 @@ impl Sweep {
             }
         }
 
-        let after = survey(client, sub.key()).await;
+        let after = survey().await;
         let (mut returned, mut lines, mut cash) = (vec![], vec![], Usd::ZERO);
         for it in &after.free {
             match sub.transfer(it.asset, parent, it.free).await {
@@ -346,7 +349,9 @@ impl Sweep {
             }
         }
         lines.extend((cash > Usd::ZERO).then(|| format!("Returned ${cash} of cash.")));
-        failures.extend(require_answers(&after.ledgers).err());
+        let has_missed_liens = before.ledgers.iter().any(|it| it.error.is_some());
+        let ledgers = if has_missed_liens { &before.ledgers } else { &after.ledgers };
+        failures.extend(require_answers(ledgers).err());
         let has_acted = !lines.is_empty();
         let text = if has_acted { lines.join("\n") } else { "Nothing came back.".to_owned() };
         output.show(&json!({ "returned": returned, "cash": cash }), text)?;

@@ -2,15 +2,17 @@
 
 mod alerts;
 mod plan;
+mod renewals;
+mod report;
+mod revoke;
 mod run;
+mod sent;
+mod top_ups;
 
-use client::{Reading, Trader};
-use futures::future::join_all;
 use serde_json::json;
-use wire::{Amount, AssetId, KeeperTerms, Key, Refusal, Span};
+use wire::{Amount, KeeperTerms, Key, Span};
 
-use super::account::require_answers;
-use super::{READ_WAIT, Signer, names};
+use super::{Signer, names};
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 use crate::target::require_once_each;
@@ -30,7 +32,7 @@ pub struct Keeper {
 #[derive(clap::Subcommand)]
 enum Step {
     Approve(Approve),
-    Revoke(Revoke),
+    Revoke(revoke::Revoke),
     Run(run::Run),
 }
 
@@ -49,16 +51,6 @@ struct Approve {
     /// The longest life that it may give a lien, and the life that it renews to
     #[arg(long, value_name = "DURATION", default_value = "7days")]
     lien_life_max: Span,
-    #[command(flatten)]
-    signer: Signer,
-}
-
-/// As the owner: stop your keeper at once
-#[derive(clap::Args)]
-#[command(after_help = "Example:\n  tidewater keeper revoke")]
-struct Revoke {
-    /// For this asset [default: for all]
-    asset: Option<String>,
     #[command(flatten)]
     signer: Signer,
 }
@@ -109,48 +101,5 @@ impl Approve {
             failures.extend(output.show(&json!({ "asset": asset.id, "terms": terms }), text).err());
         }
         Failure::require_none(failures).map_err(|it| it.after(has_approved))
-    }
-}
-
-impl Revoke {
-    async fn run(self, output: Output) -> Outcome {
-        let owner = self.signer.trader()?;
-        let (assets, homes) = self.kept(&owner).await?;
-        let results = join_all(assets.iter().map(|it| owner.approve_keeper(*it, None))).await;
-        let (mut revoked, mut failures) = (vec![], vec![]);
-        for (asset, result) in assets.into_iter().zip(results) {
-            match result {
-                Ok(()) => revoked.push(asset),
-                Err(error) => failures.push(error.into()),
-            }
-        }
-        failures.extend(require_answers(&homes).err());
-        if revoked.is_empty() {
-            Failure::require_none(failures)?;
-            let cause = format!("{} has no keeper to revoke; use the owner's key", owner.key());
-            return Err(Refusal::invalid(cause).into());
-        }
-        let text = format!("Revoked the keeper for {} of your assets.", revoked.len());
-        failures.extend(output.show(&json!({ "revoked": revoked }), text).err());
-        Failure::require_none(failures).map_err(|it| it.after(true))
-    }
-
-    /// The chosen assets that have a keeper, and how the ledgers that may hide more answered.
-    async fn kept(&self, owner: &Trader) -> Outcome<(Vec<AssetId>, Vec<Reading>)> {
-        let Some(name) = &self.asset else {
-            let mut all = client::whereabouts(owner.client(), owner.key(), READ_WAIT).await;
-            // No silence shows that a ledger is off for good, and an approval outlasts a restart.
-            for home in all.ledgers.iter_mut().filter(|it| it.is_left_out()) {
-                home.error = Some(format!(
-                    "{} is retired and was not reached, so any keeper there stays approved; if it is \
-                     switched off for good, name each asset to revoke",
-                    home.name
-                ));
-            }
-            return Ok((all.keepers.iter().map(|it| it.asset).collect(), all.ledgers.split_off(1)));
-        };
-        let asset = names::held_asset(owner.client(), name).await?;
-        let keepers = owner.holdings(asset.ledger).await?.keepers;
-        Ok((keepers.iter().map(|it| it.asset).filter(|it| *it == asset.id).collect(), vec![]))
     }
 }

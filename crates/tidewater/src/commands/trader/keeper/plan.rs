@@ -1,7 +1,11 @@
 //! What a keeper should do, given what the ledgers say. Nothing here sends or waits.
 
+use std::collections::BTreeMap;
+
 use client::{LienWhereabouts, Whereabouts};
 use wire::*;
+
+use super::sent::Progress;
 
 /// A smaller top-up is not worth its command, and the venue returns a new lien under a cent.
 const TOP_UP_MIN: Usd = Usd::whole(1);
@@ -23,16 +27,21 @@ fn multiple(text: &str) -> Result<Rate, String> {
 }
 
 /// One look at the account, while the venue answers.
-pub struct Situation<'a> {
+pub struct Situation {
     /// Its `keepers` are only this key's approvals.
-    pub all: &'a Whereabouts,
+    pub all: Whereabouts,
     pub margin: Margin,
-    pub assets: &'a [ListedAsset],
+    pub assets: Vec<ListedAsset>,
     /// The ledgers from which a lock would soon give credit.
     pub fresh: Vec<LedgerId>,
     pub protocol: Protocol,
+    /// The venue's clock.
+    pub now: Stamp,
+    /// Where the keeper's earlier top-ups are.
+    pub own: BTreeMap<AssetId, Progress>,
 }
 
+#[derive(Clone, Copy)]
 pub struct TopUp {
     pub asset: AssetId,
     /// `None` if it needs a new one.
@@ -59,22 +68,38 @@ pub fn notice(keeper: &Keeper, protocol: Protocol) -> Span {
     Span(keeper.lien_life_max.0.saturating_sub(protocol.span_of(protocol.backing_window()).0) / 2)
 }
 
-impl Situation<'_> {
-    pub fn due_for_renewal(&self, keeper: &Keeper) -> Vec<LienId> {
-        let least = Span(keeper.lien_life_max.0 - notice(keeper, self.protocol).0);
-        let due = self.live(keeper.asset).filter(|it| it.time_left < Some(least));
-        due.map(|it| it.id).collect()
-    }
+pub fn due_for_renewal(all: &Whereabouts, keeper: &Keeper, protocol: Protocol) -> Vec<LienId> {
+    let least = Span(keeper.lien_life_max.0 - notice(keeper, protocol).0);
+    live(all, keeper.asset).filter(|it| it.time_left < Some(least)).map(|it| it.id).collect()
+}
 
+pub fn live(all: &Whereabouts, asset: AssetId) -> impl Iterator<Item = &LienWhereabouts> {
+    all.liens.iter().filter(move |it| it.asset == asset && it.lien.is_some())
+}
+
+/// The credit that a whole unit gives, in micro-dollars, if it gives any.
+fn credit_each(ListedAsset { asset, price, .. }: &ListedAsset) -> Option<i128> {
+    let price = price.filter(|it| *it <= Price::MAX && asset.haircut >= Rate::ZERO)?;
+    Some(price.wide() * (MICRO - asset.haircut.wide()) / MICRO).filter(|it| *it > 0)
+}
+
+impl Situation {
     /// What is on its way over a fresh link counts, so that it is not sent twice. Nothing arrives
     /// soon over a stale one.
     pub fn shortfall(&self, cover: Cover) -> Usd {
-        let arriving = self.all.liens.iter().filter(|it| self.fresh.contains(&it.id.ledger));
-        let credits = arriving.filter_map(|it| {
-            let amount = it.in_flight?.locking;
-            Some(Usd(amount.wide() * self.credit_each(it.asset)? / MICRO))
-        });
+        let assets = self.assets.iter().filter(|it| self.fresh.contains(&it.asset.ledger));
+        let credits = assets
+            .filter_map(|it| Some(Usd(self.arriving(it.asset.id) * credit_each(it)? / MICRO)));
         cover.shortfall(self.margin.equity + credits.sum(), self.margin.maintenance)
+    }
+
+    /// The millionths of `asset` on their way to the venue. Its ledger's list of those has no proof,
+    /// so the keeper's own count is the least.
+    pub fn arriving(&self, asset: AssetId) -> i128 {
+        let listed =
+            live(&self.all, asset).filter_map(|it| it.in_flight).map(|it| it.locking.wide());
+        let own = self.own.get(&asset).copied().unwrap_or_default();
+        own.crossing.max(listed.sum()) + own.awaited
     }
 
     /// The approvals to top up from: first the asset that costs least if it is seized.
@@ -93,31 +118,26 @@ impl Situation<'_> {
         if short <= Usd::ZERO || !listed.fresh || !self.fresh.contains(&listed.asset.ledger) {
             return None;
         }
-        let each = self.credit_each(asset)?;
+        let each = credit_each(listed)?;
         let needed = (short.max(TOP_UP_MIN).0 * MICRO + each - 1) / each;
-        let arriving = self.live(asset).filter_map(|it| it.in_flight).map(|it| it.locking).sum();
-        let room = room - room.min(arriving);
-        let amount = Amount(needed.min(self.free(asset).min(budget).min(room).wide()) as u64);
+        let own = self.own.get(&asset).copied().unwrap_or_default();
+        // If both ran, one shortfall would be met twice from this asset.
+        if own.is_overdue {
+            return None;
+        }
+        let funds = self.free(asset).min(budget).wide() - own.awaited;
+        let amount =
+            Amount(needed.min(funds).min(room.wide() - self.arriving(asset)).max(0) as u64);
         let credit = Usd(amount.wide() * each / MICRO);
 
         let height = self.all.ledgers.get(listed.asset.ledger.index())?.at?.height;
         let latest = height.plus(self.protocol.heights_ceil(life));
-        let allowed = self.live(asset).filter(|it| it.expiry <= latest);
+        let allowed = live(&self.all, asset).filter(|it| it.expiry <= latest);
         let lien = allowed.max_by_key(|it| it.expiry).map(|it| it.id);
         (credit >= TOP_UP_MIN).then_some(TopUp { asset, lien, amount, life, credit })
     }
 
     fn free(&self, asset: AssetId) -> Amount {
         self.all.free.iter().filter(|it| it.asset == asset).map(|it| it.free).sum()
-    }
-
-    /// The credit that a whole unit gives, in micro-dollars, if it gives any.
-    fn credit_each(&self, asset: AssetId) -> Option<i128> {
-        let ListedAsset { asset, price, .. } = self.assets.get(asset.index())?;
-        Some(price.as_ref()?.wide() * (MICRO - asset.haircut.wide()) / MICRO).filter(|it| *it > 0)
-    }
-
-    fn live(&self, asset: AssetId) -> impl Iterator<Item = &LienWhereabouts> {
-        self.all.liens.iter().filter(move |it| it.asset == asset && it.lien.is_some())
     }
 }

@@ -1,0 +1,290 @@
+//! The keeper's fast loop. It goes on checking margin while its top-ups are in flight, and does not
+//! wait for one collateral ledger when another can pay.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
+use std::time::Duration;
+
+use client::{Error, Ledger, Trader};
+use futures::StreamExt;
+use futures::channel::mpsc;
+use futures::stream::FuturesUnordered;
+use serde_json::json;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use wire::{Amount, AssetId, AssetName, Holdings, LedgerId, Lien, LinkView, Names, Usd};
+
+use super::plan::{Cover, Situation, TopUp};
+use super::report::Report;
+use super::sent::{Progress, Sent, UNSEEN_TIME_MAX};
+use crate::commands::trader::READ_WAIT;
+use crate::commands::trader::arrival::Watch;
+use crate::failure::{Failure, Outcome};
+use crate::target::DEADLINE;
+
+const MARGIN_EVERY: Duration = Duration::from_millis(500);
+/// How long the other ledgers have to answer, once one that can pay has.
+const STRAGGLER_WAIT: Duration = Duration::from_millis(500);
+/// How long after a top-up the liens are read even if the margin is sound, to see what became of it.
+/// That outlasts its deadline.
+const FOLLOW_TIME: Duration = Duration::from_secs(20);
+/// How long an asset comes last once a top-up from it has failed.
+const FAILED_WAIT: Duration = Duration::from_secs(30);
+/// How long an asset is left alone once the venue has sent a top-up back, which wastes the budget.
+const RETURNED_WAIT: Duration = Duration::from_secs(600);
+
+pub struct TopUps<'a> {
+    /// Signs as the keeper, for the owner.
+    trader: &'a Trader,
+    cover: Cover,
+    report: &'a Report,
+    sent: RefCell<BTreeMap<AssetId, Sent>>,
+    last_sent: Cell<Instant>,
+    /// Whether the last look found too little, so that a slow ledger is worth waiting for.
+    fell_short: Cell<bool>,
+    failed: RefCell<BTreeMap<AssetId, Instant>>,
+    returned: RefCell<BTreeMap<AssetId, Instant>>,
+}
+
+/// A top-up that has been decided on, and its asset's name.
+type Decision = (TopUp, String);
+
+impl<'a> TopUps<'a> {
+    pub fn new(trader: &'a Trader, cover: Cover, report: &'a Report) -> Self {
+        let (sent, fell_short, failed, returned) = Default::default();
+        Self {
+            trader,
+            cover,
+            report,
+            sent,
+            last_sent: Instant::now().into(),
+            fell_short,
+            failed,
+            returned,
+        }
+    }
+
+    /// Runs for ever, or else tries each asset at most `once` and returns what it could not put right.
+    pub async fn run(&self, once: bool) -> Vec<Failure> {
+        let (queue, decisions) = mpsc::unbounded();
+        let sending = decisions.for_each_concurrent(None, async |(top_up, name): Decision| {
+            self.report.warn(Vec::from_iter(self.carry_out(top_up, &name).await.err()));
+        });
+        let send =
+            move |decision| queue.unbounded_send(decision).expect("it is read until it closes");
+        let looking = async move {
+            if once {
+                return self.look_until_answered(send).await;
+            }
+            loop {
+                self.report.warn(self.look(&BTreeSet::new(), &send).await);
+                sleep(MARGIN_EVERY).await;
+            }
+        };
+        futures::future::join(looking, sending).await.0
+    }
+
+    /// Looks again only if a top-up has failed or is overdue, since another asset may then be needed.
+    async fn look_until_answered(&self, send: impl Fn(Decision)) -> Vec<Failure> {
+        let mut tried = BTreeSet::new();
+        let is_waiting = || self.sent.borrow().values().any(|it| it.unanswered > 0);
+        loop {
+            let failures = self.failed.borrow().len();
+            let skipped = tried.clone();
+            let try_asset = |decision: Decision| {
+                tried.insert(decision.0.asset);
+                send(decision);
+            };
+            let troubles = self.look(&skipped, try_asset).await;
+            let overdue = self.last_sent.get() + Duration::from(UNSEEN_TIME_MAX);
+            let next = overdue.max(Instant::now() + MARGIN_EVERY);
+            while is_waiting() && Instant::now() < next {
+                sleep(MARGIN_EVERY / 10).await;
+            }
+            if !is_waiting() && self.failed.borrow().len() == failures {
+                return troubles;
+            }
+        }
+    }
+
+    async fn look(&self, skipped: &BTreeSet<AssetId>, send: impl FnMut(Decision)) -> Vec<Failure> {
+        match self.read().await {
+            Ok(Some(situation)) => self.decide(&situation, skipped, send).await,
+            Ok(None) => vec![],
+            Err(failure) => vec![failure],
+        }
+    }
+
+    /// `None` if the margin is sound, and no top-up needs following.
+    async fn read(&self) -> Outcome<Option<Situation>> {
+        let (client, owner) = (self.trader.client(), self.trader.key());
+        let margin = from_venue(client.venue().margin(owner)).await?.value;
+        let follows =
+            !self.sent.borrow().is_empty() && self.last_sent.get().elapsed() < FOLLOW_TIME;
+        if !follows && self.cover.shortfall(margin.equity, margin.maintenance) == Usd::ZERO {
+            return Ok(None);
+        }
+        let overview = from_venue(client.venue().overview()).await?;
+        let read_at = Instant::now();
+        let fresh = overview.value.links.iter().filter(|it| gives_credit(it));
+        let fresh = Vec::from_iter(fresh.map(|it| it.peer));
+        let (mut all, assets) = tokio::join!(
+            async {
+                client::whereabouts_on(client, &self.responsive(&fresh).await, owner, READ_WAIT)
+                    .await
+            },
+            from_venue(client.listed_assets()),
+        );
+        let venue = &all.ledgers[0];
+        let Some((margin, at)) = all.margin.zip(venue.at) else {
+            return Err(venue_silent(venue.error.as_deref().unwrap_or_default()));
+        };
+        let assets = assets?;
+        let names = assets.iter().map(|it| AssetName::from(&it.asset)).collect();
+        client.adopt_names(&Names { markets: vec![], assets: names });
+        all.keepers.retain(|it| it.key == self.trader.signer());
+
+        let mut sent = self.sent.borrow_mut();
+        let own = BTreeMap::from_iter(sent.iter().map(|(asset, it)| (*asset, it.progress(&all))));
+        sent.retain(|asset, it| it.unanswered > 0 || own[asset] != Progress::default());
+        let now = overview.at.stamp.after(read_at.elapsed().into()).max(at.stamp);
+        let protocol = client.deployment().protocol;
+        Ok(Some(Situation { all, margin, assets, fresh, protocol, now, own }))
+    }
+
+    /// Those of the `fresh` ledgers that answer in time. It asks for no proof, which can take a second.
+    async fn responsive(&self, fresh: &[LedgerId]) -> Vec<Ledger> {
+        let unproven = &self.trader.without_proofs();
+        let homes =
+            self.trader.client().ledgers()[1..].iter().filter(|it| fresh.contains(&it.id()));
+        let mut answers: FuturesUnordered<_> =
+            homes.map(async |home| (home, unproven.holdings(home.id()).await)).collect();
+        let (mut answered, mut deadline) = (vec![], Instant::now() + READ_WAIT);
+        while let Ok(Some((home, answer))) = timeout_at(deadline, answers.next()).await {
+            let Ok(holdings) = answer else { continue };
+            if self.can_pay(&holdings) && !self.fell_short.get() {
+                deadline = deadline.min(Instant::now() + STRAGGLER_WAIT);
+            }
+            answered.push(home.clone());
+        }
+        answered
+    }
+
+    fn can_pay(&self, Holdings { balances, keepers, .. }: &Holdings) -> bool {
+        let is_free = |asset| balances.iter().any(|it| it.asset == asset && it.free > Amount::ZERO);
+        let mut own = keepers.iter().filter(|it| it.key == self.trader.signer());
+        own.any(|it| it.budget > Amount::ZERO && is_free(it.asset))
+    }
+
+    /// Meets the shortfall from the assets that are not `skipped`, and says why if it cannot.
+    async fn decide(
+        &self,
+        situation: &Situation,
+        skipped: &BTreeSet<AssetId>,
+        mut send: impl FnMut(Decision),
+    ) -> Vec<Failure> {
+        let (mut short, mut troubles) = (situation.shortfall(self.cover), vec![]);
+        self.returned.borrow_mut().retain(|_, at| at.elapsed() < RETURNED_WAIT);
+        let mut keepers = situation.cheapest_first();
+        keepers.retain(|it| {
+            !skipped.contains(&it.asset) && !self.returned.borrow().contains_key(&it.asset)
+        });
+        keepers.sort_by_cached_key(|it| {
+            self.failed.borrow().get(&it.asset).copied().filter(|at| at.elapsed() < FAILED_WAIT)
+        });
+        for keeper in &keepers {
+            let Some(wanted) = situation.top_up(keeper, short, Amount(u64::MAX)) else { continue };
+            let (id, asset) = (keeper.asset, &situation.assets[keeper.asset.index()].asset);
+            let fitting = situation.top_up(keeper, short, self.room(id).await);
+            if fitting.is_none_or(|it| it.amount < wanted.amount) {
+                let why = format!(
+                    "the supply cap is full, so the venue would send back more {}",
+                    asset.name
+                );
+                troubles.push(Failure::new("lock_returned", why));
+            }
+            let Some(top_up) = fitting else { continue };
+            let first = || Sent::new(&situation.all, id, asset.ledger, situation.arriving(id));
+            self.sent
+                .borrow_mut()
+                .entry(id)
+                .or_insert_with(first)
+                .add(top_up.amount, situation.now);
+            self.last_sent.set(Instant::now());
+            short -= top_up.credit;
+            send((top_up, asset.name.clone()));
+        }
+        self.fell_short.set(short > Usd::ZERO);
+        if short <= Usd::ZERO {
+            return vec![];
+        }
+        let why = format!(
+            "equity is ${short} short of its target, and no more is free, within the budget and on a ledger that answers over a fresh link"
+        );
+        troubles.push(Failure::new("margin_short", why));
+        troubles
+    }
+
+    /// Without the venue's word there is no limit, since the margin matters more than the budget.
+    async fn room(&self, asset: AssetId) -> Amount {
+        let room = from_venue(self.trader.client().venue().room(self.trader.key(), asset));
+        room.await.map_or(Amount(u64::MAX), |it| it.value)
+    }
+
+    async fn carry_out(&self, top_up @ TopUp { asset, amount, .. }: TopUp, name: &str) -> Outcome {
+        // A feed has no proof anyway.
+        let watch = Watch::start(&self.trader.without_proofs(), top_up.lien).await;
+        let lien = self.submit(top_up).await.inspect_err(|_| {
+            self.failed.borrow_mut().insert(asset, Instant::now());
+        })?;
+        let text = format!("Added {amount} {name} to lien {}.", lien.id);
+        self.report.acted(&json!({ "added": amount, "lien": lien }), text);
+        if timeout(READ_WAIT, watch.returned(lien, amount)).await.ok().flatten()
+            > Some(Amount::ZERO)
+        {
+            self.returned.borrow_mut().insert(asset, Instant::now());
+            let why = format!("the venue sent back what was added to {}", lien.id);
+            return Err(Failure::new("lock_returned", why));
+        }
+        Ok(())
+    }
+
+    /// Sends the command, and notes until when it may run.
+    async fn submit(&self, TopUp { asset, lien, amount, life, .. }: TopUp) -> client::Result<Lien> {
+        let (trader, mut deadline) = (self.trader.clone().starting_now(), None);
+        let sending = async {
+            deadline = Some(trader.client().home_of(asset).await?.now().await?.after(DEADLINE));
+            match lien {
+                Some(lien) => trader.top_up(lien, amount, Some(life)).await,
+                None => trader.lock(asset, amount, life).await,
+            }
+        };
+        let result = sending.await;
+        let deadline = match &result {
+            Ok(_) | Err(Error::Protocol { .. }) => deadline,
+            Err(Error::Unknown { signed, .. }) => Some(signed.command.deadline),
+            Err(_) => None,
+        };
+        self.sent.borrow_mut().entry(asset).and_modify(|sent| match deadline {
+            Some(deadline) => sent.may_run_until(deadline),
+            None => sent.never_runs(amount),
+        });
+        result
+    }
+}
+
+async fn from_venue<T>(read: impl Future<Output = client::Result<T>>) -> Outcome<T> {
+    let silent = |_| venue_silent("the venue does not answer");
+    timeout(READ_WAIT, read).await.map_err(silent)?.map_err(venue_silent)
+}
+
+fn venue_silent(cause: impl Display) -> Failure {
+    Failure::new("venue_silent", format!("the margin cannot be checked, since {cause}"))
+}
+
+fn gives_credit(link: &LinkView) -> bool {
+    link.bound.is_some_and(|it| it.fresh)
+        && !link.retired
+        && link.frozen.is_none()
+        && !link.restating
+}
