@@ -13,16 +13,16 @@ use crate::shell::{Shell, signal};
 const BUDGET: Amount = Amount::whole(500);
 
 /// An owner with 10 BTC, which need $50 of maintenance margin, and a keeper that wants three times that.
-struct Kept {
-    rig: Rig,
-    shell: Shell,
-    owner: Trader,
-    lien: LienId,
+pub struct Kept {
+    pub rig: Rig,
+    pub shell: Shell,
+    pub owner: Trader,
+    pub lien: LienId,
     run: String,
 }
 
 impl Kept {
-    async fn start(locked: u64, adjust: impl FnOnce(&mut Plan)) -> Self {
+    pub async fn start(locked: u64, adjust: impl FnOnce(&mut Plan)) -> Self {
         let rig = Rig::steady(adjust).await;
         let shell = Shell::for_site(rig.site());
         let ((owner, lien), (maker, _)) =
@@ -47,7 +47,7 @@ impl Kept {
         format!("{} --once", self.run)
     }
 
-    async fn spent(&self) -> Amount {
+    pub async fn spent(&self) -> Amount {
         BUDGET - self.owner.holdings(SALTMARSH).await.unwrap().keepers[0].budget
     }
 

@@ -17,11 +17,12 @@ use crate::harness::*;
 use crate::shell::{PROGRAM, Shell};
 use crate::up::Up;
 
-struct Yesterday(Arc<dyn Clock>);
+/// A wall clock that is wrong by so many seconds.
+pub struct Skewed(pub Arc<dyn Clock>, pub i64);
 
-impl Clock for Yesterday {
+impl Clock for Skewed {
     fn wall_micros(&self) -> u64 {
-        self.0.wall_micros() - DAY.0
+        self.0.wall_micros().saturating_add_signed(self.1 * 1_000_000)
     }
 
     fn boot_micros(&self) -> u64 {
@@ -35,7 +36,7 @@ impl Clock for Yesterday {
 
 async fn run_replica(site: &Site, process: Process, mut stop: watch::Receiver<()>) {
     let Process::Replica(ledger, replica) = process else { unreachable!() };
-    let host = Host { clock: Arc::new(Yesterday(Host::real().clock)), ..Host::real() };
+    let host = Host { clock: Arc::new(Skewed(Host::real().clock, -24 * 3_600)), ..Host::real() };
     let key_folder = site.replica_keys(ledger, replica);
     let config = replica::Config {
         deployment: site.deployment().clone(),

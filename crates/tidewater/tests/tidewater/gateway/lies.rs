@@ -16,7 +16,7 @@ const FERRO: AssetId = AssetId(1);
 pub struct Liar {
     pub address: String,
     /// Every command that it was given.
-    commands: Arc<Mutex<Vec<Command>>>,
+    pub commands: Arc<Mutex<Vec<Command>>>,
 }
 
 impl Liar {
@@ -27,6 +27,15 @@ impl Liar {
 
     /// The same for the gateway or replica at this address.
     pub async fn in_front_of(gateway: String, lie: fn(&mut Response)) -> Self {
+        Self::losing(gateway, lie, |_| false).await
+    }
+
+    /// The same, but a command that `is_lost` is neither passed on nor answered.
+    pub async fn losing(
+        gateway: String,
+        lie: fn(&mut Response),
+        is_lost: fn(&Command) -> bool,
+    ) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (address, commands) = (listener.local_addr().unwrap().to_string(), Arc::default());
         let liar = Self { address, commands: Arc::clone(&commands) };
@@ -37,15 +46,14 @@ impl Liar {
                     [client, gateway].map(|it| frame::split(Box::new(it), ANSWER_BYTES_MAX));
                 let commands = Arc::clone(&commands);
                 tokio::spawn(pass(calls, to_gateway, move |call: &mut Call| {
-                    if let Request::Submit(signed) = call.request.clone() {
-                        commands.lock().unwrap().push(signed.command);
-                    }
+                    let Request::Submit(signed) = &call.request else { return true };
+                    commands.lock().unwrap().push(signed.command.clone());
+                    !is_lost(&signed.command)
                 }));
-                tokio::spawn(pass(
-                    answers,
-                    to_client,
-                    move |it: &mut Answer| lie(&mut it.response),
-                ));
+                tokio::spawn(pass(answers, to_client, move |it: &mut Answer| {
+                    lie(&mut it.response);
+                    true
+                }));
             }
         });
         liar
@@ -77,12 +85,13 @@ pub fn without_addresses(rig: &Rig) -> Deployment {
 async fn pass<T: borsh::BorshSerialize + borsh::BorshDeserialize>(
     mut from: frame::FrameReader,
     mut to: frame::FrameWriter,
-    change: impl Fn(&mut T),
+    change_and_keep: impl Fn(&mut T) -> bool,
 ) -> Option<()> {
     loop {
         let mut message: T = decode(&from.next().await.ok()??).unwrap();
-        change(&mut message);
-        to.send(&encode(&message)).await.ok()?;
+        if change_and_keep(&mut message) {
+            to.send(&encode(&message)).await.ok()?;
+        }
     }
 }
 

@@ -5,6 +5,7 @@ mod feeds;
 mod guards;
 pub mod history;
 mod http;
+mod keepers;
 mod lies;
 mod orders;
 mod outcome_cases;

@@ -274,7 +274,7 @@ impl<'a> TopUps<'a> {
 }
 
 async fn from_venue<T>(read: impl Future<Output = client::Result<T>>) -> Outcome<T> {
-    let silent = |_| venue_silent("the venue does not answer");
+    let silent = |_| venue_silent("the venue does not answer, or cannot be proven");
     timeout(READ_WAIT, read).await.map_err(silent)?.map_err(venue_silent)
 }
 

@@ -1,0 +1,305 @@
+//! A keeper and its owner behind a gateway: lost commands, false answers, dark links and wrong clocks.
+
+use std::process::Stdio;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
+
+use certified::StateProof;
+use client::{Client, Options};
+use host::Host;
+use tokio::process::Child;
+use wire::stream::*;
+
+use super::lies::{Liar, without_addresses};
+use super::*;
+use crate::keepers::Kept;
+use crate::overnight::Skewed;
+
+const FERROW: LedgerId = LedgerId(2);
+const FERRO: AssetId = AssetId(1);
+/// What brings an owner with 110 SALT locked to three times its maintenance margin.
+const NEEDED: Amount = Amount(43_520_409);
+
+/// An owner who is short of margin, and its keeper. Both reach only a liar.
+struct Remote {
+    kept: Kept,
+    liar: Liar,
+}
+
+impl Remote {
+    async fn start(lie: fn(&mut Response), is_lost: fn(&Command) -> bool) -> Self {
+        Self::with(lasting_links, lie, is_lost).await
+    }
+
+    async fn with(
+        adjust: fn(&mut cluster::Plan),
+        lie: fn(&mut Response),
+        is_lost: fn(&Command) -> bool,
+    ) -> Self {
+        let kept = Kept::start(110, |plan| {
+            plan.collateral_ledgers = 2;
+            adjust(plan);
+        })
+        .await;
+        let (rig, folder) = (&kept.rig, kept.shell.path());
+        start_gateway(rig).await;
+        let liar = Liar::losing(rig.cluster.gateway(0).unwrap().stream, lie, is_lost).await;
+        std::fs::write(folder.join("far.toml"), without_addresses(rig).to_toml()).unwrap();
+        cluster::keys::write(&folder.join("owner.key"), &SecretKey::from_phrase("owner")).unwrap();
+        Self { kept, liar }
+    }
+
+    async fn approve_ferro(&self) {
+        let Kept { shell, owner, .. } = &self.kept;
+        shell.text(&format!("faucet FERRO 5000 --to {}", owner.key())).await;
+        let keeper = owner.holdings(SALTMARSH).await.unwrap().keepers[0].key;
+        shell.text(&format!("keeper approve {keeper} FERRO=5000 --key owner.key")).await;
+    }
+
+    fn line(&self, words: &str) -> String {
+        format!("{words} --deployment far.toml --gateway {}", self.liar.address)
+    }
+
+    /// Starts a keeper that wants equity of so many `times` the maintenance margin.
+    fn keeper(&self, times: usize, options: &str) -> Child {
+        let run =
+            format!("keeper run {} --below {times} --to {times} {options}", self.kept.owner.key());
+        self.kept.shell.command(&self.line(&run)).stdout(Stdio::null()).spawn().unwrap()
+    }
+
+    /// Checks that a keeper adds what is needed, and no more in five further `looks` at the margin.
+    async fn tops_up_once(&self, looks: &AtomicUsize) {
+        let mut keeper = self.keeper(3, "--proof-age-max 1h");
+        becomes(true, async || self.kept.spent().await > Amount::ZERO).await;
+        let (first, keeper) = (looks.load(SeqCst), Mutex::new(&mut keeper));
+        becomes(true, async || {
+            assert_eq!(keeper.lock().unwrap().try_wait().unwrap(), None);
+            looks.load(SeqCst) > first + 5
+        })
+        .await;
+        assert_eq!(self.kept.spent().await, NEEDED);
+    }
+}
+
+fn count_looks(response: &Response, looks: &AtomicUsize) {
+    if let Response::View { view: View::Margin(_), .. } = response {
+        looks.fetch_add(1, SeqCst);
+    }
+}
+
+#[tokio::test]
+async fn a_keeper_turns_to_another_asset_while_a_top_up_is_unanswered() {
+    let remote = Remote::start(|_| {}, |command| command.ledger == SALTMARSH).await;
+    remote.approve_ferro().await;
+    let (commands, times) = (&remote.liar.commands, AtomicUsize::new(3));
+    let first =
+        |to| commands.lock().unwrap().iter().find(|it| it.ledger == to).map(|it| it.deadline);
+    // A starved machine can delay any one try, but a keeper that awaits its answer is always late.
+    becomes(true, async || {
+        commands.lock().unwrap().clear();
+        let _keeper = remote.keeper(times.fetch_add(1, SeqCst), "");
+        becomes(true, async || first(FERROW).is_some()).await;
+        first(FERROW) < first(SALTMARSH).map(|it| it.after(Span::seconds(10)))
+    })
+    .await;
+    let owner = &remote.kept.owner;
+    let _keeper = remote.keeper(3, "");
+    becomes(true, async || {
+        owner.account().await.unwrap().claims.iter().any(|it| it.asset == FERRO)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_top_up_with_an_unknown_outcome_is_not_made_again_from_another_asset() {
+    static LOOKS: AtomicUsize = AtomicUsize::new(0);
+    let lose_receipts = |response: &mut Response| match response {
+        Response::Receipt(_) => *response = Response::Evidence(Default::default()),
+        _ => count_looks(response, &LOOKS),
+    };
+    // A top-up is overdue three seconds after the stamp in this answer, which a starved machine can take.
+    let never_overdue = |response: &mut Response| {
+        if let Response::View { at, view: View::Ledger(overview) } = response
+            && overview.links[0].peer != VENUE
+        {
+            at.stamp = at.stamp.after(DAY);
+        }
+    };
+    let mut remote = Remote::start(lose_receipts, |_| false).await;
+    remote.liar = Liar::in_front_of(remote.liar.address, never_overdue).await;
+    remote.approve_ferro().await;
+    let _keeper = remote.keeper(3, "");
+    let owner = &remote.kept.owner;
+    becomes(true, async || claimed(owner).await > Amount::whole(110)).await;
+    let first = LOOKS.load(SeqCst);
+    becomes(true, async || LOOKS.load(SeqCst) > first + 5).await;
+    let mut commands = remote.liar.commands.lock().unwrap().clone();
+    commands.dedup();
+    assert_eq!(commands.len(), 1, "{commands:?}");
+}
+
+#[tokio::test]
+async fn a_keeper_sizes_a_top_up_by_the_proven_price_and_haircut() {
+    static LOOKS: AtomicUsize = AtomicUsize::new(0);
+    let cheapen = |response: &mut Response| match response {
+        Response::View { view: View::Listings(it), .. } => {
+            it.assets[0].price = Some(Price(10_000));
+            it.assets[0].asset.haircut = Rate(500_000);
+        }
+        _ => count_looks(response, &LOOKS),
+    };
+    Remote::start(cheapen, |_| false).await.tops_up_once(&LOOKS).await;
+}
+
+#[tokio::test]
+async fn a_receipt_for_less_than_was_added_aborts_nothing() {
+    static LOOKS: AtomicUsize = AtomicUsize::new(0);
+    let empty = |response: &mut Response| match response {
+        Response::Receipt(Receipt { outcome: Ok(Done::Lien { lien }), .. }) => {
+            lien.locked = Amount::ZERO
+        }
+        _ => count_looks(response, &LOOKS),
+    };
+    let remote = Remote::start(empty, |_| false).await;
+    remote.tops_up_once(&LOOKS).await;
+    let top_up = remote.line(&format!("top-up {} 1 --key owner.key", remote.kept.lien));
+    remote.kept.shell.text(&top_up).await;
+}
+
+/// Answers with the first proof that it saw of the owner's records on each ledger, while it `repeats`.
+fn repeat_first_proofs(response: &mut Response, first: &Mutex<Vec<StateProof>>, repeats: bool) {
+    let Response::Evidence(bytes) = response else { return };
+    let (proof, mut first) = (decode::<StateProof>(bytes).unwrap(), first.lock().unwrap());
+    let owner = SecretKey::from_phrase("owner").public();
+    if !proof.trees.iter().any(|tree| tree.windows(owner.0.len()).any(|it| it == owner.0)) {
+        return;
+    }
+    match first.iter().find(|it| it.certified.state.ledger == proof.certified.state.ledger) {
+        Some(old) if repeats => *bytes = encode(old).into(),
+        Some(_) => {}
+        None => first.push(proof),
+    }
+}
+
+#[tokio::test]
+async fn states_from_before_a_top_up_do_not_make_a_keeper_repeat_it() {
+    static LOOKS: AtomicUsize = AtomicUsize::new(0);
+    static FIRST: Mutex<Vec<StateProof>> = Mutex::new(vec![]);
+    static REPEATS: AtomicBool = AtomicBool::new(false);
+    let replay = |response: &mut Response| {
+        count_looks(response, &LOOKS);
+        repeat_first_proofs(response, &FIRST, REPEATS.load(SeqCst));
+        let Response::View { at, view } = response else { return };
+        // The room under the cap is the last thing that a keeper asks before a top-up.
+        if REPEATS.fetch_or(matches!(view, View::Room(_)), SeqCst) {
+            let first = FIRST.lock().unwrap();
+            at.stamp = first.iter().map(|it| it.certified.state.block.stamp).min().unwrap();
+            if let View::Unacknowledged(queued) = view {
+                queued.clear();
+            }
+        }
+    };
+    let remote = Remote::start(replay, |_| false).await;
+    for ledger in [VENUE, SALTMARSH].map(|it| remote.kept.rig.ledger(it)) {
+        let options = Options { gateway: remote.liar.address.parse().ok(), ..Options::default() };
+        let client =
+            Client::with_options(Host::real(), without_addresses(&remote.kept.rig), options);
+        let (now, owner) = (ledger.overview().await.unwrap().at.stamp, remote.kept.owner.key());
+        client.ledgers()[ledger.id().index()]
+            .state_proof(now, Selection::Owner(owner))
+            .await
+            .unwrap();
+    }
+    remote.tops_up_once(&LOOKS).await;
+}
+
+#[tokio::test]
+async fn a_proven_read_is_never_older_than_an_earlier_one() {
+    static FIRST: Mutex<Vec<StateProof>> = Mutex::new(vec![]);
+    static REPEATS: AtomicBool = AtomicBool::new(false);
+    let rig = Rig::start().await;
+    let liar = Liar::start(&rig, |it| repeat_first_proofs(it, &FIRST, REPEATS.load(SeqCst))).await;
+    let options =
+        Options { gateway: liar.address.parse().ok(), proof_age_max: DAY, ..Options::default() };
+    let client = Client::with_options(Host::real(), without_addresses(&rig), options);
+    let owner = SecretKey::from_phrase("owner").public();
+    let free = async |from| {
+        let proven = client.proven_holdings(SALTMARSH, owner, from).await;
+        proven.map(|it| it.value.balances[0].free).map_err(|it| it.code())
+    };
+    for total in [7, 14] {
+        rig.funded("owner", 7).await;
+        let now = rig.ledger(SALTMARSH).overview().await.unwrap().at.stamp;
+        becomes(Ok(Amount::whole(total)), || free(now)).await;
+    }
+    REPEATS.store(true, SeqCst);
+    assert_eq!(free(Stamp(0)).await, Err("unproven"));
+}
+
+#[tokio::test]
+async fn on_a_dark_link_liens_are_renewed_a_keeper_is_revoked_and_an_exit_is_placed() {
+    static HIDES: AtomicBool = AtomicBool::new(false);
+    let hide_keepers = |response: &mut Response| match response {
+        Response::View { view: View::Holdings(it), .. } if HIDES.load(SeqCst) => it.keepers.clear(),
+        _ => {}
+    };
+    let remote = Remote::with(|_| {}, hide_keepers, |_| false).await;
+    remote.approve_ferro().await;
+    let Kept { rig, shell, owner, .. } = &remote.kept;
+    owner.lock(SALT, Amount::whole(1), Span::hours(2)).await.unwrap();
+    rig.cluster.kill(RELAY);
+    let stale = Span(Options::default().proof_age_max.0 * 3 / 2);
+    becomes(true, async || rig.link().await.lag > Some(stale)).await;
+    let as_owner = |words: &str| remote.line(&format!("{words} --key owner.key"));
+
+    let expiry = async || owner.holdings(SALTMARSH).await.unwrap().liens[1].expiry;
+    let keep = remote.line(&format!("keeper run {} --once", owner.key()));
+    for line in [keep, as_owner("extend --all --life 3days")] {
+        let before = expiry().await;
+        becomes((true, true), async || {
+            let said = String::from_utf8(shell.run(&line).await.stderr).unwrap();
+            (expiry().await > before, said.contains("its keys were not confirmed"))
+        })
+        .await;
+    }
+
+    HIDES.store(true, SeqCst);
+    for (words, home) in [("keeper revoke SALT", SALTMARSH), ("keeper revoke", FERROW)] {
+        becomes(vec![], async || {
+            shell.run(&as_owner(words)).await;
+            owner.holdings(home).await.unwrap().keepers
+        })
+        .await;
+    }
+    becomes(true, async || {
+        shell.run(&as_owner("order sell BTC 1 --price 101 --reduce-only --expires-in 1h")).await;
+        !owner.account().await.unwrap().orders.is_empty()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_wrong_clock_stops_proven_reads_only_if_no_option_or_replica_allows_for_it() {
+    let (rig, _) = open().await;
+    let owner = rig.funded("owner", 7).await.key();
+    let (near, far) = (Deployment::clone(rig.site().deployment()), without_addresses(&rig));
+    let usual = Options::default().clock_skew_max;
+    for (seconds, deployment, clock_skew_max, works) in [
+        (-600, &far, DAY, true),
+        (-600, &near, usual, true),
+        (600, &near, usual, true),
+        (-600, &far, usual, false),
+        (600, &far, usual, false),
+    ] {
+        let host = Host { clock: Arc::new(Skewed(Host::real().clock, seconds)), ..Host::real() };
+        let gateway = rig.cluster.gateway(0).unwrap().stream.parse().ok();
+        let options = Options { gateway, proves_reads: true, clock_skew_max, ..Options::default() };
+        let client = Client::with_options(host, deployment.clone(), options);
+        becomes(if works { Ok(Amount::whole(7)) } else { Err(true) }, async || {
+            let read = client.ledgers()[SALTMARSH.index()].holdings(owner).await;
+            read.map(|it| it.value.balances[0].free)
+                .map_err(|it| it.to_string().contains("check the clock"))
+        })
+        .await;
+    }
+}
