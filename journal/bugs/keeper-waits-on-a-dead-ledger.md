@@ -10,4 +10,4 @@ Found by an independent test of a trading firm's work.
 
 **Cost.** A late top-up can add to one from another asset. See [the decision](../keeper-top-ups.md).
 
-**Test.** `a_keeper_turns_to_another_asset_while_a_top_up_is_unanswered`.
+**Test.** `a_keeper_turns_to_another_asset_while_a_top_up_is_unanswered` and `a_keeper_tops_up_from_a_later_ledger_while_the_first_is_dead`.

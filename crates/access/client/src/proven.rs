@@ -26,6 +26,8 @@ const REPLICAS_AFTER: Duration = Duration::from_millis(250);
 const REPLICAS_WAIT: Duration = Duration::from_secs(5);
 /// Keys may be rotated between the two ledgers' states, which a later pair then agrees on.
 const TRIES: usize = 3;
+/// The owner to ask about when no record is needed.
+const NOBODY: Key = Key([0; 32]);
 /// An answer that is dated further than this from the clock casts doubt on the clock.
 const CLOCK_DOUBT: Span = Span::seconds(3);
 
@@ -186,6 +188,19 @@ impl Verifier {
         }
     }
 
+    /// Whether the venue's state bears out a gateway's word that `home` is retired, if it has proofs.
+    pub async fn confirms_retired(&self, home: LedgerId) -> bool {
+        let is_retired = |state: &Authentic, _: &[Vec<Record>]| {
+            Ok(state.state().link(home).is_some_and(|it| it.upper == Some(Height::NEVER)))
+        };
+        match self.read(LedgerId::VENUE, NOBODY, Stamp(0), is_retired).await {
+            Err(Error::Refused(why)) if means_no_proofs(&why) => {
+                self.lacks_proofs(LedgerId::VENUE).await == Ok(true)
+            }
+            proven => proven.is_ok_and(|it| it.value),
+        }
+    }
+
     /// Also tells whether the price of any of its collateral is in doubt.
     async fn account(&self, owner: Key, from: Stamp) -> Result<Proven<(Account, bool)>> {
         let value = |state: &Authentic, records: &[Vec<Record>]| {
@@ -342,16 +357,25 @@ impl Verifier {
     /// to say or by three replicas. A linked ledger may be down, cut off, frozen, still on version 3, or
     /// hidden by the gateway.
     async fn ask_witnesses(&self, state: &Authentic<'_>) -> Result<Option<Stamp>, Fault> {
+        let ledger = state.state().ledger;
         let ask = async |peer: LedgerId| {
-            let proof =
-                self.provers[peer.index()].state_proof(self.earliest(peer), Selection::None);
-            let Ok(proof) = proof.await else { return Ok(None) };
-            let witness = self.check(&proof, peer).ok().filter(|it| self.recall(it).is_ok());
-            let time = witness.map_or(Ok(None), |it| state.confirmed_at(&it, Span(u64::MAX)))?;
-            Ok(time.filter(|time| self.is_recent_news(state.state().ledger, *time)))
+            let mut from = self.earliest(peer);
+            // Its newest state may be from just before the link came back.
+            for _ in 0..2 {
+                let proof = self.provers[peer.index()].state_proof(from, Selection::None);
+                let Ok(proof) = proof.await else { break };
+                let witness = self.check(&proof, peer).ok().filter(|it| self.recall(it).is_ok());
+                let Some(witness) = witness else { break };
+                let time = state.confirmed_at(&witness, Span(u64::MAX))?;
+                if time.is_some_and(|time| self.is_recent_news(ledger, time)) {
+                    return Ok(time);
+                }
+                from = witness.state().block.stamp.after(Span(1));
+            }
+            Ok(None)
         };
         let ask_replicas = sleep(REPLICAS_AFTER).then(|()| self.ask_replicas(state));
-        let peers = self.deployment.peers_of(state.state().ledger);
+        let peers = self.deployment.peers_of(ledger);
         let peers = peers.map(|peer| ask(peer).left_future());
         let mut answers = FuturesUnordered::from_iter(peers.chain([ask_replicas.right_future()]));
         while let Some(answer) = answers.next().await {
@@ -487,7 +511,7 @@ impl Verifier {
                     Ok(assets_of(&proven.totals.assets, &told.assets))
                 };
                 let Proven { at, value, .. } =
-                    self.read(LedgerId::VENUE, Key([0; 32]), from, assets).await?;
+                    self.read(LedgerId::VENUE, NOBODY, from, assets).await?;
                 At { at, value: View::Listings(Listings { assets: value, ..told }) }
             }
             _ => return Err(Error::Protocol { expected: "the view that was asked for" }),

@@ -43,6 +43,15 @@ impl Kept {
         kept
     }
 
+    /// Gives the owner FERRO, and lets the same keeper lock it.
+    pub async fn approve_ferro(&self) {
+        self.shell.text(&format!("faucet FERRO 5000 --to {}", self.owner.key())).await;
+        let key = self.owner.holdings(SALTMARSH).await.unwrap().keepers[0].key;
+        let (life, budget) = (Span::hours(99), Amount::whole(5_000));
+        let terms = KeeperTerms { key, life, lien_life_max: DAY, budget };
+        self.owner.approve_keeper(AssetId(1), Some(terms)).await.unwrap();
+    }
+
     fn once(&self) -> String {
         format!("{} --once", self.run)
     }
@@ -120,6 +129,15 @@ async fn a_keeper_says_when_the_venue_has_not_heard_of_a_renewal() {
     for status in [4, 1] {
         kept.shell.fails(&kept.once(), status, "renewal_unproven").await;
     }
+}
+
+#[tokio::test]
+async fn a_keeper_tops_up_from_a_later_ledger_while_the_first_is_dead() {
+    let kept = Kept::start(110, |plan| plan.collateral_ledgers = 2).await;
+    kept.approve_ferro().await;
+    kept.rig.leader_first(SALTMARSH).await.into_iter().for_each(|it| kept.rig.cluster.pause(it));
+    let _keeper = kept.shell.command(&kept.run).stdout(Stdio::null()).spawn().unwrap();
+    becomes(2, async || kept.owner.account().await.unwrap().claims.len()).await;
 }
 
 #[tokio::test]

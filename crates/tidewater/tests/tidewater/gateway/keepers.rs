@@ -49,13 +49,6 @@ impl Remote {
         Self { kept, liar }
     }
 
-    async fn approve_ferro(&self) {
-        let Kept { shell, owner, .. } = &self.kept;
-        shell.text(&format!("faucet FERRO 5000 --to {}", owner.key())).await;
-        let keeper = owner.holdings(SALTMARSH).await.unwrap().keepers[0].key;
-        shell.text(&format!("keeper approve {keeper} FERRO=5000 --key owner.key")).await;
-    }
-
     fn line(&self, words: &str) -> String {
         format!("{words} --deployment far.toml --gateway {}", self.liar.address)
     }
@@ -90,7 +83,7 @@ fn count_looks(response: &Response, looks: &AtomicUsize) {
 #[tokio::test]
 async fn a_keeper_turns_to_another_asset_while_a_top_up_is_unanswered() {
     let remote = Remote::start(|_| {}, |command| command.ledger == SALTMARSH).await;
-    remote.approve_ferro().await;
+    remote.kept.approve_ferro().await;
     let (commands, times) = (&remote.liar.commands, AtomicUsize::new(3));
     let first =
         |to| commands.lock().unwrap().iter().find(|it| it.ledger == to).map(|it| it.deadline);
@@ -127,7 +120,7 @@ async fn a_top_up_with_an_unknown_outcome_is_not_made_again_from_another_asset()
     };
     let mut remote = Remote::start(lose_receipts, |_| false).await;
     remote.liar = Liar::in_front_of(remote.liar.address, never_overdue).await;
-    remote.approve_ferro().await;
+    remote.kept.approve_ferro().await;
     let _keeper = remote.keeper(3, "");
     let owner = &remote.kept.owner;
     becomes(true, async || claimed(owner).await > Amount::whole(110)).await;
@@ -244,7 +237,7 @@ async fn on_a_dark_link_liens_are_renewed_a_keeper_is_revoked_and_an_exit_is_pla
         _ => {}
     };
     let remote = Remote::with(|_| {}, hide_keepers, |_| false).await;
-    remote.approve_ferro().await;
+    remote.kept.approve_ferro().await;
     let Kept { rig, shell, owner, .. } = &remote.kept;
     owner.lock(SALT, Amount::whole(1), Span::hours(2)).await.unwrap();
     rig.cluster.kill(RELAY);
@@ -302,4 +295,41 @@ async fn a_wrong_clock_stops_proven_reads_only_if_no_option_or_replica_allows_fo
         })
         .await;
     }
+}
+
+#[tokio::test]
+async fn a_gateway_cannot_hide_a_ledger_by_calling_it_retired() {
+    let retire = |response: &mut Response| match response {
+        Response::View { view: View::Holdings(it), .. } if !it.liens.is_empty() => {
+            *response = Response::Refused(Refusal::invalid("hidden"))
+        }
+        Response::View { view: View::Ledger(it), .. } => {
+            (it.links[0].retired, it.links[0].bound) = (true, None)
+        }
+        _ => {}
+    };
+    let remote = Remote::start(retire, |_| false).await;
+    let keep = remote.line(&format!("keeper run {} --once", remote.kept.owner.key()));
+    becomes(true, async || {
+        let said = String::from_utf8(remote.kept.shell.run(&keep).await.stderr).unwrap();
+        said.contains("the liens on saltmarsh are left alone") && said.contains("hidden")
+    })
+    .await;
+    let extend = remote.line("extend --all --life 3days --key owner.key");
+    remote.kept.shell.fails(&extend, 1, "unreachable").await;
+}
+
+#[tokio::test]
+async fn a_sweep_that_could_not_list_the_liens_at_first_does_not_pass_for_done() {
+    static HAS_FAILED: AtomicBool = AtomicBool::new(false);
+    let fail_once = |response: &mut Response| {
+        if matches!(response, Response::View { view: View::Holdings(_), .. })
+            && !HAS_FAILED.swap(true, SeqCst)
+        {
+            *response = Response::Refused(Refusal::invalid("not now"));
+        }
+    };
+    let remote = Remote::start(fail_once, |_| false).await;
+    let sweep = remote.line("sub-account sweep 1 --key owner.key --unproven");
+    remote.kept.shell.fails(&sweep, 1, "unreachable").await;
 }

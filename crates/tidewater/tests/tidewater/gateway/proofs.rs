@@ -275,6 +275,33 @@ async fn while_a_link_is_dark_only_a_ledgers_replicas_can_confirm_its_keys() {
     gives(&near(), "older than some").await;
 }
 
+#[tokio::test]
+async fn a_read_waits_for_the_next_state_of_a_witness_whose_link_has_just_come_back() {
+    static KEYS_FOR_ONE_LIE: Mutex<Option<Vec<SecretKey>>> = Mutex::new(None);
+    let darken_once = |response: &mut Response| {
+        let Response::Evidence(bytes) = response else { return };
+        let mut proof: StateProof = decode(bytes).unwrap();
+        let is_witness = proof.certified.state.ledger == VENUE;
+        if let Some(keys) = KEYS_FOR_ONE_LIE.lock().unwrap().take_if(|_| is_witness) {
+            proof.certified.state.links[0].lag = None;
+            sign_with_founding_keys(&mut proof, &keys);
+            *bytes = encode(&proof).into();
+        }
+    };
+    let rig = Rig::steady(|_| {}).await;
+    let gateway = Liar::start(&rig, darken_once).await.address.parse().ok();
+    let options = Options { gateway, ..Options::default() };
+    becomes(true, async || {
+        let paths =
+            (0..KEYS as u8).map(|it| rig.site().replica_keys(VENUE, ReplicaId(it)).link_path());
+        *KEYS_FOR_ONE_LIE.lock().unwrap() =
+            paths.map(|it| Some(cluster::keys::read(&it).unwrap())).collect();
+        let client = Client::with_options(Host::real(), without_addresses(&rig), options.clone());
+        client.proven_holdings(SALTMARSH, Key::FUND, NOW).await.is_ok()
+    })
+    .await;
+}
+
 const NO_PROOFS: Refusal = Refusal::NotActivated { needed: 4, active: 3 };
 
 fn deny(response: &mut Response) {

@@ -130,7 +130,8 @@ impl Situation {
             Amount(needed.min(funds).min(room.wide() - self.arriving(asset)).max(0) as u64);
         let credit = Usd(amount.wide() * each / MICRO);
 
-        let height = self.all.ledgers.get(listed.asset.ledger.index())?.at?.height;
+        let height =
+            self.all.ledgers.iter().find(|it| it.ledger == listed.asset.ledger)?.at?.height;
         let latest = height.plus(self.protocol.heights_ceil(life));
         let allowed = live(&self.all, asset).filter(|it| it.expiry <= latest);
         let lien = allowed.max_by_key(|it| it.expiry).map(|it| it.id);

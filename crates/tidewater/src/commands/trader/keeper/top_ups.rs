@@ -122,6 +122,7 @@ impl<'a> TopUps<'a> {
         let follows =
             !self.sent.borrow().is_empty() && self.last_sent.get().elapsed() < FOLLOW_TIME;
         if !follows && self.cover.shortfall(margin.equity, margin.maintenance) == Usd::ZERO {
+            self.fell_short.set(false);
             return Ok(None);
         }
         let overview = from_venue(client.venue().overview()).await?;
