@@ -86,9 +86,9 @@ impl Setup {
             seed,
             has_latecomer,
             has_last_crash: seed % 16 == 5,
-            first_version: match seed % 32 {
-                27 => Version::V3,
-                11 => Version::V4,
+            first_version: match seed % 64 {
+                27 | 59 => Version::V3,
+                31 | 42 => Version::V4,
                 _ => Version::CURRENT,
             },
             has_repairs: disasters < 3 && !has_latecomer,

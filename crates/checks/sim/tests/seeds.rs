@@ -24,7 +24,7 @@ fn the_first_seeds_and_every_seed_that_ever_failed_pass() {
     let kinds = |prefix| seen.clone().filter(|what| what.starts_with(prefix)).count();
     assert_eq!(
         (kinds("fault "), kinds("message "), kinds("operation ")),
-        (26, 16, 13),
+        (26, 16, 14),
         "{:#?}",
         summary.counts
     );
@@ -79,6 +79,14 @@ fn ledgers_are_upgraded_and_activated_amid_faults() {
     let summary = run_many([123, 315, 635, 731, 1147].into_iter(), cores, |_| true);
     assert_eq!(summary.failures.first_key_value(), None);
     assert!(summary.counts["operation Activate"] >= 15 && summary.counts["restores"] > 0);
+}
+
+#[test]
+fn ledgers_of_version_4_are_upgraded_and_activated_amid_faults() {
+    let cores = host::Host::real().threads.parallelism();
+    let summary = run_many([31, 42, 95, 106].into_iter(), cores, |_| true);
+    assert_eq!(summary.failures.first_key_value(), None);
+    assert!(summary.counts["operation Activate"] >= 12);
 }
 
 #[test]
