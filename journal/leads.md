@@ -32,7 +32,6 @@ Clients and tools:
 - Strangers can take a gateway's 64 readers of records, and perhaps its ports.
 - `keeper run` may wait out its patience on a ledger that dies between its read and its top-up, and so delay the others.
 - During an outage of the venue, queued what-ifs wait up to 40 s, and most get `overloaded` where `unavailable` would be truer.
-- Two parties who submit halves of different links' repairs in the same instant, one from a plan made under version 2, may freeze a link. Only the command line checks the epoch.
 - `drill = true` in a real deployment's file is believed if a replica also has `--drill`. The fingerprint shows the edit.
 
 ## Checks that are looser than the rule
@@ -51,8 +50,6 @@ These come from reading, and none has a test.
 - The audit does not catch a trailing stop that never moves, or a margin call that never comes. Only the test `histories_of_firms` checks those. Nor does it count small holders or require deposits.
 - Legs of resting entries can take an account to three times its limit on orders. Waiting moves can take an owner 10,000 liens past its limit.
 - A key whose approval as an agent is refused in a block can still hold up that account's later commands in that block.
-- A restore of the venue may forget a cash transfer, but not the payout made from it. That leaves the debt with the receiver and the cash with the sender, as a forgotten trade does.
-- Of the first 150 seeds of `histories_of_firms`, 38 and 50 end unrepaired, because a repair rightly waits for a suspect price and the test tries no more.
 
 ## From the check of every promise
 

@@ -2,7 +2,7 @@
 
 **Found by.** Reading, and then a test of the leader's checks.
 
-**How it showed.** A collateral ledger runs its half with the very next epoch. The venue repairs another link first, which hands this one over to that epoch and the same keys. The ledger then took the venue's old lanes for the new.
+**How it showed.** A collateral ledger runs its half with the very next epoch. The venue repairs another link first, which hands this one over to that epoch and the same keys. The ledger then took the venue's old lanes for the new, and would have run their messages again.
 
 **Cause.** Only the command line checked for the clash. A receiver ignored the `lane_epoch` of a checkpoint.
 

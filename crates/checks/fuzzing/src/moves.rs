@@ -70,6 +70,14 @@ fn operations() -> [Operation; 15] {
         Operation::ConfirmPrice { of: Priced::Market { market: MARKET }, price: Price::whole(40) },
         Operation::Activate { version: Version::CURRENT },
         Operation::ConfirmReplicas { identities: key_set("identity", LedgerId::VENUE) },
+        Operation::ChargeShortfalls {
+            charges: vec![Charge {
+                debtor: signer(LONG).public(),
+                payer: Key::FUND,
+                value: Usd(1),
+            }],
+        },
+        Operation::AcceptShortfalls { total_max: Usd::whole(1) },
         Operation::SuspendLink { peer: HOME },
         Operation::RepairLink {
             repair: Box::new(Repair {
