@@ -14,4 +14,4 @@ Sending every undelivered payout again was rejected, since it would pay gains th
 **Cost.** The venue stores up to 10,000 owners' returns for each link, and compares a statement twice while units are held. Held units whose whole seizure a restored venue forgot are still bought, at the reported price.
 The audit cannot tell a return that is sent again from another payout.
 
-**Test.** The last three tests in the venue's `repair/held.rs`.
+**Test.** The last four tests in the venue's `repair/held.rs`.

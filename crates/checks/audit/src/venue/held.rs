@@ -257,7 +257,7 @@ impl Venue {
             self.require_fresh(Priced::Asset { asset }, "the settling of held units", out);
         }
         let [least, most] =
-            [self.world.scene.price(asset), self.lowest_reported(asset)].map(|price| {
+            [self.highest_accepted(asset), self.lowest_reported(asset)].map(|price| {
                 let needed = self.units_to_raise(asset, wide(it.raised), price);
                 (needed - wide(it.paid)).clamp(ZERO, wide(it.amount))
             });
@@ -298,7 +298,7 @@ impl Venue {
             _ => ZERO,
         };
         let (units, got) = (wide(paid) + wide(amount), wide(raised) + change);
-        let (price, lowest) = (self.world.scene.price(asset), self.lowest_reported(asset));
+        let (price, lowest) = (self.highest_accepted(asset), self.lowest_reported(asset));
         require!(
             out,
             self.units_to_raise(asset, got, price) <= units,

@@ -346,7 +346,7 @@ impl Custody<'_> {
 
 impl Shared {
     /// The last accepted price, unless it is suspect or only a backup's.
-    fn repair_price(&self, asset: &AssetState) -> Option<Price> {
+    pub(super) fn repair_price(&self, asset: &AssetState) -> Option<Price> {
         let pricing = &asset.pricing;
         let is_sure =
             !pricing.is_suspect() && !self.unreported_since_restore.contains(&asset.terms.id);
@@ -371,12 +371,17 @@ impl Shared {
         asset.pricing.known_price().is_some() && !(may_be_held && asset.has_fallen())
     }
 
-    /// What `units`, which may be negative, are worth.
-    fn value_of(&self, asset: &AssetState, units: i128) -> Usd {
-        let price = match self.has(Change::RepairKeepsValues) {
+    /// A pause may keep it out of force. Version 4 took it only if it was the lower.
+    pub(super) fn accepted_price(&self, asset: &AssetState) -> Price {
+        match self.has(Change::RepairKeepsValues) {
             true => asset.pricing.accepted(),
             false => asset.pricing.accepted_low(),
-        };
+        }
+    }
+
+    /// What `units`, which may be negative, are worth.
+    fn value_of(&self, asset: &AssetState, units: i128) -> Usd {
+        let price = self.accepted_price(asset);
         Usd(worth_floor(clamp(units.abs()), price, Rate::ZERO).0 * units.signum())
     }
 }

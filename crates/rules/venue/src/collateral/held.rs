@@ -127,6 +127,9 @@ impl Custody<'_> {
     pub(super) fn settle_held_units_on(&mut self, context: &mut Context, ledger: LedgerId) {
         let assets = self.shared.listings.assets.iter();
         let assets = assets.filter(|it| it.terms.ledger == ledger && !it.has_fallen());
+        let assets = assets.filter(|it| {
+            self.shared.repair_price(it).is_some() || !self.shared.has(Change::RepairKeepsValues)
+        });
         for asset in Vec::from_iter(assets.map(|it| it.terms.id)) {
             for held in Vec::from_iter(self.treasury[asset].held.pooled()) {
                 self.settle_held(context, held);
@@ -139,7 +142,7 @@ impl Custody<'_> {
         let (listed, totals) = (&self.shared.listings[asset], &mut self.treasury[asset]);
         totals.held.remove(seizure);
         self.traders.claims.amend(Amendment::StopAwaitingPrice(seizure));
-        let (price, fee) = (listed.pricing.accepted_low(), listed.terms.conversion_fee);
+        let (price, fee) = (self.shared.accepted_price(listed), listed.terms.conversion_fee);
         let needed = amount_ceil(raised, price, fee);
         let kept = needed.clamp(paid, paid + amount) - paid;
         let returned = amount - kept;

@@ -129,3 +129,15 @@ fn a_refused_statement_settles_no_held_units() {
     world.repair(5);
     assert_ann_has_her_units(&mut world);
 }
+
+#[test]
+fn a_repair_settles_held_units_only_at_a_sure_price_and_also_after_a_rise() {
+    for (reported, held, cash) in [(Price(1_500_000), 0, 200), (Price::whole(3), 1, 0)] {
+        let mut world = with_held_units();
+        world.relay();
+        world.restore_venue(&world.clone());
+        world.salt_price = reported;
+        world.repair(0);
+        assert_eq!((world.account(ANN).held.len(), world.cash(ANN)), (held, usd(cash)));
+    }
+}

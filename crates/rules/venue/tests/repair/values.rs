@@ -68,3 +68,14 @@ fn an_outage_just_before_the_statement_does_not_get_it_refused() {
     repair_unreported(&mut world);
     assert_eq!([world.cash(ANN), world.cash(BOB)], [usd(0); 2]);
 }
+
+/// A known issue: only the lost blocks had the price of the seizure.
+#[test]
+#[should_panic = "part of the debt is back"]
+fn a_move_in_price_after_a_forgotten_seizure_costs_its_owner_nothing() {
+    let (mut world, backup) = settled_at(Price(1_600_000));
+    world.salt_price = Price(1_500_000);
+    world.restore_venue(&backup);
+    world.repair(800);
+    assert!(world.cash(ANN) == usd(0), "part of the debt is back");
+}

@@ -66,6 +66,14 @@ impl Venue {
         }
     }
 
+    /// The highest price at which held units may be settled.
+    pub(in crate::venue) fn highest_accepted(&self, asset: AssetId) -> Price {
+        match self.version >= Change::RepairKeepsValues.since() {
+            true => self.accepted_range(asset)[1],
+            false => self.world.scene.price(asset),
+        }
+    }
+
     /// From version 3, a statement is applied only if each unit that moves cash has a price.
     pub(super) fn can_value(&self, ledger: LedgerId, said: &[Difference]) -> bool {
         let has_price = |asset| {
