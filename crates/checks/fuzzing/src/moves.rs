@@ -42,7 +42,7 @@ pub(crate) fn venue_actions() -> Vec<Action> {
     actions
 }
 
-fn operations() -> [Operation; 15] {
+fn operations() -> [Operation; 17] {
     let keys = key_set("spare", HOME);
     let start = Frontier { size: 0, roots: vec![] };
     let lane = LaneRewind { agreed: start.clone(), pruned: vec![] };
