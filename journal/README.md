@@ -12,6 +12,8 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [The sweep, prices in doubt and write-downs](sweep.md)
 - [Forced closes by account and by market](losses-by-market.md)
 - [Seizing less often](seizing-less.md)
+- [Why a lapsed claim backs nothing new](sealed-claims.md)
+- [Seizing at a price in doubt](provisional-seizures.md)
 - [Believing a slide sooner](slides.md)
 - [Stale collateral prices](stale-collateral-prices.md)
 - [Bounding what collateral can cost others](collateral-bounds.md)
@@ -32,6 +34,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Showing a credit before a follower executes it](early-credits.md)
 - [Reports that carry time](timed-reports.md)
 - [Restoring a ledger, and repairing its links](restore-and-repair.md)
+- [Bad debt that a repair leaves](shortfalls.md)
 - [Comparing claims with liens on running ledgers](comparing-claims.md)
 - [Certifying the state](certified-state.md)
 
@@ -45,6 +48,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [A ledger that is ahead of its clocks](clock-offset.md)
 - [A read that was right, and a day old](old-state-after-a-stop.md)
 - [A standby at another site](standby.md)
+- [When a history, a standby or a backup trusts a copy](trusting-a-copy.md)
 - [What replication costs for each block](replication-costs.md)
 
 ## Storage and snapshots
@@ -119,6 +123,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 ## Versions and upgrades
 
 - [Giving the rules a version](rule-versions.md)
+- [Version 5 beside version 4, in one venue](version-5.md)
 - [Rolling in a version of the rules](rolling-upgrades.md)
 - [Converting the venue while it trades](converting-while-trading.md)
 - [Serving the clients of 0.2.0](released-clients.md)

@@ -55,9 +55,9 @@ changes! {
         // Seizures.
         /// Units whose price is unsure pay only what sound claims cannot.
         UnsureUnitsPayLast,
-        /// What unsure units raise frees nothing until their price is accepted.
+        /// What unsure units raise frees nothing until their price is accepted, and is then corrected to it.
         UnsureCashIsHeld,
-        /// A claim or a seizure that may be lost to expiry adds nothing to solvency.
+        /// A claim makes its last seizure as it lapses, and no new loss rests on it afterwards.
         SealedClaims,
         /// No lien goes home while a debt rests on a doubtful seizure elsewhere.
         DoubtfulSeizuresAreCovered,
@@ -69,15 +69,13 @@ changes! {
         OutagesNeedAgreement,
 
         // Repairs and restores.
-        /// A repaired link reopens, whatever is queued at either end.
-        RepairedLinksReopen,
-        /// A repair values forgotten seizures and payouts at what they were worth.
+        /// A repair values units at a sure price from after the restore, counts them under any cap, and buys no held ones.
         RepairKeepsValues,
-        /// A repair leaves no loss that the operators have not accepted.
+        /// Nothing is withdrawn until the operators decide who bears the bad debt that a repair leaves.
         RepairNamesLosses,
         /// A restored ledger frees nothing that the venue may still count.
         RestoredUnitsWait,
-        /// A repair pays a sub-account only on a ledger that knows sub-accounts.
+        /// A repair pays no sub-account on a ledger of version 3, and states top-ups to a venue of any version.
         RepairChecksVersions,
 
         // Funding and the fund.

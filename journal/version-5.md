@@ -1,0 +1,16 @@
+# Version 5 beside version 4, in one venue
+
+Fixes that change a block's result need a new version, since the logs of 0.3.0 must replay as they ran.
+
+| Option | Verdict |
+| --- | --- |
+| Freeze a copy of version 4, [as for version 3](freezing-the-venue.md) | Lost. It is 25,000 more lines, and the halt had to be fixed in version 4 too |
+| Branch in the live venue, with each difference named in `wire/src/change.rs` | Chosen. An activation converts nothing |
+
+Rules that only read an account have no block at hand, so the venue's shared part holds the version. Setting that after each load was rejected,
+because a loader that forgot would answer previews by the wrong rules. A state of version 5 names its version instead, behind a marker that no state of version 4 can begin with.
+
+**The corpus.** Version 4's sample is the blocks of 0.3.0's own tests, digested by that release's code, and was recorded before any rule changed. It has sub-accounts, groups, brackets,
+exhausted budgets, doubts and repairs. Each changed rule then got a case from the test of its fix, again digested by 0.3.0.
+
+**The rolling upgrade** now runs from 0.3.0 as well as from 0.2.0. Its first run found that [`doctor` missed an old replica](bugs/doctor-missed-an-emptied-old-replica.md).
