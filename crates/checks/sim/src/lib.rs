@@ -72,8 +72,10 @@ pub fn run(seed: u64) -> Outcome {
         nemesis.start_clocks_ahead(&cluster, seed);
         let mut disasters = Disasters::new(&setup);
         while logbook.is_clean() && world.now() < setup.storm {
-            disguises.act(&mut cluster);
-            nemesis.act(&mut cluster);
+            if !setup.has_only_lag {
+                disguises.act(&mut cluster);
+                nemesis.act(&mut cluster);
+            }
             disasters.act(&mut cluster);
             cluster.roll_out();
             cluster.tick();

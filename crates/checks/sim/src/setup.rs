@@ -35,6 +35,8 @@ pub(crate) struct Setup {
     pub(crate) has_restores: bool,
     /// Whether [`LATECOMER`] is added during the run, and then retired.
     pub(crate) has_latecomer: bool,
+    /// Whether lagging relays are the only fault, so that no outage excuses a late seizure.
+    pub(crate) has_only_lag: bool,
     /// Whether a price crashes once the faults have healed, so far that the operators must confirm it.
     pub(crate) has_last_crash: bool,
     /// The ledgers begin at this version. From an old one they are upgraded amid the faults.
@@ -77,6 +79,13 @@ impl Setup {
         deployment.venue.settlement_interval = Span::millis(random.range(1_000..8_000));
         deployment.markets.push(Market::standard(MarketId(1), "ETH"));
         let disasters = Random::from_seed(seed.rotate_left(32)).range(0..8);
+        let has_only_lag = seed % 32 == 16;
+        if has_only_lag {
+            let (pace, stale_after) = (Span::millis(100), Span::seconds(2));
+            let seizure_window = Span::seconds(4);
+            deployment.protocol =
+                Protocol { pace, stale_after, seizure_window, backlog_max: 1_000 };
+        }
         let has_latecomer = seed % 32 == 17;
         if has_latecomer {
             deployment.ledgers.extend(fixtures::deployment(LATECOMER.0).ledgers.pop());
@@ -85,16 +94,21 @@ impl Setup {
         Self {
             seed,
             has_latecomer,
+            has_only_lag,
             has_last_crash: seed % 16 == 5,
             first_version: match seed % 32 {
                 27 => Version::V3,
                 11 => Version::V4,
                 _ => Version::CURRENT,
             },
-            has_repairs: disasters < 3 && !has_latecomer,
-            has_restores: disasters < 2 && !has_latecomer,
+            has_repairs: disasters < 3 && !has_latecomer && !has_only_lag,
+            has_restores: disasters < 2 && !has_latecomer && !has_only_lag,
             deployment: Arc::new(deployment),
-            storm: Duration::from_millis(random.range(6_000..14_000)),
+            storm: Duration::from_millis(if has_only_lag {
+                30_000
+            } else {
+                random.range(6_000..14_000)
+            }),
             delay: Duration::from_micros(100)..Duration::from_millis(*random.pick(&[1, 3, 3, 15])),
             log_kept_bytes: *random.pick(&[2 << 10, 8 << 10, 32 << 10, 32 << 20]),
             snapshot_period: Span::millis(

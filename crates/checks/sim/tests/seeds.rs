@@ -59,7 +59,7 @@ fn a_seed_repeats_byte_for_byte() {
 #[test]
 fn lagging_relays_and_a_ladder_of_liens_leave_no_bad_debt() {
     let cores = host::Host::real().threads.parallelism();
-    let summary = run_many([16, 22, 48, 54].into_iter(), cores, |_| true);
+    let summary = run_many([16, 22, 48, 54, 80, 112].into_iter(), cores, |_| true);
     assert_eq!(summary.failures.first_key_value(), None);
 }
 
