@@ -57,9 +57,9 @@ fn a_halted_position_shelters_no_other_from_a_lapse() {
 #[test]
 fn a_halt_that_outlasts_a_lien_keeps_initial_margin_as_cash() {
     let mut desk = halted_long("100");
-    desk.pass(minutes(34));
+    desk.pass(minutes(19));
     assert_eq!(seized(&desk), []);
-    desk.pass(minutes(17));
+    desk.pass(minutes(32));
     assert_eq!((desk.claimed('A'), desk.margin('A').cash), (n("0"), n("8000")));
 }
 
@@ -325,10 +325,12 @@ fn seized_from(desk: &Desk, lien: LienId) -> Amount {
 fn a_collapsed_claim_pays_no_margin_that_a_healthy_lapsed_claim_can() {
     let mut desk = usual();
     desk.lock('A', ETH, "5");
-    desk.lock_for('A', USD, "3000", minutes(49));
+    desk.queue_lock(key('A'), USD, n("3000"), minutes(50));
+    let expiry = desk.now.after(minutes(50));
     let collapsed = desk.lock_for('A', ETH, "5", minutes(50));
     collapse_eth(&mut desk);
-    let mut desk = desk.with_long(USD, "7000", "800", minutes(55));
+    let life = expiry.since(desk.now);
+    let mut desk = desk.with_long(USD, "7000", "800", life);
     desk.pass(minutes(56));
     assert_eq!((desk.position('A'), seized_from(&desk, collapsed)), (n("800"), n("0")));
     assert!(desk.margin('A').cash > n("7000"));
