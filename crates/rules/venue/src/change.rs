@@ -52,6 +52,7 @@ impl Changing<'_> {
         let account = &mut *self.account;
         account.cash += change;
         context.emit(Event::Cash { account: account.key, reason, change, cash: account.cash });
+        self.spend_proceeds(change, reason);
     }
 }
 
@@ -86,6 +87,7 @@ impl Custody<'_> {
             if is_done && account.key != Key::FUND && !account.has_orders() {
                 self.account_mut(id).move_switch(None);
                 self.account_mut(id).clear_alarms();
+                self.traders.queues.proceeds.forget(id);
                 self.traders.accounts.close(id);
             }
         }

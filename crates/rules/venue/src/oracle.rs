@@ -16,11 +16,13 @@ use crate::state::stops::Due;
 impl Shared {
     /// Reports do not outlive an outage. One does not renew the wait for a price, and uses up at most a quarter.
     pub(crate) fn forget_prices_after_outage(&mut self, elapsed: Span) {
-        if !self.links.is_jump(elapsed) {
-            return self.awaited_prices.age(elapsed);
+        let was_down = self.links.is_jump(elapsed);
+        let passed = if was_down { elapsed.min(Span(self.price_wait().0 / 4)) } else { elapsed };
+        self.awaited_prices.age(passed);
+        self.old_prices.age(&self.listings, passed);
+        if was_down {
+            self.forget_prices();
         }
-        self.awaited_prices.age(elapsed.min(Span(self.price_wait().0 / 4)));
-        self.forget_prices();
     }
 
     /// Drops every report. Each price that this makes old is awaited, for as long as a report may last.
@@ -31,6 +33,9 @@ impl Shared {
             self.awaited_prices.add(of, wait);
         }
         self.listings.pricings().for_each(Pricing::forget);
+        if self.has(Change::LossesAwaitPrices) {
+            self.old_prices.add_all(&self.listings, self.now);
+        }
     }
 
     fn follow_reports_since_restore(&mut self, context: &Context) {
@@ -73,7 +78,8 @@ impl Shared {
 impl Venue {
     /// Sets the prices that this whole block is judged at.
     pub(crate) fn update_prices(&mut self, context: &mut Context) {
-        if self.shared.pause.is_some() || !self.shared.listings.is_quiet(self.shared.now) {
+        let Shared { now, listings, old_prices, pause, .. } = &self.shared;
+        if pause.is_some() || !listings.is_quiet(*now) || old_prices.any_waiting(listings) {
             self.shared.listings.stir();
             self.follow_falls(|venue| venue.take_prices(context));
         }
@@ -94,7 +100,13 @@ impl Venue {
 
     fn move_prices(&mut self, context: &mut Context) {
         let (mut markets, mut assets, mut moves) = (vec![], vec![], Moves::default());
+        let Shared { now, terms, listings, old_prices, .. } = &self.shared;
+        let must_wait = old_prices.must_wait(listings, *now, terms.price_age_max);
+        let waits = |of| must_wait && self.shared.old_prices.contains(of);
         for market in &mut self.shared.listings.markets {
+            if market.takes_reports() && waits(Priced::Market { market: market.terms.id }) {
+                continue;
+            }
             let Some(old) = market.pricing.advance() else { continue };
             let (id, price) = (market.terms.id, market.pricing.price);
             if old == Price::ZERO {
@@ -112,6 +124,9 @@ impl Venue {
                 .drift(value_ceil(magnitude(self.books[id].open_interest), gap(old, price)));
         }
         for asset in &mut self.shared.listings.assets {
+            if waits(Priced::Asset { asset: asset.terms.id }) {
+                continue;
+            }
             let Some(old) = asset.pricing.advance() else { continue };
             let price = asset.pricing.price;
             assets.push(AssetPrice { asset: asset.terms.id, price });
@@ -162,6 +177,9 @@ impl Venue {
             }
         }
         self.shared.listings.epoch += u64::from(changed);
+        if self.shared.old_prices.any() || changed && self.shared.has(Change::LossesAwaitPrices) {
+            self.shared.old_prices.follow(&self.shared.listings, now);
+        }
         if self.shared.awaited_prices.any() {
             let heard =
                 self.shared.listings.priced().filter(|(_, it)| it.doubt() != Some(Doubt::Old));

@@ -17,6 +17,7 @@ use crate::collateral::requests::HomeReleases;
 use crate::collateral::stages::Ageing;
 use crate::collateral::statement::{Count, Repairs};
 use crate::loss::fund::Fund;
+use crate::loss::proceeds::Proceeds;
 use crate::loss::review::Trouble;
 use crate::loss::sweep::{Move, Swept};
 use crate::loss::watch::Watch;
@@ -28,6 +29,7 @@ use crate::state::awaited::AwaitedPrices;
 use crate::state::claims::Claims;
 use crate::state::links::Links;
 use crate::state::listings::{AssetState, Listings};
+use crate::state::old_prices::OldPrices;
 use crate::state::orders::OrderCounts;
 use crate::state::permits::Permits;
 use crate::state::queue::Queue;
@@ -48,6 +50,9 @@ pub(crate) struct Shared {
     pub links: Links,
     pub listings: Listings,
     pub awaited_prices: AwaitedPrices,
+    /// [`stored`](crate::stored) saves it.
+    #[borsh(skip)]
+    pub old_prices: OldPrices,
     /// The assets whose prices are still a backup's. [`stored`](crate::stored) saves them.
     #[borsh(skip)]
     pub unreported_since_restore: Vec<AssetId>,
@@ -78,6 +83,9 @@ pub(crate) struct Queues {
     pub trails: Trails,
     /// Those that may have void orders, or those of a cancelled group, to remove.
     pub voiding: Queue,
+    /// Those whose cash a write-down takes last. [`stored`](crate::stored) saves it.
+    #[borsh(skip)]
+    pub proceeds: Proceeds,
     #[borsh(skip)]
     pub watch: Watch,
     /// Those to review before the block ends.
@@ -139,6 +147,7 @@ impl Shared {
             links: Links::new(deployment.protocol, deployment.founders() - 1),
             listings: Listings::new(&deployment.markets, &deployment.assets),
             awaited_prices: AwaitedPrices::default(),
+            old_prices: OldPrices::default(),
             unreported_since_restore: vec![],
             pause: None,
             current_move: Move::default(),

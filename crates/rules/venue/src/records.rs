@@ -78,7 +78,8 @@ impl Venue {
             credit: asset.credit(totals.credited),
             pool: totals.pool,
             in_flight: totals.in_flight,
-            held: totals.pool + totals.in_flight - totals.own_units(),
+            held: totals.pool + totals.in_flight
+                - self.treasury.counted_units(&self.shared, asset.terms.id),
         };
         VenueTotals {
             markets: self.shared.listings.markets.iter().map(mark).collect(),

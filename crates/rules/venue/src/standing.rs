@@ -212,7 +212,7 @@ impl AccountRef<'_> {
             if asset.pricing.in_doubt() {
                 standing = self.with_doubt(standing, holding);
             } else if self.before_fall(asset).is_some() {
-                standing.unreported_fetch += asset.fetch(self.added_units(holding));
+                standing = self.with_unreported(standing, holding);
             }
             if holding.is_ageing() && self.shared.has(Change::SealedClaims) {
                 standing = self.with_seal(standing, holding);
@@ -220,6 +220,20 @@ impl AccountRef<'_> {
         }
         if self.may_have_provisional_cash() {
             standing = self.with_provisional_cash(standing);
+        }
+        standing
+    }
+
+    /// Units that no report has vouched for have a worse value of zero.
+    #[cold]
+    fn with_unreported(&self, mut standing: Standing, holding: &Holding) -> Standing {
+        let (asset, live) = (self.asset(holding), holding.live());
+        standing.unreported_fetch += asset.fetch(self.added_units(holding));
+        if self.shared.has(Change::UnreportedUnitsCoverNothing) {
+            let at_risk = asset.credit(live) - asset.credit(self.vouched_for(asset, live));
+            standing.credit_at_risk += at_risk;
+            standing.in_doubt |= at_risk > Usd::ZERO;
+            standing.fallen_fetch += self.fallen_fetch(holding, live + holding.lapsed());
         }
         standing
     }
@@ -257,9 +271,9 @@ impl AccountRef<'_> {
         if price >= asset.pricing.price {
             return Usd::ZERO;
         }
-        let fetch = asset.fetch(claimed) - asset.fetch(self.held_before_fall(asset, claimed));
+        let fetch = asset.fetch(claimed) - asset.fetch(self.vouched_for(asset, claimed));
         let counted = claimed.min(holding.live() + self.excused_claims(holding));
-        let counted = counted - self.held_before_fall(asset, counted);
+        let counted = counted - self.vouched_for(asset, counted);
         fetch - worth_floor(counted, price, asset.terms.conversion_fee).min(fetch)
     }
 
@@ -329,7 +343,10 @@ impl AccountRef<'_> {
                 late = holding[Phase::Overdue].seized_value + holding.sealed_cash();
             }
             claimed -= lost;
-            claimed = self.held_before_fall(asset, claimed);
+            claimed = match self.shared.has(Change::UnreportedUnitsCoverNothing) {
+                true => self.vouched_for(asset, claimed),
+                false => self.held_before_fall(asset, claimed),
+            };
             asset.fetch(claimed) - asset.at_risk(claimed, asset.terms.conversion_fee) - late
         };
         let holdings = self.account.holdings.iter().filter(|holding| !holding.is_pending());

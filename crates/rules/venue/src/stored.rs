@@ -31,6 +31,7 @@ impl BorshSerialize for Venue {
         (shared, traders, books, treasury, reporting, sweep, allowance).serialize(writer)?;
         if shared.version >= Version::V5 {
             (&treasury.shortfalls, &shared.unreported_since_restore).serialize(writer)?;
+            (&shared.old_prices, &traders.queues.proceeds).serialize(writer)?;
         }
         Ok(())
     }
@@ -46,6 +47,8 @@ impl BorshDeserialize for Venue {
             Self { shared, traders, books, treasury, reporting, sweep, allowance, events, scratch };
         if venue.shared.version >= Version::V5 {
             (venue.treasury.shortfalls, venue.shared.unreported_since_restore) =
+                BorshDeserialize::deserialize_reader(reader)?;
+            (venue.shared.old_prices, venue.traders.queues.proceeds) =
                 BorshDeserialize::deserialize_reader(reader)?;
         }
         Ok(venue)

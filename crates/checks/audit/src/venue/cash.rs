@@ -74,6 +74,7 @@ impl Venue {
             }
         }
         self.book_mut(account).cash += change;
+        self.follow_proceeds(account, reason, change);
         if matches!(reason, CashReason::WriteDown | CashReason::Restated { .. }) {
             self.note_loss(account, -change);
         }

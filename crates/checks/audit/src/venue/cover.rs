@@ -113,8 +113,10 @@ impl Venue {
         let freed = margin(|it| it.initial_margin);
         let loss = wide(fill.notional) - wide(fill.size).times(mark);
         let cost = loss + if self.is_v4() { wide(fill.fee) } else { ZERO };
+        let unreported = self.unreported_credit(account);
         let can_bear = |book: &Book| {
-            let (equity, standing) = (self.worse_equity(book), self.world.now().standing(book));
+            let (equity, standing) =
+                (self.worse_equity(book) - unreported, self.world.now().standing(book));
             let part = margin(|it| it.maintenance_margin) + Wide(2);
             let share = equity.share(part, standing.maintenance);
             cost <= share.max(equity - standing.initial + freed) + book.rounding()
@@ -128,7 +130,7 @@ impl Venue {
             is_allowed,
             UncoveredRisk,
             "{account} lost ${loss} against the mark, and at the worse values its equity is ${}",
-            self.worse_equity(book)
+            self.worse_equity(book) - unreported
         );
     }
 }

@@ -111,6 +111,11 @@ impl Doubts {
         Some(self.reported.get(&priced).map_or(Price::ZERO, |(low, _)| *low))
     }
 
+    pub fn any_mark_is_suspect(&self) -> bool {
+        let mut declared = self.declared.iter();
+        declared.any(|it| matches!(it, (Priced::Market { .. }, (Doubt::Suspect { .. }, _))))
+    }
+
     pub fn any_is_old(&self) -> bool {
         self.declared.values().any(|(doubt, _)| *doubt == Doubt::Old)
     }
@@ -167,6 +172,8 @@ impl Venue {
             );
             return false;
         }
+        let has_waited_long =
+            self.may_have_waited(priced, new) && self.may_have_waited_long(priced);
         let (now, doubts) = (self.now.stamp, &mut self.doubts);
         let minute = now.0 / Span::seconds(60).0;
         let recent = doubts.recent.entry(priced).or_insert(Recent { minute, ranges: [None; 2] });
@@ -175,8 +182,8 @@ impl Venue {
             doubts.confirmed.get(&priced).is_some_and(|it| is_within(new, *it, SUSPECT_FACTOR));
         let suspect = doubts.declared.get(&priced).filter(|(doubt, _)| *doubt != Doubt::Old);
         let held = suspect.is_some_and(|(_, since)| now.since(*since) >= HOLD);
-        // Prices were accepted during the pause, with no event to say when.
-        let unseen = self.block.resumed;
+        // Prices were accepted during a pause or a wait, with no event to say when.
+        let unseen = self.block.resumed || has_waited_long;
         let is_usual =
             old == Price::ZERO || is_within(new, old, SUSPECT_FACTOR) && recent.allows(new);
         require!(

@@ -174,6 +174,7 @@ impl Venue {
         let lost = self.added_units(account, Lean::Surely, is_unsealed).map(least_fallen);
         (
             self.solvency_before_adding(account) + kept.sum::<Wide>()
+                - self.lost_in_hidden_falls(book)
                 - self.unreliable(account, Lean::Maybe),
             now.solvency(book).1 - lost.sum::<Wide>() - self.unreliable(account, Lean::Surely),
         )

@@ -39,7 +39,9 @@ impl Valuation {
 impl Venue {
     /// The fund's value if every debt could be paid, which needs no look at the accounts.
     pub(super) fn fund_ceiling(&self) -> Wide {
-        let worth = |(asset, _)| self.own_units(asset).times(self.world.scene.price(asset));
+        let worth = |(asset, _)| {
+            (self.own_units(asset) + self.held_for_fund(asset)).times(self.world.scene.price(asset))
+        };
         let (held, fund): (Wide, _) = (self.stocks.iter().map(worth).sum(), self.book(Key::FUND));
         let balance = self.world.now().standing(fund).balance() + self.most_beyond_marks(fund);
         balance + held - self.booked + self.funding_dust
@@ -61,7 +63,8 @@ impl Venue {
         let pools = self.stocks.iter().map(|(asset, it)| worth(asset, Amount(it.pool.0 as u64)));
         let (mut held, mut owed, mut gains): (Wide, _, _) = (pools.sum(), ZERO, ZERO);
         for (asset, _) in self.stocks.iter() {
-            held -= worth(asset, Amount(self.held.total(asset).0 as u64));
+            let for_owners = self.held.total(asset) - self.held_for_fund(asset);
+            held -= worth(asset, Amount(for_owners.0 as u64));
         }
         for (account, book) in &self.accounts {
             held += book.seizures.iter().map(|(it, _)| worth(it.asset, it.amount)).sum();

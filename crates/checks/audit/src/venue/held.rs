@@ -117,6 +117,30 @@ impl Venue {
         self.stocks.of(asset).held() - self.held.total(asset)
     }
 
+    /// From version 5, the held units that the price in force requires count toward the fund's value.
+    pub(super) fn held_for_fund(&self, asset: AssetId) -> Wide {
+        let required = |it: &HeldSeizure| self.units_to_keep(it, self.world.scene.price(asset));
+        self.counted_records().filter(|it| it.asset == asset).map(required).sum()
+    }
+
+    /// What all owners would be charged if their provisional seizures were settled now.
+    pub(super) fn uncharged(&self) -> Wide {
+        let charge = |it: &HeldSeizure| {
+            let units = Amount(it.paid.0.saturating_add(it.amount.0));
+            (wide(it.raised) - self.world.fetches(it.asset, units)).max(ZERO)
+        };
+        self.counted_records().map(charge).sum()
+    }
+
+    fn counted_records(&self) -> impl Iterator<Item = &HeldSeizure> {
+        self.held.by_id.values().filter(|_| self.version.has(Change::WriteDownsCountHeldUnits))
+    }
+
+    fn units_to_keep(&self, it: &HeldSeizure, price: Price) -> Wide {
+        let needed = self.units_to_raise(it.asset, wide(it.raised), price);
+        (needed - wide(it.paid)).clamp(ZERO, wide(it.amount))
+    }
+
     /// The fewest units that raise `value` at `price`.
     fn units_to_raise(&self, asset: AssetId, value: Wide, price: Price) -> Wide {
         let fee = self.world.asset(asset).map_or(Rate::ZERO, |it| it.conversion_fee);
@@ -256,11 +280,8 @@ impl Venue {
             self.require_running("the settling of held units", out);
             self.require_fresh(Priced::Asset { asset }, "the settling of held units", out);
         }
-        let [least, most] =
-            [self.world.scene.price(asset), self.lowest_reported(asset)].map(|price| {
-                let needed = self.units_to_raise(asset, wide(it.raised), price);
-                (needed - wide(it.paid)).clamp(ZERO, wide(it.amount))
-            });
+        let [least, most] = [self.world.scene.price(asset), self.lowest_reported(asset)]
+            .map(|price| self.units_to_keep(&it, price));
         require!(
             out,
             wide(kept) <= most,

@@ -45,7 +45,7 @@ impl Venue {
 
     /// Takes one answer of an exported state.
     pub fn import(&mut self, at: BlockInfo, query: Query, view: View, out: &mut Findings) {
-        self.now = at;
+        (self.now, self.proceeds) = (at, Default::default());
         match (query, view) {
             (_, View::Ledger(overview)) => {
                 let bounds = overview.links.iter().map(|link| link.bound.unwrap_or_default());

@@ -213,8 +213,11 @@ impl Venue {
             owed.max(ZERO)
         );
         let is_excused = self.excused_credit(book, Lean::Surely) > book.rounding();
-        if book.has_positions() && (is_excused || self.has_price_in_doubt(book)) {
-            let gap = self.worse_gap(book);
+        let unreported = self.unreported_credit(account);
+        if book.has_positions()
+            && (is_excused || self.has_price_in_doubt(book) || unreported > ZERO)
+        {
+            let gap = self.worse_gap(book) + unreported;
             require!(
                 out,
                 gap <= book.rounding(),
@@ -236,6 +239,7 @@ impl Venue {
             let book = self.book(account);
             let is_sure = !self.has_price_in_doubt(book)
                 && !book.is_uncertain()
+                && !self.may_have_unreported_units(book)
                 && self.provisional_cash(account) == ZERO;
             if is_sure
                 && self.worse_gap(book) + self.sealed_cash(book, Lean::Maybe) < -book.rounding()

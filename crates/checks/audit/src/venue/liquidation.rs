@@ -139,6 +139,7 @@ impl Venue {
         let (book, mark) = (self.book(account), self.world.scene.mark(fill.market));
         let (price, loss) = (fill.price, overpaid(fill, mark));
         let (least, most) = self.world.now().solvency(book);
+        self.check_cost_in_doubt(account, fill, out);
         if !off_book {
             let left = most - loss - wide(fill.fee);
             require!(
@@ -175,6 +176,25 @@ impl Venue {
             "{account} was closed at {price}, ${} better than the mark, and was short of ${}",
             -loss,
             (-least).max(ZERO)
+        );
+    }
+
+    /// From version 5, a close's loss and fee together pass 0.25% only out of solvency that is sure.
+    fn check_cost_in_doubt(&self, account: Key, fill: &Fill, out: &mut Findings) {
+        let (book, mark) = (self.book(account), self.world.scene.mark(fill.market));
+        let (worse, unreported) = (self.worse_scene(book), self.unreported_fetch(account));
+        if worse.is_none() && unreported == ZERO || !self.version.has(Change::FeesSpareDoubt) {
+            return;
+        }
+        let then = self.world.under(worse.as_ref().unwrap_or(&self.world.scene));
+        let sure = (then.solvency(book).1 - unreported).max(ZERO);
+        let with_fee = Fill { notional: Usd(fill.notional.0.saturating_add(fill.fee.0)), ..*fill };
+        let cost = overpaid(&with_fee, mark);
+        require!(
+            out,
+            is_near_mark(&with_fee, mark) || cost <= sure + self.block.price_rounding,
+            Overcharged,
+            "{account}'s close cost ${cost} with its fee, and it has ${sure} at the worse values"
         );
     }
 

@@ -25,12 +25,14 @@ mod links;
 mod liquidation;
 mod margin;
 mod matching;
+mod old_prices;
 mod order_options;
 mod orders;
 mod outlook;
 mod patrol;
 mod preferences;
 mod prices;
+mod proceeds;
 mod queue;
 mod repair;
 mod requests;
@@ -71,10 +73,12 @@ use self::limits::Limits;
 use self::links::Interruptions;
 use self::liquidation::Takeovers;
 use self::margin::World;
+use self::old_prices::OldPrices;
 use self::order_options::Options;
 use self::orders::Orders;
 use self::patrol::Patrol;
 use self::prices::Reports;
+use self::proceeds::Proceeds;
 use self::repair::Repairs;
 use self::requests::Requests;
 use self::seals::Seals;
@@ -143,6 +147,10 @@ pub struct Venue {
     unreported: Unreported,
     #[borsh(skip)]
     seals: Seals,
+    #[borsh(skip)]
+    proceeds: Proceeds,
+    #[borsh(skip)]
+    old_prices: OldPrices,
     #[borsh(skip)]
     breaches: Breaches,
     /// A saved state has these after the rest of the model.
@@ -277,6 +285,8 @@ impl Venue {
             falls: Falls::default(),
             unreported: Unreported::default(),
             seals: Seals::default(),
+            proceeds: Proceeds::founded(),
+            old_prices: OldPrices::default(),
             breaches: Breaches::founded(),
             held: HeldSeizures::default(),
             preferences: Map::default(),
@@ -309,6 +319,7 @@ impl Venue {
         self.watch_lapses(out);
         self.watch_held(out);
         self.note_oldest_price();
+        self.note_reports_of_old_prices();
         self.clear_covered_lapses(block);
         self.follow_shortfalls(all, out);
         if !self.is_v1() {
@@ -450,6 +461,7 @@ impl Venue {
             }
             Event::Doubt { of, doubt } => {
                 self.note_doubt_for_falls(of, doubt);
+                self.note_doubt_for_old_prices(of, doubt);
                 self.declare_doubt(of, doubt)
             }
             Event::Paused { pause } => self.change_pause(pause, out),

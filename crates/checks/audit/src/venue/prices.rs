@@ -100,6 +100,12 @@ impl Reports {
         ends.is_some_and(|(low, high)| is_close(*low, *high))
     }
 
+    /// The recent reports that the venue may take for their median.
+    pub fn medians(&self, priced: Priced, terms: &VenueTerms) -> impl Iterator<Item = Price> {
+        let prices = self.recent(priced, terms).flat_map(|(low, high)| [low, high]);
+        prices.filter(move |price| self.supports(priced, *price, terms))
+    }
+
     /// Whether `price` is in the middle of the reports, and within 1% of what a majority of all the
     /// reporters allow on either side. No minority can then have chosen it.
     fn supports(&self, priced: Priced, price: Price, terms: &VenueTerms) -> bool {
@@ -178,12 +184,14 @@ impl Venue {
         self.require_running("a move of prices", out);
         self.note_unit_credits();
         for (priced, price) in priced(markets, assets) {
+            self.check_return(priced, out);
             let old = std::mem::replace(self.world.scene.price_mut(priced), price);
             let is_median = self.is_v1() || self.check_step(priced, old, price, out);
             require!(
                 out,
                 !is_median
                     || self.lacks_reports()
+                    || self.may_have_waited(priced, price)
                     || self.reports.supports(priced, price, &self.world.terms),
                 BadPrice,
                 "{price} is not the median of recent reports on {}",

@@ -119,6 +119,12 @@ impl Venue {
         }
     }
 
+    /// Whether an account may have locked units that no report vouched for before this pause.
+    pub(super) fn may_have_locked_in_pause(&self, book: &Book) -> bool {
+        let vouched_by = book.locked_at.after(self.world.terms.price_age_max);
+        self.sweep.pause.is_some() && self.sweep.began.is_none_or(|began| began <= vouched_by)
+    }
+
     pub(super) fn require_running(&self, what: &str, out: &mut Findings) {
         if let Some(pause) = self.sweep.pause {
             out.violate(

@@ -1,5 +1,5 @@
 //! Units that were locked while a report was overdue. From version 5 they pay only what no other
-//! claim could, and nothing that was asked for, until the next report.
+//! claim could, and nothing that was asked for, until the next report. Their worse value is zero.
 
 use std::collections::BTreeMap;
 
@@ -7,8 +7,9 @@ use wire::*;
 
 use super::Venue;
 use super::account::Book;
+use super::margin::Counting;
 use crate::report::{Findings, require};
-use crate::wide::{ZERO, wide};
+use crate::wide::{Wide, ZERO, wide};
 
 /// A report is overdue once the last is `price_age_max` divided by this old.
 const OVERDUE_DIVISOR: u64 = 4;
@@ -33,11 +34,32 @@ impl Venue {
         for asset in self.world.assets() {
             let ages = self.reports.ages(Priced::Asset { asset }, late, &self.world.terms);
             let timely = ages.filter(|age| *age <= self.overdue_after()).count();
-            if timely <= self.world.terms.reporters.len() / 2
+            if self.hidden_fall(asset).is_some()
+                || timely <= self.world.terms.reporters.len() / 2
                 || !self.reports.is_settled(Priced::Asset { asset }, &self.world.terms)
             {
                 self.unreported.overdue_at.insert(asset, now);
             }
+        }
+    }
+
+    /// The lowest price that a pause may be keeping out of force, if that is below the asset's.
+    pub(super) fn hidden_fall(&self, asset: AssetId) -> Option<Price> {
+        self.sweep.pause.filter(|_| self.version.has(Change::UnreportedUnitsCoverNothing))?;
+        let range = self.reports.range(Priced::Asset { asset }).filter(|_| !self.lacks_reports());
+        Some(range.unwrap_or_default().0).filter(|low| *low < self.world.scene.price(asset))
+    }
+
+    /// The most that such falls take off the solvency of an account, whose units may be unreported.
+    pub(super) fn lost_in_hidden_falls(&self, book: &Book) -> Wide {
+        let lost = |asset| {
+            let low = self.hidden_fall(asset)?;
+            let fetch = self.world.fetches(asset, book.units(asset));
+            Some(fetch - fetch.share(wide(low), wide(self.world.scene.price(asset))))
+        };
+        match self.may_have_locked_in_pause(book) {
+            true => self.world.assets().filter_map(lost).sum(),
+            false => ZERO,
         }
     }
 
@@ -50,8 +72,40 @@ impl Venue {
         let wait = self.overdue_after().0 + self.world.protocol.pace.0;
         let overdue_at = self.unreported.overdue_at.get(&asset);
         self.version.has(Change::UnsureUnitsPayLast)
-            && self.falls.may_have_locked_since_a_report(book)
+            && (self.falls.may_have_locked_since_a_report(book)
+                || self.may_have_locked_in_pause(book))
             && overdue_at.is_some_and(|at| self.now.stamp.since(*at).0 <= wait)
+    }
+
+    pub(super) fn may_have_unreported_units(&self, book: &Book) -> bool {
+        self.world
+            .assets()
+            .any(|it| self.may_be_unreported(book, it) && book.units(it) > Amount::ZERO)
+    }
+
+    /// The units of each asset that give an account credit, and are surely unreported.
+    fn unreported_units(&self, account: Key) -> impl Iterator<Item = (AssetId, Amount)> {
+        let assets = self.unreported.held_before.iter().filter(|(asset, _)| {
+            self.doubts.of(Priced::Asset { asset: **asset }).is_none()
+                && self.version.has(Change::UnreportedUnitsCoverNothing)
+        });
+        assets.filter_map(move |(&asset, owners)| {
+            let (held, now) = (owners.get(&account)?, self.world.now());
+            let claims = self.book(account).claims.iter();
+            let live = claims
+                .filter(|it| it.asset == asset && now.counts(it.lien, it.expiry, Counting::Credit));
+            let live = live.fold(0, |sum: u64, it| sum.saturating_add(it.amount.0));
+            Some((asset, Amount(live.saturating_sub(held.0))))
+        })
+    }
+
+    pub(super) fn unreported_credit(&self, account: Key) -> Wide {
+        let credit = |(asset, units)| self.world.now().after_haircut(asset, units);
+        self.unreported_units(account).map(credit).sum()
+    }
+
+    pub(super) fn unreported_fetch(&self, account: Key) -> Wide {
+        self.unreported_units(account).map(|(asset, units)| self.world.fetches(asset, units)).sum()
     }
 
     /// Must be called before a lock adds to an account's claims.

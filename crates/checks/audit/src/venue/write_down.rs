@@ -29,6 +29,15 @@ pub struct WriteDowns {
     repaying: Option<(Wide, Wide)>,
     next_look: Stamp,
     looks_in_deficit: u32,
+    /// How many accounts the last repayment has yet to pay, if the audit saw it begin.
+    #[borsh(skip)]
+    unpaid: usize,
+    /// If the last write-down spares proceeds: how much of those the audit cannot assign to accounts.
+    #[borsh(skip)]
+    spares: Option<Wide>,
+    /// Whether the audit saw it begin.
+    #[borsh(skip)]
+    was_seen: bool,
 }
 
 impl WriteDowns {
@@ -44,8 +53,19 @@ impl WriteDowns {
 impl Venue {
     pub(super) fn start_write_down(&mut self, loss: Usd, gains: Usd, out: &mut Findings) {
         let (fund, now) = (self.value_fund(|_| true), self.now.stamp);
-        let right = wide(loss).is_near(-fund.value, fund.rounding.0)
-            && wide(gains).is_near(fund.gains, fund.rounding.0)
+        let spared = fund.gains - wide(gains);
+        let unknown = spared - self.proceeds_in_balances();
+        let error = fund.rounding + self.proceeds.rounding;
+        let spares = unknown >= -error && (unknown <= error || !self.knows_proceeds());
+        let takes_proceeds = spared.abs() <= error
+            && self.version.has(Change::WriteDownsTakeOnlyGains)
+            && (fund.gains - self.proceeds_in_balances() <= error || !self.knows_proceeds());
+        let took_all_gains = self.write_downs.taking.is_none_or(|(loss, gains)| loss > gains);
+        self.write_downs.spares =
+            spares.then_some(if self.knows_proceeds() { ZERO } else { unknown.abs() });
+        self.write_downs.was_seen = true;
+        let right = wide(loss).is_near(-fund.value - self.uncharged(), fund.rounding.0)
+            && (spares || takes_proceeds)
             && (wide(loss) + fund.rounding) * THRESHOLD > fund.held;
         require!(
             out,
@@ -61,7 +81,8 @@ impl Venue {
         let is_own_pause = began.is_some() || self.sweep.pause == Some(Pause::WriteDown);
         let began = began.unwrap_or(now);
         let spaced =
-            self.write_downs.last.replace(began).is_none_or(|last| began.since(last) >= SPACING);
+            self.write_downs.last.replace(began).is_none_or(|last| began.since(last) >= SPACING)
+                || takes_proceeds && took_all_gains && is_own_pause;
         let allowed =
             spaced && !self.is_in_any_grace() && (self.sweep.pause.is_none() || is_own_pause);
         require!(
@@ -70,21 +91,44 @@ impl Venue {
             WrongWriteDown,
             "it came too soon after another, an outage or a sweep"
         );
+        require!(
+            out,
+            !self.gains_await_a_mark(),
+            WrongWriteDown,
+            "it came while a mark was suspect"
+        );
+        self.require_all_repaid(out);
         self.write_downs.taking = Some((wide(loss), wide(gains)));
         self.write_downs.looks_in_deficit = 0;
+    }
+
+    fn gains_await_a_mark(&self) -> bool {
+        self.doubts.any_mark_is_suspect() && self.version.has(Change::LossesAwaitPrices)
+    }
+
+    /// From version 5, a repayment reaches every account before another begins, or a write-down.
+    fn require_all_repaid(&mut self, out: &mut Findings) {
+        let unpaid = std::mem::take(&mut self.write_downs.unpaid);
+        require!(out, unpaid == 0, WrongWriteDown, "the last repayment left out {unpaid} accounts");
     }
 
     pub(super) fn write_down(&mut self, account: Key, taken: Wide, out: &mut Findings) {
         let book = self.book(account);
         let balance = self.world.now().standing(book).balance();
+        let (gain, unknown) = match self.write_downs.spares {
+            Some(unknown) => (balance - self.proceeds.of(account), unknown),
+            None if self.write_downs.was_seen || self.knows_proceeds() => (balance, ZERO),
+            None => (balance, balance),
+        };
+        let error = book.rounding() + self.proceeds.rounding;
         let due = match self.write_downs.taking {
-            Some((loss, gains)) => balance.share(loss, gains).min(balance).max(ZERO),
+            Some((loss, gains)) => gain.share(loss, gains).min(gain).max(ZERO),
             None if self.sweep.imported => taken.min(balance),
             None => ZERO,
         };
         require!(
             out,
-            taken.is_near(due, book.rounding().0),
+            (due - unknown - error..=due + error).contains(&taken),
             WrongWriteDown,
             "{account} gave ${taken} of a balance of ${balance}, and its share is ${due}"
         );
@@ -101,6 +145,12 @@ impl Venue {
             "the fund repays ${value} of ${owed}; it owes ${due}, and can spare ${}",
             fund.value
         );
+        self.require_all_repaid(out);
+        if self.version.has(Change::EqualRepayment) {
+            let shares =
+                self.write_downs.given.values().map(|it| it.share(wide(value), wide(owed)));
+            self.write_downs.unpaid = shares.filter(|it| *it > ZERO).count();
+        }
         self.write_downs.repaying = Some((wide(value), wide(owed)));
     }
 
@@ -117,6 +167,7 @@ impl Venue {
             WrongWriteDown,
             "{account} was repaid ${repaid} of ${given}, and its share is ${due}"
         );
+        self.write_downs.unpaid = self.write_downs.unpaid.saturating_sub(1);
         if given > repaid {
             self.write_downs.given.insert(account, given - repaid);
         }
@@ -124,12 +175,15 @@ impl Venue {
 
     /// Notices a deficit that is left for later traders.
     pub(super) fn watch_deficit(&mut self, out: &mut Findings) {
-        if self.sweep.pause.is_some() || self.may_be_in_grace() {
+        let awaits_prices = self.gains_await_a_mark()
+            || self.may_await_a_price() && self.version.has(Change::LossesAwaitPrices);
+        if self.sweep.pause.is_some() || self.may_be_in_grace() || awaits_prices {
             self.write_downs.looks_in_deficit = 0;
         } else if self.now.stamp >= self.write_downs.next_look {
             self.write_downs.next_look = self.now.stamp.after(LOOK_INTERVAL);
             let fund = self.value_fund(|_| true);
-            let is_due = (-fund.value - fund.rounding) * THRESHOLD > fund.held + crate::wide::ONE
+            let is_due = (-fund.value - self.uncharged() - fund.rounding) * THRESHOLD
+                > fund.held + crate::wide::ONE
                 && fund.gains > fund.rounding
                 && !self.may_have_shortfalls();
             let looks = &mut self.write_downs.looks_in_deficit;

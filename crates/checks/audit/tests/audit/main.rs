@@ -8,6 +8,7 @@ mod extremes;
 mod falls;
 mod false_alarms;
 mod honest;
+mod losses;
 mod membership;
 mod minimums;
 mod moves;

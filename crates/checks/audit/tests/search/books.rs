@@ -169,9 +169,15 @@ impl Books {
         (-self.solvency(account)).max(0.0)
     }
 
-    /// What the pools and the seizures in flight are worth.
+    /// What the pools and the seizures in flight are worth, with the held units that their debts require.
     pub fn pooled(&self) -> f64 {
-        self.risk.assets.iter().map(|it| self.worth(it.asset, self.own_units(it))).sum()
+        let own = self.risk.assets.iter().map(|it| self.worth(it.asset, self.own_units(it)));
+        let required = self.held.iter().map(|it| {
+            let needed =
+                real(it.raised.0) / (1.0 - real(self.asset(it.asset).conversion_fee.wide()));
+            (needed - self.worth(it.asset, it.paid)).clamp(0.0, self.worth(it.asset, it.amount))
+        });
+        own.chain(required).sum()
     }
 
     /// The units in a pool and on their way to it, without those that are held for their owners.

@@ -597,9 +597,20 @@ impl Bounds {
             require!(self, *account != Key::FUND || may_draw, "draw: {payout:?} leaves {surplus}");
         }
         let has_gains = books.accounts.values().any(|it| real(it.margin.balance.0) > CENT);
-        let is_large = -surplus > books.pooled() / 100.0 + rounding;
+        let uncharged = books
+            .held
+            .iter()
+            .map(|it| (real(it.raised.0) - books.fetch(it.asset, it.paid + it.amount)).max(0.0));
+        let is_large = -surplus - uncharged.sum::<f64>() > books.pooled() / 100.0 + rounding;
         let wrote_down = change.has(|it| matches!(it, Event::WriteDown { .. }));
-        if is_paused || wrote_down || !self.graces.is_empty() || !(has_gains && is_large) {
+        let is_suspect =
+            books.listings.markets.iter().any(|it| matches!(it.doubt, Some(Doubt::Suspect { .. })));
+        if is_paused
+            || is_suspect
+            || wrote_down
+            || !self.graces.is_empty()
+            || !(has_gains && is_large)
+        {
             self.sound_at = self.now;
         }
         let age = self.now.since(self.sound_at);

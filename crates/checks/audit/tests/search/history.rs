@@ -16,6 +16,7 @@ mod choices;
 mod collapses;
 mod crashes;
 mod crowds;
+mod false_losses;
 mod families;
 mod faults;
 mod lags;
@@ -150,6 +151,19 @@ pub const UNSURE: Mix = Mix {
         terms 1
     ],
     themes: &[("", ""), ("", "lag link outage terms")],
+    diligence: [0.0, 0.3, 0.6],
+    opening: |history| history.world.start_replica(),
+};
+
+/// Prices that return one at a time, falls in steps, and closes into a second key.
+pub const FALSE_LOSSES: Mix = Mix {
+    name: "nobody_bears",
+    kinds: steps![
+        lapse_in_a_long_fall 2, return_in_parts 5, lapse_into_a_second_key 1,
+        replace_with_unreported_units 2, flap 2, silence 2, add_cheap_units 2, take_home 2, withdraw 5,
+        jump 3, drift 3, confirm 2, halt 1, link 1, outage 2, allowance 1
+    ],
+    themes: &[("", ""), ("", "link halt")],
     diligence: [0.0, 0.3, 0.6],
     opening: |history| history.world.start_replica(),
 };

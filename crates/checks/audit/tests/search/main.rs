@@ -99,6 +99,11 @@ fn unsure_units_pay_last_and_at_the_accepted_price() {
 }
 
 #[test]
+fn nobody_bears_a_loss_that_is_not_real_or_that_a_second_key_took() {
+    search(&history::FALSE_LOSSES, 16, &["held units kept", "write-downs", "lapse closes"]);
+}
+
+#[test]
 fn the_losses_that_version_4_allowed_are_found() {
     for (mix, step, bound) in [
         (&history::LAGS, "jump_at_an_expiry", "early bad debt"),
@@ -106,6 +111,7 @@ fn the_losses_that_version_4_allowed_are_found() {
         (&history::LAGS, "climb_a_ladder", "early bad debt"),
         (&history::LAGS, "owe_on_two_bad_links", "expiry past a debt"),
         (&history::UNSURE, "pay_with_unreported_units", "unreported units"),
+        (&history::FALSE_LOSSES, "lapse_in_a_long_fall", "fund's value"),
         (&history::UNSURE, "lapse_in_a_fall", "unsure sale"),
     ] {
         let mut faults = (0..40)

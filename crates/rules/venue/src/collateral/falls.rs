@@ -8,9 +8,10 @@
 //!
 //! A feed dies some seconds before its price turns old. So a lock while a report is overdue backs no
 //! new risk either, and pays last too, until a report vouches for it. It counts as added if a doubt
-//! comes first.
+//! comes first. The same holds for a lock while a pause keeps a lower price out of force, and that
+//! counts toward solvency at the lower price.
 
-use wire::{Amount, AssetId, Price, Priced, Span, Usd};
+use wire::{Amount, AssetId, Change, Price, Priced, Span, Usd};
 
 use crate::Venue;
 use crate::loss::watch::Moves;
@@ -21,6 +22,7 @@ use crate::state::claim_rows::Amendment;
 use crate::state::claims::Place;
 use crate::state::holding::Holding;
 use crate::state::listings::AssetState;
+use crate::state::pricing::Pricing;
 
 /// A report is overdue once the last is `price_age_max` divided by this old. By default that is 2.5 s,
 /// which reporters who speak every second do not reach.
@@ -36,6 +38,11 @@ impl AssetState {
 impl Shared {
     fn overdue_after(&self) -> Span {
         Span(self.terms.price_age_max.0 / OVERDUE_DIVISOR)
+    }
+
+    /// Whether a pause keeps a lower price out of force.
+    fn hides_a_fall(&self, pricing: &Pricing) -> bool {
+        pricing.accepted_low() < pricing.price && self.has(Change::UnreportedUnitsCoverNothing)
     }
 
     /// The price that added units have toward solvency. There is none unless it is being reported.
@@ -125,7 +132,8 @@ impl AccountMut<'_> {
     /// Must be called before new units are added at `place`. A repair has `moved` more there.
     pub(super) fn note_lock_after_fall(&mut self, place: Place, moved: Amount) {
         let (now, pricing) = (self.shared.now, &self.shared.listings[place.asset].pricing);
-        if pricing.in_doubt() || !pricing.was_heard_within(self.shared.overdue_after(), now) {
+        let is_overdue = !pricing.was_heard_within(self.shared.overdue_after(), now);
+        if pricing.in_doubt() || is_overdue || self.shared.hides_a_fall(pricing) {
             let held = self
                 .account
                 .holding(place.asset)
@@ -153,7 +161,7 @@ impl Venue {
         update(self);
         for (id, old, was_sure_since) in before {
             let asset = &self.shared.listings[id];
-            if sure_since(asset) > was_sure_since {
+            if sure_since(asset) > was_sure_since && !self.shared.hides_a_fall(&asset.pricing) {
                 let is_vouched_for = |lock| asset.pricing.was_heard_within(overdue_after, lock);
                 self.traders.claims.rare.before_falls.forget(id, is_vouched_for);
             }

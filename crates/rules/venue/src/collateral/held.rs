@@ -23,6 +23,7 @@ use crate::parts::{Shared, Treasury};
 use crate::scopes::{AccountRef, Custody};
 use crate::state::claim_rows::Amendment;
 use crate::state::claims::Place;
+use crate::state::held::Owed;
 use crate::state::provisional::{Provisional, Sale};
 
 impl AccountRef<'_> {
@@ -141,7 +142,7 @@ impl Custody<'_> {
         self.traders.claims.amend(Amendment::StopAwaitingPrice(seizure));
         let (price, fee) = (listed.pricing.accepted_low(), listed.terms.conversion_fee);
         let needed = amount_ceil(raised, price, fee);
-        let kept = needed.clamp(paid, paid + amount) - paid;
+        let kept = Owed::by(&held, (price, fee)).kept;
         let returned = amount - kept;
         totals.outflow.add_seizure(kept);
         context.emit(Event::HeldSettled { account, seizure, asset, kept, returned });
@@ -173,7 +174,21 @@ impl Treasury {
         Some(asset.terms.id)
     }
 
-    /// While this is so, the fund's value lacks units that it is about to keep.
+    /// What settling an asset's seizures at the price in force would give the fund.
+    pub(crate) fn owed_by_held(&self, shared: &Shared, asset: AssetId) -> Owed {
+        match shared.has(Change::WriteDownsCountHeldUnits) {
+            true => self[asset].held.owed_at(shared.listings[asset].sale_terms()),
+            false => Owed::default(),
+        }
+    }
+
+    /// The units that count toward the fund's value: its own, and the held ones that the price in
+    /// force requires.
+    pub(crate) fn counted_units(&self, shared: &Shared, asset: AssetId) -> Amount {
+        self[asset].own_units() + self.owed_by_held(shared, asset).kept
+    }
+
+    /// While this is so, the fund's value is about to change.
     pub(crate) fn has_held_units_to_settle(&self, shared: &Shared) -> bool {
         self.asset_to_settle(shared).is_some()
     }

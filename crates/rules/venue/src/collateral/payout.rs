@@ -137,7 +137,7 @@ impl Custody<'_> {
 
     /// Refuses while work that is queued could yet show a deficit.
     pub(crate) fn require_losses_known(&self, fund: &Reckoned) -> Result<(), Refusal> {
-        let is_behind = self.awaiting_write_off() > fund.drawable()
+        let is_behind = self.awaiting_write_off() + self.promised_repayment() > fund.drawable()
             || self.treasury.has_held_units_to_settle(self.shared);
         if is_behind { Err(Refusal::Backlogged) } else { Ok(()) }
     }

@@ -376,6 +376,7 @@ impl Changing<'_> {
         }
         self.cut_claim(context, treasury, place, amount, ClaimChange::Seized);
         self.move_cash(context, value, CashReason::Seizure { seizure: number });
+        self.count_proceeds(&seizure);
         self.count_seizure_in_sweep(&seizure);
         treasury.post(place.asset, Entry::Issued(value));
         context.send(lien.ledger, Message::Seize { seizure: number, lien, amount });

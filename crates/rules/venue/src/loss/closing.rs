@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use smallvec::SmallVec;
-use wire::{FillKind, MICRO, MarketId, Price, Rate, Side, Size, Span, Usd};
+use wire::{Change, FillKind, MICRO, MarketId, Price, Rate, Side, Size, Span, Usd};
 
 use super::backstop::{Cause, Closing};
 use super::liquidation::Need;
@@ -186,8 +186,8 @@ impl AccountRef<'_> {
 }
 
 impl AccountRef<'_> {
-    /// The fee for a forced trade of a signed `size`. It never takes the account past its bankruptcy
-    /// price, nor a liquidated one below zero equity.
+    /// The fee for a forced trade of a signed `size`. With the trade's loss it stays within the room
+    /// to close, and it never takes a liquidated account below zero equity.
     pub(crate) fn closing_fee(
         &self,
         standing: &Standing,
@@ -203,8 +203,11 @@ impl AccountRef<'_> {
             return Usd::ZERO;
         }
         // The rest of the account keeps its share, as it may close at the same price.
-        let mut spare =
-            standing.share_behind(standing.solvency(), value_floor(magnitude(size), mark));
+        let notional = value_floor(magnitude(size), mark);
+        let mut spare = match self.shared.has(Change::FeesSpareDoubt) {
+            true => self.room_to_close(standing, notional),
+            false => standing.share_behind(standing.solvency(), notional),
+        };
         if liquidated {
             spare = spare.min(standing.excused_equity());
         }
@@ -212,6 +215,14 @@ impl AccountRef<'_> {
         let fee =
             share_ceil(value_floor(magnitude(size), price), self.shared.terms.liquidation_fee);
         if liquidated { fee } else { self.without_dark_lapses(standing, fee) }.min(left)
+    }
+
+    /// The most that closing `notional` of its positions may cost: their share of its solvency, and
+    /// beyond [`NEAR_MARK`] only of the solvency that is sure.
+    fn room_to_close(&self, standing: &Standing, notional: Usd) -> Usd {
+        let room = standing.share_behind(standing.solvency(), notional);
+        let sure = standing.share_behind(self.sure_solvency(standing), notional);
+        room.min(sure.max(share_floor(notional, NEAR_MARK)))
     }
 
     /// An order for `size` of `position`, within the band and no worse than the bankruptcy price,
@@ -226,10 +237,7 @@ impl AccountRef<'_> {
     ) -> Option<Taker> {
         let (market, side) = (&self.shared.listings[position.market], position.closing_side());
         let edge = band_edge(market, book, side)?;
-        let notional = position.notional(market);
-        let room = standing.share_behind(standing.solvency(), notional);
-        let sure = standing.share_behind(self.sure_solvency(standing), notional);
-        let room = room.min(sure.max(share_floor(notional, NEAR_MARK)));
+        let room = self.room_to_close(standing, position.notional(market));
         let room = mul_div_floor(room.0, MICRO, magnitude(position.size).wide());
         let bankruptcy = market.beyond_mark(side, room);
         let limit = if is_within(side, bankruptcy, edge) { bankruptcy } else { edge };

@@ -85,7 +85,14 @@ pub(crate) struct Share {
 }
 
 /// A reckoning that has just been made. Only this says what may leave the fund or the pools.
-pub(crate) struct Reckoned(Reckoning);
+pub(crate) struct Reckoned {
+    reckoning: Reckoning,
+    /// What the owners of provisional seizures would be charged at the prices in force. The value
+    /// leaves it out, so this much of a deficit may not be real.
+    pub(super) uncharged: Usd,
+    /// The part of that on fresh links.
+    uncharged_fresh: Usd,
+}
 
 /// How many accounts a round may visit in a block that comes `elapsed` after the last. Going by
 /// time keeps a round's share of the thread the same however many blocks there are.
@@ -186,7 +193,7 @@ impl Deref for Reckoned {
     type Target = Reckoning;
 
     fn deref(&self) -> &Reckoning {
-        &self.0
+        &self.reckoning
     }
 }
 
@@ -198,11 +205,16 @@ impl Reckoned {
 
     /// Whether the deficit is the same even if the prices in doubt take their worse values.
     fn is_priced(&self) -> bool {
-        self.unpriced <= self.cautious.max(Usd::ZERO)
+        self.deficit_in_doubt() == Usd::ZERO
     }
 
     pub fn doubt_adds_little(&self) -> bool {
-        self.worst_deficit() - self.deficit() <= share_floor(self.pooled, DOUBT_TOLERATED)
+        self.deficit_in_doubt() <= share_floor(self.pooled, DOUBT_TOLERATED)
+    }
+
+    /// The part of the worst deficit that may end with the doubts.
+    fn deficit_in_doubt(&self) -> Usd {
+        self.worst_deficit() - (self.deficit() - self.uncharged_fresh).max(Usd::ZERO)
     }
 }
 
@@ -222,7 +234,7 @@ impl Treasury {
     /// link is lost already.
     pub(crate) fn doubt_in_fund(&self, shared: &Shared) -> Refusal {
         let at_risk = |(asset, it): &(&AssetState, &AssetTotals)| {
-            asset.at_risk(it.claimed + it.own_units(), Rate::ZERO)
+            asset.at_risk(it.claimed + self.counted_units(shared, asset.terms.id), Rate::ZERO)
         };
         let counted =
             self.listed(shared).filter(|(it, _)| shared.links[it.terms.ledger].is_fresh());
@@ -240,7 +252,7 @@ impl Treasury {
         let [mut held, mut stale, mut pools_at_risk] = [Usd::ZERO; 3];
         let [mut stale_claims, mut claims_at_risk] = [Usd::ZERO; 2];
         for (asset, totals) in self.listed(shared) {
-            let pooled = totals.own_units();
+            let pooled = self.counted_units(shared, asset.terms.id);
             if shared.links[asset.terms.ledger].is_fresh() {
                 pools_at_risk += asset.at_risk(pooled, Rate::ZERO);
                 claims_at_risk += asset.at_risk(totals.claimed, asset.terms.conversion_fee);
@@ -332,8 +344,17 @@ impl Custody<'_> {
     pub(crate) fn reckon(&mut self) -> Reckoned {
         self.aim_survey();
         self.traders.accounts[FUND].remember_exposure(&self.shared.listings);
+        let [mut uncharged, mut uncharged_fresh] = [Usd::ZERO; 2];
+        for asset in &self.shared.listings.assets {
+            self.treasury[asset.terms.id].held.remember_owed(asset.sale_terms());
+            let charged = self.treasury.owed_by_held(self.shared, asset.terms.id).charged;
+            uncharged += charged;
+            if self.shared.links[asset.terms.ledger].is_fresh() {
+                uncharged_fresh += charged;
+            }
+        }
         self.treasury.fund.reckoning = self.treasury.reckoning(self.shared, self.traders);
-        Reckoned(self.treasury.fund.reckoning.clone())
+        Reckoned { reckoning: self.treasury.fund.reckoning.clone(), uncharged, uncharged_fresh }
     }
 }
 

@@ -4,11 +4,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{CashReason, Event, Rate, Span, Stamp, Usd};
+use wire::{CashReason, Change, Doubt, Event, Rate, Span, Stamp, Usd};
 
 use super::fund::Reckoned;
 use crate::budget::{Budget, VISITS_PER_STEP};
 use crate::math::{mul_div_ceil, mul_div_floor, share_floor};
+use crate::parts::Shared;
 use crate::scopes::Custody;
 use crate::state::account::{AccountId, FUND};
 use crate::state::collections::Sorted;
@@ -39,6 +40,10 @@ struct Round {
     loss: Option<Usd>,
 }
 
+impl Round {
+    const FIRST: Self = Self { next: AccountId(1), gains: Usd::ZERO, loss: None };
+}
+
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 enum Repayment {
     Due,
@@ -67,6 +72,14 @@ impl WriteDowns {
         self.repayment.is_some()
     }
 
+    /// What is left to pay of a repayment that has begun.
+    fn unpaid(&self) -> Usd {
+        match self.repayment {
+            Some(Repayment::Paying { value, owed, .. }) => value - (owed - self.total),
+            _ => Usd::ZERO,
+        }
+    }
+
     pub fn make_repayment_due(&mut self) {
         if self.total > Usd::ZERO {
             self.repayment.get_or_insert(Repayment::Due);
@@ -85,7 +98,7 @@ impl WriteDowns {
 /// The fund's loss, if it is large enough to write down.
 fn loss_to_write_down(fund: &Reckoned) -> Option<Usd> {
     let tolerated = share_floor(fund.pooled, TOLERATED) + ROUNDING_ALLOWANCE;
-    Some(-fund.value).filter(|loss| *loss > tolerated)
+    Some(-fund.value - fund.uncharged).filter(|loss| *loss > tolerated)
 }
 
 impl Custody<'_> {
@@ -100,9 +113,9 @@ impl Custody<'_> {
             && self.may_write_down()
             && self.shared.now.since(self.treasury.write_downs.began) >= SPACING
         {
-            let round = Round { next: AccountId(1), gains: Usd::ZERO, loss: None };
+            self.traders.queues.proceeds.are_taken = false;
             let write_downs = &mut self.treasury.write_downs;
-            (write_downs.began, write_downs.round) = (self.shared.now, Some(round));
+            (write_downs.began, write_downs.round) = (self.shared.now, Some(Round::FIRST));
             write_downs.repayment = None;
         }
         let before = self.treasury.write_downs.total;
@@ -111,6 +124,12 @@ impl Custody<'_> {
         {
             self.treasury.write_downs.round =
                 self.continue_write_down(context, fund, round, budget);
+            // The fund must have the gains before it is known what proceeds have to give.
+            if round.loss.is_some()
+                && self.treasury.write_downs.round.is_some_and(|it| it.loss.is_none())
+            {
+                break;
+            }
         }
         self.balance_with_fund(context, before, CashReason::WriteDown);
     }
@@ -121,6 +140,25 @@ impl Custody<'_> {
         self.shared.permits().settle
             && !self.treasury.shortfalls.has_debts()
             && !self.treasury.has_held_units_to_settle(self.shared)
+            && self.promised_repayment() == Usd::ZERO
+            && !(self.gains_await_prices() && self.shared.has(Change::LossesAwaitPrices))
+    }
+
+    /// Whether a price that is about to come into force may change who has gains.
+    fn gains_await_prices(&self) -> bool {
+        let Shared { listings, awaited_prices, old_prices, .. } = self.shared;
+        let mut marks = listings.markets.iter().map(|it| it.pricing.doubt());
+        awaited_prices.any()
+            || old_prices.any_waiting(listings)
+            || marks.any(|it| matches!(it, Some(Doubt::Suspect { .. })))
+    }
+
+    /// What the fund must still repay, whatever becomes of its value.
+    pub(crate) fn promised_repayment(&self) -> Usd {
+        match self.shared.has(Change::EqualRepayment) {
+            true => self.treasury.write_downs.unpaid(),
+            false => Usd::ZERO,
+        }
     }
 
     /// Visits the next few accounts, and returns what is left to do.
@@ -133,7 +171,8 @@ impl Custody<'_> {
     ) -> Option<Round> {
         let end = self.traders.accounts.len().min(round.next.0 + VISITS_PER_STEP as u32);
         for id in (round.next.0..end).map(AccountId) {
-            let gain = self.account(id).last_standing().balance.max(Usd::ZERO);
+            let spared = self.traders.queues.proceeds.spared(id);
+            let gain = (self.account(id).last_standing().balance - spared).max(Usd::ZERO);
             match round.loss {
                 None => round.gains += gain,
                 Some(loss) if gain > Usd::ZERO => {
@@ -147,15 +186,24 @@ impl Custody<'_> {
         if end < self.traders.accounts.len() {
             return Some(Round { next: AccountId(end), ..round });
         }
-        let Round { gains, loss: None, .. } = round else { return None };
+        let Round { gains, loss: None, .. } = round else {
+            return (round.loss > Some(round.gains)).then(|| self.turn_to_proceeds())?;
+        };
         // A deposit may have arrived during the first round, or an outage may have begun a grace.
-        let loss =
-            loss_to_write_down(fund).filter(|_| gains > Usd::ZERO && self.may_write_down())?;
+        let loss = loss_to_write_down(fund).filter(|_| self.may_write_down())?;
+        if gains == Usd::ZERO {
+            return self.turn_to_proceeds();
+        }
         context.emit(Event::WriteDown { loss, gains });
         Some(Round { next: AccountId(1), gains, loss: Some(loss) })
     }
 
-    /// Starts or continues a repayment. It ends early if the fund can no longer spare it.
+    /// Starts again, for the part of a loss that gains cannot cover.
+    fn turn_to_proceeds(&mut self) -> Option<Round> {
+        self.traders.queues.proceeds.begin_taking().then_some(Round::FIRST)
+    }
+
+    /// Starts or continues a repayment. One that has begun is finished, so that all get the same share.
     pub(crate) fn repay(&mut self, context: &mut Context, budget: &mut Budget) {
         let Some(repayment) = self.treasury.write_downs.repayment.take() else { return };
         let before = self.treasury.write_downs.total;
@@ -170,7 +218,9 @@ impl Custody<'_> {
         };
         while let Some((&id, given)) = self.treasury.write_downs.owed.get_next(&next) {
             let part = Usd(mul_div_floor(given.0, value.0, owed.0));
-            if before - self.treasury.write_downs.total + part > spare {
+            if before - self.treasury.write_downs.total + part > spare
+                && !self.shared.has(Change::EqualRepayment)
+            {
                 break;
             }
             if !budget.step() {

@@ -3,16 +3,46 @@
 use std::ops::Bound::{Excluded, Unbounded};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{Amount, HeldSeizure, Key, SeizureId};
+use wire::{Amount, HeldSeizure, Key, Price, Rate, SeizureId, Usd};
 
 use super::collections::Sorted;
 use super::totals::AssetTotals;
+use crate::math::{amount_ceil, worth_floor};
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Held {
     in_flight: Seizures,
     pooled: Seizures,
     by_owner: Sorted<Key, Amount>,
+    /// The sum for all the seizures, at the last price and conversion fee that were remembered.
+    #[borsh(skip)]
+    owed: Option<((Price, Rate), Owed)>,
+}
+
+/// What the fund gets if seizures are settled at some price.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Owed {
+    /// The held units that it keeps.
+    pub kept: Amount,
+    /// What it charges the owners beyond those. They may be unable to pay.
+    pub charged: Usd,
+}
+
+impl Owed {
+    pub fn by(seizure: &HeldSeizure, (price, fee): (Price, Rate)) -> Self {
+        let HeldSeizure { amount, paid, raised, .. } = *seizure;
+        let units = amount_ceil(raised, price, fee).clamp(paid, paid + amount);
+        let charged = (raised - worth_floor(units, price, fee)).max(Usd::ZERO);
+        Self { kept: units - paid, charged }
+    }
+
+    fn plus(self, other: Self) -> Self {
+        Self { kept: self.kept + other.kept, charged: self.charged + other.charged }
+    }
+
+    fn minus(self, other: Self) -> Self {
+        Self { kept: self.kept - other.kept, charged: self.charged - other.charged }
+    }
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -42,6 +72,7 @@ impl Held {
             *self.by_owner.entry(seizure.account).or_default() += seizure.amount;
         }
         self.in_flight.insert(seizure);
+        self.count(&seizure, Owed::plus);
     }
 
     /// Most seizures have no record, and then this does nothing.
@@ -54,15 +85,37 @@ impl Held {
     pub fn remove(&mut self, id: SeizureId) {
         if let Some(seizure) = self.in_flight.remove(id).or_else(|| self.pooled.remove(id)) {
             self.take_from_owner(&seizure);
+            self.count(&seizure, Owed::minus);
         }
     }
 
     /// Replaces a record with one that holds the same units.
     pub fn revise(&mut self, seizure: HeldSeizure) {
-        for list in [&mut self.in_flight, &mut self.pooled] {
-            if list.by_id.contains_key(&seizure.id) {
-                list.by_id.insert(seizure.id, seizure);
-            }
+        let in_flight = self.in_flight.by_id.get_mut(&seizure.id);
+        if let Some(record) = in_flight.or(self.pooled.by_id.get_mut(&seizure.id)) {
+            let old = std::mem::replace(record, seizure);
+            self.count(&old, Owed::minus);
+            self.count(&seizure, Owed::plus);
+        }
+    }
+
+    /// What the fund gets if all are settled at a price and a conversion fee.
+    pub fn owed_at(&self, terms: (Price, Rate)) -> Owed {
+        match self.owed {
+            Some((at, owed)) if at == terms => owed,
+            _ => (self.in_flight.by_id.values().chain(self.pooled.by_id.values()))
+                .fold(Owed::default(), |sum, it| sum.plus(Owed::by(it, terms))),
+        }
+    }
+
+    /// Keeps that sum as a running total, so that only a change of `terms` reads every seizure.
+    pub fn remember_owed(&mut self, terms: (Price, Rate)) {
+        self.owed = Some((terms, self.owed_at(terms)));
+    }
+
+    fn count(&mut self, seizure: &HeldSeizure, change: fn(Owed, Owed) -> Owed) {
+        if let Some((terms, owed)) = &mut self.owed {
+            *owed = change(*owed, Owed::by(seizure, *terms));
         }
     }
 

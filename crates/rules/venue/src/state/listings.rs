@@ -209,6 +209,11 @@ impl AssetState {
         }
     }
 
+    /// The price in force, and the conversion fee.
+    pub fn sale_terms(&self) -> (Price, Rate) {
+        (self.pricing.price, self.terms.conversion_fee)
+    }
+
     /// The cash that seizing `amount` raises.
     #[inline]
     pub fn fetch(&self, amount: Amount) -> Usd {

@@ -54,6 +54,7 @@ pub(crate) mod links;
 pub(crate) mod listings;
 mod lookup;
 pub(crate) mod marks;
+pub(crate) mod old_prices;
 pub(crate) mod open_orders;
 pub(crate) mod order_options;
 pub(crate) mod orders;

@@ -130,6 +130,11 @@ impl Pricing {
         self.guard.suspect().is_some()
     }
 
+    /// Whether the accepted price has yet to come into force.
+    pub fn is_behind(&self) -> bool {
+        self.price != self.guard.accepted
+    }
+
     /// When a majority last agreed, unless the venue has stopped since.
     pub fn heard(&self) -> Option<Stamp> {
         self.heard
@@ -230,8 +235,8 @@ impl Pricing {
         pause: Option<Pause>,
     ) -> bool {
         // Reports vouch for the accepted price. A short pause may trail that, but ends no doubt.
-        let is_left_behind = self.price != self.guard.accepted
-            && pause.is_some_and(|pause| pause == Pause::Restored || self.in_doubt());
+        let is_left_behind =
+            self.is_behind() && (pause.is_none_or(|it| it == Pause::Restored) || self.in_doubt());
         let is_old =
             self.price == Price::ZERO || !self.was_heard_within(age_max, now) || is_left_behind;
         let doubt = match status {

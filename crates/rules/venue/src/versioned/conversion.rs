@@ -102,6 +102,7 @@ fn shared(old: &venue_v3::Venue) -> Shared {
         terms: old.terms.clone(),
         links: links(&old.links),
         listings: listings(&old.listings),
+        old_prices: Default::default(),
         awaited_prices: same(&old.links.awaited.prices),
         pause: old.pause,
         current_move: same(&(

@@ -1,6 +1,7 @@
 //! The venue, driven block by block through its public interface.
 
 mod abuse;
+mod accomplices;
 mod amendments;
 mod borne_losses;
 mod caps;
@@ -14,6 +15,7 @@ mod examples;
 mod exits;
 mod failovers;
 mod falls;
+mod false_losses;
 mod faults;
 mod fees;
 mod funding;

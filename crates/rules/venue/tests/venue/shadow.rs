@@ -20,8 +20,8 @@ pub struct Shadow {
     dust: i128,
     /// The pool and the seizures in flight.
     held: BTreeMap<AssetId, i128>,
-    /// The part of those that is held for its owners.
-    for_owners: BTreeMap<SeizureId, Seizure>,
+    /// The part of those that is held for its owners, each with the seizure that it follows unless that was late.
+    for_owners: BTreeMap<SeizureId, (Seizure, Option<Seizure>)>,
     /// When each asset's last accepted price was reported.
     reported: BTreeMap<AssetId, Stamp>,
     /// The last reported prices that have yet to be accepted, and when they came.
@@ -82,8 +82,17 @@ impl Shadow {
             bad_debt += (-account.margin.balance - fetch).max(Usd::ZERO);
         }
         self.check_conservation(desk, &listings);
-        let for_owners = |asset| -> i128 {
-            self.for_owners.values().filter(|it| it.asset == asset).map(|it| it.amount.wide()).sum()
+        let for_owners = |asset: AssetId| -> i128 {
+            let held = self.for_owners.values().filter(|it| it.0.asset == asset);
+            held.map(|(held, first)| {
+                let counts = desk.context().version.has(Change::WriteDownsCountHeldUnits);
+                let Some(first) = first.filter(|_| counts) else { return held.amount.wide() };
+                let fee = listings.assets[asset.index()].asset.conversion_fee;
+                let each = price_of(&listings, asset) * (MICRO - fee.wide());
+                let needed = (first.value.0 * MICRO * MICRO + each - 1) / each;
+                ((first.amount + held.amount).wide() - needed).clamp(0, held.amount.wide())
+            })
+            .sum()
         };
         let held = (self.held.iter())
             .map(
@@ -200,7 +209,9 @@ impl Shadow {
             Event::Seizure { account, seizure, .. } => {
                 self.of(account).seizures.insert(seizure.id, seizure);
                 if seizure.reason == SeizureReason::Held {
-                    self.for_owners.insert(seizure.id, seizure);
+                    let first =
+                        self.of(account).seizures.get(&SeizureId(seizure.id.0 - 1)).copied();
+                    self.for_owners.insert(seizure.id, (seizure, first));
                 }
                 self.book(seizure.asset, seizure.amount.wide(), seizure.value);
             }
@@ -208,11 +219,12 @@ impl Shadow {
                 assert_eq!(self.of(account).seizures.remove(&seizure.id), Some(seizure));
                 if !executed {
                     self.for_owners.remove(&seizure.id);
+                    self.for_owners.entry(SeizureId(seizure.id.0 + 1)).and_modify(|it| it.1 = None);
                     self.book(seizure.asset, -seizure.amount.wide(), -seizure.value);
                 }
             }
             Event::HeldSettled { seizure, kept, returned, .. } => {
-                let held = self.for_owners.remove(&seizure).map_or(Amount::ZERO, |it| it.amount);
+                let held = self.for_owners.remove(&seizure).map_or(Amount::ZERO, |it| it.0.amount);
                 assert_eq!(held, kept + returned);
             }
             Event::Payout { payout, .. } => {

@@ -160,3 +160,51 @@ fn a_write_down_that_is_still_adding_up_gains_when_a_grace_begins_takes_nothing(
     desk.finish_work();
     assert_eq!(desk.risk().written_down, n("1923.076923"));
 }
+
+/// A last seizure has kept $8,000 out of the `asset` of `A`, whose market is halted.
+fn with_kept_margin(asset: AssetId) -> Desk {
+    let mut desk = usual();
+    desk.lock_for('A', asset, "20000", minutes(46));
+    desk.lock('B', USD, "100000");
+    desk.cross_in(SOL, 'A', 'B', "800");
+    desk.set_status(SOL, MarketStatus::Halted);
+    desk.pass(minutes(32));
+    assert_eq!(desk.margin('A').cash, n("8000"));
+    desk.venue = reload(&desk.venue);
+    desk
+}
+
+#[test]
+fn the_margin_that_a_last_seizure_kept_is_no_gain() {
+    let mut desk = with_kept_margin(USD).with_a_pool_of_ferro();
+    desk.price(FERRO, "0.6");
+    assert_eq!(['A', 'E'].map(|it| desk.account(it).written_down), ["0", "75000"].map(n));
+}
+
+#[test]
+fn that_margin_gives_only_what_all_gains_cannot_cover() {
+    for (gain, rest) in [(0, 3_076), (390, 3_076 - 240)] {
+        let mut desk = with_kept_margin(FERRO);
+        if gain > 0 {
+            desk.join(&[('E', USD, "5000"), ('D', FERRO, "5000")]);
+            hand_over(&mut desk, 'D', 'E', gain);
+            settle_up(&mut desk, 'D');
+        }
+        desk.price(FERRO, "0.6");
+        desk.finish_work();
+        let given = ['E', 'A'].map(|it| desk.account(it).written_down.0 / MICRO);
+        assert_eq!((given, desk.risk().deficit), ([gain.into(), rest], n("0")));
+    }
+}
+
+#[test]
+fn once_that_margin_is_paid_out_it_shields_no_gain() {
+    let mut desk = with_kept_margin(USD);
+    desk.set_status(SOL, MarketStatus::Open);
+    desk.join(&[('A', USD, "500000"), ('D', FERRO, "500000")]);
+    desk.payout('A', USD, "8000", "0").unwrap();
+    hand_over(&mut desk, 'D', 'A', 1_000);
+    let mut desk = desk.with_a_pool_of_ferro();
+    desk.price(FERRO, "0.6");
+    assert_eq!(desk.account('A').written_down.0 / MICRO, 384);
+}

@@ -1,0 +1,106 @@
+//! From version 5, prices that turned old together come back into force together, unless the first
+//! of them has waited for `price_age_max`.
+
+use std::collections::BTreeMap;
+
+use wire::*;
+
+use super::Venue;
+use super::prices::Named;
+use crate::report::{Findings, require};
+
+/// The prices that the audit saw turn old.
+#[derive(Default)]
+pub struct OldPrices(BTreeMap<Priced, OldPrice>);
+
+struct OldPrice {
+    since: Stamp,
+    /// The earliest that the venue may have had a new price for it.
+    reported: Option<Stamp>,
+    /// The lowest and the highest median that it has had since.
+    medians: Option<(Price, Price)>,
+}
+
+impl Venue {
+    pub(super) fn note_doubt_for_old_prices(&mut self, of: Priced, doubt: Option<Doubt>) {
+        self.old_prices.0.remove(&of);
+        let price = match of {
+            Priced::Market { market } => self.world.scene.mark(market),
+            Priced::Asset { asset } => self.world.scene.price(asset),
+        };
+        if doubt == Some(Doubt::Old)
+            && price > Price::ZERO
+            && self.version.has(Change::LossesAwaitPrices)
+        {
+            // In a pause, a price may have been accepted before it turned old.
+            let (since, is_paused) = (self.now.stamp, self.sweep.pause.is_some());
+            let medians = is_paused.then_some((Price::ZERO, Price::MAX));
+            let reported = is_paused.then_some(since);
+            self.old_prices.0.insert(of, OldPrice { since, reported, medians });
+        }
+    }
+
+    /// Ends a block.
+    pub(super) fn note_reports_of_old_prices(&mut self) {
+        for (&of, old) in &mut self.old_prices.0 {
+            if self.reports.is_fresh(of, &self.world.terms) {
+                old.reported.get_or_insert(self.now.stamp);
+            }
+            for median in self.reports.medians(of, &self.world.terms) {
+                let (low, high) = old.medians.unwrap_or((median, median));
+                old.medians = Some((low.min(median), high.max(median)));
+            }
+        }
+    }
+
+    /// Whether the venue may have accepted `price` in an earlier block, and kept it out of force.
+    pub(super) fn may_have_waited(&self, of: Priced, price: Price) -> bool {
+        let was_median =
+            |it: &OldPrice| it.medians.is_some_and(|it| (it.0..=it.1).contains(&price));
+        self.doubts.of(of) == Some(Doubt::Old)
+            && self.old_prices.0.get(&of).is_none_or(was_median)
+            && self.version.has(Change::LossesAwaitPrices)
+    }
+
+    /// Whether an outage may have stretched that wait, so that the price has taken several steps.
+    pub(super) fn may_have_waited_long(&self, of: Priced) -> bool {
+        let waited = |it: &OldPrice| it.reported.map_or(0, |at| self.now.stamp.since(at).0);
+        self.old_prices
+            .0
+            .get(&of)
+            .is_none_or(|it| waited(it) > 2 * self.world.terms.price_age_max.0)
+    }
+
+    /// Checks a price that moves.
+    pub(super) fn check_return(&self, of: Priced, out: &mut Findings) {
+        let (OldPrices(all), terms) = (&self.old_prices, &self.world.terms);
+        // The doubts that an outage causes are declared after its block's prices.
+        let is_dropped = |of| self.block.follows_outage && self.doubts.of(of).is_none();
+        let since = |of| {
+            let dropped =
+                (is_dropped(of) && self.doubts.final_price(of).is_none()).then_some(self.now.stamp);
+            all.get(&of).map(|it| it.since).or(dropped)
+        };
+        let is_checked = self.version.has(Change::LossesAwaitPrices) && !self.lacks_reports();
+        let Some(own) = since(of).filter(|_| is_checked) else { return };
+        let mut old = self.world.priced().filter(|it| self.doubts.of(*it) == Some(Doubt::Old));
+        let may_be_over = old.any(|of| {
+            let waited = |it: &OldPrice| it.reported.map(|at| self.now.stamp.since(at));
+            all.get(&of).is_none_or(|it| waited(it) >= Some(terms.price_age_max))
+        });
+        let awaited = self.world.priced().find(|other| {
+            since(*other).is_some_and(|it| it.0.abs_diff(own.0) <= terms.price_age_max.0)
+                && !self.reports.is_fresh(*other, terms)
+        });
+        if let Some(other) = awaited {
+            require!(
+                out,
+                may_be_over || self.doubts.final_price(of).is_some(),
+                BadPrice,
+                "{} came back without waiting for {}",
+                Named(of),
+                Named(other)
+            );
+        }
+    }
+}

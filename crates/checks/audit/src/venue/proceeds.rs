@@ -1,0 +1,62 @@
+//! Proceeds are the cash that last seizures raise beyond a debt, less what is taken out afterwards.
+//! From version 5 a write-down takes them only once no gain is left.
+
+use wire::*;
+
+use super::Venue;
+use crate::Map;
+use crate::wide::{Wide, ZERO};
+
+/// It is not saved or exported, so an audit that starts later knows only a part of each sum.
+#[derive(Default)]
+pub struct Proceeds {
+    known: Map<Key, Wide>,
+    is_complete: bool,
+    /// How far the venue's rounding may put its sums from these.
+    pub rounding: Wide,
+}
+
+impl Proceeds {
+    pub fn founded() -> Self {
+        Self { is_complete: true, ..Self::default() }
+    }
+
+    pub fn of(&self, account: Key) -> Wide {
+        self.known.get(&account).copied().unwrap_or(ZERO)
+    }
+}
+
+impl Venue {
+    /// Must be called once the model has taken a `change` of cash.
+    pub(super) fn follow_proceeds(&mut self, account: Key, reason: CashReason, change: Wide) {
+        let book = self.book(account);
+        let is_last = |id| self.unconfirmed(id).is_some_and(|it| it.reason == SeizureReason::Lapse);
+        let added = match reason {
+            _ if !self.version.has(Change::WriteDownsTakeOnlyGains) => return,
+            CashReason::Seizure { seizure } if is_last(seizure) => {
+                self.world.now().standing(book).balance().min(change).max(ZERO)
+            }
+            CashReason::LateSeizure { .. }
+            | CashReason::Payout { .. }
+            | CashReason::PayoutCut { .. }
+            | CashReason::Restated { .. }
+            | CashReason::Transfer { .. } => change.min(ZERO),
+            _ => return,
+        };
+        if added > ZERO {
+            self.proceeds.rounding = self.proceeds.rounding + book.rounding();
+        }
+        let sum = self.proceeds.known.remove(&account).unwrap_or(ZERO) + added;
+        self.proceeds.known.extend((sum > ZERO).then_some((account, sum)));
+    }
+
+    pub(super) fn knows_proceeds(&self) -> bool {
+        self.proceeds.is_complete || !self.version.has(Change::WriteDownsTakeOnlyGains)
+    }
+
+    /// The part of all positive balances that is known to be proceeds.
+    pub(super) fn proceeds_in_balances(&self) -> Wide {
+        let balance = |account| self.world.now().standing(self.book(account)).balance();
+        self.proceeds.known.iter().map(|(it, sum)| balance(*it).clamp(ZERO, *sum)).sum()
+    }
+}

@@ -1,0 +1,163 @@
+//! Version 4 shared losses that did not exist, and let unsure collateral pay a second key. The audit
+//! must catch each such history once its blocks claim to be of version 5.
+
+use tidewater_audit::Check;
+use wire::*;
+
+use crate::backing::{BRIEF, HOUR, buy_on, is_caught, move_to};
+use crate::world::*;
+
+/// "long" loses 1,000 to "short", on coins that have this `life`.
+fn lose_on_coins(world: &mut World, life: Span) -> LienId {
+    let lien = buy_on(world, COINS, 2_000, life);
+    move_to(world, 90);
+    world.trade(&trader("short"), &trader("long"), 100);
+    lien
+}
+
+fn fill_the_pool(world: &mut World) {
+    let lien = lose_on_coins(world, HOUR);
+    world.run(VENUE, &trader("long"), Action::PayDebt { lien, value: None }).unwrap();
+    world.pass(3);
+}
+
+fn lock_unreported(world: &mut World) {
+    world.unreported.push(COINS);
+    world.pass(7);
+    world.lock(&trader("long"), COINS, 500, HOUR);
+    world.pass(2);
+}
+
+#[test]
+fn winners_are_written_down_for_what_held_units_pay() {
+    is_caught(Version::V4, Check::WrongWriteDown, "is taken from gains", |world| {
+        lose_on_coins(world, BRIEF);
+        world.coin_price = Price::whole(1);
+        world.pass(10);
+        world.relayed[1] = (false, true);
+        world.pass(38);
+        let (of, price) = (Priced::Asset { asset: COINS }, world.coin_price);
+        world.operate(VENUE, Operation::ConfirmPrice { of, price }).unwrap();
+        world.pass(3);
+        world.relayed[1] = (true, true);
+        world.pass(5);
+    });
+}
+
+#[test]
+fn one_price_comes_back_without_the_others() {
+    is_caught(Version::V4, Check::BadPrice, "without waiting for asset 1", |world| {
+        world.unreported.push(COINS);
+        world.marks[0] = Price::whole(80);
+        world.stop_for(Span::seconds(60));
+        world.pass(30);
+    });
+}
+
+#[test]
+fn a_write_down_goes_by_a_suspect_mark() {
+    is_caught(Version::V4, Check::WrongWriteDown, "a mark was suspect", |world| {
+        fill_the_pool(world);
+        world.coin_price = Price::whole(7);
+        move_to(world, 30);
+    });
+}
+
+#[test]
+fn a_repayment_leaves_out_the_last_accounts() {
+    is_caught(Version::V4, Check::WrongWriteDown, "repayment left out", |world| {
+        let winners = Vec::from_iter((0..40).map(|it| trader(&format!("winner {it}"))));
+        winners.iter().for_each(|it| _ = world.lock(it, DOLLARS, 500, HOUR));
+        world.pass(2);
+        winners.iter().for_each(|it| world.trade(&trader("short"), it, 2));
+        fill_the_pool(world);
+        for cents in [600, 800] {
+            world.coin_price = Price(cents * 10_000);
+            world.pass(2);
+        }
+        let terms = world.tape.deployment.venue.clone();
+        let terms = VenueTerms { settlement_interval: Span::seconds(2), ..terms };
+        world.operate(VENUE, Operation::SetTerms { terms }).unwrap();
+        world.allowance = 1;
+        for cents in (750..800).rev().chain([900; 60]) {
+            world.coin_price = Price(cents * 10_000);
+            world.pass(1);
+        }
+    });
+}
+
+#[test]
+fn a_lapses_fee_comes_out_of_suspect_collateral() {
+    is_caught(Version::V4, Check::Overcharged, "with its fee", |world| {
+        buy_on(world, COINS, 200, BRIEF);
+        world.coin_price = Price(10_000);
+        world.pass(35);
+    });
+}
+
+#[test]
+fn unreported_units_free_a_lapsed_lien() {
+    is_caught(Version::V4, Check::UncoveredRelease, "at the worse values", |world| {
+        buy_on(world, DOLLARS, 1_200, BRIEF);
+        world.pass(14);
+        lock_unreported(world);
+        world.pass(25);
+    });
+}
+
+#[test]
+fn unreported_units_pay_for_a_close() {
+    is_caught(Version::V4, Check::UncoveredRisk, "against the mark", |world| {
+        let (initial_margin, maintenance_margin) = (Rate(20_000), Rate(10_000));
+        let market = world.tape.deployment.markets[0].clone();
+        let market = Market { initial_margin, maintenance_margin, ..market };
+        world.operate(VENUE, Operation::SetMarket { market }).unwrap();
+        buy_on(world, DOLLARS, 210, HOUR);
+        lock_unreported(world);
+        let kind = OrderKind::Limit { price: Price::whole(96) };
+        for (name, side) in [("short", Side::Buy), ("long", Side::Sell)] {
+            let order = NewOrder::new(MARKET, side, Size::whole(100), kind);
+            _ = world.place(&trader(name), NewOrder { reduce_only: true, ..order });
+        }
+    });
+}
+
+#[test]
+fn a_write_down_takes_the_margin_that_a_last_seizure_kept() {
+    // The second loss is more than all gains.
+    for (asset, contracts) in [(DOLLARS, 50), (COINS, 900)] {
+        is_caught(Version::V4, Check::WrongWriteDown, "is taken from gains", |world| {
+            fill_the_pool(world);
+            world.lock(&trader("bystander"), asset, 2_000, BRIEF);
+            world.pass(2);
+            world.trade(&trader("bystander"), &trader("short"), contracts);
+            crate::backing::halt(world, MARKET);
+            world.pass(60);
+            world.coin_price = Price::whole(6);
+            world.pass(5);
+        });
+    }
+}
+
+#[test]
+fn a_lock_in_a_pause_may_count_at_a_lower_price() {
+    let mut world = World::found(HOUR);
+    world.lock(&trader("short"), DOLLARS, 1_000_000, HOUR);
+    let crowd = Vec::from_iter((0..40).map(|it| trader(&format!("bankrupt {it}"))));
+    crowd.iter().for_each(|it| _ = world.lock(it, DOLLARS, 110, HOUR));
+    buy_on(&mut world, DOLLARS, 1_500, HOUR);
+    crowd.iter().for_each(|it| world.trade(it, &trader("short"), 10));
+    world.allowance = 1;
+    move_to(&mut world, 70);
+    world.coin_price = Price::whole(6);
+    world.pass(1);
+    world.lock(&trader("long"), COINS, 160, HOUR);
+    world.pass(200);
+    let long = trader("long").public();
+    let is_closed = |it: &Event| {
+        matches!(it, Event::Bankruptcy { account, shortfall, .. }
+        if *account == long && *shortfall < Usd::whole(600))
+    };
+    assert!(world.tape.events(VENUE).any(|it| is_closed(it)));
+    assert_eq!(world.tape.audit().violations, []);
+}

@@ -1,0 +1,86 @@
+//! The steps that show a loss which is not real, or that hand unsure collateral to a second key.
+
+use rand::RngExt;
+use wire::*;
+
+use super::{ASSETS, History, LIFE_LONG, STABLE};
+
+/// A lien of this life lapses after 18 paces.
+const LIFE_SHORT: Span = Span::seconds(190);
+
+impl History {
+    /// A new trader whose only lien is short.
+    fn on_a_short_lien(&mut self, asset: AssetId, dollars: f64) -> usize {
+        self.begin_afresh();
+        let trader = self.newcomer(0.0, STABLE);
+        self.lock(trader, asset, dollars, LIFE_SHORT);
+        self.world.deliver(self.world.books().asset(asset).ledger);
+        trader
+    }
+
+    /// A debtor's lien lapses in a fall of two steps. Its seizures may be in flight as one is accepted.
+    pub(super) fn lapse_in_a_long_fall(&mut self) {
+        let asset = self.pick(&ASSETS[1..]);
+        let dollars = self.pick(&[20_000.0, 200_000.0]);
+        let debtor = self.on_a_short_lien(asset, dollars);
+        self.lose(debtor);
+        let paces = self.pick(&[10, 16]);
+        self.world.pass(paces);
+        for percent in [30, 40] {
+            self.scale(self.feed_of(asset), percent);
+            self.world.pass(1);
+        }
+        self.world.homes[1].hears = self.rng.random();
+        self.world.pass(13);
+        self.withdraw();
+        self.world.homes[1].hears = true;
+    }
+
+    /// Every price moves while the venue or the reporter is down, and they return in two parts.
+    pub(super) fn return_in_parts(&mut self) {
+        self.begin_afresh();
+        self.hedge();
+        self.world.feeds.iter_mut().for_each(|feed| feed.2 = true);
+        let (down, silent) = self.pick(&[(7, 0), (7, 4), (0, 4)]);
+        self.world.pass_without_venue(down);
+        self.world.pass(silent);
+        let percent = self.pick(&[60, 72, 140]);
+        self.scale_marks(percent);
+        ASSETS[1..].iter().for_each(|it| self.scale(self.feed_of(*it), percent));
+        for chance in [0.5, self.pick(&[0.0, 0.0, 0.3])] {
+            self.world.feeds.iter_mut().for_each(|feed| feed.2 &= self.rng.random_bool(chance));
+            self.world.pass_promptly(1);
+        }
+    }
+
+    /// A long's only lien lapses while its asset is reported at a hundredth.
+    pub(super) fn lapse_into_a_second_key(&mut self) {
+        let (market, asset) = (self.market(), self.pick(&ASSETS[1..]));
+        let parties = [self.on_a_short_lien(asset, 14_000.0), self.lasting(100_000.0)];
+        self.cross(parties, market, self.lots(market, 100_000.0), 1.0);
+        self.scale(self.feed_of(asset), 1);
+        self.world.pass(20);
+    }
+
+    /// A long locks an asset whose feed has just died, as its own lien lapses. It then closes badly.
+    pub(super) fn replace_with_unreported_units(&mut self) {
+        let (market, asset) = (self.market(), self.pick(&ASSETS[1..]));
+        let parties = [self.on_a_short_lien(STABLE, 11_000.0), self.lasting(100_000.0)];
+        let (size, paces) = (self.lots(market, 100_000.0), self.pick(&[12, 13, 14, 15, 16]));
+        self.cross(parties, market, size, 1.0);
+        self.world.pass_promptly(paces);
+        let feed = self.feed_of(asset);
+        self.scale(feed, 1);
+        self.world.feeds[feed].2 = true;
+        self.world.pass_promptly(1);
+        self.lock(parties[0], asset, 100_000.0, LIFE_LONG);
+        self.world.deliver(LedgerId(2));
+        self.world.pass_promptly(1);
+        let kind = OrderKind::Limit { price: self.near(market, 0.951) };
+        let orders = [(parties[1], Side::Buy), (parties[0], Side::Sell)].map(|(trader, side)| {
+            let order = NewOrder::new(market, side, size, kind);
+            self.place(trader, NewOrder { reduce_only: true, ..order })
+        });
+        self.world.act(orders.into());
+    }
+}

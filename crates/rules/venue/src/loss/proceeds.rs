@@ -1,0 +1,66 @@
+//! An account's *proceeds*: the cash that last seizures have raised beyond its debt, less what it has
+//! taken out since. They are its collateral in another form, so a write-down takes all gains first.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wire::{CashReason, Change, Seizure, SeizureReason, Usd};
+
+use crate::scopes::AccountMut;
+use crate::state::account::AccountId;
+use crate::state::collections::Sorted;
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Proceeds {
+    by_account: Sorted<AccountId, Usd>,
+    /// Whether the write-down that is under way has taken all gains, and so takes proceeds.
+    pub(super) are_taken: bool,
+}
+
+impl Proceeds {
+    /// The part of an account's balance that a write-down leaves alone.
+    pub(super) fn spared(&self, id: AccountId) -> Usd {
+        self.by_account.get(&id).copied().filter(|_| !self.are_taken).unwrap_or_default()
+    }
+
+    /// Returns whether any were being spared.
+    pub(super) fn begin_taking(&mut self) -> bool {
+        !self.by_account.is_empty() && !std::mem::replace(&mut self.are_taken, true)
+    }
+
+    pub fn forget(&mut self, id: AccountId) {
+        self.by_account.remove(&id);
+    }
+
+    fn add(&mut self, id: AccountId, change: Usd) {
+        let sum = self.by_account.remove(&id).unwrap_or_default() + change;
+        self.by_account.extend((sum > Usd::ZERO).then_some((id, sum)));
+    }
+}
+
+impl AccountMut<'_> {
+    /// Must be called once the account has the seizure's cash.
+    pub(crate) fn count_proceeds(&mut self, seizure: &Seizure) {
+        if seizure.reason == SeizureReason::Lapse
+            && let surplus = seizure.value.min(self.read().last_standing().balance)
+            && surplus > Usd::ZERO
+            && self.shared.has(Change::WriteDownsTakeOnlyGains)
+        {
+            self.note(move |queues, id| queues.proceeds.add(id, surplus));
+        }
+    }
+
+    /// Cash that is withdrawn or taken back comes out of proceeds first.
+    pub(crate) fn spend_proceeds(&mut self, change: Usd, reason: CashReason) {
+        use CashReason::{LateSeizure, Payout, PayoutCut, Restated, Transfer};
+        let leaves = matches!(
+            reason,
+            LateSeizure { .. }
+                | Payout { .. }
+                | PayoutCut { .. }
+                | Restated { .. }
+                | Transfer { .. }
+        );
+        if leaves && change < Usd::ZERO {
+            self.note(move |queues, id| queues.proceeds.add(id, change));
+        }
+    }
+}
