@@ -143,16 +143,31 @@ fn a_write_down_takes_the_margin_that_a_last_seizure_kept() {
 fn a_lock_in_a_pause_may_count_at_a_lower_price() {
     let mut world = World::found(HOUR);
     world.lock(&trader("short"), DOLLARS, 1_000_000, HOUR);
-    let crowd = Vec::from_iter((0..40).map(|it| trader(&format!("bankrupt {it}"))));
-    crowd.iter().for_each(|it| _ = world.lock(it, DOLLARS, 110, HOUR));
+    let crowd = Vec::from_iter((0..3_000).map(|it| trader(&format!("bankrupt {it}"))));
+    let all_run = |world: &mut World, ledger, action: Action| {
+        for part in crowd.chunks(500) {
+            let commands = part.iter().map(|it| world.sign(ledger, it, action.clone())).collect();
+            world.submit(commands).unwrap();
+            world.pass(2);
+        }
+    };
+    let (asset, amount) = (DOLLARS, Amount::whole(110));
+    crowd.iter().for_each(|it| world.mint(asset, it, 110));
+    all_run(&mut world, FIRST, Action::Lock { asset, amount, life: HOUR });
     buy_on(&mut world, DOLLARS, 1_500, HOUR);
-    crowd.iter().for_each(|it| world.trade(it, &trader("short"), 10));
+    let kind = OrderKind::Limit { price: Price::whole(100) };
+    let order = |side, contracts| NewOrder::new(MARKET, side, Size::whole(contracts), kind);
+    world.place(&trader("short"), order(Side::Sell, 30_000)).unwrap();
+    let instructions = vec![Instruction::Place { order: order(Side::Buy, 10) }];
+    all_run(&mut world, VENUE, Action::Trade { account: None, instructions });
     world.allowance = 1;
     move_to(&mut world, 70);
     world.coin_price = Price::whole(6);
     world.pass(1);
     world.lock(&trader("long"), COINS, 160, HOUR);
-    world.pass(200);
+    world.pass(3);
+    world.allowance = Block::ALLOWANCE_USUAL;
+    world.pass(30);
     let long = trader("long").public();
     let is_closed = |it: &Event| {
         matches!(it, Event::Bankruptcy { account, shortfall, .. }

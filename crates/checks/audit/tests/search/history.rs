@@ -159,7 +159,7 @@ pub const UNSURE: Mix = Mix {
 pub const FALSE_LOSSES: Mix = Mix {
     name: "nobody_bears",
     kinds: steps![
-        lapse_in_a_long_fall 2, return_in_parts 5, lapse_into_a_second_key 1,
+        lapse_in_a_long_fall 2, return_in_parts 5, lapse_into_a_second_key 1, await_added_units 2,
         replace_with_unreported_units 2, flap 2, silence 2, add_cheap_units 2, take_home 2, withdraw 5,
         jump 3, drift 3, confirm 2, halt 1, link 1, outage 2, allowance 1
     ],

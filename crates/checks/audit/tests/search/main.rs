@@ -72,7 +72,7 @@ fn margin_is_backed_through_faults_that_overlap() {
 
 #[test]
 fn a_stale_price_costs_the_fund_nothing_and_a_wrong_one_costs_no_owner() {
-    let wanted = ["held units kept", "held units returned", "bankruptcies", "pauses", "graces"];
+    let wanted = ["held units kept", "held units returned", "bankruptcies", "graces"];
     search(&COLLAPSES, 30, &wanted);
 }
 
@@ -100,7 +100,11 @@ fn unsure_units_pay_last_and_at_the_accepted_price() {
 
 #[test]
 fn nobody_bears_a_loss_that_is_not_real_or_that_a_second_key_took() {
-    search(&history::FALSE_LOSSES, 16, &["held units kept", "write-downs", "lapse closes"]);
+    search(
+        &history::FALSE_LOSSES,
+        16,
+        &["held units kept", "write-downs", "lapse closes", "pauses"],
+    );
 }
 
 #[test]

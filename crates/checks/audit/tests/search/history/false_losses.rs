@@ -24,7 +24,7 @@ impl History {
         let dollars = self.pick(&[20_000.0, 200_000.0]);
         let debtor = self.on_a_short_lien(asset, dollars);
         self.lose(debtor);
-        let paces = self.pick(&[10, 16]);
+        let paces = self.pick(&[10, 16, 22]);
         self.world.pass(paces);
         for percent in [30, 40] {
             self.scale(self.feed_of(asset), percent);
@@ -51,6 +51,22 @@ impl History {
             self.world.feeds.iter_mut().for_each(|feed| feed.2 &= self.rng.random_bool(chance));
             self.world.pass_promptly(1);
         }
+    }
+
+    /// A long rests on units that it added after a fall, and their price is slow to follow an outage.
+    pub(super) fn await_added_units(&mut self) {
+        self.begin_afresh();
+        let (long, asset) = (self.both_sides(), self.pick(&ASSETS[1..]));
+        let feed = self.feed_of(asset);
+        self.scale(feed, 30);
+        self.world.pass(1);
+        self.lock(long, asset, 300_000.0, LIFE_LONG);
+        self.scale_marks(80);
+        self.world.pass_promptly(1);
+        self.world.feeds[feed].2 = true;
+        self.world.pass_without_venue(7);
+        self.world.pass_promptly(1);
+        self.world.feeds[feed].2 = self.rng.random();
     }
 
     /// A long's only lien lapses while its asset is reported at a hundredth.
