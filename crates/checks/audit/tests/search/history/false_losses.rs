@@ -5,7 +5,7 @@ use wire::*;
 
 use super::{ASSETS, History, LIFE_LONG, STABLE};
 
-/// A lien of this life lapses after 18 paces.
+/// A lien of this life lapses after about 17 paces, if relays are prompt.
 const LIFE_SHORT: Span = Span::seconds(190);
 
 impl History {
@@ -24,14 +24,15 @@ impl History {
         let dollars = self.pick(&[20_000.0, 200_000.0]);
         let debtor = self.on_a_short_lien(asset, dollars);
         self.lose(debtor);
-        let paces = self.pick(&[10, 16, 22]);
-        self.world.pass(paces);
+        let paces = self.pick(&[10, 13, 16]);
+        self.world.pass_promptly(paces);
         for percent in [30, 40] {
             self.scale(self.feed_of(asset), percent);
             self.world.pass(1);
         }
         self.world.homes[1].hears = self.rng.random();
-        self.world.pass(13);
+        let paces = self.pick(&[13, 26]);
+        self.world.pass(paces);
         self.withdraw();
         self.world.homes[1].hears = true;
     }
