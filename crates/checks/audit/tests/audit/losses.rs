@@ -4,7 +4,8 @@
 use tidewater_audit::Check;
 use wire::*;
 
-use crate::backing::{BRIEF, HOUR, buy_on, is_caught, move_to};
+use crate::backing::{BRIEF, HOUR, buy_on, halt, is_caught, move_to};
+use crate::saved::resume_after;
 use crate::world::*;
 
 /// "long" loses 1,000 to "short", on coins that have this `life`.
@@ -122,17 +123,39 @@ fn unreported_units_pay_for_a_close() {
     });
 }
 
+/// A last seizure keeps the margin of a bystander's halted position.
+fn keep_margin(world: &mut World, asset: AssetId, contracts: i64) {
+    fill_the_pool(world);
+    world.lock(&trader("bystander"), asset, 2_000, BRIEF);
+    world.pass(2);
+    world.trade(&trader("bystander"), &trader("short"), contracts);
+    halt(world, MARKET);
+    world.pass(60);
+}
+
+#[test]
+fn an_audit_may_start_while_margin_is_kept_and_a_price_waits() {
+    for (asset, contracts) in [(DOLLARS, 50), (COINS, 900)] {
+        let mut world = World::found(HOUR);
+        world.lock(&trader("short"), DOLLARS, 1_000_000, HOUR);
+        keep_margin(&mut world, asset, contracts);
+        (world.unreported, world.coin_price) = (vec![DOLLARS], Price::whole(6));
+        world.stop_for(Span::seconds(60));
+        let states = [VENUE, FIRST, SECOND].map(|ledger| world.export(ledger)).concat();
+        let records = world.tape.records.len();
+        world.pass(30);
+        assert!(world.tape.events(VENUE).any(|it| matches!(it, Event::WriteDown { .. })));
+        assert_eq!(world.tape.audit_from(&states).violations, []);
+        assert_eq!(resume_after(&world.tape, records).violations, []);
+    }
+}
+
 #[test]
 fn a_write_down_takes_the_margin_that_a_last_seizure_kept() {
     // The second loss is more than all gains.
     for (asset, contracts) in [(DOLLARS, 50), (COINS, 900)] {
         is_caught(Version::V4, Check::WrongWriteDown, "is taken from gains", |world| {
-            fill_the_pool(world);
-            world.lock(&trader("bystander"), asset, 2_000, BRIEF);
-            world.pass(2);
-            world.trade(&trader("bystander"), &trader("short"), contracts);
-            crate::backing::halt(world, MARKET);
-            world.pass(60);
+            keep_margin(world, asset, contracts);
             world.coin_price = Price::whole(6);
             world.pass(5);
         });

@@ -207,6 +207,18 @@ fn a_write_down_waits_for_a_suspect_mark() {
     assert_eq!(is_written_down(&desk), [false, true]);
 }
 
+#[test]
+#[should_panic = "the loser was written down"]
+fn a_write_down_charges_no_loser_in_a_market_whose_feed_is_dead() {
+    let mut desk = with_yesterdays_winner();
+    desk.marks.clear();
+    desk.block_after(minutes(1), vec![]);
+    desk.wait(minutes(1));
+    desk.marks = vec![n("95"); 2];
+    desk.tick();
+    assert_eq!(is_written_down(&desk), [false, true], "the loser was written down");
+}
+
 /// A crowd has been written down alike, and the fund has just begun to repay half of that.
 fn during_a_repayment() -> Desk {
     let mut desk = usual();
