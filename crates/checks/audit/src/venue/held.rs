@@ -280,7 +280,7 @@ impl Venue {
             self.require_running("the settling of held units", out);
             self.require_fresh(Priced::Asset { asset }, "the settling of held units", out);
         }
-        let [least, most] = [self.world.scene.price(asset), self.lowest_reported(asset)]
+        let [least, most] = [self.highest_accepted(asset), self.lowest_reported(asset)]
             .map(|price| self.units_to_keep(&it, price));
         require!(
             out,
@@ -319,7 +319,7 @@ impl Venue {
             _ => ZERO,
         };
         let (units, got) = (wide(paid) + wide(amount), wide(raised) + change);
-        let (price, lowest) = (self.world.scene.price(asset), self.lowest_reported(asset));
+        let (price, lowest) = (self.highest_accepted(asset), self.lowest_reported(asset));
         require!(
             out,
             self.units_to_raise(asset, got, price) <= units,
