@@ -95,12 +95,13 @@ impl Knowledge {
         }
     }
 
-    /// Learns from a checkpoint whose lane the venue has applied in full at its stamp `now`.
-    pub fn learn(&mut self, checkpoint: &Checkpoint, now: Stamp, protocol: &Protocol) {
+    /// Learns from a checkpoint whose lane the venue has applied in full in `block`.
+    pub fn learn(&mut self, checkpoint: &Checkpoint, block: &Block, protocol: &Protocol) {
         self.proven = self.proven.max(checkpoint.height);
-        let fresh =
-            |echo: &Echo| echo.term == self.term && now.since(echo.stamp) <= protocol.stale_after;
-        if let Some(echo) = checkpoint.echo.filter(fresh) {
+        if let Some(echo) = checkpoint.echo.filter(|echo| echo.term == self.term)
+            && (block.version >= Version::V5
+                || block.stamp.since(echo.stamp) <= protocol.stale_after)
+        {
             let pairs = self
                 .tightest
                 .into_iter()

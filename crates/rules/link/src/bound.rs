@@ -10,7 +10,10 @@
 //! is added the time that the reporters' clocks show to have gone uncounted.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{BlockInfo, Bound, Checkpoint, Downtime, Echo, Height, LIEN_LIFE_MAX, Protocol, Span};
+use wire::{
+    BlockInfo, Bound, Change, Checkpoint, Downtime, Echo, Height, LIEN_LIFE_MAX, Protocol, Span,
+    Version,
+};
 
 /// Thousandths by which the peer's clock may run faster than this ledger's.
 const DRIFT_PER_MILLE: u128 = 1;
@@ -26,7 +29,7 @@ pub(crate) struct HeightBound {
     pub seen: Height,
 }
 
-/// The newest height and echo that arrived fresh.
+/// The newest height and echo that arrived fresh, or that lowered the bound.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 enum Pair {
     #[default]
@@ -115,7 +118,7 @@ impl HeightBound {
     }
 
     /// Ends a doubt if `checkpoint` echoes a later time, however late it comes. That gives a true
-    /// bound, so the higher of the two is true as well. Only a fresh echo may lower it.
+    /// bound, so the higher of the two is true as well. Only an echo of this term may lower it.
     pub fn end_doubt(&mut self, checkpoint: &Checkpoint, now: &BlockInfo, protocol: &Protocol) {
         if let Some(((height, old), doubt)) = self.pair.get().zip(self.pair.doubt())
             && let Some(echo) = checkpoint.echo.filter(|_| doubt.ends_with(checkpoint))
@@ -130,10 +133,21 @@ impl HeightBound {
         self.seen = self.seen.max(checkpoint.height);
     }
 
-    /// Takes in the newest checkpoint whose lane is applied in full.
-    pub fn complete(&mut self, checkpoint: &Checkpoint, now: &BlockInfo, protocol: &Protocol) {
+    /// Takes in the newest checkpoint whose lane is applied in full. A stale echo of this term gives a
+    /// true bound too. Without it, every height that the peer misses would stay in a lagging link's bound.
+    pub fn complete(
+        &mut self,
+        checkpoint: &Checkpoint,
+        now: &BlockInfo,
+        protocol: &Protocol,
+        version: Version,
+    ) {
         self.proven = self.proven.max(checkpoint.height);
-        if let Some(echo) = checkpoint.echo.filter(|echo| is_fresh(echo, now, protocol)) {
+        let Some(echo) = checkpoint.echo.filter(|echo| has_exact_age(echo, now)) else { return };
+        let bound = |pair| unrounded(pair, now, protocol);
+        let lowers =
+            self.pair.get().is_some_and(|old| bound((checkpoint.height, echo)) < bound(old));
+        if is_fresh(&echo, now, protocol) || lowers && version.has(Change::EveryEchoBounds) {
             self.pair = Pair::Measured(checkpoint.height, echo);
         }
     }
@@ -196,8 +210,10 @@ fn peers_time(echo: Echo, now: &BlockInfo) -> u128 {
 }
 
 /// Only within one term do stamps follow a single steady clock, so only there is an age exact.
+fn has_exact_age(echo: &Echo, now: &BlockInfo) -> bool {
+    echo.term == now.term && echo.stamp <= now.stamp
+}
+
 fn is_fresh(echo: &Echo, now: &BlockInfo, protocol: &Protocol) -> bool {
-    echo.term == now.term
-        && echo.stamp <= now.stamp
-        && now.stamp.since(echo.stamp) <= protocol.stale_after
+    has_exact_age(echo, now) && now.stamp.since(echo.stamp) <= protocol.stale_after
 }

@@ -228,7 +228,7 @@ impl Link {
         }
         self.bound.end_doubt(checkpoint, now, &self.protocol);
         if accepted.is_newest {
-            self.bound.complete(checkpoint, now, &self.protocol);
+            self.bound.complete(checkpoint, now, &self.protocol, version);
         }
         Ok(Received::Messages { before, messages: accepted.messages })
     }

@@ -13,7 +13,8 @@ impl Shared {
     #[inline]
     pub(crate) fn require_running(&self) -> Result<(), Refusal> {
         match self.pause {
-            None => Ok(()),
+            None if self.permits().move_money => Ok(()),
+            None => Err(Refusal::PricesStale),
             Some(Pause::Sweep) => Err(Refusal::MarketBusy),
             Some(pause) => Err(Refusal::Paused { pause }),
         }

@@ -1,7 +1,9 @@
 //! Takes in the reporters' prices, and the readings of their clocks.
 
 use ledger::{Context, Uncounted};
-use wire::{Action, AssetPrice, Command, Done, MarketPrice, Outcome, Priced, Refusal, Span, Stamp};
+use wire::{
+    Action, AssetPrice, Change, Command, Done, MarketPrice, Outcome, Priced, Refusal, Span, Stamp,
+};
 
 use crate::Venue;
 use crate::oracle::check_price;
@@ -35,7 +37,9 @@ impl Venue {
                 );
             }
         }
-        self.reporting.clocks.time_outage(reporters);
+        let wait = self.shared.links.full_outage_wait();
+        let patience = self.shared.has(Change::OutagesNeedAgreement).then_some(wait);
+        self.reporting.clocks.time_outage(reporters, patience);
         let after = self.reporting.clocks.uncounted();
         if after > before {
             self.traders.run_out_switches_until(&self.shared, now.stamp.after(after));

@@ -289,7 +289,13 @@ impl Auditor {
             self.take_membership(record);
             let reporters =
                 self.money.as_ref().map_or(&self.deployment.venue.reporters[..], Money::reporters);
-            let missed = self.outages.follow(record, &accepted, reporters, &mut self.findings);
+            let missed = self.outages.follow(
+                record,
+                &accepted,
+                reporters,
+                &self.protocol,
+                &mut self.findings,
+            );
             self.take_bounds(record, missed)
         } else {
             self.take_echo(id, record)
@@ -336,7 +342,7 @@ impl Auditor {
             membership.check(chain.ledger(), knowledge.declared(), &mut self.findings);
             knowledge.enter(record.term, self.protocol.pace);
             for checkpoint in offered.iter().filter(|it| it.source == chain.ledger()) {
-                knowledge.learn(checkpoint, now, &self.protocol);
+                knowledge.learn(checkpoint, &record.block, &self.protocol);
             }
             let is_repaired = |it: &&Checkpoint| it.source == chain.ledger() && it.lane_epoch > 0;
             for checkpoint in checkpoints(record).filter(is_repaired) {

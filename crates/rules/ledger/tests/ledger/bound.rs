@@ -237,3 +237,19 @@ fn a_full_backlog_waits_for_that_echo_too_unless_it_is_of_replies() {
         assert_eq!(link.wants(link.inbox(), &home.proofs_for(&venue, 0)[0]), verdict);
     }
 }
+
+#[test]
+fn a_stale_echo_takes_a_stall_out_of_the_bound_and_leaves_the_link_stale() {
+    for (version, error) in [(Version::V4, 6_039), (Version::V5, 33)] {
+        let (mut venue, mut home) = pair();
+        (venue.version, home.version) = (version, version);
+        round_trip(&mut venue, &mut home);
+        idle(&mut venue, Span::seconds(600));
+        venue.relay_to(&mut home);
+        home.say(VENUE, notes(0..1));
+        venue.wait(Span::seconds(3));
+        home.relay_to(&mut venue);
+        let proven = home.now.height;
+        assert_eq!(bound(&venue), Bound { proven, upper: Some(proven.plus(error)), fresh: false });
+    }
+}

@@ -13,7 +13,7 @@ use wire::{Bound, Event, Height, LedgerId, Protocol, Refusal, Span, Stage};
 
 use super::awaited::AwaitedLinks;
 use super::permits::{Excuse, Health, LinkStatus, Permits};
-use super::reporting::Clocks;
+use super::reporting::{Clocks, Timing};
 use super::staleness::Limits;
 
 /// How long after an outage liquidation waits for top-ups, and a lapse for prices. It is cut to a
@@ -44,8 +44,7 @@ pub(crate) struct Links {
     links: Vec<Link>,
     /// What is left of the wait that follows an outage.
     outage_wait: Span,
-    /// Whether an outage's length may rest on a lie that the other reporters are about to correct.
-    awaits_clocks: bool,
+    timing: Timing,
     awaited: AwaitedLinks,
     #[borsh(skip)]
     permits: Permits,
@@ -80,7 +79,7 @@ impl Links {
             leads: [protocol.backing_window(), protocol.window(), 0],
             links: vec![Link::default(); collateral_ledgers],
             outage_wait: Span(0),
-            awaits_clocks: false,
+            timing: Timing::Settled,
             awaited: AwaitedLinks::default(),
             permits: Permits::default(),
         };
@@ -102,7 +101,7 @@ impl Links {
         clocks: &Clocks,
     ) {
         let (was_down, wait) = (was_held || self.is_jump(elapsed), self.full_outage_wait());
-        self.awaits_clocks = clocks.is_newly_timed(wait);
+        self.timing = clocks.timing(wait);
         for peer in &context.peers {
             let bound = peer.bound;
             let times = (self.protocol.stale_after, self.way_back(peer.ledger));
@@ -180,6 +179,7 @@ impl Links {
         }
         let awaited_link = self.awaited.first();
         let (are_known, in_grace) = (awaited_link.is_none(), self.in_grace());
+        let clocks_agree = self.timing != Timing::Disputed;
         self.permits = Permits {
             // Makers cannot fill until their links are heard, and the bounds may yet go back.
             close_by_force: are_known,
@@ -187,8 +187,9 @@ impl Links {
             act_on_lapses: !(in_grace && self.follows_outage()),
             liquidate_early: self.awaited.top_ups == Span(0),
             cancel_any_maker: are_known && !self.links.iter().any(|it| it.status.is_briefly_stale),
-            release: are_known,
-            rely_on_links: are_known,
+            move_money: clocks_agree,
+            release: are_known && clocks_agree,
+            rely_on_links: are_known && clocks_agree,
             // A debt or a loss may yet be made good by what waits on a link.
             settle: !in_grace,
             seize_unpriced: !self.follows_outage(),
@@ -200,7 +201,7 @@ impl Links {
         let Link { bound, grace, .. } = *self.link(ledger);
         // If it had answered since the outage before, even a short one starts its time again.
         let may_yet_answer = self.follows_outage() || self.awaited.has_time_to_answer(ledger);
-        let may_be_mistimed = self.awaits_clocks && bound.upper.is_some_and(Height::is_unmeasured);
+        let may_be_mistimed = self.timing != Timing::Settled && self.is_unmeasured(ledger);
         let health = match bound.fresh {
             true => Health::Fresh,
             false if self.awaited.contains(ledger) => Health::Awaited,
@@ -241,7 +242,12 @@ impl Links {
 
     /// Whether some link has yet to answer since an outage that no steady clock measured.
     pub fn any_unmeasured(&self) -> bool {
-        self.links.iter().any(|it| it.bound.upper.is_some_and(Height::is_unmeasured))
+        self.ledgers().any(|ledger| self.is_unmeasured(ledger))
+    }
+
+    /// Whether this one has, so that only wall clocks say that its liens have not expired.
+    pub fn is_unmeasured(&self, ledger: LedgerId) -> bool {
+        self.bound(ledger).upper.is_some_and(Height::is_unmeasured)
     }
 
     /// A sick leader, on either ledger, leaves a link stale for under twice `stale_after`.

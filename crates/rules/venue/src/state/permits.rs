@@ -16,6 +16,9 @@ pub(crate) struct Permits {
     pub liquidate_early: bool,
     /// Cancelling any maker that cannot fill. Otherwise those that lack only a link are spared.
     pub cancel_any_maker: bool,
+    /// Traders' own fills, releases and payments. While the reporters disagree on an outage's length,
+    /// any lien or dead-man's switch may have run out.
+    pub move_money: bool,
     /// Releases that were asked for on a collateral ledger.
     pub release: bool,
     /// Stops, the fund's unwinding, repayments and calls, which would take an awaited link for lost.

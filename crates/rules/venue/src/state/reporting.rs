@@ -76,8 +76,18 @@ pub(crate) struct Clocks {
     /// The least lead that each reporter's last report showed.
     leads: Sorted<Key, i128>,
     outage: Option<Outage>,
-    /// For how long the venue has run with a timed outage and some link that has yet to answer.
+    /// For how long the venue has run with a majority heard and some link that has yet to answer.
     timed_for: Span,
+}
+
+/// Whether the reporters may be about to change an outage's length. Version 4 stores only the first two variants.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Timing {
+    Settled,
+    /// A majority has timed it only moments ago.
+    New,
+    /// Those who have been heard disagree, so it has no length yet.
+    Disputed,
 }
 
 /// An outage that no steady clock measured, until its length no longer matters.
@@ -88,8 +98,29 @@ struct Outage {
     leads_before: Sorted<Key, i128>,
     /// For each reporter that has been heard since: the most that its clock has gained, if it can tell.
     gains: Sorted<Key, Option<Span>>,
-    /// The time that the stamps missed, once a majority has been heard.
-    uncounted: Option<Span>,
+    length: Length,
+}
+
+/// What is known of the time that the stamps missed. Version 4 stores only the first two variants.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+enum Length {
+    /// No majority has been heard.
+    Unknown,
+    Timed(Span),
+    /// Those who have been heard disagree, and the others have this much running time left.
+    Disputed {
+        left: Span,
+    },
+}
+
+impl Length {
+    fn uncounted(self) -> Option<Span> {
+        if let Self::Timed(uncounted) = self { Some(uncounted) } else { None }
+    }
+
+    fn is_disputed(self) -> bool {
+        matches!(self, Self::Disputed { left: Span(1..) })
+    }
 }
 
 fn majority(reporters: &[Key]) -> usize {
@@ -104,39 +135,50 @@ impl Clocks {
 
     /// The time that the stamps missed in the last outage, by the reports so far.
     pub fn uncounted(&self) -> Span {
-        self.outage.as_ref().and_then(|it| it.uncounted).unwrap_or_default()
+        self.outage.as_ref().and_then(|it| it.length.uncounted()).unwrap_or_default()
     }
 
-    /// Whether the other reporters have had less than `wait` to correct a liar in the first majority.
-    pub fn is_newly_timed(&self, wait: Span) -> bool {
-        self.is_timed() && self.timed_for < wait
+    /// An outage's timing is new for `wait` after a majority is first heard.
+    pub fn timing(&self, wait: Span) -> Timing {
+        match self.length() {
+            length if length.is_disputed() => Timing::Disputed,
+            Length::Timed(_) if self.timed_for < wait => Timing::New,
+            _ => Timing::Settled,
+        }
     }
 
-    fn is_timed(&self) -> bool {
-        self.outage.as_ref().is_some_and(|it| it.uncounted.is_some())
+    fn length(&self) -> Length {
+        self.outage.as_ref().map_or(Length::Unknown, |it| it.length)
     }
 
     /// The venue `ran` for so long since its last block. `is_any_link_in_doubt` says whether some
     /// link has yet to answer since the last outage.
     pub fn begin_block(&mut self, ran: Span, downtime: Downtime, is_any_link_in_doubt: bool) {
+        if let Some(Outage { length: Length::Disputed { left }, .. }) = &mut self.outage {
+            left.0 = left.0.saturating_sub(ran.0);
+        }
         if !is_any_link_in_doubt {
-            self.outage.take_if(|it| it.uncounted.is_some());
+            self.outage.take_if(|it| it.length.uncounted().is_some());
             self.timed_for = Span(0);
-        } else if self.is_timed() {
+        } else if !matches!(self.length(), Length::Unknown) {
             self.timed_for.0 += ran.0;
         }
         if downtime == Downtime::Measured {
             return;
         }
         // An outage that nobody has timed yet becomes part of this one.
-        let earlier =
-            self.outage.take().filter(|it| it.uncounted.is_none() && is_any_link_in_doubt);
+        let earlier = self.outage.take().filter(|it| match it.length {
+            Length::Unknown => is_any_link_in_doubt,
+            Length::Timed(_) => false,
+            Length::Disputed { .. } => true,
+        });
+        let length = earlier.as_ref().map_or(Length::Unknown, |it| it.length);
         let went_back = earlier.as_ref().is_some_and(|it| it.went_back);
         self.outage = Some(Outage {
             went_back: went_back || downtime == Downtime::Unknown,
             leads_before: earlier.map_or_else(|| self.leads.clone(), |it| it.leads_before),
             gains: Sorted::default(),
-            uncounted: None,
+            length,
         });
     }
 
@@ -159,19 +201,35 @@ impl Clocks {
     }
 
     /// Takes the least gain that a majority does not exceed. One of them is honest, so it is enough.
-    pub fn time_outage(&mut self, reporters: &[Key]) {
+    ///
+    /// It may be too much if only a minority shows it. The others then have `patience` to settle that.
+    /// After it the longer time is taken, since no credit may outlive its lien.
+    pub fn time_outage(&mut self, reporters: &[Key], patience: Option<Span>) {
         let Some(outage) = &mut self.outage else { return };
         let heard = Vec::from_iter(reporters.iter().filter_map(|it| outage.gains.get(it).copied()));
         if heard.len() < majority(reporters) {
             return;
         }
-        let mut gains = Vec::from_iter(heard.into_iter().flatten());
+        let mut gains = Vec::from_iter(heard.iter().copied().flatten());
         gains.sort_unstable();
-        outage.uncounted = Some(match gains.get(majority(reporters) - 1) {
+        let timed = outage.length.uncounted();
+        let most = match gains.get(majority(reporters) - 1) {
             Some(gain) => *gain,
             // Prices count again, so there must be an answer although too few clocks can tell.
-            None if outage.went_back && outage.uncounted.is_none() => LIEN_LIFE_MAX,
-            None => outage.uncounted.max(gains.pop()).unwrap_or_default(),
-        });
+            None if outage.went_back && timed.is_none() => LIEN_LIFE_MAX,
+            None => timed.max(gains.last().copied()).unwrap_or_default(),
+        };
+        // More than a minority has gained this much, so an honest clock has.
+        let minority = reporters.len() - majority(reporters);
+        let vouched = gains.iter().rev().nth(minority).copied().unwrap_or_default();
+        // Honest gains differ by the ages of their reports.
+        let disputed = patience.filter(|it| most.0 > vouched.0 + it.0.max(TOLERANCE as u64));
+        outage.length = match (disputed, outage.length) {
+            (Some(_), Length::Timed(timed)) => Length::Timed(timed.clamp(vouched, most)),
+            _ if heard.len() == reporters.len() => Length::Timed(most),
+            (Some(left), Length::Unknown) => Length::Disputed { left },
+            (Some(_), length) if length.is_disputed() => length,
+            _ => Length::Timed(most),
+        };
     }
 }

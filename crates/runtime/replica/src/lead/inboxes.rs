@@ -8,7 +8,8 @@ use std::collections::VecDeque;
 
 use link::{CheckedProof, LightClient, Link};
 use wire::{
-    BlockInfo, Cursor, LedgerId, Proof, Protocol, RUN_MESSAGES_MIN, Refusal, Stamp, URGENT_LANE,
+    BlockInfo, Cursor, Downtime, LedgerId, Proof, ProofFault, Protocol, RUN_MESSAGES_MIN, Refusal,
+    Stamp, URGENT_LANE,
 };
 
 use super::governor::Class;
@@ -34,6 +35,9 @@ pub struct Inboxes {
     inboxes: Vec<Inbox>,
     /// Whether the backlogs' last turn went by age.
     went_by_age: bool,
+    /// Whether the term follows an outage that no steady clock measured, and its first block has yet
+    /// to run. Only that block tells the venue's links which locks must wait for an echo.
+    awaits_first_block: bool,
 }
 
 struct Inbox {
@@ -68,8 +72,12 @@ pub struct Waiting {
 }
 
 impl Inboxes {
-    pub fn new(links: &[Link]) -> Self {
-        Self { inboxes: links.iter().map(Inbox::new).collect(), went_by_age: false }
+    pub fn new(links: &[Link], downtime: Downtime) -> Self {
+        Self {
+            inboxes: links.iter().map(Inbox::new).collect(),
+            went_by_age: false,
+            awaits_first_block: downtime != Downtime::Measured,
+        }
     }
 
     /// Where a relay should resume.
@@ -80,12 +88,16 @@ impl Inboxes {
     /// The costly part of checking `proof`, for any thread to run, unless it brings nothing new.
     pub fn check_for(
         &mut self,
-        head: &Head,
+        links: &[Link],
         proof: Proof,
     ) -> Result<Option<impl FnOnce() -> CheckedProof + use<>>, Refusal> {
+        let is_early = self.awaits_first_block && !proof.run.messages.is_empty();
         let inbox = self.of(proof.certificate.checkpoint.source)?;
-        if !link_of(&head.links, inbox.source).wants(&inbox.proposed, &proof)? {
+        if !link_of(links, inbox.source).wants(&inbox.proposed, &proof)? {
             return Ok(None);
+        }
+        if is_early && inbox.source != LedgerId::VENUE {
+            return Err(ProofFault::Backlogged.into());
         }
         if inbox.lane_of(&proof).bytes > LANE_WAITING_BYTES_MAX {
             return Err(Refusal::Overloaded);
@@ -159,6 +171,7 @@ impl Inboxes {
     /// Follows `links` as they are after the term's block number `block`. A freeze or a repair
     /// makes proposed proofs come to nothing, so a link with none outstanding starts afresh.
     pub fn executed(&mut self, block: u64, links: &[Link]) {
+        self.awaits_first_block = false;
         self.inboxes.extend(links.iter().skip(self.inboxes.len()).map(Inbox::new));
         for inbox in &mut self.inboxes {
             let link = link_of(links, inbox.source);
@@ -292,7 +305,7 @@ fn three_links() -> (Inboxes, [Proof; 3]) {
         source.say(LedgerId::VENUE, vec![wire::Message::CountSeizures; RUN_MESSAGES_MIN]);
         source.proofs_for(&venue, URGENT_LANE).remove(0)
     });
-    (Inboxes::new(&sources.map(|it| venue.link(it).clone())), runs)
+    (Inboxes::new(&sources.map(|it| venue.link(it).clone()), Downtime::Measured), runs)
 }
 
 #[test]
@@ -322,4 +335,20 @@ fn the_oldest_backlog_gets_every_second_turn_and_all_share_the_rest() {
         taken.proof.proof().certificate.checkpoint.source.0
     });
     assert_eq!(sources, [2, 1, 2, 2, 2, 3, 2, 1, 2, 2, 2, 3]);
+}
+
+#[test]
+fn after_a_power_cut_the_venue_admits_no_message_until_its_first_block_has_run() {
+    use fixtures::{Puppet, Solo};
+    let (_, [proof, ..]) = three_links();
+    let venue = Solo::<Puppet>::found(&fixtures::deployment(3), LedgerId::VENUE);
+    let links = [venue.link(LedgerId(1)).clone()];
+    let offer = |it: &mut Inboxes| it.check_for(&links, proof.clone()).map(|it| it.is_some());
+    assert_eq!(offer(&mut Inboxes::new(&links, Downtime::Measured)), Ok(true));
+    for downtime in [Downtime::Estimated, Downtime::Unknown] {
+        let mut inboxes = Inboxes::new(&links, downtime);
+        assert_eq!(offer(&mut inboxes), Err(ProofFault::Backlogged.into()));
+        inboxes.executed(1, &links);
+        assert_eq!(offer(&mut inboxes), Ok(true));
+    }
 }

@@ -89,7 +89,7 @@ impl ProofChecks {
             let began = node.now();
             let is_in_place = proof.run.messages.len() <= IN_PLACE_MESSAGES_MAX
                 && self.in_place_paid_at <= began + IN_PLACE_SPAN;
-            match inboxes.check_for(head, proof) {
+            match inboxes.check_for(&head.links, proof) {
                 Ok(Some(check)) if is_in_place => {
                     Checked { proof: check(), began }.admit(call, node, head, inboxes);
                     self.in_place_paid_at =

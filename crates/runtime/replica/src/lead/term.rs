@@ -95,7 +95,7 @@ impl Term {
             awaited: fresh.map(|link| link.peer()).collect(),
             hold_until: node.now() + node.protocol().stale_after.0 / 4,
             intake,
-            inboxes: Inboxes::new(&head.links),
+            inboxes: Inboxes::new(&head.links, pacing.clock.downtime),
             handovers: vec![],
             flights: VecDeque::new(),
             committed: 0,
