@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use client::{Client, Ledger};
 use ledger::{TotalsByOwner, count_between};
@@ -13,6 +13,9 @@ use crate::{Card, Error, Result, files};
 
 /// How long a ledger has to say which keys are retired or how its links stand.
 const KEYS_WAIT: Duration = Duration::from_secs(3);
+/// How long a venue that has just started has to hear its reporters. No report lasts longer by default.
+const PRICE_WAIT: Duration = Duration::from_secs(10);
+const PRICE_POLL: Duration = Duration::from_millis(100);
 /// A repair of another link may rotate this one before the venue runs its half. That must not use up
 /// this repair's epoch, or the peer would take the old lanes for the new.
 const EPOCHS_AHEAD: u32 = 100;
@@ -196,12 +199,13 @@ pub fn read_half(path: &Path, ledger: &Ledger, view: &LedgerView) -> Result<Repa
 /// prices. It is too high by any results and payouts in flight, which a repair only sends again, and
 /// may be when a supply cap is nearly full.
 ///
-/// It is [`Error::Invalid`] if the venue has no price for units that differ, as after a restore from
-/// before their listing. The venue would refuse the statement.
+/// It is [`Error::Invalid`] if the venue has no sure price for units that differ, as after a restore
+/// that no report has followed. The venue would refuse the statement.
 pub async fn cash_at_stake([venue, home]: &[End; 2]) -> Result<Usd> {
     let differences = venue.totals().await?.differences(&home.totals().await?);
     let (listings, risk) = (venue.ledger.listings().await?.value, venue.ledger.risk().await?.value);
     let supplies = home.ledger.supply().await?.value;
+    let ignores_caps = runs(&venue.ledger, Change::RepairKeepsValues).await?;
     let listed = listings.assets.iter().filter(|it| it.asset.ledger == home.ledger.id());
     // Either ledger may have forgotten an asset that the other knows.
     let assets = supplies.iter().map(|it| &it.asset).chain(listed.clone().map(|it| &it.asset));
@@ -230,18 +234,49 @@ pub async fn cash_at_stake([venue, home]: &[End; 2]) -> Result<Usd> {
             it.supply_cap > Amount::ZERO || listed.is_some_and(|it| it.price.is_some())
         }) {
             let unexplained = held.map_or(0, |it| it.pool.wide()) - booked.pool.wide() - owed;
-            // The fund is charged for what finds no room, once seizures that never ran are claims again.
-            units += unexplained.abs().max(owed + unseized - booked.room.wide());
+            // Before version 5, the fund is charged for what finds no room, once seizures that never
+            // ran are claims again.
+            let no_room = if ignores_caps { 0 } else { owed + unseized - booked.room.wide() };
+            units += unexplained.abs().max(no_room);
         }
-        let price = listed.and_then(|it| it.price);
-        let cause = format_args!(
-            "the venue has no price for {name}, so it cannot value the lost seizures and payouts; \
-             list it, suspend any link that keeps the venue paused, and report its price"
-        );
-        Refusal::unless(price.is_some() || units == 0, cause)?;
-        cash = cash.saturating_add(units.saturating_mul(price.unwrap_or_default().wide()) / MICRO);
+        if units > 0 {
+            let price = repair_price(&venue.ledger, name, listed).await?;
+            cash = cash.saturating_add(units.saturating_mul(price.wide()) / MICRO);
+        }
     }
     Ok(Usd(cash))
+}
+
+/// The price at which a repair would value an asset.
+async fn repair_price(venue: &Ledger, name: &str, listed: Option<&ListedAsset>) -> Result<Price> {
+    let unvalued = "so it cannot value the lost seizures and payouts";
+    let Some(id) = listed.filter(|it| it.price.is_some()).map(|it| it.asset.id) else {
+        return Err(Error::invalid(format!(
+            "the venue has no price for {name}, {unvalued}; list it, suspend any link that keeps \
+             the venue paused, and report its price"
+        )));
+    };
+    let is_exact = runs(venue, Change::RepairKeepsValues).await?;
+    let deadline = Instant::now() + PRICE_WAIT;
+    loop {
+        let price = if is_exact {
+            venue.repair_prices().await?.value.iter().find(|it| it.asset == id).map(|it| it.price)
+        } else {
+            // Earlier versions would apply the statement at a backup's price, or a suspect one.
+            let assets = venue.listings().await?.value.assets;
+            assets.get(id.index()).filter(|it| it.doubt.is_none()).and_then(|it| it.price)
+        };
+        match price {
+            Some(price) => return Ok(price),
+            None if Instant::now() >= deadline => break,
+            None => tokio::time::sleep(PRICE_POLL).await,
+        }
+    }
+    let first = if is_exact { "" } else { "activate the newest version of the rules, " };
+    Err(Error::invalid(format!(
+        "the venue's price for {name} is suspect, or only its backup's, {unvalued}; {first}start \
+         its reporters, and propose `confirm-price` if it has moved far"
+    )))
 }
 
 /// The last statement of `ledger` that `venue` received, with all its differences.
@@ -254,4 +289,25 @@ pub async fn last_statement(venue: &Ledger, ledger: LedgerId) -> Result<Statemen
         whole.differences.extend(page.differences);
     }
     Ok(whole)
+}
+
+/// All the shortfalls that await the operators of `venue`.
+pub async fn shortfalls(venue: &Ledger) -> Result<ShortfallPage> {
+    let mut all = ShortfallPage::default();
+    let mut has_more = runs(venue, Change::RepairNamesLosses).await?;
+    while has_more {
+        let page = venue.shortfalls(all.shortfalls.last().map(|it| it.account)).await?.value;
+        (has_more, all.unrepaired) = (page.shortfalls.len() == PAGE_MAX, page.unrepaired);
+        all.shortfalls.extend(page.shortfalls);
+    }
+    Ok(all)
+}
+
+async fn runs(ledger: &Ledger, change: Change) -> Result<bool> {
+    match ledger.versions().await {
+        Ok(versions) => Ok(versions.value.active >= change.since().number()),
+        // Release 0.2.0 does not know the query.
+        Err(error) if error.code() == "malformed" => Ok(false),
+        Err(error) => Err(error.into()),
+    }
 }
