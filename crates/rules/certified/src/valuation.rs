@@ -131,7 +131,10 @@ impl<'a> Valuation<'a> {
         let mut credited = BTreeMap::<AssetId, i128>::new();
         for claim in records[CLAIMS].iter().flat_map(Record::claims) {
             let claim @ records::Claim { lien, asset, amount, expiry } = claim?;
-            let units = if self.gives_credit(&claim) { amount } else { Amount::ZERO }.wide();
+            // As in the venue's own answers, no credit is shown on the word of wall clocks.
+            let is_unmeasured = self.upper(lien.ledger).is_some_and(Height::is_unmeasured);
+            let is_shown = self.gives_credit(&claim) && !is_unmeasured;
+            let units = if is_shown { amount } else { Amount::ZERO }.wide();
             let (listed, stage) = (self.asset(asset)?, self.stage(&claim));
             let credit = listed.worth(units, listed.haircut)?;
             claims.push(wire::Claim { lien, asset, amount, expiry, stage, credit });

@@ -44,6 +44,11 @@ class Valuation:
     def credited(self, claim: Claim) -> int:
         return claim.amount if self.stage(claim) in ("backing", "expiring") else 0
 
+    def _shown(self, claim: Claim) -> int:
+        """As in the venue's own answers, no credit is shown on the word of wall clocks."""
+        is_measured = self._uppers.get(claim.ledger) == self.estimate(claim.ledger)
+        return self.credited(claim) if is_measured else 0
+
     def _positions(self, account: Record) -> Iterator[tuple[int, int, int, int, int]]:
         """Each one's market, size, cost, unrealised result and funding."""
         for id, size, cost, funded_to in account.rows(4, skip=1):
@@ -65,7 +70,7 @@ class Valuation:
             market = self.venue.markets[id]
             maintenance -= -abs(size) * market.mark // 10**6 * market.maintenance_margin // 10**6
         for claim in claims:
-            units[claim.asset] += self.credited(claim)
+            units[claim.asset] += self._shown(claim)
         credit, balance = (
             sum(map(self._credit, units, units.values())),
             sum(map(self.balance, accounts)),
@@ -110,5 +115,5 @@ class Valuation:
             amount=decimal(claim.amount),
             expiry=claim.expiry,
             stage=self.stage(claim),
-            credit=decimal(self._credit(claim.asset, self.credited(claim))),
+            credit=decimal(self._credit(claim.asset, self._shown(claim))),
         )

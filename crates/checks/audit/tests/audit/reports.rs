@@ -1,6 +1,9 @@
 //! Reports that a venue should not have taken, and time that it should have counted.
 
 use fixtures::key;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 use tidewater_audit::Check;
 use wire::*;
 
@@ -88,4 +91,55 @@ fn each_version_is_audited_by_its_own_rules_across_the_activation() {
     }
     let report = world.tape.audit();
     assert!(report.is_clean(), "{report}");
+}
+
+/// One pace, and a report from each reporter whose clock has a lead, in seconds.
+fn hear(world: &mut World, leads: [Option<i64>; 3]) {
+    world.pass(1);
+    let Action::Report { markets, assets } = world.report() else { unreachable!() };
+    let echo = world.venue.now.echo();
+    let reports = leads.into_iter().enumerate().filter_map(|(seat, lead)| {
+        let clock = Stamp(echo.stamp.0.saturating_add_signed(lead? * 1_000_000));
+        let report =
+            Action::TimedReport { markets: markets.clone(), assets: assets.clone(), echo, clock };
+        Some(world.sign(VENUE, &key("reporter", VENUE, seat), report))
+    });
+    let reports = reports.collect();
+    world.commit_at_venue(vec![], reports);
+}
+
+#[test]
+fn a_bound_that_follows_one_reporters_clock_is_found_from_version_5() {
+    let mut world = World::found_with(Version::V4, |_| {});
+    (world.reporting, world.relayed[0]) = (false, (false, false));
+    world.power_cut(Downtime::Estimated, Span(0));
+    hear(&mut world, [Some(0), Some(1_000), None]);
+    assert!(world.tape.audit().is_clean());
+    world.tape.of(VENUE).next_back().unwrap().block.version = Version::V5;
+    let report = world.tape.audit();
+    assert!(report.to_string().contains("only a minority of the reporters"), "{report}");
+}
+
+#[test]
+fn one_wrong_clock_and_silent_reporters_never_leave_a_bound_that_the_audit_rejects() {
+    for seed in 0..40 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let version = if seed % 4 == 0 { Version::V4 } else { Version::V5 };
+        let (mut world, mut missed) = (World::found_with(version, |_| {}), 0);
+        world.reporting = false;
+        for _ in 0..12 {
+            if rng.random_bool(0.4) {
+                let seconds = *[0, 1, 100].choose(rng).unwrap();
+                let downtime = *[Downtime::Estimated, Downtime::Unknown].choose(rng).unwrap();
+                world.power_cut(downtime, Span::seconds(seconds));
+                missed += seconds as i64;
+            }
+            world.relayed[0] = (true, rng.random_bool(0.2));
+            let error = *[-1_000, -3, 0, 1, 1_000].choose(rng).unwrap();
+            let leads = [error, 0, 0].map(|it| rng.random_bool(0.7).then_some(missed + it));
+            (0..rng.random_range(1..12)).for_each(|_| hear(&mut world, leads));
+        }
+        let report = world.tape.audit();
+        assert!(report.is_clean(), "seed {seed}: {report}");
+    }
 }

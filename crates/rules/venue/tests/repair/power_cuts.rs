@@ -18,16 +18,17 @@ fn wait(world: &mut World, seconds: u64) {
     (0..seconds).for_each(|_| world.pass(Span::seconds(1)));
 }
 
-/// Whether Ann has any credit, and how many positions she has.
-fn credit_and_positions(world: &World) -> (bool, usize) {
+/// Whether Ann has a claim that has yet to lapse, and how many positions she has.
+pub fn claim_and_positions(world: &World) -> (bool, usize) {
     let account = world.account(ANN);
-    (account.margin.credit > usd(0), account.positions.len())
+    let is_live = |it: &Claim| matches!(it.stage, Stage::Backing | Stage::Expiring);
+    (account.claims.iter().any(is_live), account.positions.len())
 }
 
 fn trading() -> World {
     let mut world = World::new();
     world.ann_buys(100);
-    assert_eq!(credit_and_positions(&world), (true, 1));
+    assert_eq!(claim_and_positions(&world), (true, 1));
     world
 }
 
@@ -36,10 +37,10 @@ fn a_link_that_is_back_within_half_a_window_of_a_power_cut_finds_its_claims_whol
     let mut world = trading();
     start_again(&mut world, Span::seconds(3));
     wait(&mut world, 899);
-    assert_eq!(credit_and_positions(&world), (true, 1));
+    assert_eq!(claim_and_positions(&world), (true, 1));
     world.relay();
     wait(&mut world, 1_000);
-    assert_eq!(credit_and_positions(&world), (true, 1));
+    assert_eq!(claim_and_positions(&world), (true, 1));
 }
 
 #[test]
@@ -47,7 +48,9 @@ fn a_claim_is_warned_of_half_a_window_before_it_lapses_after_a_power_cut() {
     let mut world = trading();
     start_again(&mut world, Span::seconds(3));
     let is_warning = |event: &Event| match event {
-        Event::Claim { claim, .. } => (claim.lien, claim.stage) == (ANNS, Stage::Expiring),
+        Event::Claim { claim, .. } => {
+            (claim.lien, claim.stage, claim.credit) == (ANNS, Stage::Expiring, usd(0))
+        }
         _ => false,
     };
     assert!(world.events.iter().any(is_warning));
@@ -63,9 +66,9 @@ fn a_lien_that_may_have_expired_by_the_wall_clocks_too_is_excused_for_only_30_s(
     world.venue.wait(DAY);
     start_again(&mut world, DAY);
     wait(&mut world, 29);
-    assert_eq!(credit_and_positions(&world), (false, 1));
+    assert_eq!(claim_and_positions(&world), (false, 1));
     wait(&mut world, 2);
-    assert_eq!(credit_and_positions(&world), (false, 0));
+    assert_eq!(claim_and_positions(&world), (false, 0));
 }
 
 #[test]
@@ -75,7 +78,7 @@ fn an_echo_can_end_one_claims_warning_as_it_makes_another_overdue() {
     world.relay();
     start_again(&mut world, Span::hours(3));
     world.relay();
-    assert_eq!(credit_and_positions(&world), (true, 1));
+    assert_eq!(claim_and_positions(&world), (true, 1));
     world.assert_sound();
 }
 
@@ -89,7 +92,7 @@ fn a_restored_venue_keeps_its_claims_until_the_repair_however_long_that_takes() 
     assert_eq!(world.account(ANN).claims[0].stage, Stage::Expiring);
     world.repair(0);
     wait(&mut world, 1_000);
-    assert_eq!(credit_and_positions(&world), (true, 1));
+    assert_eq!(claim_and_positions(&world), (true, 1));
 }
 
 #[test]
@@ -101,9 +104,9 @@ fn a_link_that_is_suspended_instead_has_half_a_window_after_the_hold() {
     wait(&mut world, 1_000);
     world.operate_venue(Operation::SuspendLink { peer: HOME }).unwrap();
     wait(&mut world, 899);
-    assert_eq!(credit_and_positions(&world), (true, 1));
+    assert_eq!(claim_and_positions(&world), (true, 1));
     wait(&mut world, 2);
-    assert_eq!(credit_and_positions(&world), (false, 0));
+    assert_eq!(claim_and_positions(&world), (false, 0));
 }
 
 #[test]
@@ -125,5 +128,5 @@ fn a_power_cut_late_in_an_earlier_grace_still_leaves_half_a_window() {
     wait(&mut world, 890);
     start_again(&mut world, Span::seconds(3));
     wait(&mut world, 899);
-    assert_eq!(credit_and_positions(&world), (true, 1));
+    assert_eq!(claim_and_positions(&world), (true, 1));
 }

@@ -23,7 +23,11 @@ impl Scene {
     }
 
     fn having_heard(leads: [Option<i64>; 3]) -> Self {
-        let mut scene = Self { world: World::new(), leads };
+        Self::of(World::new(), leads)
+    }
+
+    fn of(world: World, leads: [Option<i64>; 3]) -> Self {
+        let mut scene = Self { world, leads };
         scene.world.ann_buys(100);
         scene.appoint(0..3);
         scene.wait(1);
@@ -37,7 +41,8 @@ impl Scene {
     }
 
     fn report(&mut self, seat: usize, lead: i64) -> Signed {
-        let markets = vec![MarketPrice { market: MarketId(0), price: Price::whole(100) }];
+        let markets =
+            vec![MarketPrice { market: MarketId(0), price: Price::whole(self.world.mark) }];
         let assets = vec![AssetPrice { asset: SALT, price: Price::whole(1) }];
         let venue = &mut self.world.venue;
         let clock = Stamp(venue.now.stamp.0.saturating_add_signed(lead.saturating_mul(1_000_000)));
@@ -69,11 +74,44 @@ impl Scene {
         self.leads = self.leads.map(|lead| Some(lead? + missed));
     }
 
-    /// Whether Ann has any credit after `seconds`, and how many positions she has.
+    /// Whether Ann's claim has yet to lapse after `seconds`, and how many positions she has.
     fn after(&mut self, seconds: u64) -> (bool, usize) {
         self.wait(seconds);
-        let account = self.world.account(ANN);
-        (account.margin.credit > usd(0), account.positions.len())
+        crate::power_cuts::claim_and_positions(&self.world)
+    }
+
+    /// In Ann's margin, her equity and her claims, and in the venue's total.
+    fn shown_credit(&self) -> [Usd; 4] {
+        let Account { margin, claims, .. } = self.world.account(ANN);
+        let of_claims = claims.iter().map(|it| it.credit).sum();
+        [
+            margin.credit,
+            margin.equity - margin.balance,
+            of_claims,
+            self.world.risk().assets[0].credit,
+        ]
+    }
+
+    /// Ann bids under a dead-man's switch of two hours.
+    fn rest_under_a_switch(&mut self) {
+        self.world.order(ANN, Side::Buy, 1, 99).unwrap();
+        let switch = Action::DeadMansSwitch { account: None, after: Some(Span::hours(2)) };
+        self.world.at_venue(ANN, switch).unwrap();
+    }
+
+    /// He sells into that bid, in a block that has no report.
+    fn bob_sells(&mut self) -> Result<(), Refusal> {
+        let kind = OrderKind::Limit { price: Price::whole(99) };
+        let order = NewOrder::new(MarketId(0), Side::Sell, Size::whole(1), kind);
+        let sale =
+            Action::Trade { account: None, instructions: vec![Instruction::Place { order }] };
+        let Done::Traded { mut results } = self.world.venue.run(&secret(BOB), sale)? else {
+            unreachable!()
+        };
+        match results.remove(0) {
+            InstructionResult::Refused { refusal } => Err(refusal),
+            _ => Ok(()),
+        }
     }
 
     /// How many heights the estimate is above the real height. It allows 36 an hour for drift, and 10 an
@@ -159,20 +197,22 @@ fn an_outage_no_longer_counts_once_the_link_has_answered() {
 
 #[test]
 fn one_reporter_cannot_hide_an_outage() {
-    for third in [None, Some(LONG)] {
-        let mut scene = Scene::new();
-        scene.power_cut(Estimated, LONG);
-        scene.leads = [Some(0), Some(LONG), third];
-        assert_eq!(scene.after(1), LAPSED);
-        scene.leads[0] = Some(i64::MIN);
-        assert_eq!(scene.after(1), LAPSED);
+    for lie in [0, i64::MIN] {
+        for (third, at_first) in [(None, KEPT), (Some(LONG), LAPSED)] {
+            let mut scene = Scene::new();
+            scene.power_cut(Estimated, LONG);
+            scene.leads = [Some(lie), Some(LONG), third];
+            assert_eq!(scene.after(1), at_first);
+            assert_eq!(scene.shown_credit(), [usd(0); 4]);
+            assert_eq!(scene.after(30), (false, 0));
+        }
     }
 }
 
 #[test]
-fn one_reporter_invents_an_outage_only_until_the_others_are_heard() {
+fn under_version_4_one_reporter_invents_an_outage_until_the_others_are_heard() {
     for silence in [0, 40] {
-        let mut scene = Scene::new();
+        let mut scene = Scene::of(World::of_versions(Version::V4, Version::V4), [Some(0); 3]);
         scene.power_cut(Estimated, 0);
         scene.leads = [None; 3];
         scene.wait(silence);
@@ -181,6 +221,110 @@ fn one_reporter_invents_an_outage_only_until_the_others_are_heard() {
         scene.leads[2] = Some(0);
         assert_eq!(scene.after(60), KEPT);
     }
+}
+
+#[test]
+fn one_wrong_clock_lapses_no_claim_seizes_nothing_and_fires_no_switch() {
+    for (downtime, lie) in
+        [(Estimated, 4 * LONG), (Unknown, i64::MAX), (Estimated, i64::MIN), (Unknown, -HOUR)]
+    {
+        for silence in [0, 40] {
+            let mut scene = Scene::new();
+            scene.rest_under_a_switch();
+            scene.power_cut(downtime, 0);
+            let orders = scene.world.account(ANN).orders;
+            scene.leads = [None; 3];
+            scene.wait(silence);
+            (scene.leads, scene.world.mark) = ([Some(lie), Some(0), None], 99);
+            assert_eq!(scene.after(29), KEPT);
+            scene.leads[2] = Some(0);
+            assert_eq!(scene.after(60), KEPT);
+            assert_eq!((scene.world.risk().seizures, scene.world.account(ANN).orders), (0, orders));
+        }
+    }
+}
+
+#[test]
+fn one_clock_cannot_lengthen_an_outage_that_a_majority_has_timed() {
+    let mut scene = Scene::new();
+    scene.rest_under_a_switch();
+    scene.power_cut(Estimated, 0);
+    scene.leads[2] = None;
+    scene.wait(1);
+    scene.leads[0] = Some(LONG);
+    assert_eq!(scene.after(120), KEPT);
+    assert_eq!(scene.world.account(ANN).orders.len(), 1);
+}
+
+#[test]
+fn an_order_whose_switch_may_have_run_out_does_not_fill_while_the_clocks_disagree() {
+    for (missed, size) in [(0, 101), (3 * HOUR, 100)] {
+        let mut scene = Scene::new();
+        scene.rest_under_a_switch();
+        scene.power_cut(Estimated, missed);
+        scene.leads = [Some(0), Some(3 * HOUR), None];
+        scene.relay();
+        assert_eq!(code(scene.bob_sells()), "prices_stale");
+        scene.leads[2] = Some(missed);
+        scene.relay();
+        assert_eq!(code(scene.bob_sells()), "ok");
+        assert_eq!(scene.world.account(ANN).positions[0].size, Size::whole(size));
+    }
+}
+
+#[test]
+fn repeated_power_cuts_do_not_prolong_a_disagreement() {
+    let mut scene = Scene::new();
+    scene.power_cut(Estimated, LONG);
+    scene.leads = [Some(0), Some(LONG), None];
+    scene.wait(20);
+    scene.power_cut(Estimated, 0);
+    assert_eq!(scene.after(13), (false, 0));
+}
+
+/// A limit: the venue's blocks are those of `one_reporter_cannot_hide_an_outage`.
+#[test]
+#[should_panic = "a solvent trader was closed out"]
+fn a_wrong_clock_a_silent_reporter_and_a_dark_link_together_close_out_nobody() {
+    let mut scene = Scene::new();
+    scene.power_cut(Estimated, 0);
+    scene.leads = [Some(0), Some(LONG), None];
+    assert_eq!(scene.after(31), KEPT, "a solvent trader was closed out");
+}
+
+/// A limit: the venue's blocks are those of a power cut of three seconds with a late relay.
+#[test]
+#[should_panic = "a position outlived its lien"]
+fn no_position_outlives_its_lien_although_every_clock_lost_the_outage() {
+    let mut scene = Scene::new();
+    scene.power_cut(Estimated, LONG);
+    scene.leads = [Some(0); 3];
+    assert_eq!(scene.after(31).1, 0, "a position outlived its lien");
+}
+
+#[test]
+fn no_read_shows_credit_for_an_expired_lien_whatever_the_clocks_say() {
+    for leads in [[None; 3], [Some(0); 3]] {
+        let mut scene = Scene::new();
+        scene.power_cut(Estimated, LONG);
+        scene.leads = leads;
+        for seconds in [0, 1, 60] {
+            scene.wait(seconds);
+            assert_eq!(scene.shown_credit(), [usd(0); 4]);
+        }
+    }
+}
+
+#[test]
+fn a_sound_lien_shows_its_credit_again_once_its_link_answers() {
+    let mut scene = Scene::new();
+    let (credit, positions) = (scene.shown_credit(), scene.world.account(ANN).positions);
+    assert!(credit.iter().all(|it| *it > usd(0)));
+    scene.power_cut(Estimated, 0);
+    scene.wait(60);
+    assert_eq!(scene.world.account(ANN).positions, positions);
+    scene.relay();
+    assert_eq!(scene.shown_credit(), credit);
 }
 
 #[test]
@@ -220,7 +364,9 @@ fn an_outage_that_too_few_clocks_can_time_is_not_taken_for_short() {
         let mut scene = Scene::having_heard([Some(0), Some(0), None]);
         scene.power_cut(downtime, LONG);
         scene.leads = [None, Some(LONG), Some(LONG)];
-        assert_eq!(scene.after(1), LAPSED);
+        scene.wait(1);
+        assert_eq!(scene.shown_credit(), [usd(0); 4]);
+        assert_eq!(scene.after(30), (false, 0));
     }
 }
 
@@ -250,9 +396,7 @@ fn a_report_from_before_a_power_cut_gives_neither_a_price_nor_a_time() {
 fn a_dead_mans_switch_that_ran_out_in_time_that_the_clocks_lost_fires() {
     for (missed, orders) in [(HOUR, 1), (3 * HOUR, 0)] {
         let mut scene = Scene::new();
-        scene.world.order(ANN, Side::Buy, 1, 99).unwrap();
-        let switch = Action::DeadMansSwitch { account: None, after: Some(Span::hours(2)) };
-        scene.world.at_venue(ANN, switch).unwrap();
+        scene.rest_under_a_switch();
         scene.power_cut(Estimated, missed);
         scene.wait(1);
         assert_eq!(scene.world.account(ANN).orders.len(), orders);

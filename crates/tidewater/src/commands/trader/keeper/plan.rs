@@ -67,14 +67,16 @@ impl Situation<'_> {
     }
 
     /// What is on its way over a fresh link counts, so that it is not sent twice. Nothing arrives
-    /// soon over a stale one.
+    /// soon over a stale one. The credit that the venue does not show after its own power cut counts
+    /// too, since that still holds off liquidation.
     pub fn shortfall(&self, cover: Cover) -> Usd {
         let arriving = self.all.liens.iter().filter(|it| self.fresh.contains(&it.id.ledger));
-        let credits = arriving.filter_map(|it| {
-            let amount = it.in_flight?.locking;
-            Some(Usd(amount.wide() * self.credit_each(it.asset)? / MICRO))
-        });
-        cover.shortfall(self.margin.equity + credits.sum(), self.margin.maintenance)
+        let credits = arriving.filter_map(|it| self.credit(it.asset, it.in_flight?.locking));
+        let claims = self.all.liens.iter().filter_map(|it| it.claim);
+        let withheld = claims
+            .filter(|it| it.stage == Stage::Expiring && it.credit == Usd::ZERO)
+            .filter_map(|it| self.credit(it.asset, it.amount));
+        cover.shortfall(self.margin.equity + credits.chain(withheld).sum(), self.margin.maintenance)
     }
 
     /// The approvals to top up from: first the asset that costs least if it is seized.
@@ -111,6 +113,10 @@ impl Situation<'_> {
         self.all.free.iter().filter(|it| it.asset == asset).map(|it| it.free).sum()
     }
 
+    fn credit(&self, asset: AssetId, amount: Amount) -> Option<Usd> {
+        Some(Usd(amount.wide() * self.credit_each(asset)? / MICRO))
+    }
+
     /// The credit that a whole unit gives, in micro-dollars, if it gives any.
     fn credit_each(&self, asset: AssetId) -> Option<i128> {
         let ListedAsset { asset, price, .. } = self.assets.get(asset.index())?;
@@ -119,5 +125,45 @@ impl Situation<'_> {
 
     fn live(&self, asset: AssetId) -> impl Iterator<Item = &LienWhereabouts> {
         self.all.liens.iter().filter(move |it| it.asset == asset && it.lien.is_some())
+    }
+}
+
+#[test]
+fn credit_that_the_venue_withholds_after_a_power_cut_calls_for_no_top_up() {
+    let Deployment { assets, protocol, .. } = fixtures::deployment(1);
+    let terms = Asset { haircut: Rate::ZERO, ..assets[0].clone() };
+    let (id, asset, expiry) = (LienId { ledger: terms.ledger, serial: 1 }, terms.id, Height(9));
+    let assets =
+        [ListedAsset { asset: terms, price: Some(Price::whole(1)), fresh: true, doubt: None }];
+    for (stage, short) in [(Stage::Expiring, 0), (Stage::Lapsed, 300)] {
+        let claim =
+            Claim { lien: id, asset, amount: Amount::whole(500), expiry, stage, credit: Usd::ZERO };
+        let (lien, link_fresh, time_left, renew_within, in_flight) = Default::default();
+        let liens = vec![LienWhereabouts {
+            id,
+            asset,
+            expiry,
+            lien,
+            claim: Some(claim),
+            link_fresh,
+            time_left,
+            renew_within,
+            in_flight,
+        }];
+        let (margin, ledgers, free, payouts, keepers, totals) = Default::default();
+        let all = Whereabouts {
+            account: Key::FUND,
+            margin,
+            ledgers,
+            free,
+            liens,
+            payouts,
+            keepers,
+            totals,
+        };
+        let margin = Margin { maintenance: Usd::whole(100), ..Margin::default() };
+        let situation = Situation { all: &all, margin, assets: &assets, fresh: vec![], protocol };
+        let cover = Cover { below: Rate::whole(2), to: Rate::whole(3) };
+        assert_eq!(situation.shortfall(cover), Usd::whole(short));
     }
 }
