@@ -13,8 +13,7 @@ impl Shared {
     #[inline]
     pub(crate) fn require_running(&self) -> Result<(), Refusal> {
         match self.pause {
-            None if self.permits().move_money => Ok(()),
-            None => Err(Refusal::PricesStale),
+            None => Ok(()),
             Some(Pause::Sweep) => Err(Refusal::MarketBusy),
             Some(pause) => Err(Refusal::Paused { pause }),
         }

@@ -75,7 +75,7 @@ impl Venue {
             conversion_fee: asset.terms.conversion_fee,
             claimed: totals.claimed,
             credited: totals.credited,
-            credit: asset.credit(totals.credited),
+            credit: self.shared.shown_credit(asset, totals.credited),
             pool: totals.pool,
             in_flight: totals.in_flight,
             held: totals.pool + totals.in_flight - totals.own_units(),

@@ -86,15 +86,27 @@ impl Venue {
             (staged.account.exposure(&self.shared.listings), staged.last_standing());
         let engaged = staged.account.is_engaged();
         let backing = staged.backing(&self.treasury, holdings, exposure.net_cash(cash), engaged);
+        let withheld = self.withheld_credit(staged);
         Margin {
             cash,
             balance: standing.balance,
-            credit: standing.credit,
-            equity: standing.shown_equity(),
+            credit: standing.credit - withheld,
+            equity: standing.shown_equity() - withheld,
             maintenance: exposure.maintenance,
             initial: exposure.required(),
             free: backing.available() - exposure.required(),
         }
+    }
+
+    /// The part of an account's credit that reads leave out.
+    fn withheld_credit(&self, staged: &Staged) -> Usd {
+        let held = staged.account.holdings.iter().map(|it| (staged.asset(it), it.live()));
+        held.filter(|(asset, _)| self.shared.withholds_credit(asset.terms.ledger))
+            .map(|(asset, live)| match asset.pricing.in_doubt() {
+                true => asset.credit(live) - staged.added_after_fall(asset, live).1,
+                false => asset.credit(live),
+            })
+            .sum()
     }
 
     pub(crate) fn account_view(&self, key: &Key) -> wire::Account {
@@ -110,9 +122,10 @@ impl Venue {
     /// An account's view, but for the lists that may be long.
     pub(crate) fn account_summary(&self, id: AccountId) -> wire::Account {
         let account = &self.traders.accounts[id];
-        let (margin, holdings) =
-            self.account(id).with_staged(|it| (self.margin_view(&it), it.account.holdings.clone()));
-        let slack = margin.equity - margin.maintenance;
+        let (margin, withheld, holdings) = self.account(id).with_staged(|it| {
+            (self.margin_view(&it), self.withheld_credit(&it), it.account.holdings.clone())
+        });
+        let slack = margin.equity + withheld - margin.maintenance;
         let position = |position: Position| {
             let market = &self.shared.listings[position.market];
             position_view(&position, market, slack, self.credit_in_coin_of(market, &holdings))
@@ -262,7 +275,7 @@ impl Venue {
         AssetRisk {
             asset: asset.terms.id,
             claimed: totals.claimed,
-            credit: asset.credit(totals.credited),
+            credit: self.shared.shown_credit(asset, totals.credited),
             pool: totals.pool,
             seizures_in_flight: totals.in_flight,
             expiries: HORIZONS.map(expiring).to_vec(),

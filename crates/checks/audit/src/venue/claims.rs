@@ -5,7 +5,6 @@ use wire::*;
 
 use super::Venue;
 use super::account::Held;
-use super::margin::Counting;
 use crate::Check;
 use crate::report::{Findings, require};
 use crate::wide::{Wide, wide};
@@ -210,8 +209,7 @@ impl Venue {
     pub(super) fn check_stage_and_credit(&self, claim: &Claim, out: &mut Findings) {
         let Claim { lien, amount, expiry, stage, credit, .. } = *claim;
         let now = self.world.now();
-        let (due_stage, due_credit) =
-            (now.stage(lien, expiry), now.credit(&claim.into(), Counting::Credit));
+        let (due_stage, due_credit) = (now.stage(lien, expiry), self.shown_credit(&claim.into()));
         let upper = self.world.scene.bound(lien.ledger).upper;
         require!(
             out,

@@ -9,9 +9,6 @@ use super::Venue;
 use super::account::Held;
 use crate::report::{Findings, require};
 
-/// After an outage the venue waits this long for top-ups and prices, or for a tenth of the window.
-const OUTAGE_WAIT: Span = Span::seconds(30);
-
 /// A link is awaited for `stale_after`, and for this many times its lag, up to that wait.
 const LAGS_AWAITED: u64 = 3;
 
@@ -128,7 +125,7 @@ impl Venue {
     }
 
     pub(super) fn outage_wait(&self) -> Span {
-        OUTAGE_WAIT.min(Span(self.world.protocol.seizure_window.0 / 10))
+        crate::outages::outage_wait(&self.world.protocol)
     }
 
     /// Whether the venue came back from an outage only moments ago.
@@ -235,6 +232,12 @@ impl Venue {
     fn may_await_other_clocks(&self, ledger: LedgerId) -> bool {
         self.version >= Version::V4
             && self.interruptions.priced_for < self.outage_wait()
+            && self.world.scene.bound(ledger).upper.is_some_and(Height::is_unmeasured)
+    }
+
+    /// Whether no read or event may show credit on `ledger`, as only wall clocks bound its height.
+    pub(super) fn withholds_credit(&self, ledger: LedgerId) -> bool {
+        self.version >= Version::V5
             && self.world.scene.bound(ledger).upper.is_some_and(Height::is_unmeasured)
     }
 

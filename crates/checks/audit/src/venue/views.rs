@@ -50,11 +50,18 @@ impl Venue {
         same_items(account, "seizures", said.seizures.iter().copied(), model, |it| it.id, out);
     }
 
+    pub(super) fn shown_credit(&self, claim: &Held) -> Wide {
+        match self.withholds_credit(claim.lien.ledger) {
+            true => ZERO,
+            false => self.world.now().credit(claim, Counting::Credit),
+        }
+    }
+
     fn check_margin(&self, account: Key, said: &Margin, out: &mut Findings) {
         let (book, now) = (self.book(account), self.world.now());
         let (standing, rounding) = (now.standing(book), book.rounding().0);
         let (credit, due): (_, Wide) =
-            (said.credit, book.claims.iter().map(|it| now.credit(it, Counting::Credit)).sum());
+            (said.credit, book.claims.iter().map(|it| self.shown_credit(it)).sum());
         require!(
             out,
             wide(credit).is_near(wide(credit).clamp(due - self.fallen_credit(book), due), rounding),

@@ -1,4 +1,4 @@
-//! The three ledgers, their relays and one reporter, with every block audited and judged.
+//! The three ledgers, their relays and reporters, with every block audited and judged.
 //!
 //! Signatures take most of the time, so the pace is slow, and a checkpoint is signed only when a
 //! relay carries it.
@@ -30,6 +30,8 @@ pub struct World {
     pub allowance: u32,
     pub bounds: Bounds,
     reporter: SecretKey,
+    /// How far ahead the clocks are of the further reporters, who repeat its prices.
+    pub other_clocks: Vec<Span>,
     /// All the time that the venue's stamps have missed, and the reporter's clock has not.
     missed: Span,
     /// What the venue's next block says of the time before it.
@@ -96,6 +98,7 @@ impl World {
             feeds: markets.chain(assets).zip(prices).map(|(of, it)| (of, it, false)).collect(),
             allowance: Block::ALLOWANCE_USUAL,
             reporter: key("reporter", VENUE, 0),
+            other_clocks: vec![],
             missed: Span(0),
             downtime: Downtime::Measured,
             paces: 0,
@@ -130,7 +133,9 @@ impl World {
                 proofs.extend(self.relay_from(index));
             }
         }
-        let commands = self.sign_report().into_iter().chain(self.sign(actions)).collect();
+        let seats = 0..=self.other_clocks.len();
+        let mut commands = Vec::from_iter(seats.filter_map(|seat| self.sign_report_as(seat)));
+        commands.extend(self.sign(actions));
         self.commit_at_venue(proofs, commands);
     }
 
@@ -171,10 +176,18 @@ impl World {
     }
 
     pub fn sign_report(&mut self) -> Option<Signed> {
+        self.sign_report_as(0)
+    }
+
+    fn sign_report_as(&mut self, seat: usize) -> Option<Signed> {
         let now = self.venue.now;
-        let report =
-            self.report()?.timed_for(Version::CURRENT, now.echo(), now.stamp.after(self.missed));
-        Some(self.venue.sign(&self.reporter, report))
+        let ahead = seat.checked_sub(1).map_or(Span(0), |it| self.other_clocks[it]);
+        let report = self.report()?.timed_for(
+            Version::CURRENT,
+            now.echo(),
+            now.stamp.after(self.missed).after(ahead),
+        );
+        Some(self.venue.sign(&key("reporter", VENUE, seat), report))
     }
 
     /// Delivers a report that was held up, with a deadline that has yet to pass.

@@ -1,15 +1,26 @@
 //! Changing claims and unconfirmed seizures, which keeps accounts' tallies and assets' totals in step.
 
 use ledger::Context;
-use wire::{Amount, ClaimChange, Event, Message, Seizure, Stage, Usd};
+use wire::{Amount, Change, ClaimChange, Event, LedgerId, Message, Seizure, Stage, Usd};
 
 use super::bookkeeping::{Bookkeeping, Entry};
 use crate::change::Changing;
 use crate::parts::Shared;
 use crate::state::claims::{Claimed, Place};
 use crate::state::holding::{Holdings, Tally, retally};
+use crate::state::listings::AssetState;
 
 impl Shared {
+    /// Whether reads leave out the credit of a ledger's claims. After a power cut only wall clocks say
+    /// that their liens have not expired, until that link answers. They still hold off liquidation.
+    pub(crate) fn withholds_credit(&self, ledger: LedgerId) -> bool {
+        self.links.is_unmeasured(ledger) && self.has(Change::OutagesNeedAgreement)
+    }
+
+    pub(crate) fn shown_credit(&self, asset: &AssetState, amount: Amount) -> Usd {
+        if self.withholds_credit(asset.terms.ledger) { Usd::ZERO } else { asset.credit(amount) }
+    }
+
     /// Puts `added` in, and takes `removed` out of, the tally that `place` belongs to.
     pub(super) fn retally(
         &self,
@@ -30,7 +41,7 @@ impl Shared {
         let Place { asset, expiry, .. } = place;
         let stage = self.links.stage(place.ledger, expiry);
         let credit = match (stage, self.listings.asset(asset)) {
-            (Stage::Backing | Stage::Expiring, Ok(listed)) => listed.credit(amount),
+            (Stage::Backing | Stage::Expiring, Ok(listed)) => self.shown_credit(listed, amount),
             _ => Usd::ZERO,
         };
         wire::Claim { lien: place.lien(), asset, amount, expiry, stage, credit }

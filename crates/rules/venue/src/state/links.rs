@@ -187,13 +187,13 @@ impl Links {
             act_on_lapses: !(in_grace && self.follows_outage()),
             liquidate_early: self.awaited.top_ups == Span(0),
             cancel_any_maker: are_known && !self.links.iter().any(|it| it.status.is_briefly_stale),
-            move_money: clocks_agree,
-            release: are_known && clocks_agree,
+            release: are_known,
             rely_on_links: are_known && clocks_agree,
             // A debt or a loss may yet be made good by what waits on a link.
             settle: !in_grace,
             seize_unpriced: !self.follows_outage(),
             awaited_link,
+            clocks_agree,
         };
     }
 

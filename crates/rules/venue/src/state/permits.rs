@@ -16,9 +16,6 @@ pub(crate) struct Permits {
     pub liquidate_early: bool,
     /// Cancelling any maker that cannot fill. Otherwise those that lack only a link are spared.
     pub cancel_any_maker: bool,
-    /// Traders' own fills, releases and payments. While the reporters disagree on an outage's length,
-    /// any lien or dead-man's switch may have run out.
-    pub move_money: bool,
     /// Releases that were asked for on a collateral ledger.
     pub release: bool,
     /// Stops, the fund's unwinding, repayments and calls, which would take an awaited link for lost.
@@ -28,6 +25,7 @@ pub(crate) struct Permits {
     /// Seizing a lapsed claim without a current price.
     pub seize_unpriced: bool,
     pub(super) awaited_link: Option<LedgerId>,
+    pub(super) clocks_agree: bool,
 }
 
 /// What one link permits.
@@ -64,6 +62,13 @@ pub(crate) enum Excuse {
 }
 
 impl Permits {
+    /// Refuses a trade while the reporters disagree on an outage's length, since any lien or dead-man's
+    /// switch may have run out in it.
+    #[inline]
+    pub fn require_agreed_clocks(&self) -> Result<(), Refusal> {
+        if self.clocks_agree { Ok(()) } else { Err(Refusal::PricesStale) }
+    }
+
     /// Refuses what would take an awaited link for lost: cancelling a maker, or cutting a payout.
     pub fn require_none_awaited(&self) -> Result<(), Refusal> {
         self.awaited_link.map_or(Ok(()), |ledger| Err(Refusal::LinkStale { ledger }))

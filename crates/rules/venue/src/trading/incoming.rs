@@ -192,6 +192,7 @@ impl Matcher<'_> {
         self.check_level(&ticket.order, limit)?;
         if !is_post_only && self.crosses(&ticket.order, limit) {
             self.shared.require_running()?;
+            self.shared.permits().require_agreed_clocks()?;
         }
         if ticket.order.reduce_only {
             let position = self.net(account);

@@ -116,9 +116,23 @@ fn a_power_cut_seizes_nothing_from_a_long_lien_and_lets_its_owner_close() {
     start_again(&mut world, Span::seconds(3));
     wait(&mut world, 5);
     assert_eq!(world.risk().seizures, 0);
-    world.order(BOB, Side::Buy, 100, 98).unwrap();
-    world.order(ANN, Side::Sell, 100, 98).unwrap();
+    world.order(BOB, Side::Buy, 100, 99).unwrap();
+    world.order(ANN, Side::Sell, 100, 99).unwrap();
     assert_eq!(world.account(ANN).positions, []);
+}
+
+#[test]
+fn an_expired_lien_pays_for_no_close_far_from_the_mark_although_every_clock_lost_the_outage() {
+    for (version, positions) in [(Version::V4, 0), (Version::V5, 1)] {
+        let mut world = World::of_versions(version, version);
+        world.ann_buys(100);
+        start_again(&mut world, Span::hours(25));
+        assert_eq!(world.locked(ANN), salt(0));
+        wait(&mut world, 5);
+        world.order(BOB, Side::Buy, 100, 96).unwrap();
+        _ = world.order(ANN, Side::Sell, 100, 96);
+        assert_eq!(world.account(ANN).positions.len(), positions);
+    }
 }
 
 #[test]

@@ -321,7 +321,8 @@ fn a_sound_lien_shows_its_credit_again_once_its_link_answers() {
     let (credit, positions) = (scene.shown_credit(), scene.world.account(ANN).positions);
     assert!(credit.iter().all(|it| *it > usd(0)));
     scene.power_cut(Estimated, 0);
-    scene.wait(60);
+    scene.wait(1);
+    assert_eq!(scene.shown_credit(), [usd(0); 4]);
     assert_eq!(scene.world.account(ANN).positions, positions);
     scene.relay();
     assert_eq!(scene.shown_credit(), credit);

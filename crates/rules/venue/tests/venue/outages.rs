@@ -301,3 +301,16 @@ fn the_risk_view_shows_no_long_lien_as_expiring_after_a_power_cut() {
     power_cut(&mut desk);
     assert_eq!(risk_of(&desk, USD).expiries[0].amount, n("0"));
 }
+
+#[test]
+fn after_a_power_cut_a_position_closes_only_near_the_mark_until_its_link_answers() {
+    for (bid, is_back, left) in [("99.8", false, "0"), ("99", false, "1000"), ("99", true, "0")] {
+        let mut desk = usual().with_long(FERRO, "20000", "1000", DAY);
+        desk.place('B', limit(Side::Buy, "1000", bid)).unwrap();
+        power_cut(&mut desk);
+        desk.set_link(FERRO, is_back);
+        desk.wait(minutes(1));
+        _ = desk.place('A', limit(Side::Sell, "1000", bid));
+        assert_eq!(desk.position('A'), n(left));
+    }
+}

@@ -54,7 +54,15 @@ pub fn account(account: &Account, labels: &Labels) -> String {
             "With ${volume} traded, you pay at most {taker} as taker and {maker} as maker."
         ));
     }
-    if account.margin.equity < account.margin.maintenance {
+    let is_withheld = |it: &Claim| it.stage == Stage::Expiring && it.credit == Usd::ZERO;
+    if account.margin.equity < account.margin.maintenance && account.claims.iter().any(is_withheld)
+    {
+        sections.push(
+            "Equity is shown below maintenance margin. After a power cut of the venue, a lien \
+             shows no credit until its ledger answers, but still holds off liquidation."
+                .to_owned(),
+        );
+    } else if account.margin.equity < account.margin.maintenance {
         sections.push("The account is in breach. Add collateral, or it is liquidated.".to_owned());
     }
     if account.written_down > Usd::ZERO {
