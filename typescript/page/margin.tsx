@@ -42,11 +42,14 @@ export function Alerts() {
   const account = useDesk().account.value;
   if (!account) return null;
   const expiring = account.claims.find((it) => it.stage === "expiring");
+  const isWithheld = account.claims.some((it) => it.stage === "expiring" && +it.credit === 0);
   return (
     <>
       {+account.margin.equity < +account.margin.maintenance && (
         <p role="alert" class="banner sell">
-          Your equity is below maintenance margin. Add collateral, or the account is liquidated.
+          {isWithheld
+            ? "Equity is shown below maintenance margin. After a power cut of the venue, a lien shows no credit until its ledger answers, but still holds off liquidation."
+            : "Your equity is below maintenance margin. Add collateral, or the account is liquidated."}
         </p>
       )}
       {expiring && (

@@ -63,7 +63,10 @@ async function margin({ margin, claims, written_down, held }, name, key) {
     ...Object.fromEntries(held.map((it) => [`${name.asset(it.asset)} held until its price is known`, amount(it.amount)])),
   });
   const isInBreach = key !== FUND && millionths(margin.equity) < millionths(margin.maintenance);
-  const breach = "This account is in breach: its equity is below maintenance margin. Add collateral, or it is liquidated.";
+  const isWithheld = claims.some((it) => it.stage === "expiring" && it.credit === "0");
+  const breach = isWithheld
+    ? "Equity is shown below maintenance margin. After a power cut of the venue, a lien shows no credit until its ledger answers, but still holds off liquidation."
+    : "This account is in breach: its equity is below maintenance margin. Add collateral, or it is liquidated.";
   return stack(isInBreach ? warning(breach) : "", values, margin.balance < 0 && claims.length ? await debt(margin) : "");
 }
 

@@ -86,7 +86,7 @@ impl Venue {
             (staged.account.exposure(&self.shared.listings), staged.last_standing());
         let engaged = staged.account.is_engaged();
         let backing = staged.backing(&self.treasury, holdings, exposure.net_cash(cash), engaged);
-        let withheld = self.withheld_credit(staged);
+        let withheld = staged.withheld_credit();
         Margin {
             cash,
             balance: standing.balance,
@@ -96,17 +96,6 @@ impl Venue {
             initial: exposure.required(),
             free: backing.available() - exposure.required(),
         }
-    }
-
-    /// The part of an account's credit that reads leave out.
-    fn withheld_credit(&self, staged: &Staged) -> Usd {
-        let held = staged.account.holdings.iter().map(|it| (staged.asset(it), it.live()));
-        held.filter(|(asset, _)| self.shared.withholds_credit(asset.terms.ledger))
-            .map(|(asset, live)| match asset.pricing.in_doubt() {
-                true => asset.credit(live) - staged.added_after_fall(asset, live).1,
-                false => asset.credit(live),
-            })
-            .sum()
     }
 
     pub(crate) fn account_view(&self, key: &Key) -> wire::Account {
@@ -123,7 +112,7 @@ impl Venue {
     pub(crate) fn account_summary(&self, id: AccountId) -> wire::Account {
         let account = &self.traders.accounts[id];
         let (margin, withheld, holdings) = self.account(id).with_staged(|it| {
-            (self.margin_view(&it), self.withheld_credit(&it), it.account.holdings.clone())
+            (self.margin_view(&it), it.withheld_credit(), it.account.holdings.clone())
         });
         let slack = margin.equity + withheld - margin.maintenance;
         let position = |position: Position| {

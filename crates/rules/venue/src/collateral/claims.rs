@@ -6,14 +6,15 @@ use wire::{Amount, Change, ClaimChange, Event, LedgerId, Message, Seizure, Stage
 use super::bookkeeping::{Bookkeeping, Entry};
 use crate::change::Changing;
 use crate::parts::Shared;
+use crate::scopes::AccountRef;
 use crate::state::claims::{Claimed, Place};
 use crate::state::holding::{Holdings, Tally, retally};
 use crate::state::listings::AssetState;
 
 impl Shared {
-    /// Whether reads leave out the credit of a ledger's claims. After a power cut only wall clocks say
+    /// Whether reads and orders leave out the credit of a ledger's claims. After a power cut only wall clocks say
     /// that their liens have not expired, until that link answers. They still hold off liquidation.
-    pub(crate) fn withholds_credit(&self, ledger: LedgerId) -> bool {
+    fn withholds_credit(&self, ledger: LedgerId) -> bool {
         self.links.is_unmeasured(ledger) && self.has(Change::OutagesNeedAgreement)
     }
 
@@ -45,6 +46,19 @@ impl Shared {
             _ => Usd::ZERO,
         };
         wire::Claim { lien: place.lien(), asset, amount, expiry, stage, credit }
+    }
+}
+
+impl AccountRef<'_> {
+    /// The part of its credit that reads and orders leave out.
+    pub(crate) fn withheld_credit(&self) -> Usd {
+        let held = self.account.holdings.iter().map(|it| (self.asset(it), it.live()));
+        held.filter(|(asset, _)| self.shared.withholds_credit(asset.terms.ledger))
+            .map(|(asset, live)| match asset.pricing.in_doubt() {
+                true => asset.credit(live) - self.added_after_fall(asset, live).1,
+                false => asset.credit(live),
+            })
+            .sum()
     }
 }
 

@@ -105,11 +105,13 @@ impl Matcher<'_> {
             return Ok(Cleared { only_reduces, is_contested: false });
         }
         let standing = self.standing(party.id);
-        let (equity, now) = (standing.worse_equity(), &standing.exposure);
+        let withheld = account.with_staged(|it| it.withheld_credit());
+        let (equity, now) = (standing.worse_equity() - withheld, &standing.exposure);
         let change = cash + then.funding + then.unrealised - standing.balance;
         let keeps_ratio =
             (equity + change).0 >= mul_div_ceil(equity.0, then.maintenance.0, now.maintenance.0);
-        let is_near = standing.is_unsure() && loss <= share_floor(deal.notional, NEAR_MARK);
+        let is_unsure = standing.is_unsure() || withheld > Usd::ZERO;
+        let is_near = is_unsure && loss <= share_floor(deal.notional, NEAR_MARK);
         if !(keeps_ratio || is_near && standing.solvency() + change >= Usd::ZERO) {
             margin?;
         }
