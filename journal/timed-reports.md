@@ -39,9 +39,8 @@ All but the first row were reasoned, and not built.
 
 ## What is left
 
-- Until a majority reports, an account still shows credit by the venue's clocks. Nothing can be opened, released or paid on it, since every price is old.
 - A clock that went back with the venue's is ignored if that shows. If too few are left, every lien may have expired, as in version 3.
-- A liar among the first majority can fire dead-man's switches, and that is not undone. If no honest majority is heard within 30 s, it can also close positions on a dark link.
+- [Version 5](disputed-outages.md) waits for reporters who disagree, and shows no credit until a link answers.
 
 ## The bound after an outage
 

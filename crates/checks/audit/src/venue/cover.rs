@@ -115,6 +115,11 @@ impl Venue {
         let cost = loss + if self.is_v4() { wide(fill.fee) } else { ZERO };
         let can_bear = |book: &Book| {
             let (equity, standing) = (self.worse_equity(book), self.world.now().standing(book));
+            let worse = self.worse_scene(book);
+            let then = self.world.under(worse.as_ref().unwrap_or(&self.world.scene));
+            let withheld = book.claims.iter().filter(|it| self.withholds_credit(it.lien.ledger));
+            let equity =
+                equity - withheld.map(|it| then.credit(it, Counting::Credit)).sum::<Wide>();
             let part = margin(|it| it.maintenance_margin) + Wide(2);
             let share = equity.share(part, standing.maintenance);
             cost <= share.max(equity - standing.initial + freed) + book.rounding()
