@@ -62,8 +62,8 @@ impl Shadow {
         let mut bad_debt = Usd::ZERO;
         let mut fund_balance = Usd::ZERO;
         for (key, rebuilt) in &mut self.accounts {
-            let account = desk.account_of(*key);
-            rebuilt.check(desk, &account, &listings, &self.fallen);
+            let account = with_withheld_credit(desk.account_of(*key), desk, &listings);
+            rebuilt.check(&account, &listings, &self.fallen);
             rebuilt.note_ended(&account.order_options, desk.now);
             if *key == Key::FUND {
                 fund_balance = account.margin.balance;
@@ -336,13 +336,7 @@ impl Rebuilt {
         self.positions.extend((size != Size::ZERO).then_some((fill.market, (size, cost, funding))));
     }
 
-    fn check(
-        &self,
-        desk: &Desk,
-        account: &Account,
-        listings: &Listings,
-        fallen: &BTreeMap<AssetId, Price>,
-    ) {
+    fn check(&self, account: &Account, listings: &Listings, fallen: &BTreeMap<AssetId, Price>) {
         let positions =
             account.positions.iter().map(|it| (it.market, (it.size, it.cost, it.funding)));
         let claims = account.claims.iter().map(|it| (it.lien, (it.amount, it.expiry)));
@@ -371,12 +365,6 @@ impl Rebuilt {
             balance += Usd(value.div_euclid(MICRO)) - *cost + funding(*size, *each).0;
             maintenance += Usd(ceil(ceil(value.abs()) * listed.market.maintenance_margin.wide()));
         }
-        // A claim on a link that has not answered since a power cut adds no more than it shows itself.
-        let is_withheld = |it: &Claim| {
-            desk.unmeasured && !desk.fresh[it.lien.ledger.index()] && it.credit == Usd::ZERO
-        };
-        let claims = account.claims.iter().filter(|it| !is_withheld(it)).copied().collect();
-        let account = &Account { claims, margin: account.margin, ..Account::default() };
         let mut credit = worth(account, listings, |it| it.haircut, Stage::Expiring);
         for (&asset, held) in self.before_fall.iter().filter(|it| fallen.contains_key(it.0)) {
             let added = (claimed(account, asset, Stage::Expiring) - held).max(0);
@@ -396,6 +384,22 @@ impl Rebuilt {
 fn funding(size: Size, each: i128) -> (Usd, i128) {
     let low = size.wide() * each.rem_euclid(FINE);
     (Usd(size.wide() * each.div_euclid(FINE) + low.div_euclid(FINE)), low.rem_euclid(FINE))
+}
+
+/// The account as liquidation sees it, while reads leave out the links that a power cut left silent.
+fn with_withheld_credit(mut account: Account, desk: &Desk, listings: &Listings) -> Account {
+    let is_withheld =
+        |it: &&Claim| desk.unmeasured && !desk.fresh[it.asset.index()] && it.credit == Usd::ZERO;
+    let claims = account.claims.iter().filter(is_withheld).copied().collect();
+    let withheld = worth(
+        &Account { claims, ..Account::default() },
+        listings,
+        |it| it.haircut,
+        Stage::Expiring,
+    );
+    account.margin.credit += withheld;
+    account.margin.equity += withheld;
+    account
 }
 
 fn price_of(listings: &Listings, asset: AssetId) -> i128 {
