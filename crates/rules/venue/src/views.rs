@@ -86,11 +86,12 @@ impl Venue {
             (staged.account.exposure(&self.shared.listings), staged.last_standing());
         let engaged = staged.account.is_engaged();
         let backing = staged.backing(&self.treasury, holdings, exposure.net_cash(cash), engaged);
+        let withheld = staged.withheld_credit();
         Margin {
             cash,
             balance: standing.balance,
-            credit: standing.credit,
-            equity: standing.shown_equity(),
+            credit: standing.credit - withheld,
+            equity: standing.shown_equity() - withheld,
             maintenance: exposure.maintenance,
             initial: exposure.required(),
             free: backing.available() - exposure.required(),
@@ -110,9 +111,10 @@ impl Venue {
     /// An account's view, but for the lists that may be long.
     pub(crate) fn account_summary(&self, id: AccountId) -> wire::Account {
         let account = &self.traders.accounts[id];
-        let (margin, holdings) =
-            self.account(id).with_staged(|it| (self.margin_view(&it), it.account.holdings.clone()));
-        let slack = margin.equity - margin.maintenance;
+        let (margin, withheld, holdings) = self.account(id).with_staged(|it| {
+            (self.margin_view(&it), it.withheld_credit(), it.account.holdings.clone())
+        });
+        let slack = margin.equity + withheld - margin.maintenance;
         let position = |position: Position| {
             let market = &self.shared.listings[position.market];
             position_view(&position, market, slack, self.credit_in_coin_of(market, &holdings))
@@ -262,7 +264,7 @@ impl Venue {
         AssetRisk {
             asset: asset.terms.id,
             claimed: totals.claimed,
-            credit: asset.credit(totals.credited),
+            credit: self.shared.shown_credit(asset, totals.credited),
             pool: totals.pool,
             seizures_in_flight: totals.in_flight,
             expiries: HORIZONS.map(expiring).to_vec(),

@@ -1,15 +1,27 @@
 //! Changing claims and unconfirmed seizures, which keeps accounts' tallies and assets' totals in step.
 
 use ledger::Context;
-use wire::{Amount, ClaimChange, Event, Message, Seizure, Stage, Usd};
+use wire::{Amount, Change, ClaimChange, Event, LedgerId, Message, Seizure, Stage, Usd};
 
 use super::bookkeeping::{Bookkeeping, Entry};
 use crate::change::Changing;
 use crate::parts::Shared;
+use crate::scopes::AccountRef;
 use crate::state::claims::{Claimed, Place};
 use crate::state::holding::{Holdings, Tally, retally};
+use crate::state::listings::AssetState;
 
 impl Shared {
+    /// Whether reads and orders leave out the credit of a ledger's claims. After a power cut only wall clocks say
+    /// that their liens have not expired, until that link answers. They still hold off liquidation.
+    fn withholds_credit(&self, ledger: LedgerId) -> bool {
+        self.links.is_unmeasured(ledger) && self.has(Change::OutagesNeedAgreement)
+    }
+
+    pub(crate) fn shown_credit(&self, asset: &AssetState, amount: Amount) -> Usd {
+        if self.withholds_credit(asset.terms.ledger) { Usd::ZERO } else { asset.credit(amount) }
+    }
+
     /// Puts `added` in, and takes `removed` out of, the tally that `place` belongs to.
     pub(super) fn retally(
         &self,
@@ -30,10 +42,23 @@ impl Shared {
         let Place { asset, expiry, .. } = place;
         let stage = self.links.stage(place.ledger, expiry);
         let credit = match (stage, self.listings.asset(asset)) {
-            (Stage::Backing | Stage::Expiring, Ok(listed)) => listed.credit(amount),
+            (Stage::Backing | Stage::Expiring, Ok(listed)) => self.shown_credit(listed, amount),
             _ => Usd::ZERO,
         };
         wire::Claim { lien: place.lien(), asset, amount, expiry, stage, credit }
+    }
+}
+
+impl AccountRef<'_> {
+    /// The part of its credit that reads and orders leave out.
+    pub(crate) fn withheld_credit(&self) -> Usd {
+        let held = self.account.holdings.iter().map(|it| (self.asset(it), it.live()));
+        held.filter(|(asset, _)| self.shared.withholds_credit(asset.terms.ledger))
+            .map(|(asset, live)| match asset.pricing.in_doubt() {
+                true => asset.credit(live) - self.added_after_fall(asset, live).1,
+                false => asset.credit(live),
+            })
+            .sum()
     }
 }
 

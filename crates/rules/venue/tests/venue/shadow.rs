@@ -62,7 +62,7 @@ impl Shadow {
         let mut bad_debt = Usd::ZERO;
         let mut fund_balance = Usd::ZERO;
         for (key, rebuilt) in &mut self.accounts {
-            let account = desk.account_of(*key);
+            let account = with_withheld_credit(desk.account_of(*key), desk, &listings);
             rebuilt.check(&account, &listings, &self.fallen);
             rebuilt.note_ended(&account.order_options, desk.now);
             if *key == Key::FUND {
@@ -396,6 +396,22 @@ impl Rebuilt {
 fn funding(size: Size, each: i128) -> (Usd, i128) {
     let low = size.wide() * each.rem_euclid(FINE);
     (Usd(size.wide() * each.div_euclid(FINE) + low.div_euclid(FINE)), low.rem_euclid(FINE))
+}
+
+/// The account as liquidation sees it, while reads leave out the links that a power cut left silent.
+fn with_withheld_credit(mut account: Account, desk: &Desk, listings: &Listings) -> Account {
+    let is_withheld =
+        |it: &&Claim| desk.unmeasured && !desk.fresh[it.asset.index()] && it.credit == Usd::ZERO;
+    let claims = account.claims.iter().filter(is_withheld).copied().collect();
+    let withheld = worth(
+        &Account { claims, ..Account::default() },
+        listings,
+        |it| it.haircut,
+        Stage::Expiring,
+    );
+    account.margin.credit += withheld;
+    account.margin.equity += withheld;
+    account
 }
 
 fn price_of(listings: &Listings, asset: AssetId) -> i128 {

@@ -85,12 +85,21 @@ fn credit_each(ListedAsset { asset, price, .. }: &ListedAsset) -> Option<i128> {
 
 impl Situation {
     /// What is on its way over a fresh link counts, so that it is not sent twice. Nothing arrives
-    /// soon over a stale one.
+    /// soon over a stale one. The credit that the venue does not show after its own power cut counts
+    /// too, since that still holds off liquidation.
     pub fn shortfall(&self, cover: Cover) -> Usd {
         let assets = self.assets.iter().filter(|it| self.fresh.contains(&it.asset.ledger));
         let credits = assets
             .filter_map(|it| Some(Usd(self.arriving(it.asset.id) * credit_each(it)? / MICRO)));
-        cover.shortfall(self.margin.equity + credits.sum(), self.margin.maintenance)
+        let claims = self.all.liens.iter().filter_map(|it| it.claim);
+        let withheld = claims
+            .filter(|it| it.stage == Stage::Expiring && it.credit == Usd::ZERO)
+            .filter_map(|it| {
+                Some(Usd(
+                    it.amount.wide() * credit_each(self.assets.get(it.asset.index())?)? / MICRO
+                ))
+            });
+        cover.shortfall(self.margin.equity + credits.chain(withheld).sum(), self.margin.maintenance)
     }
 
     /// The millionths of `asset` on their way to the venue. Its ledger's list of those has no proof,
@@ -140,5 +149,47 @@ impl Situation {
 
     fn free(&self, asset: AssetId) -> Amount {
         self.all.free.iter().filter(|it| it.asset == asset).map(|it| it.free).sum()
+    }
+}
+
+#[test]
+fn credit_that_the_venue_withholds_after_a_power_cut_calls_for_no_top_up() {
+    let Deployment { assets, protocol, .. } = fixtures::deployment(1);
+    let terms = Asset { haircut: Rate::ZERO, ..assets[0].clone() };
+    let (id, asset, expiry) = (LienId { ledger: terms.ledger, serial: 1 }, terms.id, Height(9));
+    let assets =
+        [ListedAsset { asset: terms, price: Some(Price::whole(1)), fresh: true, doubt: None }];
+    for (stage, short) in [(Stage::Expiring, 0), (Stage::Lapsed, 300)] {
+        let claim =
+            Claim { lien: id, asset, amount: Amount::whole(500), expiry, stage, credit: Usd::ZERO };
+        let (lien, link_fresh, time_left, renew_within, in_flight) = Default::default();
+        let liens = vec![LienWhereabouts {
+            id,
+            asset,
+            expiry,
+            lien,
+            claim: Some(claim),
+            link_fresh,
+            time_left,
+            renew_within,
+            in_flight,
+        }];
+        let (margin, ledgers, free, payouts, keepers, totals) = Default::default();
+        let all = Whereabouts {
+            account: Key::FUND,
+            margin,
+            ledgers,
+            free,
+            liens,
+            payouts,
+            keepers,
+            totals,
+        };
+        let margin = Margin { maintenance: Usd::whole(100), ..Margin::default() };
+        let (fresh, now, own) = Default::default();
+        let situation =
+            Situation { all, margin, assets: assets.to_vec(), fresh, protocol, now, own };
+        let cover = Cover { below: Rate::whole(2), to: Rate::whole(3) };
+        assert_eq!(situation.shortfall(cover), Usd::whole(short));
     }
 }
