@@ -35,6 +35,8 @@ pub struct Rig {
     pub home: client::Ledger,
     pub mark: watch::Sender<Price>,
     host: Host,
+    /// The venue's, by seat.
+    machines: Vec<Machine>,
     leader: usize,
     relay: (Machine, Option<JoinHandle<()>>),
 }
@@ -68,7 +70,7 @@ impl Rig {
         deployment.venue.settlement_interval = Span::seconds(1);
         let deployment = Arc::new(deployment);
         world.set_delay(Duration::ZERO..Duration::from_micros(200));
-        start_ledger::<Versioned>(&world, &deployment, VENUE).await;
+        let machines = start_ledger::<Versioned>(&world, &deployment, VENUE).await;
         start_ledger::<Collateral>(&world, &deployment, HOME).await;
         let host = world.machine("clients").start();
         let client = Client::new(host.clone(), deployment.clone());
@@ -81,9 +83,14 @@ impl Rig {
         }
         let mut statuses = venue.statuses(millis(1_000)).await.into_iter();
         let leader = statuses.position(|it| it.unwrap().role == Role::Leader).unwrap();
-        let mut rig = Self { deployment, venue, home, mark, host, leader, relay };
+        let mut rig = Self { deployment, venue, home, mark, host, machines, leader, relay };
         rig.start_relay();
         rig
+    }
+
+    /// The machines of the venue's followers.
+    pub fn followers(&self) -> impl Iterator<Item = &Machine> {
+        self.machines.iter().cycle().skip(self.leader + 1).take(KEYS - 1)
     }
 
     pub fn start_relay(&mut self) {
@@ -176,7 +183,11 @@ pub fn send(connection: Connection, commands: Vec<Signed>, gap: Duration) {
     });
 }
 
-async fn start_ledger<R: Rules>(world: &World, deployment: &Arc<Deployment>, ledger: LedgerId) {
+async fn start_ledger<R: Rules>(
+    world: &World,
+    deployment: &Arc<Deployment>,
+    ledger: LedgerId,
+) -> Vec<Machine> {
     let start = async |seat: usize| {
         let config = replica::Config {
             deployment: deployment.clone(),
@@ -192,8 +203,9 @@ async fn start_ledger<R: Rules>(world: &World, deployment: &Arc<Deployment>, led
         machine.set_step_time(if ledger == VENUE { STEP } else { Duration::ZERO });
         replica::found::<R>(&machine.start(), &config).await.unwrap();
         tokio::spawn(replica::run::<R>(machine.start(), config, std::future::pending()));
+        machine
     };
-    join_all((0..KEYS).map(start)).await;
+    join_all((0..KEYS).map(start)).await
 }
 
 async fn report(venue: client::Ledger, mark: watch::Receiver<Price>) {

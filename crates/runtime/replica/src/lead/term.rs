@@ -256,22 +256,23 @@ impl Term {
         self.blocks_cut += 1;
         let (mut proofs, mut oldest) = (vec![], u64::MAX);
         let (mut taken, mut tickets) = (vec![], vec![]);
-        let allowance = self.governor.cut(demand, now, |class| match class {
-            Class::Proofs | Class::Backlog => {
-                let waiting = self.inboxes.take(class, self.blocks_cut)?;
-                oldest = oldest.min(waiting.checked_at);
-                proofs.push(waiting.proof);
-                Some(Size { steps: waiting.steps, bytes: waiting.bytes, markup: 1.0 })
-            }
-            _ => {
-                let (ticket, ready) = self.intake.take(class, is_holding)?;
-                oldest = oldest.min(ready.checked_at);
-                tickets.push(ticket);
-                taken.push(ready);
-                let markup = self.intake.markup(&ticket);
-                Some(Size { steps: ticket.steps, bytes: ticket.bytes, markup })
-            }
-        });
+        let allowance =
+            self.governor.cut(demand, self.pacing.stamp(now), now, |class| match class {
+                Class::Proofs | Class::Backlog => {
+                    let waiting = self.inboxes.take(class, self.blocks_cut)?;
+                    oldest = oldest.min(waiting.checked_at);
+                    proofs.push(waiting.proof);
+                    Some(Size { steps: waiting.steps, bytes: waiting.bytes, markup: 1.0 })
+                }
+                _ => {
+                    let (ticket, ready) = self.intake.take(class, is_holding)?;
+                    oldest = oldest.min(ready.checked_at);
+                    tickets.push(ticket);
+                    taken.push(ready);
+                    let markup = self.intake.markup(&ticket);
+                    Some(Size { steps: ticket.steps, bytes: ticket.bytes, markup })
+                }
+            });
         // Only now are the commands read, in short loops, where their cache misses overlap.
         let admit = |(ticket, ready)| Some((ticket, self.activation.admit(ready, &self.head)?));
         let (tickets, mut taken): (Vec<_>, Vec<_>) =
@@ -348,7 +349,7 @@ impl Term {
                 self.pacing.clock.hear(from, wall, asked_at, now);
                 self.governor.followers.answered(from, now.saturating_sub(asked_at));
             }
-            News::Report { from, stamp } => self.governor.followers.executed(from, stamp),
+            News::Report { from, stamp } => self.governor.reported(from, stamp, self.node.now()),
             News::Handover(certificate) => self.handovers.push(*certificate),
             _ => {}
         }

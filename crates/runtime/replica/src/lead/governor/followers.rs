@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use consensus::Seat;
-use wire::{KEYS, Stamp};
+use wire::{KEYS, QUORUM, Stamp};
 
 /// How many of the leader's executed blocks are remembered: a second's or more.
 const BLOCKS_KEPT: usize = 1_024;
@@ -47,7 +47,7 @@ impl Followers {
         self.work += took.max(BLOCK_WORK_MIN);
     }
 
-    pub fn executed(&mut self, seat: Seat, stamp: Stamp) {
+    pub(super) fn executed(&mut self, seat: Seat, stamp: Stamp) {
         if let Some(follower) = self.seats.get_mut(usize::from(seat)) {
             follower.executed = stamp;
         }
@@ -59,6 +59,23 @@ impl Followers {
             let old = follower.round_trip.unwrap_or(new);
             follower.round_trip = Some(new.min(old + (new - old) * DISTANCE_GAIN));
         }
+    }
+
+    /// The stamp of the newest block that enough followers have executed to make a quorum with the leader.
+    pub fn quorum_executed(&self) -> Stamp {
+        self.last_of_quorum().executed
+    }
+
+    /// The round trip to the slowest of those followers.
+    pub fn quorum_distance(&self) -> f64 {
+        self.last_of_quorum().round_trip.unwrap_or(0.0)
+    }
+
+    fn last_of_quorum(&self) -> Follower {
+        let mut seats = self.seats;
+        seats[usize::from(self.leader)].executed = Stamp(u64::MAX);
+        seats.sort_by_key(|it| it.executed);
+        seats[KEYS - QUORUM]
     }
 
     /// The microseconds of work by which each replica is behind, least first. The leader's is zero.

@@ -6,11 +6,13 @@
 //! classes take turns by weight. Prices and proofs may overdraw the window, so they never wait for
 //! orders. As in TCP, work is also paced, so that a wide window is not filled in one burst.
 //! Where the network is scarcer than the thread, a second window bounds the uncommitted bytes.
+//! Where the followers are slower than the leader, a third bounds what they have yet to execute.
 //!
 //! There is no I/O here. Times are boot-time microseconds, and so is work, which [`Costs`] estimates.
 
 mod congestion;
 mod costs;
+mod flow;
 mod followers;
 #[cfg(test)]
 mod model;
@@ -24,6 +26,7 @@ use wire::{QUORUM, Stamp};
 
 use congestion::Congestion;
 use costs::{Commands, Costs};
+use flow::Flow;
 use followers::Followers;
 pub use followers::Reports;
 pub use shares::Class;
@@ -63,8 +66,8 @@ const LAGGING_PACE: f64 = 0.5;
 /// A smaller lag is ordinary. A follower with a larger one is not waited for, and its feeds move.
 const LAG_MIN: f64 = 10_000.0;
 const LAG_MAX: f64 = 250_000.0;
-/// The same while the window is closed, as when a quorum is replaying its log. It is still enough
-/// for prices, proofs and cancels.
+/// The same while the window is closed. It is still enough for prices, proofs and cancels, as far as
+/// [`Flow`] admits them.
 const CLOSED_PACE: f64 = 1.0 / 12.0;
 /// The weight of the newest commit in their average time, as for TCP's round trips (RFC 6298).
 const ROUND_TRIP_GAIN: f64 = 0.125;
@@ -116,6 +119,7 @@ pub struct Governor {
     costs: Costs,
     shares: Shares,
     congestion: Congestion,
+    flow: Flow,
     pub followers: Followers,
     /// Blocks that are cut and not executed, of which the first `committed` have committed.
     blocks: VecDeque<Cut>,
@@ -155,6 +159,7 @@ impl Governor {
             costs: Costs::default(),
             shares: Shares::default(),
             congestion: Congestion::default(),
+            flow: Flow::default(),
             followers: Followers::new(leader),
             blocks: VecDeque::new(),
             committed: 0,
@@ -172,7 +177,8 @@ impl Governor {
         let may_send = demand.urgent || !self.congestion.is_full();
         (demand.any && may_send || self.has_background).then_some(())?;
         // A proof's commit then overlaps the wait, and a follower may well execute it first.
-        let is_hurried = demand.hurried && self.may_overdraw(Class::Proofs);
+        let is_hurried =
+            demand.hurried && self.may_overdraw(Class::Proofs) && self.flow.admits(Class::Proofs);
         (is_hurried || !self.is_overdue(demand, now)).then_some(())?;
         let Some(cut_at) = self.cut_at else { return Some(0) };
         let window = self.window(demand, now);
@@ -187,11 +193,12 @@ impl Governor {
         Some(cut_at + gap.max(for_room).ceil() as u64)
     }
 
-    /// Fills a block, and returns its allowance for background work. `take` moves the next command
-    /// or proof of a class into the block and returns its size, unless the class has none.
+    /// Fills the block with that `stamp`, and returns its allowance for background work. `take` moves the
+    /// next command or proof of a class into the block and returns its size, unless the class has none.
     pub fn cut(
         &mut self,
         demand: Demand,
+        stamp: Stamp,
         now: u64,
         mut take: impl FnMut(Class) -> Option<Size>,
     ) -> u32 {
@@ -203,6 +210,8 @@ impl Governor {
         let (mut work, mut steps_left, mut allowance) = (0.0, BLOCK_STEPS_MAX, 0);
         let (mut is_empty, mut commands) = ([false; CLASSES], [Commands::default(); CLASSES]);
         self.congestion.begin_block();
+        let round_trips = self.round_trip + self.followers.quorum_distance();
+        self.flow.begin_block(round_trips, now);
         if demand.has_prices
             && self.has_background
             && self.shares.lead(Class::Background) < LEAD_MAX
@@ -224,6 +233,7 @@ impl Governor {
                     let steps = BACKGROUND_TURN.min(steps_left);
                     (allowance <= wanted).then_some(Size { steps, bytes: 0, markup: 1.0 })
                 }
+                _ if !self.flow.admits(class) => None,
                 _ => take(class).inspect(|it| self.congestion.add(it.bytes)),
             };
             let Some(Size { steps, markup, .. }) = taken else {
@@ -242,11 +252,16 @@ impl Governor {
                 true => self.shares.take_turn(class, more * markup),
                 false => self.shares.borrow(class, more),
             }
+            // Liquidation needs no signature, comes to an end, and must not wait for followers.
+            if class != Class::Background {
+                self.flow.add(class, more);
+            }
             work += more;
             commands[class as usize].count += 1.0;
             commands[class as usize].steps += steps as f64;
             steps_left = steps_left.saturating_sub(steps);
         }
+        self.flow.end_block(stamp);
         (self.cut_at, self.left) = (Some(now), room - work);
         self.late_gap =
             demand.lateness * LATE_GAP_MAX.min(self.costs.overhead_seen() / LATE_OVERHEAD);
@@ -301,6 +316,12 @@ impl Governor {
         self.followers.leader_executed(stamp, took);
         self.shares.note_arrears(work.arrears, now);
         (self.has_background, self.background_steps) = (has_background, work.background as usize);
+    }
+
+    /// The follower in `seat` has executed the block with that `stamp`.
+    pub fn reported(&mut self, seat: Seat, stamp: Stamp, now: u64) {
+        self.followers.executed(seat, stamp);
+        self.flow.advance(self.followers.quorum_executed(), now);
     }
 
     /// The oldest block, if it has committed.

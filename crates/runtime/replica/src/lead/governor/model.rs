@@ -34,6 +34,8 @@ struct Setup {
     round_trip: u64,
     /// Each follower's time for a block as a percentage of the leader's, and its distance.
     followers: [(u64, u64); 4],
+    /// What each follower also takes to check a command or a proof.
+    checks: [u64; 4],
     pressure: f64,
 }
 
@@ -46,6 +48,8 @@ struct Outcome {
     longest_block: u64,
     /// The longest that a block waited for execution at the leader, and at each follower.
     block_waits: [u64; 5],
+    /// What each of them had left to do at the end.
+    backlogs: [u64; 5],
 }
 
 #[derive(Clone)]
@@ -89,7 +93,14 @@ impl Setup {
         // Background work that is quicker than this is overcharged on purpose.
         costs[2] = costs[2].max(1 + costs[1].max(4) / 2);
         let pressure = (seed % 2) as f64;
-        Self { loads, costs, round_trip, followers: [(100, round_trip / 2); 4], pressure }
+        Self {
+            loads,
+            costs,
+            round_trip,
+            followers: [(100, round_trip / 2); 4],
+            checks: [0; 4],
+            pressure,
+        }
     }
 
     /// The work that may wait for execution.
@@ -142,7 +153,7 @@ impl Setup {
             }
             for (seat, (_, travelling)) in (1..).zip(&mut reports) {
                 while let Some((_, stamp)) = travelling.pop_front_if(|(at, _)| *at <= now) {
-                    governor.followers.executed(seat, stamp);
+                    governor.reported(seat, stamp, now);
                 }
             }
             let hurried = !waiting[Class::Proofs as usize].is_empty();
@@ -156,14 +167,15 @@ impl Setup {
             if governor.due(demand, now) > Some(now) {
                 continue;
             }
-            let mut steps = [0; CLASSES];
-            let allowance = governor.cut(demand, now, |class| {
+            let (mut steps, mut items) = ([0; CLASSES], 0);
+            let allowance = governor.cut(demand, Stamp(now), now, |class| {
                 is_on[class as usize].then_some(())?;
                 if self.loads[class as usize] != Load::Endless {
                     let waited = now - waiting[class as usize].pop_front()?;
                     outcome.item_wait =
                         if now < SETTLED { 0 } else { outcome.item_wait.max(waited) };
                 }
+                items += 1;
                 steps[class as usize] += self.item(class).0;
                 Some(Size { steps: self.item(class).0 as usize, bytes: 0, markup: 1.0 })
             });
@@ -178,14 +190,15 @@ impl Setup {
             let (commands, messages) = (prices + cancels + orders, proofs + backlog);
             let work = Work { commands, messages, background, ..Work::default() };
             commits.push_back(now + self.round_trip);
-            for (thread, (percent, distance)) in
-                threads.iter_mut().zip([(100, 0)].into_iter().chain(self.followers))
-            {
+            let replicas =
+                [((100, 0), 0)].into_iter().chain(self.followers.into_iter().zip(self.checks));
+            for (thread, ((percent, distance), check)) in threads.iter_mut().zip(replicas) {
                 let committed_at = now + self.round_trip + distance;
-                let (stamp, took) = (Stamp(now), took * percent / 100);
+                let (stamp, took) = (Stamp(now), took * percent / 100 + items * check);
                 thread.blocks.push_back(Block { stamp, work: work.clone(), committed_at, took });
             }
         }
+        outcome.backlogs = threads.map(|it| it.blocks.iter().map(|block| block.took).sum());
         outcome
     }
 }
@@ -291,11 +304,49 @@ fn the_ledger_slows_to_a_slow_quorum_whose_queue_stays_bounded() {
 }
 
 #[test]
+fn no_flood_outruns_a_quorum_that_is_slow_to_check_signatures() {
+    for_seeds(|mut setup| {
+        for flood in [Class::Prices, Class::Proofs, Class::Cancels, Class::Orders] {
+            setup.loads = [Load::Light(50_000); CLASSES];
+            setup.loads[Class::Backlog as usize] = Load::Idle;
+            setup.loads[flood as usize] = Load::Endless;
+            let check = 20 * (1 + setup.costs[1]);
+            setup.checks = [0, check, check, END];
+            let outcome = setup.run();
+            let bound = 300_000 + 8 * setup.round_trip;
+            assert!(outcome.backlogs[2] <= bound, "{setup:?} {outcome:?}");
+            // A closed window takes that long to repay an overdraft of 4 ms and make room for 1 ms.
+            assert!(outcome.item_wait <= 60_000, "{setup:?} {outcome:?}");
+        }
+    });
+}
+
+#[test]
+fn two_followers_that_are_slow_to_check_signatures_change_nothing() {
+    for_seeds(|mut setup| {
+        let before = setup.run();
+        setup.checks = [200, END, 0, 0];
+        let after = setup.run();
+        assert!(after.busy() + 1 >= before.busy(), "{setup:?} {before:?} {after:?}");
+    });
+}
+
+#[test]
 fn a_quorum_that_has_stopped_executing_leaves_every_class_a_share() {
     for_seeds(|mut setup| {
         setup.followers.iter_mut().for_each(|follower| follower.0 = 1_000_000_000);
         let outcome = setup.run();
-        assert!((7..=13).contains(&outcome.busy()), "{setup:?} {outcome:?}");
+        for class in Class::VARIANTS.iter().filter(|it| setup.loads[**it as usize] == Load::Endless)
+        {
+            let ((steps, cost), time) = (setup.item(*class), outcome.time[*class as usize]);
+            // In thousandths of the time: a twelfth beside the others, or a hundredth with the checks.
+            let (load, share) = match class {
+                Class::Background => (time, 50..=130),
+                _ => (time + 40 * time / (steps * cost), 7..=13),
+            };
+            let part = 1_000 * load / (END - SETTLED);
+            assert!(share.contains(&part), "{class:?} {part} {setup:?} {outcome:?}");
+        }
         for (load, time) in setup.loads.iter().zip(outcome.time) {
             assert_eq!(*load == Load::Idle, time == 0, "{setup:?} {outcome:?}");
         }
@@ -308,7 +359,7 @@ fn an_idle_ledger_cuts_at_once_and_a_busy_one_every_two_milliseconds_or_one_in_a
     let hurried = Demand { hurried: true, ..relaxed };
     let mut governor = Governor::new(0, true);
     assert_eq!([Demand::default(), relaxed].map(|it| governor.due(it, 0)), [None, Some(0)]);
-    assert_eq!(governor.cut(relaxed, 0, |_| None), 250);
+    assert_eq!(governor.cut(relaxed, Stamp(0), 0, |_| None), 250);
     assert_eq!([relaxed, hurried].map(|it| governor.due(it, 0)), [Some(2_000), Some(1_000)]);
 }
 
@@ -316,7 +367,8 @@ fn an_idle_ledger_cuts_at_once_and_a_busy_one_every_two_milliseconds_or_one_in_a
 fn a_long_search_for_breaches_does_not_swell_the_allowance_for_the_seizures_that_follow() {
     let mut governor = Governor::new(0, true);
     let allowances = (0..200).map(|block| {
-        let background = governor.cut(Demand::default(), block * 1_000, |_| None);
+        let background =
+            governor.cut(Demand::default(), Stamp(block * 1_000), block * 1_000, |_| None);
         governor.committed(block * 1_000);
         let work = Work { background, ..Work::default() };
         governor.executed(Stamp(0), &work, u64::from(background) / 4, true, block * 1_000);
@@ -332,7 +384,7 @@ fn orders_that_each_meet_a_hundred_makers_get_no_more_time_than_cancels() {
     let mut steps = [0; CLASSES];
     for now in (0..100).map(|block| block * 10_000) {
         steps = [0; CLASSES];
-        governor.cut(demand, now, |class| {
+        governor.cut(demand, Stamp(now), now, |class| {
             matches!(class, Class::Cancels | Class::Orders).then(|| steps[class as usize] += 1)?;
             Some(Size { steps: 1, bytes: 0, markup: 1.0 })
         });
@@ -341,7 +393,7 @@ fn orders_that_each_meet_a_hundred_makers_get_no_more_time_than_cancels() {
         governor.matched(Class::Orders, 100 * orders);
         let work = Work { commands: cancels + orders, matching: 100 * orders, ..Work::default() };
         governor.executed(Stamp(now), &work, 4 * (work.steps() + 16), false, now);
-        (1..5).for_each(|seat| governor.followers.executed(seat, Stamp(now)));
+        (1..5).for_each(|seat| governor.reported(seat, Stamp(now), now));
     }
     let [.., cancels, orders] = steps;
     assert!(orders == 5 && (400..=600).contains(&cancels), "{steps:?}");
@@ -352,11 +404,12 @@ fn while_execution_is_overdue_only_a_proof_calls_for_a_block() {
     let relaxed = Demand { any: true, ..Demand::default() };
     let (hurried, mut governor) = (Demand { hurried: true, ..relaxed }, Governor::new(0, true));
     let long = Size { steps: 10_000, bytes: 0, markup: 1.0 };
-    governor.cut(relaxed, 0, |class| (class == Class::Orders).then_some(long));
+    governor.cut(relaxed, Stamp(0), 0, |class| (class == Class::Orders).then_some(long));
     governor.committed(0);
     assert_eq!([relaxed, hurried].map(|it| governor.due(it, 100_000)), [None, Some(1_000)]);
     let mut proof = Some(Size { steps: 10, bytes: 0, markup: 1.0 });
-    governor.cut(hurried, 100_000, |class| proof.take_if(|_| class == Class::Proofs));
+    governor
+        .cut(hurried, Stamp(100_000), 100_000, |class| proof.take_if(|_| class == Class::Proofs));
     assert!(proof.is_none());
 }
 
@@ -366,10 +419,10 @@ fn blocks_grow_while_orders_are_late_if_each_has_a_cost_of_its_own() {
         let mut governor = Governor::new(0, true);
         let demand = Demand { any: true, lateness, ..Demand::default() };
         for now in (0..=2_000).map(|block| block * 10_000) {
-            governor.cut(demand, now, |_| None);
+            governor.cut(demand, Stamp(now), now, |_| None);
             governor.committed(now);
             governor.executed(Stamp(now), &Work::default(), block_cost, false, now);
-            (1..5).for_each(|seat| governor.followers.executed(seat, Stamp(now)));
+            (1..5).for_each(|seat| governor.reported(seat, Stamp(now), now));
         }
         (governor.due(demand, 20_000_000).unwrap() - 20_000_000 + 50) / 100 * 100
     };
