@@ -4,7 +4,7 @@ use axum::body::Bytes;
 use axum::extract::State;
 use axum::{Extension, Json};
 use backing::{Form, Report};
-use gateway::{DailyStatements, Gateway};
+use gateway::{DailyStatements, Gateway, Permit};
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -70,6 +70,7 @@ impl Scope {
     responses((status = OK, body = str, content_type = "application/octet-stream")))]
 async fn state_proof(
     State(gateway): State<Gateway>,
+    Extension(permit): Extension<Permit>,
     LedgerPath(ledger): LedgerPath,
     Params(Wanted { owner, from }): Params<Wanted>,
 ) -> Result<Bytes, Problem> {
@@ -78,7 +79,7 @@ async fn state_proof(
     if upstream.is_far_ahead(from).await? {
         return Err(Problem::malformed("`from` is more than a minute after the ledger's time"));
     }
-    Ok(upstream.evidence(Evidence::State { from, records }).await?)
+    Ok(upstream.evidence(Evidence::State { from, records }, permit.caller).await?)
 }
 
 /// Whether the venue's credit is backed, by a statement that this gateway has verified
@@ -87,9 +88,10 @@ async fn state_proof(
 #[utoipa::path(get, path = "/v1/backing", params(Scope), responses((status = OK, body = Report)))]
 async fn backing_report(
     State(gateway): State<Gateway>,
+    Extension(permit): Extension<Permit>,
     Params(scope): Params<Scope>,
 ) -> Answer<Report> {
-    Ok(Json(gateway.statement(scope.records()?).await?.report.clone()))
+    Ok(Json(gateway.statement_for(scope.records()?, &permit.caller).await?.report.clone()))
 }
 
 /// A statement of backing, which `tidewater backing verify` checks offline
@@ -97,9 +99,10 @@ async fn backing_report(
     responses((status = OK, body = str, content_type = "application/octet-stream")))]
 async fn backing_statement(
     State(gateway): State<Gateway>,
+    Extension(permit): Extension<Permit>,
     Params(scope): Params<Scope>,
 ) -> Result<Bytes, Problem> {
-    Ok(gateway.statement(scope.records()?).await?.file.clone())
+    Ok(gateway.statement_for(scope.records()?, &permit.caller).await?.file.clone())
 }
 
 /// The days for which this gateway's history has a full statement

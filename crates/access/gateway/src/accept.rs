@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use host::frame::FrameReader;
+use host::turns::Caller;
 use host::{Listener, Stream, Throttle};
 use prometheus_client::metrics::counter::Counter;
 use tokio_util::sync::CancellationToken;
@@ -14,7 +15,7 @@ use wire::{ProofFault, Refusal};
 use crate::Gateway;
 use crate::limits::{JUNK_COST, UNSENT_BYTES_PAUSE};
 use crate::pacer::{Pacer, threads};
-use crate::places::{Place, Source};
+use crate::places::Place;
 use crate::unsent::{Room, Unsent};
 
 /// The pause after failing to accept, which is usually for want of file descriptors.
@@ -28,7 +29,9 @@ const ROOM_PAUSE: Duration = Duration::from_millis(50);
 /// One connection's place under the limit. It is free again when the last clone is dropped.
 #[derive(Clone)]
 pub struct Permit {
-    place: Arc<Place>,
+    _place: Arc<Place>,
+    /// Who it is, wherever connections take turns.
+    pub caller: Caller,
     /// Slows the connection when it sends junk, or opens subscriptions too fast.
     pub throttle: Arc<Throttle>,
     pub(crate) pacer: Pacer,
@@ -40,10 +43,6 @@ pub struct Permit {
 }
 
 impl Permit {
-    pub(crate) fn source(&self) -> Source {
-        self.place.source()
-    }
-
     /// Slows the connection if `refusal` shows that it sent junk.
     pub fn charge_for(&self, refusal: &Refusal) {
         if is_junk(refusal) {
@@ -111,14 +110,17 @@ impl Gateway {
                         tracing::debug!(from, "a connection was closed for want of room");
                         continue;
                     };
+                    let cut_off = CancellationToken::new();
+                    let recalled = cut_off.clone();
                     let permit = Permit {
-                        place: Arc::new(place),
+                        _place: Arc::new(place),
+                        caller: Caller::new(&from, move || recalled.cancel()),
                         throttle: Arc::new(self.0.throttle.sibling()),
                         pacer: self.0.pacer.clone(),
                         junk: self.0.metrics.junk.clone(),
                         unsent: self.0.unsent.clone(),
                         unfinished: self.0.unfinished.clone(),
-                        cut_off: CancellationToken::new(),
+                        cut_off,
                         draining: self.0.draining.child_token(),
                     };
                     let serving = permit.clone().serve(Box::pin(serve(stream, permit)));

@@ -85,6 +85,17 @@ pub const RELAY_CONNECTIONS_MAX: usize = 256;
 pub const CATCH_UP_TURN: Duration = Duration::from_secs(1);
 /// Connections to one ledger for readers of records, who thus take none from relays.
 pub const RECORD_CONNECTIONS_MAX: usize = 64;
+/// How long a reader keeps one of them while another has none. It then resumes in its turn.
+pub const RECORDS_LEASE: Duration = Duration::from_secs(5);
+
+/// Proofs of certified states that one ledger's follower is asked for at once. Further ones take turns.
+pub const STATE_PROOFS_MAX: usize = 1_024;
+/// The same for states whose records will all be read.
+pub const WHOLE_STATES_MAX: usize = 64;
+/// The same for pages of records or messages. A proof may wait behind a megabyte for each.
+pub const PAGES_MAX: usize = 16;
+/// How long a caller waits for a state to be certified. A follower says within 5 s why it is not.
+pub const STATE_WAIT_MAX: Duration = Duration::from_millis(5_500);
 
 /// What a connection waits, once its credit is spent, for each subscription that it opens.
 pub const SUBSCRIPTION_COST: Duration = Duration::from_micros(250);

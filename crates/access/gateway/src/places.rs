@@ -4,15 +4,12 @@
 //! to make room, since all the clients behind a proxy have one address.
 
 use std::collections::BTreeMap;
-use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 
+use host::turns::{Source, source_of};
 use parking_lot::Mutex;
 
 use crate::limits::{CONNECTIONS_KEPT_MAX, CONNECTIONS_KEPT_ONE_IN, FEW_CONNECTIONS};
-
-/// An IPv4 address, or the first 64 bits of an IPv6 address, which one machine may have all of.
-pub(crate) type Source = Option<IpAddr>;
 
 pub(crate) struct Places {
     size: usize,
@@ -27,13 +24,6 @@ struct Holders {
 
 /// One connection's place, until this is dropped.
 pub(crate) struct Place(Arc<Places>, Source);
-
-fn source_of(address: &str) -> Source {
-    Some(match address.parse::<SocketAddr>().ok()?.ip().to_canonical() {
-        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
-        ip => ip,
-    })
-}
 
 impl Places {
     pub fn new(size: usize) -> Arc<Self> {
@@ -55,12 +45,6 @@ impl Places {
             holders.total += 1;
             Place(self.clone(), source)
         })
-    }
-}
-
-impl Place {
-    pub fn source(&self) -> Source {
-        self.1
     }
 }
 

@@ -7,15 +7,14 @@ use backing::{Form, Report, Verdict};
 use bytes::Bytes;
 use client::Client;
 use host::Priority;
-use tokio::sync::Semaphore;
+use host::turns::{Caller, Turn, Turns};
 use tokio::time::sleep;
 use wire::stream::Selection;
 use wire::{Key, Refusal};
 
 use crate::Gateway;
-use crate::limits::{FULL_STATEMENT_KEPT, SHORT_STATEMENT_KEPT, STATEMENTS_MAX};
+use crate::limits::{FULL_STATEMENT_KEPT, PATIENCE, SHORT_STATEMENT_KEPT, STATEMENTS_MAX};
 use crate::sharing::{Batched, Recent};
-use crate::upstream::turn;
 
 /// How often the metrics get a short statement, and a full one.
 const SHORT_EVERY: Duration = Duration::from_secs(5);
@@ -39,7 +38,7 @@ pub(crate) struct Statements {
     short: Recent<(), Made>,
     full: Recent<(), Made>,
     of_accounts: Batched<Key, Made>,
-    turns: Arc<Semaphore>,
+    turns: Turns,
 }
 
 impl Statements {
@@ -49,16 +48,34 @@ impl Statements {
             short: Recent::new(SHORT_STATEMENT_KEPT),
             full: Recent::new(FULL_STATEMENT_KEPT),
             of_accounts: Batched::new(),
-            turns: Arc::new(Semaphore::new(STATEMENTS_MAX)),
+            turns: Turns::new(STATEMENTS_MAX),
         }
     }
 }
 
 impl Gateway {
     /// A recent statement with these `records`. However many ask, the replicas are asked at a bounded rate.
-    pub async fn statement(&self, records: Selection) -> Made {
+    pub async fn statement_for(&self, records: Selection, caller: &Caller) -> Made {
+        let turn = match records {
+            Selection::Owner(_) => Some(
+                self.0.statements.turns.take(caller, PATIENCE).await.ok_or(Refusal::Overloaded)?,
+            ),
+            Selection::None | Selection::All => None,
+        };
+        self.shared_statement(records, turn).await
+    }
+
+    /// The same for the gateway itself.
+    pub(crate) async fn statement(&self, records: Selection) -> Made {
+        self.shared_statement(records, None).await
+    }
+
+    async fn shared_statement(&self, records: Selection, turn: Option<Turn>) -> Made {
         let (statements, gateway) = (&self.0.statements, self.clone());
-        let make = async move { gateway.make_statement(records).await };
+        let make = async move {
+            let _turn = turn;
+            gateway.make_statement(records).await
+        };
         match records {
             Selection::None => statements.short.get((), make).await,
             Selection::All => statements.full.get((), make).await,
@@ -67,11 +84,7 @@ impl Gateway {
     }
 
     async fn make_statement(&self, records: Selection) -> Made {
-        let Statements { client, turns, .. } = &self.0.statements;
-        let _turn = match records {
-            Selection::Owner(_) => Some(turn(turns).await?),
-            Selection::None | Selection::All => None,
-        };
+        let client = &self.0.statements.client;
         let checked = backing::check(client, records).await.map_err(client::Error::into_refusal)?;
         let backing::Checked { statement, report, offline, .. } = checked;
         let file = self.0.host.compute_at(Priority::Low, move || statement.to_bytes()).await;

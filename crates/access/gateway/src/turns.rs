@@ -1,54 +1,33 @@
 //! Turns at slow work that is done for one caller at a time.
-//!
-//! Callers from one address queue among themselves, and only the first of them is in the common queue.
-//! So an address that keeps asking, on however many connections, delays another by one turn.
 
-use std::convert::Infallible;
-use std::sync::Arc;
-
-use tokio::sync::{Mutex, OwnedMutexGuard};
-use tokio::time::timeout;
+use host::turns::{self, Caller, Turn};
 use wire::Refusal;
 
 use crate::Permit;
 use crate::limits::TURN_WAIT_MAX;
-use crate::places::Source;
-use crate::sharing::{Held, Live};
 
-/// Tokio's locks are given in the order in which they were asked for.
-type Queue = Arc<Mutex<()>>;
+pub struct Turns(turns::Turns);
 
-#[derive(Default)]
-pub struct Turns {
-    common: Queue,
-    by_source: Live<Source, Queue>,
-}
-
-/// One caller's turn, until this is dropped.
-pub struct Turn {
-    _guards: [OwnedMutexGuard<()>; 2],
-    _own: Arc<Held<Source, Queue>>,
+impl Default for Turns {
+    fn default() -> Self {
+        Self(turns::Turns::new(1))
+    }
 }
 
 impl Turns {
     /// Waits for the turn of the connection that has `permit`.
     pub async fn take(&self, permit: &Permit) -> Result<Turn, Refusal> {
-        self.take_for(permit.source()).await
+        self.take_for(permit.caller.clone()).await
     }
 
-    async fn take_for(&self, source: Source) -> Result<Turn, Refusal> {
-        let Ok(own) = self.by_source.get(source, || Ok::<_, Infallible>(Queue::default()));
-        let waiting = async {
-            let first_of_its_own = Queue::clone(&own).lock_owned().await;
-            [self.common.clone().lock_owned().await, first_of_its_own]
-        };
-        let guards = timeout(TURN_WAIT_MAX, waiting).await.map_err(|_| Refusal::Overloaded)?;
-        Ok(Turn { _guards: guards, _own: own })
+    async fn take_for(&self, caller: Caller) -> Result<Turn, Refusal> {
+        self.0.take(&caller, TURN_WAIT_MAX).await.ok_or(Refusal::Overloaded)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
     use std::time::Duration;
 
     use tokio::task::JoinSet;
@@ -60,8 +39,8 @@ mod tests {
     const WORK: Duration = Duration::from_secs(18);
     const DESK: u8 = 200;
 
-    fn source(host: u8) -> Source {
-        Some([192, 0, 2, host].into())
+    fn source(host: u8) -> Caller {
+        Caller::new(&format!("192.0.2.{host}:1"), || ())
     }
 
     /// How long the desk waits while a connection from each of `hosts` asks again and again.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use client::{At, Ledger};
 use host::shedding::Shedding;
+use host::turns::{Caller, Turn, Turns};
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
@@ -17,6 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 use wire::stream::{Consistency, Dialect, Evidence, Request, Response};
 use wire::*;
 
+use crate::evidence::Prover;
 use crate::feed::Topics;
 use crate::limits::*;
 use crate::metrics::{Metrics, of_ledger};
@@ -33,12 +35,9 @@ pub struct Upstream {
     pub(crate) follower: Ledger,
     /// For committed reads, which then neither wait behind linearizable ones nor need a leader.
     survivor: Ledger,
-    /// For evidence, whose answers are slow or large, and hold up no query here.
-    prover: Ledger,
+    prover: Prover,
     /// For revocations, which then do not wait behind the orders that are being shed.
     revoker: Ledger,
-    evidence_turns: Arc<Semaphore>,
-    evidence: Batched<Vec<u8>, Result<Bytes, Refusal>>,
     pub(crate) topics: Topics,
     pub(crate) lanes: Lanes,
     pub(crate) metrics: Arc<Metrics>,
@@ -49,7 +48,7 @@ pub struct Upstream {
     /// By encoded request.
     long_lists: Batched<Vec<u8>, Result<Arc<At<View>>, Refusal>>,
     copies: Serial<Vec<u8>>,
-    record_connections: Arc<Semaphore>,
+    record_connections: Turns,
     pulse: watch::Receiver<Option<Pulse>>,
     started: Instant,
     /// How long the ledger may go unheard before clients are sent elsewhere.
@@ -78,10 +77,8 @@ impl Upstream {
             leader: leader.clone(),
             follower: follower.clone(),
             survivor: follower.survivor(),
-            prover: follower.separate(),
+            prover: Prover::new(follower),
             revoker: leader.separate(),
-            evidence_turns: Arc::new(Semaphore::new(QUERIES_MAX)),
-            evidence: Batched::new(),
             topics: Topics::new(follower),
             lanes: Lanes::default(),
             shedding: Arc::default(),
@@ -89,7 +86,7 @@ impl Upstream {
             queries: Arc::new(Semaphore::new(QUERIES_MAX)),
             long_lists: Batched::new(),
             copies: Serial::new(),
-            record_connections: Arc::new(Semaphore::new(RECORD_CONNECTIONS_MAX)),
+            record_connections: Turns::new(RECORD_CONNECTIONS_MAX),
             _listening: AbortOnDropHandle::new(tokio::spawn(listen(
                 follower.clone(),
                 pulses,
@@ -189,16 +186,12 @@ impl Upstream {
     }
 
     /// Part of the certified state, unchecked. Callers who wait together for the same share one answer.
-    pub async fn evidence(self: Arc<Self>, asked: Evidence) -> Result<Bytes, Refusal> {
-        let upstream = self.clone();
-        let ask = async move {
-            let _turn = turn(&upstream.evidence_turns).await?;
-            match upstream.prover.forward(&Request::Evidence(asked)).await {
-                Response::Evidence(bytes) => Ok(bytes),
-                other => Err(refusal_in(other)),
-            }
-        };
-        self.evidence.get(encode(&asked), ask).await
+    pub async fn evidence(
+        self: Arc<Self>,
+        asked: Evidence,
+        caller: Caller,
+    ) -> Result<Bytes, Refusal> {
+        self.prover.fetch(asked, &caller).await
     }
 
     /// What became of a command, signed by one of `replicas` if any of them still serves.
@@ -278,8 +271,9 @@ impl Upstream {
     }
 
     /// Leave to open a connection to this ledger for one reader of records.
-    pub(crate) fn record_connection(&self) -> Result<OwnedSemaphorePermit, Refusal> {
-        self.record_connections.clone().try_acquire_owned().map_err(|_| Refusal::Overloaded)
+    pub(crate) async fn record_connection(&self, caller: &Caller) -> Result<Turn, Refusal> {
+        let turn = self.record_connections.take_on_lease(caller, PATIENCE, RECORDS_LEASE);
+        turn.await.ok_or(Refusal::Overloaded)
     }
 
     /// The refusal that sends a client to another gateway.

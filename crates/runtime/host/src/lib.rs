@@ -16,6 +16,7 @@ pub mod shedding;
 pub mod simulated;
 mod throttle;
 pub mod tls;
+pub mod turns;
 mod work;
 
 use std::sync::Arc;

@@ -68,6 +68,15 @@ pub const REPLAY_PACES_MIN: u64 = 20;
 pub const SEEDS_MAX: usize = 2;
 /// How long one of them may take.
 pub const SEED_TIME_MAX: Duration = Duration::from_secs(600);
+/// A seed's reader is cut off for another that waits, once it is this far behind [`time_to_read`].
+pub const SEED_LEASE: Duration = Duration::from_secs(5);
+/// How long another waits. A standby leaves a replica that is silent for 10 s.
+pub const SEED_WAIT_MAX: Duration = Duration::from_secs(8);
+
+/// How long a reader of a seed or of a whole state may take over `bytes` while others wait: 1 MB a second.
+pub fn time_to_read(bytes: u64) -> Duration {
+    Duration::from_micros(bytes)
+}
 
 /// Open connections to the metrics port. A new one displaces the oldest.
 pub const MONITORS_MAX: usize = 64;

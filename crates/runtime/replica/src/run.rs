@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use consensus::{Consensus, Readiness, Vitals};
 use host::Host;
+use host::turns::Turns;
 use ledger::Rules;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use wire::{LedgerId, ReplicaInfo, Version};
 
@@ -165,7 +166,7 @@ async fn start<R: Rules>(
         feeds: to_feeds,
         archive: archive.clone(),
         exports,
-        seeds: Semaphore::new(limits::SEEDS_MAX),
+        seeds: Turns::new(limits::SEEDS_MAX),
         notices: Default::default(),
         node: node.clone(),
     };

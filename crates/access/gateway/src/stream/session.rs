@@ -230,7 +230,7 @@ impl Session {
             Request::Evidence(asked) => {
                 self.queries += 1;
                 self.permit.throttle.charge(SUBSCRIPTION_COST);
-                let answer = upstream.evidence(asked);
+                let answer = upstream.evidence(asked, self.permit.caller.clone());
                 self.calls.push(answer.map(move |it| Answered::Evidence(id, it)).boxed());
             }
             Request::Cursor { source, lane } => {
@@ -255,8 +255,8 @@ impl Session {
             }
             Request::Records { after } => {
                 self.permit.throttle.charge_junk(JUNK_COST);
-                let permits = [self.stream_permit()?, upstream.record_connection()?];
-                self.streams.add_records(id, upstream, after, permits)?;
+                let (permit, caller) = (self.stream_permit()?, self.permit.caller.clone());
+                self.streams.add_records(id, upstream, after, permit, caller)?;
             }
             Request::Unsubscribe => self.streams.remove(id),
             Request::Mark => {

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::stream;
+use futures::{Stream, TryFutureExt, stream};
+use host::turns::{Caller, Turn};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 use wire::stream::Response;
@@ -45,19 +46,31 @@ impl Subscriptions<Item> {
         id: u64,
         upstream: Arc<Upstream>,
         after: u64,
-        permits: [OwnedSemaphorePermit; 2],
+        permit: OwnedSemaphorePermit,
+        caller: Caller,
     ) -> Result<(), Refusal> {
-        let start = (upstream.follower.records(after), Bytes::new(), (upstream, permits));
-        let records = stream::try_unfold(start, async |(mut records, mut rest, held)| {
-            while rest.is_empty() {
-                match timeout(SILENCE_POLL, records.next_with_bytes()).await {
-                    Ok(record) => (_, rest) = record.map_err(client::Error::into_refusal)?,
-                    Err(_) => held.0.require_heard()?,
-                }
-            }
-            let response = Response::next_part(&mut rest);
-            Ok(Some((Item::Own(response.into()), (records, rest, held))))
-        });
-        self.add(id, Priority::Prompt, records)
+        let opening = async move {
+            let turn = upstream.record_connection(&caller).await?;
+            Ok(records(upstream, after, (permit, turn)))
+        };
+        self.add(id, Priority::Prompt, opening.try_flatten_stream())
     }
+}
+
+fn records(
+    upstream: Arc<Upstream>,
+    after: u64,
+    permits: (OwnedSemaphorePermit, Turn),
+) -> impl Stream<Item = Result<Item, Refusal>> {
+    let start = (upstream.follower.records(after), Bytes::new(), (upstream, permits));
+    stream::try_unfold(start, async |(mut records, mut rest, held)| {
+        while rest.is_empty() {
+            match timeout(SILENCE_POLL, records.next_with_bytes()).await {
+                Ok(record) => (_, rest) = record.map_err(client::Error::into_refusal)?,
+                Err(_) => held.0.require_heard()?,
+            }
+        }
+        let response = Response::next_part(&mut rest);
+        Ok(Some((Item::Own(response.into()), (records, rest, held))))
+    })
 }

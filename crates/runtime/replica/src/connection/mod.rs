@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use host::Throttle;
 use host::share::Share;
+use host::turns::Caller;
 use wire::Refusal;
 use wire::stream::Response;
 
@@ -20,6 +21,7 @@ use crate::metrics::Metrics;
 /// Times are on the boot-time clock.
 pub struct Connection {
     pub id: u64,
+    pub caller: Caller,
     pub outbox: Outbox,
     pub feeds: Share,
     pub streams: Share,

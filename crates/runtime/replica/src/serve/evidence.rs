@@ -7,7 +7,7 @@ use std::time::Duration;
 use certified::StateProof;
 use host::Priority;
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 use wire::stream::{Evidence, Response, Selection};
 use wire::{Refusal, Stamp, Version};
 
@@ -16,6 +16,8 @@ use crate::sign::{Certified, Newest};
 
 /// A drain can put a cut off for four seconds.
 const STATE_WAIT_MAX: Duration = Duration::from_secs(5);
+/// How often a reader of a whole state looks for room.
+const HOLD_GAP: Duration = Duration::from_millis(250);
 /// The most messages in one answer, which is then about a page.
 const MESSAGES_MAX: u64 = 16 << 10;
 
@@ -44,10 +46,10 @@ async fn find(services: &Services, asked: Evidence) -> Result<Encode, Refusal> {
     node.require_sound()?;
     Ok(match asked {
         Evidence::State { from, records } => {
-            let mut state = wait_for_state(services, from, records != Selection::None).await?;
-            if records == Selection::All {
-                state = evidence.hold(state, from, node.now())?;
-            }
+            let state = match records {
+                Selection::All => hold_state(services, from).await?,
+                _ => wait_for_state(services, from, records != Selection::None).await?,
+            };
             Box::new(move || {
                 let trees = state.trees.iter().flatten().filter_map(|tree| match records {
                     Selection::Owner(owner) => Some(tree.prove(&owner).into()),
@@ -73,6 +75,18 @@ async fn find(services: &Services, asked: Evidence) -> Result<Encode, Refusal> {
             })
         }
     })
+}
+
+/// Waits for room to hold a state. Whoever gets that room first holds one that will do for all who wait.
+async fn hold_state(services: &Services, from: Stamp) -> Result<Arc<Certified>, Refusal> {
+    let end = Instant::now() + STATE_WAIT_MAX;
+    loop {
+        let state = wait_for_state(services, from, true).await?;
+        match services.evidence.hold(state, from, services.node.now()) {
+            Err(_) if Instant::now() < end => sleep(HOLD_GAP).await,
+            held => return held,
+        }
+    }
 }
 
 async fn wait_for_state(

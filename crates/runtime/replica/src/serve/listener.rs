@@ -1,11 +1,12 @@
 //! Takes connections, and keeps their number bounded without ever locking a newcomer out.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use host::share::Share;
+use host::turns::Caller;
 use host::{Listener, Throttle};
 use tokio::task::JoinSet;
 use wire::stream::is_loopback;
@@ -34,13 +35,14 @@ pub async fn listen(mut listener: Box<dyn Listener>, services: Arc<Services>) {
                 open.remove(&ended.expect("a session does not panic"));
             }
             accepted = listener.accept(), if sessions.len() < open.len() + CLOSING_MAX => match accepted {
-                Ok((stream, _)) => {
+                Ok((stream, from)) => {
                     if open.len() >= node.config.options.connections_max {
                         evict(&mut open);
                     }
                     id += 1;
-                    let connection = Arc::new(Connection {
+                    let connection = Arc::new_cyclic(|own| Connection {
                         id,
+                        caller: caller(&from, own.clone()),
                         outbox: Outbox::new(unsent.sibling()),
                         feeds: feeds.sibling(),
                         streams: streams.sibling(),
@@ -65,6 +67,10 @@ pub async fn listen(mut listener: Box<dyn Listener>, services: Arc<Services>) {
         }
         node.metrics.connections.set(open.len() as i64);
     }
+}
+
+fn caller(address: &str, connection: Weak<Connection>) -> Caller {
+    Caller::new(address, move || connection.upgrade().iter().for_each(|it| it.outbox.cut_off()))
 }
 
 /// Ends the connection that has been silent longest, sparing subscribers while there are others.

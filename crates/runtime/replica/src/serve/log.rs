@@ -11,7 +11,7 @@ use wire::stream::Response;
 use wire::{Refusal, Stamp};
 
 use super::{Reply, Services};
-use crate::limits::SEED_TIME_MAX;
+use crate::limits::{SEED_LEASE, SEED_TIME_MAX, SEED_WAIT_MAX, time_to_read};
 
 /// Blocks are gathered for this long, so that each does not cost a write here and a sync there.
 const GATHERING_TIME: Duration = Duration::from_millis(10);
@@ -34,10 +34,17 @@ async fn send(
             Refusal::RecordsGone { oldest: node.consensus.progress().snapshot_index }
         }
     };
-    let busy = |_| Refusal::unavailable("this replica is already seeding other standbys");
-    let mut turn = after.is_none().then(|| seeds.try_acquire()).transpose().map_err(busy)?;
+    let busy = || Refusal::unavailable("this replica is already seeding other standbys");
+    let caller = &reply.connection.caller;
+    let mut turn = match after {
+        None => {
+            Some(seeds.take_on_lease(caller, SEED_WAIT_MAX, SEED_LEASE).await.ok_or_else(busy)?)
+        }
+        Some(_) => None,
+    };
     let mut shipper = node.consensus.ship(after).map_err(refusal)?;
     let (mut heads, began) = (node.head.clone(), Instant::now());
+    let mut lease_end = began + SEED_LEASE;
     loop {
         reply.connection.outbox.room().await;
         node.require_sound()?;
@@ -50,6 +57,9 @@ async fn send(
         });
         let (executed, newest) = newest.ok_or(Unshipped::NotReady).map_err(refusal)?;
         let Shipped { bytes, reaches_end } = shipper.next(executed).await.map_err(refusal)?;
+        // Buffers take the first megabytes at once, so time cannot be saved up.
+        lease_end = lease_end.min(Instant::now() + SEED_LEASE) + time_to_read(bytes.len() as u64);
+        turn.iter().for_each(|turn| turn.lease(lease_end));
         reply.send(Response::Log { shipment: bytes, newest: reaches_end.then_some(newest) });
 
         turn = turn.filter(|_| shipper.is_seeding());

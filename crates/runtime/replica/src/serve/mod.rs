@@ -43,6 +43,6 @@ pub struct Services {
     pub archive: Arc<Archive>,
     pub exports: Exports,
     /// A permit for each snapshot that may be on its way to a standby.
-    pub seeds: tokio::sync::Semaphore,
+    pub seeds: host::turns::Turns,
     pub notices: Noticeboard,
 }

@@ -13,6 +13,8 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use wire::{Hash, LedgerId, Refusal, Span, Stamp};
 
+use crate::limits::time_to_read;
+
 /// A replica keeps the trees of certified states for this long after it was last asked for records.
 const READERS_KEPT: Span = Span::seconds(60);
 /// How many states may be held for readers of all their records. Each may come to copy them all.
@@ -20,7 +22,8 @@ const HELD_MAX: usize = 2;
 /// One is let go when nobody has read it for this long, and may be replaced at this age.
 const HELD_IDLE_MAX: Span = Span::seconds(10);
 const HELD_AGE_MAX: Span = Span::seconds(120);
-/// Readers share a held state that is no older than this. One that is unread for as long makes way.
+/// Readers share a held state that is no older than this. One makes way when it has been unread
+/// for as long, or that long after its readers should have finished.
 const SHARED_AGE_MAX: Span = Span::seconds(3);
 /// Acknowledged messages are kept for this long: a statement's three states, each put off by a drain.
 const MESSAGES_KEPT: Span = Span::seconds(15);
@@ -51,7 +54,17 @@ pub struct Evidence {
 struct Held {
     state: Arc<Certified>,
     since: u64,
+    /// When its latest reader began.
+    shared_at: u64,
     read_at: u64,
+}
+
+impl Held {
+    /// When its slowest reader should have finished. Reading it again does not put that off.
+    fn read_by(&self) -> u64 {
+        let bytes = self.state.trees.iter().flatten().map(Tree::record_bytes).sum();
+        self.shared_at + Span::from(time_to_read(bytes)).0
+    }
 }
 
 impl Certified {
@@ -111,16 +124,17 @@ impl Evidence {
             it.state.hash == state.hash || it.state.stamp() >= from && age(it) <= SHARED_AGE_MAX
         };
         if let Some(shared) = held.iter_mut().rfind(will_do) {
-            shared.read_at = now;
+            (shared.shared_at, shared.read_at) = (now, now);
             return Ok(shared.state.clone());
         }
         if held.len() == HELD_MAX {
-            let is_spare =
-                |it: &Held| it.read_at + SHARED_AGE_MAX.0 < now || age(it) > HELD_AGE_MAX;
+            let is_spare = |it: &Held| {
+                it.read_at.min(it.read_by()) + SHARED_AGE_MAX.0 < now || age(it) > HELD_AGE_MAX
+            };
             let spare = held.iter().position(is_spare).ok_or(Refusal::Overloaded)?;
             self.let_go(held.remove(spare).state);
         }
-        held.push(Held { state: state.clone(), since: now, read_at: now });
+        held.push(Held { state: state.clone(), since: now, shared_at: now, read_at: now });
         Ok(state)
     }
 

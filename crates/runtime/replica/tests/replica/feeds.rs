@@ -1,6 +1,6 @@
 //! Feeds: snapshots, numbering, and resuming elsewhere.
 
-mod backlogs;
+pub mod backlogs;
 mod credits;
 mod races;
 

@@ -20,6 +20,7 @@ mod records;
 mod sick;
 mod slow;
 mod snapshots;
+mod strangers;
 mod summaries;
 
 use std::time::Duration;
