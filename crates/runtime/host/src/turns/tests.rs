@@ -106,3 +106,12 @@ async fn no_more_work_than_there_are_turns_and_those_who_give_up_hold_nobody_up(
         assert!(turns.take(&connect(host).0, PATIENCE).await.is_some());
     }
 }
+
+/// An open bug: `journal/shared-pools.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it was shut out")]
+async fn a_quiet_caller_gets_a_turn_beside_far_more_addresses_than_turns() {
+    let turns = Arc::new(Turns::new(2));
+    let _flood = flood(&turns, 1..=100, 1, Some(WORK)).await;
+    assert!(turns.take(&connect(QUIET).0, 2 * WORK).await.is_some(), "it was shut out");
+}

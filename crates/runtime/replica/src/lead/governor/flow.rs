@@ -14,9 +14,10 @@ use super::{CLASSES, Class};
 const CHECK_LOAD: f64 = 40.0;
 /// The horizon beside the round trips. It is a tenth of the time in which proofs must land.
 const HORIZON: f64 = 200_000.0;
-/// A quorum that is within this time and the round trips keeps up, and no window applies.
+/// A quorum that is within this time and the round trips keeps up. Its least window is three full blocks.
 const PROMPT: f64 = 20_000.0;
-/// The least window beside the round trips, until the quorum has shown its speed: about 2,500 single commands.
+const PROMPT_WINDOW: f64 = 500_000.0;
+/// The least window beside the round trips once it falls behind: about 2,500 single commands.
 const BURST_WINDOW: f64 = 100_000.0;
 /// The least window for `LATE_TIME` after a block has waited longer than the horizon.
 const LATE_WINDOW: f64 = 10_000.0;
@@ -77,7 +78,7 @@ impl Flow {
         }
         let least = match now < self.late_until {
             true => LATE_WINDOW,
-            false if waited as f64 <= PROMPT + round_trips => f64::INFINITY,
+            false if waited as f64 <= PROMPT + round_trips => PROMPT_WINDOW,
             false => BURST_WINDOW + round_trips,
         };
         (self.window, self.cut_at) = (least.max(self.recent_load as f64), now);
