@@ -10,4 +10,4 @@ Found by an independent test of proven reads.
 
 **Cost.** None.
 
-**Test.** `on_a_dark_link_liens_are_renewed_a_keeper_is_revoked_and_an_exit_is_placed`.
+**Test.** `on_a_dark_link_a_keeper_is_revoked_and_an_exit_is_placed`.

@@ -10,4 +10,4 @@ Found by an independent test of a trading firm's work.
 
 **Cost.** Up to 3 s for the read that fails first. A gateway with three retired keys can cause needless renewals, and the keeper warns `unproven` meanwhile.
 
-**Test.** `on_a_dark_link_liens_are_renewed_a_keeper_is_revoked_and_an_exit_is_placed`.
+**Test.** `on_a_dark_link_liens_are_renewed`, and `on_a_dark_link_collateral_is_shown`, which is expected to fail.

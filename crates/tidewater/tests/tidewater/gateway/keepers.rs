@@ -53,6 +53,18 @@ impl Remote {
         format!("{words} --deployment far.toml --gateway {}", self.liar.address)
     }
 
+    fn as_owner(&self, words: &str) -> String {
+        self.line(&format!("{words} --key owner.key"))
+    }
+
+    /// Stops the relay, and waits until no ledger can confirm another's keys.
+    async fn darken_links(&self) {
+        let rig = &self.kept.rig;
+        rig.cluster.kill(RELAY);
+        let stale = Span(Options::default().proof_age_max.0 * 3 / 2);
+        becomes(true, async || rig.link().await.lag > Some(stale)).await;
+    }
+
     /// Starts a keeper that wants equity of so many `times` the maintenance margin.
     fn keeper(&self, times: usize, options: &str) -> Child {
         let run =
@@ -230,24 +242,15 @@ async fn a_proven_read_is_never_older_than_an_earlier_one() {
 }
 
 #[tokio::test]
-async fn on_a_dark_link_liens_are_renewed_a_keeper_is_revoked_and_an_exit_is_placed() {
-    static HIDES: AtomicBool = AtomicBool::new(false);
-    let hide_keepers = |response: &mut Response| match response {
-        Response::View { view: View::Holdings(it), .. } if HIDES.load(SeqCst) => it.keepers.clear(),
-        _ => {}
-    };
-    let remote = Remote::with(|_| {}, hide_keepers, |_| false).await;
-    remote.kept.approve_ferro().await;
-    let Kept { rig, shell, owner, .. } = &remote.kept;
+async fn on_a_dark_link_liens_are_renewed() {
+    let remote = Remote::with(|_| {}, |_| {}, |_| false).await;
+    let Kept { shell, owner, .. } = &remote.kept;
     owner.lock(SALT, Amount::whole(1), Span::hours(2)).await.unwrap();
-    rig.cluster.kill(RELAY);
-    let stale = Span(Options::default().proof_age_max.0 * 3 / 2);
-    becomes(true, async || rig.link().await.lag > Some(stale)).await;
-    let as_owner = |words: &str| remote.line(&format!("{words} --key owner.key"));
+    remote.darken_links().await;
 
     let expiry = async || owner.holdings(SALTMARSH).await.unwrap().liens[1].expiry;
     let keep = remote.line(&format!("keeper run {} --once", owner.key()));
-    for line in [keep, as_owner("extend --all --life 3days")] {
+    for line in [keep, remote.as_owner("extend --all --life 3days")] {
         let before = expiry().await;
         becomes((true, true), async || {
             let said = String::from_utf8(shell.run(&line).await.stderr).unwrap();
@@ -255,17 +258,43 @@ async fn on_a_dark_link_liens_are_renewed_a_keeper_is_revoked_and_an_exit_is_pla
         })
         .await;
     }
+}
 
-    HIDES.store(true, SeqCst);
+/// An open limit: `journal/bugs/keeper-renews-nothing-on-a-dark-link.md`.
+#[tokio::test]
+#[should_panic(expected = "no balance was shown")]
+async fn on_a_dark_link_collateral_is_shown() {
+    let remote = Remote::with(|_| {}, |_| {}, |_| false).await;
+    remote.darken_links().await;
+    let shown = remote.kept.shell.run(&remote.as_owner("collateral --json")).await.stdout;
+    // A failed test keeps its cluster's folder.
+    drop(remote);
+    let shown: Value = serde_json::from_slice(&shown).unwrap();
+    assert_eq!(shown["free"][0]["free"], "1000", "no balance was shown");
+}
+
+#[tokio::test]
+async fn on_a_dark_link_a_keeper_is_revoked_and_an_exit_is_placed() {
+    let hide_keepers = |response: &mut Response| {
+        if let Response::View { view: View::Holdings(it), .. } = response {
+            it.keepers.clear();
+        }
+    };
+    let remote = Remote::with(|_| {}, hide_keepers, |_| false).await;
+    let Kept { shell, owner, .. } = &remote.kept;
+    remote.kept.approve_ferro().await;
+    remote.darken_links().await;
     for (words, home) in [("keeper revoke SALT", SALTMARSH), ("keeper revoke", FERROW)] {
         becomes(vec![], async || {
-            shell.run(&as_owner(words)).await;
+            shell.run(&remote.as_owner(words)).await;
             owner.holdings(home).await.unwrap().keepers
         })
         .await;
     }
     becomes(true, async || {
-        shell.run(&as_owner("order sell BTC 1 --price 101 --reduce-only --expires-in 1h")).await;
+        shell
+            .run(&remote.as_owner("order sell BTC 1 --price 101 --reduce-only --expires-in 1h"))
+            .await;
         !owner.account().await.unwrap().orders.is_empty()
     })
     .await;
