@@ -44,7 +44,8 @@ impl Venue {
             _ => return,
         };
         if added > ZERO {
-            self.proceeds.rounding = self.proceeds.rounding + book.rounding();
+            let rounding = book.rounding();
+            self.proceeds.rounding += rounding;
         }
         let sum = self.proceeds.known.remove(&account).unwrap_or(ZERO) + added;
         self.proceeds.known.extend((sum > ZERO).then_some((account, sum)));
