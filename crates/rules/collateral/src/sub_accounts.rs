@@ -8,11 +8,11 @@ use imbl::OrdMap;
 use ledger::Context;
 use ledger::stored::{read_map, write_map};
 use wire::{
-    Amount, Command, Event, Height, Key, LedgerId, Lien, LienId, Message, Outcome, Refusal, Span,
-    Upkeep, Usd, Version,
+    Amount, Change, Command, Event, Height, Key, LedgerId, Lien, LienId, Message, Outcome, Refusal,
+    Span, Upkeep, Usd, Version,
 };
 
-use crate::{Collateral, funds};
+use crate::{Collateral, LIENS_PER_OWNER_MAX, funds};
 
 /// The most moves that may await the venue's answer on one ledger. Every cut stores them all.
 pub const MOVES_MAX: usize = 10_000;
@@ -134,8 +134,13 @@ impl Collateral {
         if amount == Amount::ZERO {
             return;
         }
-        // The amount and both holdings may have changed since the move began.
-        if let Err(refusal) = self.funds.holders.check_transfer(owner, to, asset, amount) {
+        // The amount, both holdings and the count of liens may have changed since the move began.
+        let mut verdict = self.funds.holders.check_transfer(owner, to, asset, amount);
+        if life.is_some() && context.version.has(Change::MovesCountAsLiens) {
+            let count = self.liens.count_owned_by(&to) + 1;
+            verdict = verdict.and(Refusal::unless_within("liens", count, LIENS_PER_OWNER_MAX));
+        }
+        if let Err(refusal) = verdict {
             return context.emit(Event::ReleaseRefused { owner, lien, refusal });
         }
         self.funds.transfer(context, owner, to, asset, amount).expect("it was just freed");

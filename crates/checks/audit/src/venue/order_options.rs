@@ -290,13 +290,13 @@ impl Venue {
         let is_in_time = options.expires_at.is_none_or(|at| now < at);
         require!(out, is_in_time, WrongMatch, "order {id} filled after it had expired");
         let Some(group) = options.group else { return };
-        // An order that is taking goes on, even if its group trips in another market meanwhile.
         if fill.maker || self.orders.get(id).is_some_and(|it| it.trigger.is_some()) {
             let cancelled = model.group(account, group, now).cancelled;
             let is_open = joined.is_none_or(|turn| cancelled < turn);
             require!(out, is_open, WrongMatch, "order {id} filled after the end of its group");
         }
-        if fill.maker {
+        // In version 4 an order that is taking goes on, even if its group trips in another market.
+        if fill.maker || self.version >= Change::CancelledGroupsStop.since() {
             let is_thawed = model.group(account, group, now).frozen_until <= now;
             require!(
                 out,
@@ -304,6 +304,8 @@ impl Venue {
                 WrongMatch,
                 "the group of order {id} traded while it was frozen"
             );
+        }
+        if fill.maker {
             model.count_fill(account, group, fill, now);
         }
     }
@@ -349,6 +351,12 @@ impl Venue {
             let expiry = model.asked.get(&id).and_then(|it| it.options.expires_at);
             let is_due = expiry.is_some_and(|at| at <= self.now.stamp);
             require!(out, is_due, WrongMatch, "order {id} expired before its time");
+        }
+        if order.reduce_only
+            && order.trigger.is_some()
+            && self.version >= Change::GroupsEndLiveOrders.since()
+        {
+            model.asked.entry(id).and_modify(|it| it.options.group = None);
         }
         let Some(asked) = model.asked.get(&id) else { return };
         if let Some(trail) = asked.options.trail.filter(|_| is_venues(model)) {

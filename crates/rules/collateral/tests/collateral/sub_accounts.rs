@@ -145,3 +145,15 @@ fn a_move_is_refused_until_the_venue_is_known_to_read_its_request() {
     let refusal = world.ask(moving(lien, sub(1), Some(HOUR))).unwrap_err();
     assert!(refusal.to_string().contains("version 4"), "{refusal}");
 }
+
+#[test]
+fn a_move_to_an_owner_that_has_since_reached_the_limit_of_liens_leaves_its_units_free() {
+    let (mut world, lien) = funded();
+    let alice = world.alice.public();
+    let answer = begin(&mut world, lien, alice, Some(HOUR));
+    let lock = Action::Lock { asset: USD, amount: Amount(1), life: HOUR };
+    let locks = (0..50_000).map(|_| world.home.sign(&world.alice, lock.clone())).collect();
+    world.home.commit(vec![], locks);
+    world.prove([answer(true), Message::Drop { lien, amount: usd(60) }]);
+    assert_eq!((world.holdings().liens.len(), held(&world, sub(1))), (50_000, [60, 40].map(usd)));
+}

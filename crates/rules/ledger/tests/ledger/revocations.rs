@@ -105,3 +105,13 @@ fn a_revocation_is_refused_whole_if_it_reaches_too_far_or_is_not_at_the_venue() 
         Err(Refusal::WrongLedger)
     );
 }
+
+#[test]
+#[should_panic = "a stranger stopped the order"]
+fn only_its_signer_can_revoke_an_order() {
+    let (mut venue, _) = pair();
+    let order = order(&mut venue, false);
+    let by_stranger = revocation(&mut venue, &[order.command.id()]);
+    _ = venue.submit(by_stranger);
+    assert!(venue.submit(order).is_ok(), "a stranger stopped the order");
+}

@@ -150,7 +150,10 @@ impl AccountRef<'_> {
     /// What a release or a payout must leave covered.
     pub(super) fn withdrawal_margin(&self, exposure: &Exposure) -> Usd {
         let share = share_ceil(exposure.notional, self.shared.terms.withdrawal_margin);
-        exposure.required().max(share).max(order_deposit(self.account.open_orders))
+        exposure
+            .required()
+            .max(share)
+            .max(order_deposit(self.account.orders_with_legs(self.shared)))
     }
 
     /// The most of the asset at `place` that can go at a cost of at most `spare` in credit.

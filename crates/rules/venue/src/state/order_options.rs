@@ -15,6 +15,7 @@ pub(crate) struct Tags {
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[borsh(init = count_reserved_legs)]
 pub(crate) struct Options {
     pub attached: Sorted<OrderId, Attachment>,
     /// Each entry with each of its legs.
@@ -24,6 +25,9 @@ pub(crate) struct Options {
     pub expiry_alarm: Option<Stamp>,
     pub trailing_stops: u32,
     pub groups: Vec<Group>,
+    /// The legs of all brackets in `attached`. Each entry's next fill may open them.
+    #[borsh(skip)]
+    pub reserved_legs: u32,
 }
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -66,7 +70,17 @@ impl Tags {
     }
 }
 
+impl Attachment {
+    pub fn legs(&self) -> u32 {
+        self.options.bracket.map_or(0, |it| it.triggers().count() as u32)
+    }
+}
+
 impl Options {
+    fn count_reserved_legs(&mut self) {
+        self.reserved_legs = self.attached.values().map(Attachment::legs).sum();
+    }
+
     pub fn is_empty(&self) -> bool {
         self.attached.is_empty() && self.groups.is_empty() && self.expiry_alarm.is_none()
     }
@@ -119,6 +133,15 @@ impl Group {
 
     pub fn has_open_orders(&self) -> bool {
         self.open > 0
+    }
+
+    pub fn contains(&self, id: OrderId) -> bool {
+        self.members.contains_key(&id)
+    }
+
+    /// The members that are not cancelled with it.
+    pub fn open_members(&self) -> impl Iterator<Item = OrderId> {
+        self.members.keys().rev().take(self.open as usize).copied()
     }
 
     pub fn join(&mut self, id: OrderId) {

@@ -5,6 +5,9 @@
 //!
 //! The mark may turn back before every turn has come. The level that it reached is then remembered,
 //! and a pass queues the accounts whose stops were there at the time.
+//!
+//! A reduce-only order that falls due before its position opens is parked, where it is never due.
+//! Once the position opens, each of the account's turns puts one back.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{OrderId, Price, Side, Span, Stamp, Trigger};
@@ -18,6 +21,11 @@ use super::orders::Order;
 type Wait = u8;
 const WAITS: [Wait; 3] = [Side::Buy as Wait, Side::Sell as Wait, RETRY];
 const RETRY: Wait = 2;
+
+/// Where an order on `side` that waits for a fall or a rise is kept while it is parked.
+fn parked((account, wait, place): HeldKey, side: Side) -> HeldKey {
+    (account, wait + WAITS.len() as Wait * (1 + side as Wait), place)
+}
 
 /// An order's rank in its wait, and then its arrival. The lowest falls due first.
 type Place = (u64, u64);
@@ -143,7 +151,38 @@ impl Stops {
 
     pub fn let_go(&mut self, key: HeldKey) {
         let (account, wait, _) = key;
-        self.reindex(account, wait, |stops| stops.held.remove(&key));
+        self.reindex(account, wait, |stops| {
+            let keys = [key, parked(key, Side::Buy), parked(key, Side::Sell)];
+            keys.iter().find_map(|key| stops.held.remove(key))
+        });
+    }
+
+    /// It must be its account's turn.
+    pub fn park(&mut self, key: HeldKey, side: Side) {
+        self.move_order(key, parked(key, side));
+    }
+
+    /// It must be the account's turn.
+    pub fn unpark_one(&mut self, account: AccountId, side: Side) {
+        if let Some(key @ (_, wait, place)) = self.first_parked(account, side) {
+            self.move_order(key, (account, wait % WAITS.len() as Wait, place));
+        }
+    }
+
+    /// Queues an account if it has parked orders on `side`, and returns whether it has.
+    pub fn wake(&mut self, account: AccountId, side: Side) -> bool {
+        self.first_parked(account, side).inspect(|_| self.enqueue(account)).is_some()
+    }
+
+    fn first_parked(&self, account: AccountId, side: Side) -> Option<HeldKey> {
+        let [first, end] = [0, RETRY].map(|wait| parked((account, wait, (0, 0)), side));
+        self.held.get_next(&first).map(|(key, _)| *key).filter(|key| *key < end)
+    }
+
+    fn move_order(&mut self, from: HeldKey, to: HeldKey) {
+        if let Some(held) = self.held.remove(&from) {
+            self.held.insert(to, held);
+        }
     }
 
     /// When an account's order that is held again after a try has its next.

@@ -512,7 +512,7 @@ impl<'a, 'b> Admission<'a, 'b> {
     /// Refuses unless the account may have so many `more` open orders.
     #[inline]
     pub fn check_room(&mut self, more: usize) -> Result<(), Refusal> {
-        let open = self.owner.account.open_orders as usize + more;
+        let open = self.owner.account.orders_with_legs(self.owner.shared) as usize + more;
         check_room(
             open,
             self.round.kept.saturating_add_signed(self.added_orders()) as usize + more,

@@ -1,7 +1,7 @@
 //! Agents: keys that may trade for an account until they expire, and can move no collateral.
 
 use ledger::Context;
-use wire::{Agent, Done, Key, Outcome, Refusal, Span};
+use wire::{Agent, Change, Done, Key, Outcome, Refusal, Span};
 
 use super::deposits::check_deposit;
 use crate::parts::{Shared, Traders};
@@ -62,7 +62,7 @@ impl Traders {
             let worth = self.account_mut(shared, id).current_standing().accepted_solvency();
             check_deposit(agents.len() + 1, worth)?;
             agents.push(Agent { key, until: shared.now.after(life) });
-        } else if self.account(shared, id).allows(&key) {
+        } else if self.account(shared, id).allows(&key) || shared.has(Change::AgentsEndAlike) {
             self.account_mut(shared, id).cancel_groups_of(context, &key);
         }
         self.accounts[id].agents = agents.into();

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use wire::{NewOrder, OrderChange, OrderKind, OrderRef, Price, Refusal, Size, Trigger};
+use wire::{Change, NewOrder, OrderChange, OrderKind, OrderRef, Price, Refusal, Size, Trigger};
 
 use super::admission::{Admission, Answer};
+use super::brackets::check_bracket;
 use super::form::{check_limit, check_size, trigger_mark};
 use super::incoming::{Halt, Running, placed};
 use super::matcher::Matcher;
@@ -52,6 +53,9 @@ impl Admission<'_, '_> {
         check_size(size, &self.owner.shared.listings[order.market])?;
         let old_price = limit_of(order.kind).or(order.trigger.map(trigger_mark));
         let price = Some(price).filter(|_| old_price != Some(price));
+        if limit_of(order.kind).is_none() && self.owner.shared.has(Change::OneCheckOfOrders) {
+            return self.change_order(slot, None, price, Resize::Left(size));
+        }
         self.change_order(slot, price, None, Resize::Left(size))
     }
 
@@ -86,7 +90,15 @@ impl Admission<'_, '_> {
             return Ok(placed(&new.with_size(Size::ZERO), &nothing));
         }
         self.check_value(&new)?;
-        if new.with_size(size).order == old.terms && order.size <= size {
+        let has_moved = new.with_size(size).order != old.terms;
+        if has_moved
+            && let Some(bracket) =
+                self.owner.account.attachment(old.id).and_then(|it| it.options.bracket)
+            && shared.has(Change::OneCheckOfOrders)
+        {
+            check_bracket(&order, &bracket, &shared.listings[market])?;
+        }
+        if !has_moved && order.size <= size {
             self.owner.shrink_order(&mut self.out.requests, slot, order.size);
             self.announce(&new, OrderChange::Amended);
         } else if order.trigger.is_some() {

@@ -5,8 +5,8 @@
 
 use ledger::Context;
 use wire::{
-    Bracket, Event, MarketId, NewOrder, OrderChange, OrderId, OrderKind, OrderRef, Refusal, Side,
-    Size, Stamp, Trigger,
+    Bracket, Change, Event, MarketId, NewOrder, OrderChange, OrderId, OrderKind, OrderRef, Refusal,
+    Side, Size, Stamp, Trigger,
 };
 
 use super::fills::Party;
@@ -14,6 +14,7 @@ use super::form::{check_form, trigger_mark};
 use super::matcher::Matcher;
 use super::options::Sequel;
 use super::requests::Edit;
+use crate::parts::Shared;
 use crate::scopes::Exchange;
 use crate::state::account::{Account, AccountId};
 use crate::state::listings::{MarketState, is_within};
@@ -24,7 +25,7 @@ use crate::state::stops::{Due, Held};
 
 /// A fill has opened `size`, which orders on `exit_side` would close.
 pub(super) struct EntryFill {
-    entry: OrderId,
+    pub entry: OrderId,
     bracket: Bracket,
     pub market: MarketId,
     pub exit_side: Side,
@@ -104,6 +105,13 @@ impl Matcher<'_> {
 }
 
 impl Account {
+    /// Its open orders, and the legs that its entries could yet open.
+    #[inline]
+    pub(crate) fn orders_with_legs(&self, shared: &Shared) -> u32 {
+        let legs = self.options.as_ref().map(|it| it.reserved_legs);
+        self.open_orders + legs.filter(|_| shared.has(Change::LegsAreReserved)).unwrap_or(0)
+    }
+
     /// Whatever voids one leg voids all, so the open ones are the newest.
     fn open_legs(&self, entry: OrderId) -> impl Iterator<Item = (Slot, Order)> {
         let ids = self.options.iter().flat_map(move |it| it.legs_of(entry).rev());
@@ -154,10 +162,14 @@ impl Exchange<'_> {
     /// A leg that closes the position also cancels the rest of its entry, which would open it again.
     pub(super) fn follow_leg(&mut self, context: &mut Context, id: AccountId, fill: &LegFill) {
         self.shrink_other_leg(context, id, fill);
+        if fill.has_closed {
+            self.cancel_entry(context, id, fill.entry);
+        }
+    }
+
+    pub(super) fn cancel_entry(&mut self, context: &mut Context, id: AccountId, entry: OrderId) {
         let account = &self.traders.accounts[id];
-        if fill.has_closed
-            && let Some(slot) = account.orders().find(OrderRef::Id(fill.entry))
-        {
+        if let Some(slot) = account.orders().find(OrderRef::Id(entry)) {
             let change =
                 account.why_void(&account.orders()[slot]).unwrap_or(OrderChange::Cancelled);
             self.edit_orders(context, id, |owner, context, requests| {

@@ -3,9 +3,9 @@
 
 use std::cmp::Reverse;
 
-use wire::{OrderChange, Side, Size};
+use wire::{Change, OrderChange, Side, Size};
 
-use super::fills::Deal;
+use super::fills::{Deal, Party};
 use super::matcher::Matcher;
 use crate::state::account::AccountId;
 use crate::state::orders::{Order, Purpose};
@@ -25,32 +25,68 @@ impl Matcher<'_> {
             if participant.has_attachments {
                 self.note_bracket_fill(party, side, deal.size, past_zero);
             }
+            if (Size(1)..=deal.size).contains(&past_zero) {
+                self.wake_exits(party.id);
+            }
             if (Size::ZERO..deal.size).contains(&past_zero) {
                 let participant = &mut self.sheet.participants[place];
                 let since =
                     std::mem::replace(&mut participant.exits_ended[side as usize], self.arrival);
-                if self.was_protected(party.id, side, since) {
+                if self.was_protected(party, side, since) {
                     removed += self.cancel_entries(party.id, side.opposite());
+                    removed += self.cancel_entries_of_legs(party.id, side, since);
                 }
             }
         }
         removed
     }
 
-    /// Whether the account had a stop or a take-profit on `side`, which has arrived `since` a number.
+    /// Whether a stop or a take-profit ends with a party's position. The one that closed it counts,
+    /// though it may have left the account already.
     #[inline]
-    fn was_protected(&self, id: AccountId, side: Side, since: u64) -> bool {
+    fn was_protected(&self, party: &Party, side: Side, since: u64) -> bool {
+        self.traders.accounts[party.id].has_exits()
+            && self.protective_orders(party.id, side, since).any(|it| {
+                self.order(party.id, it.id).is_some()
+                    || party.order.is_some_and(|(id, _)| id == it.id)
+                        && self.shared.has(Change::BracketsStayCovered)
+            })
+    }
+
+    /// The stops and take-profits on `side` that the pass found, and that have arrived `since` a number.
+    fn protective_orders(
+        &self,
+        id: AccountId,
+        side: Side,
+        since: u64,
+    ) -> impl Iterator<Item = &Order> {
         let account = &self.traders.accounts[id];
-        account.has_exits() && {
-            let quote = account.quote_for(self.id(), Purpose::Exit { side, is_protective: true });
-            let open = account.orders().walk_back(quote.orders).take(quote.open as usize);
-            let mut ended = open.take_while(|it| it.arrival >= since);
-            ended.any(|it| it.arrival < self.arrival && self.order(id, it.id).is_some())
+        let quote = account.quote_for(self.id(), Purpose::Exit { side, is_protective: true });
+        let open = account.orders().walk_back(quote.orders).take(quote.open as usize);
+        open.take_while(move |it| it.arrival >= since).filter(|it| it.arrival < self.arrival)
+    }
+
+    /// Cancels the entry of each leg that has just ended, however old it is.
+    fn cancel_entries_of_legs(&mut self, id: AccountId, side: Side, since: u64) -> usize {
+        let account = &self.traders.accounts[id];
+        if account.options.as_ref().is_none_or(|it| it.legs.is_empty()) {
+            return 0;
         }
+        let legs = self.protective_orders(id, side, since);
+        let mut removed = 0;
+        for entry in Vec::from_iter(legs.filter_map(|it| account.attachment(it.id)?.entry)) {
+            if let Some(order) = self.order(id, entry).filter(|it| account.why_void(it).is_none())
+                && self.shared.has(Change::BracketsStayCovered)
+            {
+                self.cancel_order(id, &order, OrderChange::Cancelled);
+                removed += 1;
+            }
+        }
+        removed
     }
 
     /// Cancels the partly filled orders on `side`, whose rest would open the position again with no stop.
-    fn cancel_entries(&mut self, id: AccountId, side: Side) -> usize {
+    pub(super) fn cancel_entries(&mut self, id: AccountId, side: Side) -> usize {
         let account = &self.traders.accounts[id];
         let recorded = account.orders().walk_back(account.quote(self.id()).orders);
         let unchanged = recorded.filter(|it| self.changed_order(id, it.id).is_none());

@@ -6,8 +6,8 @@
 
 use ledger::Context;
 use wire::{
-    Event, GroupId, INSTRUCTIONS_MAX, Instruction, InstructionResult, Key, NewOrder, OrderChange,
-    OrderId, OrderRef, Refusal, Span,
+    Change, Event, GroupId, INSTRUCTIONS_MAX, Instruction, InstructionResult, Key, NewOrder,
+    OrderChange, OrderId, OrderRef, Refusal, Span,
 };
 
 use super::admission::{Admission, Answer, NotNow};
@@ -18,7 +18,10 @@ use crate::budget::Budget;
 use crate::scopes::AccountMut;
 use crate::state::account::Account;
 use crate::state::order_options::Group;
-use crate::{GROUPS_MAX, MAKERS_ASSURED};
+use crate::{AGENTS_MAX, GROUPS_MAX, MAKERS_ASSURED};
+
+/// A group remembers this many agents, so that one whose approval has ended can still be revoked.
+const GROUP_AGENTS_MAX: usize = 2 * AGENTS_MAX;
 
 /// The result of an instruction that only changes a group's settings.
 pub(super) const NOTHING_CANCELLED: InstructionResult = InstructionResult::Cancelled { orders: 0 };
@@ -30,6 +33,13 @@ impl Account {
 
     pub(super) fn group(&self, id: GroupId) -> Option<&Group> {
         self.options.as_ref()?.group(id)
+    }
+
+    /// How many of a group's orders are void, and have yet to be removed or cancelled with it.
+    fn void_members(&self, id: GroupId) -> u32 {
+        let group = self.group(id).filter(|_| self.orders().len() > self.open_orders);
+        let members = group.into_iter().flat_map(Group::open_members);
+        members.filter_map(|id| self.why_void(self.orders().get(id)?)).count() as u32
     }
 }
 
@@ -72,7 +82,11 @@ impl Admission<'_, '_> {
         let sharing = command.iter().filter(|it| matches!(it, Instruction::CancelGroup { .. }));
         let mut budget =
             Budget::new(MAKERS_ASSURED.max((INSTRUCTIONS_MAX / sharing.count()) as u32));
-        let orders = self.owner.cancel_group(self.context, group, OrderChange::Cancelled);
+        let void = match self.owner.shared.has(Change::GroupsEndLiveOrders) {
+            true => self.owner.account.void_members(group),
+            false => 0,
+        };
+        let orders = self.owner.cancel_group(self.context, group, OrderChange::Cancelled) - void;
         if !self.owner.remove_members(self.context, &mut self.out.requests, group, &mut budget) {
             self.owner.note(|queues, id| queues.voiding.add(id));
         }
@@ -95,7 +109,14 @@ impl AccountMut<'_> {
         joined.join(order);
         if is_agent && !joined.agents.contains(signer) {
             let mut agents = std::mem::take(&mut joined.agents);
-            agents.retain(|key| self.account.agents.iter().any(|it| it.key == *key));
+            let is_approved = |key: &Key| self.account.agents.iter().any(|it| it.key == *key);
+            if !self.shared.has(Change::AgentsEndAlike) {
+                agents.retain(is_approved);
+            } else if agents.len() >= GROUP_AGENTS_MAX
+                && let Some(oldest) = agents.iter().position(|key| !is_approved(key))
+            {
+                agents.remove(oldest);
+            }
             agents.push(*signer);
             self.options().group_mut(group).agents = agents;
         }

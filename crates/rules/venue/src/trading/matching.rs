@@ -257,6 +257,9 @@ impl Matcher<'_> {
         if deal.taker.order.is_none() {
             return Ok(false);
         }
+        if self.check_takers_group(deal)? {
+            return Ok(true);
+        }
         let room = self.market.terms.open_interest_cap - self.book.open_interest;
         let growth = deal.legs().into_iter().map(|(party, side)| {
             let held = self.net(party.id).size;

@@ -5,13 +5,13 @@
 
 use ledger::Context;
 use wire::{
-    InstructionResult, Key, MarketId, NewOrder, OpenOptions, OrderChange, OrderGroup, OrderId,
-    OrderOptions, Refusal, Side, Stamp,
+    Change, GroupId, InstructionResult, Key, MarketId, NewOrder, OpenOptions, OrderChange,
+    OrderGroup, OrderId, OrderOptions, Refusal, Side, Stamp,
 };
 
 use super::admission::{Admission, Answer};
 use super::brackets::{EntryFill, LegFill, check_bracket};
-use super::form::check_form;
+use super::form::{can_rest, check_form};
 use super::trailing::{Trail, first_trigger};
 use crate::TRAILING_STOPS_MAX;
 use crate::scopes::{AccountMut, Exchange};
@@ -27,6 +27,8 @@ pub(super) enum Sequel {
     Closed(MarketId, Side),
     /// An order with options may be gone.
     Left(Ticket),
+    /// A stop has become reduce-only, and so is in its group no more.
+    LeftGroup(OrderId, GroupId),
 }
 
 impl Admission<'_, '_> {
@@ -53,7 +55,11 @@ impl Admission<'_, '_> {
         // A leg is never refused, so its entry is.
         let legs = options.bracket.map_or(0, |it| it.triggers().count());
         if legs > 0 {
-            self.check_room(self.in_flight.legs + legs)?;
+            let others = match shared.has(Change::LegsAreReserved) {
+                true => usize::from(can_rest(&order) || order.trigger.is_some()),
+                false => self.in_flight.legs,
+            };
+            self.check_room(others + legs)?;
         }
 
         let is_attached = OrderOptions { group: None, ..*options } != OrderOptions::default();
@@ -122,6 +128,7 @@ impl AccountMut<'_> {
     pub(super) fn attach(&mut self, id: OrderId, order: &NewOrder, attachment: Attachment) {
         let options = self.options();
         options.attached.insert(id, attachment);
+        options.reserved_legs += attachment.legs();
         attachment.entry.inspect(|entry| options.legs.add((*entry, id)));
         if attachment.options.trail.is_some() {
             options.trailing_stops += 1;
@@ -136,6 +143,7 @@ impl AccountMut<'_> {
         let Some(options) = &mut self.account.options else { return };
         tags.group.inspect(|group| options.group_mut(*group).leave(id));
         if let Some(attachment) = options.attached.remove(&id) {
+            options.reserved_legs -= attachment.legs();
             attachment.entry.inspect(|entry| _ = options.legs.remove(&(*entry, id)));
             attachment.options.expires_at.inspect(|at| _ = options.expiries.remove(&(*at, id)));
             if attachment.options.trail.is_some() {
@@ -172,6 +180,14 @@ impl Exchange<'_> {
                     if last_closes.get(&(id, fill.market, fill.exit_side)) < Some(&place) =>
                 {
                     self.grow_legs(context, id, fill)
+                }
+                Sequel::EntryFilled(fill) if self.shared.has(Change::BracketsStayCovered) => {
+                    self.cancel_entry(context, id, fill.entry)
+                }
+                &Sequel::LeftGroup(order, group) => {
+                    let mut owner = self.account_mut(id);
+                    owner.options().group_mut(group).leave(order);
+                    owner.drop_unused_options();
                 }
                 Sequel::LegFilled(fill) => self.follow_leg(context, id, fill),
                 Sequel::Left(order)

@@ -4,7 +4,7 @@
 //! of spare margin. A fill that reaches its market's share is contested, and so is counted alone.
 
 use ledger::Context;
-use wire::{Event, GroupId, MarketId, OrderChange, Protection, Refusal, Span, Stamp, Usd};
+use wire::{Change, Event, GroupId, MarketId, OrderChange, Protection, Refusal, Span, Stamp, Usd};
 
 use super::admission::{Admission, Answer};
 use super::fills::Deal;
@@ -70,6 +70,20 @@ impl Matcher<'_> {
             return Err(Refusal::GroupFrozen { group });
         }
         Ok(())
+    }
+
+    /// Refuses a taker whose group has tripped, and returns whether another market could yet trip it.
+    #[inline]
+    pub(super) fn check_takers_group(&self, deal: &Deal) -> Result<bool, Refusal> {
+        let mut groups = self.traders.accounts[deal.taker.id].groups().iter();
+        if let Some((order, _)) = deal.taker.order
+            && let Some(group) = groups.find(|it| it.protection.is_some() && it.contains(order))
+            && self.shared.has(Change::CancelledGroupsStop)
+        {
+            self.require_unfrozen(deal.taker.id, Some(group.id))?;
+            return Ok(!self.is_alone());
+        }
+        Ok(false)
     }
 
     /// If the maker's group is protected: its limits, its tally as the pass began, and this market's with `deal`.

@@ -5,13 +5,14 @@ use std::collections::VecDeque;
 
 use ledger::Context;
 use wire::{
-    NewOrder, OrderChange, OrderKind, Price, Rate, Refusal, Side, Size, Stamp, Trigger, Usd,
+    Change, NewOrder, OrderChange, OrderKind, Price, Rate, Refusal, Side, Size, Stamp, Trigger, Usd,
 };
 
 use super::form::limit_for;
 use super::incoming::Halt;
 use super::matcher::Matcher;
-use super::matching::change_for;
+use super::matching::{Taken, change_for};
+use super::options::Sequel;
 use super::own_orders::OwnOrders;
 use crate::budget::Budget;
 use crate::math::{clamp_unsigned, share_floor};
@@ -21,7 +22,7 @@ use crate::state::account::AccountId;
 use crate::state::books::Books;
 use crate::state::listings::MarketState;
 use crate::state::orders::{Order, Ticket};
-use crate::state::stops::Due;
+use crate::state::stops::{Due, Held};
 use crate::{MAKERS_ASSURED, MAKERS_MAX};
 
 /// A turn moves an order between several indexes, apart from the makers that it meets.
@@ -72,14 +73,45 @@ impl Matcher<'_> {
         let due = Due::at(self.market.mark(), self.shared.now);
         let Some(id) = self.book.stops.begin_turn(due) else { return };
         budget.spend(TURN_STEPS);
+        if let Some(side) = self.exit_side(id) {
+            self.book.stops.unpark_one(id, side);
+        }
         if let Some(order) = self.book.stops.due_order(id, due) {
             let order = self.order(id, order).expect("its owner has it");
             match self.why_void(id, &order) {
                 Some(change) => self.cancel_order(id, &order, change),
+                None if self.awaits_position(id, &order) => {
+                    self.book.stops.park(Held::key_of(id, &order), order.terms.side)
+                }
                 None => self.try_held(id, &order, due, budget),
             }
         }
         self.book.stops.end_turn(id, due);
+        self.wake_exits(id);
+    }
+
+    /// An exit whose position has closed is void, so an open one with none is ahead of its entry.
+    /// It waits if the account has an order here that could be that entry.
+    fn awaits_position(&self, id: AccountId, order: &Order) -> bool {
+        order.terms.reduce_only
+            && order.retry_at.is_none()
+            && self.traders.accounts[id].quote(self.id()).open > 0
+            && self.net(id).reducible(order.terms.side) == Size::ZERO
+            && self.shared.has(Change::BracketsStayCovered)
+    }
+
+    /// Gives an account a turn if it has a position that its parked orders would reduce.
+    #[inline]
+    pub(super) fn wake_exits(&mut self, id: AccountId) {
+        if self.traders.accounts[id].has_exits()
+            && self.exit_side(id).is_some_and(|side| self.book.stops.wake(id, side))
+        {
+            self.sheet.holding.push(self.id());
+        }
+    }
+
+    fn exit_side(&self, id: AccountId) -> Option<Side> {
+        [Side::Buy, Side::Sell].into_iter().find(|it| self.net(id).reducible(*it) > Size::ZERO)
     }
 
     fn try_held(&mut self, id: AccountId, order: &Order, due: Due, budget: &mut Budget) {
@@ -91,6 +123,10 @@ impl Matcher<'_> {
         let mut rest = Ticket { fired: true, ..held.with_size(size) };
         if size == Size::ZERO {
             return self.announce_order(id, rest.view(), OrderChange::NothingToReduce);
+        }
+        // What its entries fill from now on would be more than it closes.
+        if size < held.order.size && self.shared.has(Change::BracketsStayCovered) {
+            budget.spend(self.cancel_entries(id, side.opposite()));
         }
         // A take-profit that the mark has left would no longer take one.
         let (rested, refusal) = match trigger {
@@ -110,6 +146,12 @@ impl Matcher<'_> {
                 if rest.order.size > Size::ZERO {
                     // What was meant to close a position must not open another once that is gone.
                     rest.order.reduce_only |= only_closes && !held.fired;
+                    if let Some(group) = rest.tags.group.filter(|_| rest.order.reduce_only)
+                        && self.shared.has(Change::GroupsEndLiveOrders)
+                    {
+                        rest.tags.group = None;
+                        self.sheet.sequels.push((id, Sequel::LeftGroup(rest.id, group)));
+                    }
                     self.open_order(id, rest);
                 }
                 (rest, progress(&held, &rest))
@@ -140,18 +182,20 @@ impl Matcher<'_> {
         {
             order.kind = OrderKind::Market { slippage: market.terms.band };
         }
-        let mut makers = Budget::new((budget.left() as u32).clamp(MAKERS_ASSURED, MAKERS_MAX));
-        let mut run = || {
-            let limit = limit_for(&order, market)?;
-            if !order.reduce_only {
-                self.check_margin(id, &order, limit)?;
-            }
-            let (ticket, own) = (Ticket { order, ..*rest }, OwnOrders::default());
-            let mut running = self.prepare(id, ticket, limit, None, own, &mut makers)?;
-            Ok((self.run(&mut running, &mut makers)?, running.taken))
+        let steps = (budget.left() as u32).clamp(MAKERS_ASSURED, MAKERS_MAX);
+        let is_sparing = self.shared.has(Change::OneCheckOfOrders);
+        let mut try_with = |own| {
+            let mut makers = Budget::new(steps);
+            let ran = self.run_fired(id, Ticket { order, ..*rest }, own, &mut makers);
+            budget.spend(makers.spent() as usize);
+            (ran, makers.is_spent())
         };
-        let ran = run();
-        budget.spend(makers.spent() as usize);
+        // Its owner's orders must not keep it from the makers behind them, so those go if they use up its steps.
+        let ran = match is_sparing.then(|| try_with(OwnOrders::spared())) {
+            Some((ran, false)) => ran,
+            Some((Ok(ran), true)) if ran.1.filled + ran.0.order.size > Size::ZERO => Ok(ran),
+            _ => try_with(OwnOrders::default()).0,
+        };
         match ran {
             Err(Halt::Contested) => unreachable!("stops fire while their market is alone"),
             Err(Halt::Refused(refusal)) => (None, Some(refusal)),
@@ -161,6 +205,21 @@ impl Matcher<'_> {
                 ((after.order.size > Size::ZERO).then_some(after), taken.stopped)
             }
         }
+    }
+
+    fn run_fired(
+        &mut self,
+        id: AccountId,
+        ticket: Ticket,
+        own: OwnOrders,
+        makers: &mut Budget,
+    ) -> Result<(Ticket, Taken), Halt> {
+        let limit = limit_for(&ticket.order, self.market)?;
+        if !ticket.order.reduce_only {
+            self.check_margin(id, &ticket.order, limit)?;
+        }
+        let mut running = self.prepare(id, ticket, limit, None, own, makers)?;
+        Ok((self.run(&mut running, makers)?, running.taken))
     }
 }
 

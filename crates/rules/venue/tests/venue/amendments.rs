@@ -55,7 +55,6 @@ fn a_stop_moves_by_its_trigger_and_a_price_for_it_is_refused() {
     let mut desk = Desk::long(USD, "10000", "10");
     let (id, ..) = desk.place('A', stop("95", market_order(Sell, "10"))).unwrap();
     let before = desk.account('A');
-    assert_eq!(code(desk.instruct('A', amend(id, "10", "99"))), "invalid");
     assert_eq!(code(desk.instruct('A', modify(id, Some("99"), None, None))), "invalid");
     assert_eq!(code(desk.instruct('A', modify(id, None, None, None))), "invalid");
     assert_eq!(desk.account('A'), before);
@@ -66,6 +65,7 @@ fn a_stop_moves_by_its_trigger_and_a_price_for_it_is_refused() {
     desk.mark("99");
     assert_eq!(desk.position('A'), n("5"));
     assert_eq!(code(desk.instruct('A', modify(id, None, None, Some("90")))), "invalid");
+    assert_eq!(code(desk.instruct('A', amend(id, "3", "90"))), "invalid");
 }
 
 #[test]

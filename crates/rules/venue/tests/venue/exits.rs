@@ -93,8 +93,7 @@ fn the_rest_of_an_entry_ends_with_the_stop_that_would_have_protected_it() {
         desk.place('B', market_order(Sell, "4")).unwrap();
         desk.place('B', limit(Buy, "4", "102")).unwrap();
         desk.mark("102");
-        let rest = (!exits.contains(&stop_loss())).then(|| limit(Buy, "6", "100"));
-        let left = Vec::from_iter(rest.into_iter().chain([limit(Buy, "1", "90")]));
+        let left = vec![limit(Buy, "1", "90")];
         assert_eq!((desk.position('A'), open_orders(&desk)), (n("0"), left));
     }
 }

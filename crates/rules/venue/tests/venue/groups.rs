@@ -7,28 +7,28 @@ use crate::desk::*;
 use crate::orders::traders;
 use crate::stops::{reducing, stop};
 
-const GROUP: GroupId = GroupId(1);
+pub const GROUP: GroupId = GroupId(1);
 
-fn in_group(group: u8, order: NewOrder) -> Instruction {
+pub fn in_group(group: u8, order: NewOrder) -> Instruction {
     Instruction::place(order, OrderOptions { group: Some(GroupId(group)), ..Default::default() })
 }
 
-fn quote(market: MarketId, side: Side, price: &str) -> Instruction {
+pub fn quote(market: MarketId, side: Side, price: &str) -> Instruction {
     in_group(GROUP.0, NewOrder { market, ..limit(side, "1", price) })
 }
 
-fn taker(market: MarketId, side: Side, size: &str) -> Instruction {
+pub fn taker(market: MarketId, side: Side, size: &str) -> Instruction {
     Instruction::Place { order: NewOrder { market, ..market_order(side, size) } }
 }
 
-fn protect(gross_max: &str, net_max: Option<&str>, freeze: Option<Span>) -> Instruction {
+pub fn protect(gross_max: &str, net_max: Option<&str>, freeze: Option<Span>) -> Instruction {
     let (window, gross_max, net_max) = (Span::seconds(1), n(gross_max), net_max.map(n));
     let protection = Some(Protection { window, gross_max, net_max, freeze });
     Instruction::ProtectGroup { group: GROUP, protection }
 }
 
 /// The group of each of A's open orders.
-fn groups(desk: &Desk) -> Vec<Option<u8>> {
+pub fn groups(desk: &Desk) -> Vec<Option<u8>> {
     let Account { orders, order_options, .. } = desk.account('A');
     let group = |id| order_options.iter().find(|it| it.order == id)?.options.group;
     orders.iter().map(|it| group(it.id).map(|group| group.0)).collect()

@@ -12,7 +12,7 @@ use crate::histories::History;
 use crate::orders::traders;
 use crate::stops::{reducing, stop};
 
-fn bracketed(order: NewOrder, take_profit: &str, stop_loss: &str) -> Instruction {
+pub fn bracketed(order: NewOrder, take_profit: &str, stop_loss: &str) -> Instruction {
     let (take_profit, stop_loss) = (take_profit.parse().ok(), stop_loss.parse().ok());
     let bracket = Some(Bracket { take_profit, stop_loss, slippage: n("0.05") });
     Instruction::place(order, OrderOptions { bracket, ..Default::default() })
@@ -27,7 +27,7 @@ fn expiring(order: NewOrder, at: Stamp) -> Instruction {
 }
 
 /// A's open orders.
-fn open(desk: &Desk) -> Vec<String> {
+pub fn open(desk: &Desk) -> Vec<String> {
     let tell = |OpenOrder { order: NewOrder { size, trigger, .. }, .. }| match trigger {
         Some(Trigger::TakeProfit { mark }) => format!("profit {size} at {mark}"),
         Some(Trigger::Stop { mark }) => format!("stop {size} at {mark}"),
@@ -59,7 +59,11 @@ fn legs_grow_with_each_fill_and_outlive_their_entry() {
 fn a_leg_shrinks_as_the_other_fills_and_the_last_fill_ends_the_entry_too() {
     let (mut desk, _) = partly_filled(traders());
     desk.mark("98");
-    assert_eq!(open(&desk), ["profit 4 at 103", "stop 4 at 98"], "firing alone shrinks nothing");
+    assert_eq!(
+        open(&desk),
+        ["rest 6", "profit 4 at 103", "stop 4 at 98"],
+        "firing alone shrinks nothing"
+    );
 
     let (mut desk, _) = partly_filled(traders());
     desk.place('B', limit(Buy, "4", "103")).unwrap();
@@ -80,7 +84,7 @@ fn a_lone_leg_that_closes_the_position_cancels_the_rest_of_its_entry() {
     desk.place('B', market_order(Sell, "4")).unwrap();
     desk.place('B', limit(Buy, "4", "103")).unwrap();
     desk.mark("103");
-    assert_eq!((desk.order_changes('A'), open(&desk)), (vec![Triggered, Cancelled], vec![]));
+    assert_eq!((desk.order_changes('A'), open(&desk)), (vec![Cancelled, Triggered], vec![]));
 }
 
 #[test]

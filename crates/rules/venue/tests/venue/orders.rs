@@ -1,6 +1,9 @@
 //! Each kind of order, and each reason to refuse one.
 
 mod authorisation;
+mod entries;
+mod group_endings;
+mod mixed;
 
 use tidewater_venue::{ACCOUNT_ORDERS_MAX, AGENTS_MAX};
 use wire::Side::{Buy, Sell};

@@ -1,0 +1,132 @@
+//! An entry never fills without the stop that was placed for it.
+
+use ledger::Rules;
+use wire::Side::{Buy, Sell};
+use wire::*;
+
+use crate::desk::*;
+use crate::order_options::{bracketed, open};
+use crate::orders::traders;
+use crate::stops::{reducing, stop};
+
+fn stop_loss(size: &str) -> NewOrder {
+    stop("98", reducing(market_order(Sell, size)))
+}
+
+/// `A` bids for 10 and has bought 1. Its stop for `size` cannot reach that bid.
+fn with_distant_entry(size: &str) -> Desk {
+    let mut desk = traders();
+    desk.place('A', limit(Buy, "10", "96")).unwrap();
+    desk.place('B', market_order(Sell, "1")).unwrap();
+    let kind = OrderKind::Market { slippage: n("0.01") };
+    desk.place('A', NewOrder { kind, ..stop_loss(size) }).unwrap();
+    desk
+}
+
+#[test]
+fn a_stop_that_closes_the_position_cancels_the_rest_of_its_entry() {
+    for size in ["1", "10"] {
+        let mut desk = with_distant_entry(size);
+        desk.place('B', limit(Buy, "1", "98")).unwrap();
+        desk.mark("98");
+        assert_eq!((desk.position('A'), open(&desk)), (n("0"), vec![]));
+    }
+}
+
+#[test]
+fn a_stop_that_is_cut_to_the_position_cancels_the_rest_of_its_entry() {
+    let mut desk = with_distant_entry("10");
+    desk.mark("98");
+    assert_eq!(open(&desk), ["stop 1 at 98"]);
+}
+
+#[test]
+fn stops_ahead_of_their_entry_wait_through_a_gap_and_then_go_by_the_mark() {
+    for (mark, position) in [("97", "0"), ("99", "2")] {
+        let mut desk = traders();
+        desk.place('A', limit(Buy, "2", "99")).unwrap();
+        let stops = [(); 3].map(|()| desk.place('A', stop_loss("1")).unwrap().0);
+        desk.place('C', limit(Buy, "5", "96")).unwrap();
+        desk.mark("97");
+        assert_eq!((open(&desk).len(), desk.venue.has_work()), (4, false));
+        desk.instruct('A', Instruction::Cancel { order: OrderRef::Id(stops[0]) }).unwrap();
+        desk.venue = reload(&desk.venue);
+        desk.mark(mark);
+        desk.place('B', market_order(Sell, "2")).unwrap();
+        desk.finish_work();
+        assert_eq!(desk.position('A'), n(position));
+        desk.mark("97");
+        assert_eq!((desk.position('A'), open(&desk)), (n("0"), vec![]));
+    }
+}
+
+#[test]
+fn a_fired_stop_that_fills_nothing_leaves_its_owners_orders() {
+    let mut desk = Desk::long(USD, "10000", "1");
+    desk.place('A', limit(Buy, "1", "97")).unwrap();
+    desk.place('A', stop_loss("1")).unwrap();
+    desk.mark("98");
+    assert_eq!(open(&desk), ["rest 1", "stop 1 at 98"]);
+}
+
+#[test]
+fn its_owners_orders_never_keep_a_stop_from_the_makers_behind_them() {
+    let mut desk = Desk::long(USD, "100000", "1");
+    let bid = Instruction::Place { order: limit(Buy, "1", "97") };
+    (0..11).for_each(|_| _ = desk.run('A', trade([bid; 100])).unwrap());
+    desk.place('B', limit(Buy, "1", "96")).unwrap();
+    desk.place('A', stop_loss("1")).unwrap();
+    desk.mark("98");
+    (0..3).for_each(|_| desk.tick());
+    assert_eq!(desk.position('A'), n("0"));
+}
+
+#[test]
+fn amend_moves_the_trigger_of_a_held_market_order() {
+    let mut desk = traders();
+    let order = OrderRef::Id(desk.place('A', stop_loss("1")).unwrap().0);
+    desk.instruct('A', Instruction::Amend { order, price: n("97"), size: n("1") }).unwrap();
+    assert_eq!(open(&desk), ["stop 1 at 97"]);
+}
+
+#[test]
+fn an_entry_cannot_be_amended_past_its_stop_loss() {
+    let mut desk = traders();
+    let entry = desk.instruct('A', bracketed(limit(Buy, "1", "99"), "", "97")).unwrap().0;
+    let to =
+        |price| Instruction::Amend { order: OrderRef::Id(entry), price: n(price), size: n("1") };
+    assert_eq!(["96", "98"].map(|price| code(desk.instruct('A', to(price)))), ["invalid", "ok"]);
+}
+
+#[test]
+fn a_brackets_entry_ends_with_its_position_behind_any_number_of_newer_orders() {
+    let mut desk = traders();
+    desk.instruct('A', bracketed(limit(Buy, "10", "99"), "", "97")).unwrap();
+    desk.place('B', market_order(Sell, "1")).unwrap();
+    desk.run('A', trade([Instruction::Place { order: limit(Buy, "1", "90") }; 16])).unwrap();
+    desk.cross('B', 'A', "1");
+    assert_eq!(open(&desk), ["rest 1"; 16]);
+}
+
+#[test]
+fn a_brackets_entry_ends_with_a_position_that_closes_before_it_has_legs() {
+    let mut desk = traders();
+    desk.instruct('A', bracketed(limit(Buy, "10", "99"), "", "97")).unwrap();
+    desk.place('A', limit(Sell, "1", "101")).unwrap();
+    let there_and_back = [Sell, Buy].map(|it| Instruction::Place { order: market_order(it, "1") });
+    desk.run('B', trade(there_and_back)).unwrap();
+    assert_eq!((desk.trades().len(), open(&desk)), (2, vec![]));
+}
+
+#[test]
+fn resting_entries_need_a_deposit_for_their_legs() {
+    let mut desk = Desk::with(|it| it.venue.order_value_min = n("0.1"));
+    desk.lock('A', USD, "1.5");
+    let entry = bracketed(limit(Buy, "0.01", "100"), "103", "98");
+    let fill_up = |desk: &mut Desk| (0..20).map_while(|_| desk.instruct('A', entry).ok()).count();
+    assert_eq!(fill_up(&mut desk), 3);
+    desk.venue = reload(&desk.venue);
+    assert_eq!(fill_up(&mut desk), 0);
+    desk.instruct('A', Instruction::CancelAll { market: None }).unwrap();
+    assert_eq!(fill_up(&mut desk), 3);
+}
