@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use faults::{Hindered, Hindrance};
 use fixtures::{key, key_set};
 use host::Random;
 use wire::{
@@ -45,6 +46,19 @@ impl Setup {
         self.first_version < Version::CURRENT
     }
 
+    /// In some seeds, every link runs steadily behind throughout the storm. Most stay fresh even so.
+    pub(crate) fn lags(&self) -> Option<Vec<Hindered>> {
+        let random = Random::from_seed(self.seed.rotate_left(48));
+        let Protocol { stale_after, seizure_window, .. } = self.deployment.protocol;
+        let lag = |ledger| {
+            let most = if random.one_in(4) { seizure_window.0 } else { stale_after.0 / 2 };
+            let by = Hindrance::Lag(Span(random.range(most / 2..most)));
+            Hindered { links: vec![(LedgerId::VENUE, ledger)], by }
+        };
+        let ledgers = self.deployment.peers_of(LedgerId::VENUE);
+        matches!(self.seed % 32, 16 | 22).then(|| ledgers.map(lag).collect())
+    }
+
     pub(crate) fn draw(seed: u64) -> Self {
         // The world draws from `seed` itself.
         let random = Random::from_seed(!seed);
@@ -72,9 +86,9 @@ impl Setup {
             seed,
             has_latecomer,
             has_last_crash: seed % 16 == 5,
-            first_version: match seed % 32 {
-                27 => Version::V3,
-                11 => Version::V4,
+            first_version: match seed % 64 {
+                27 | 59 => Version::V3,
+                31 | 42 => Version::V4,
                 _ => Version::CURRENT,
             },
             has_repairs: disasters < 3 && !has_latecomer,
