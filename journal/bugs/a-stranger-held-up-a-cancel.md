@@ -12,3 +12,5 @@ if anyone had first sent a trade in the maker's name. A switch or a `prefer` in 
 **Cost.** One more pass over the block's queue, which was not timed.
 
 **Test.** `a_stranger_that_names_an_account_holds_up_none_of_its_commands`.
+
+**Second fix.** That pass believed approvals and revocations that were then refused. From version 5 it refuses only signers that nothing in the block could authorise. Any other is refused at its turn, without waiting a round. The tests are `a_key_whose_approval_is_refused_holds_up_no_cancel` and `a_revocation_that_is_refused_stops_no_agent`.

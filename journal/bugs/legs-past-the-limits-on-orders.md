@@ -10,3 +10,5 @@ Buying that way and selling with plain orders piled them up. At twice the deposi
 **Fix.** An entry needs room and a deposit for its legs, and for those of the account's other entries in that round. Resting entries reserve none, so their legs can still take an account to three times its limit.
 
 **Test.** `an_entry_that_cannot_rest_still_needs_room_for_its_legs`.
+
+**Second fix.** From version 5 each open entry's legs count toward its account's limit and deposit. A partly filled entry counts them twice, since a cancelled leg comes back with the next fill. The venue's own limit counts only open legs. The test is `resting_entries_need_a_deposit_for_their_legs`.

@@ -10,3 +10,5 @@
 The limit of 50,000 liens for an owner is not checked again, since the waiting moves can pass it by at most 10,000.
 
 **Test.** `a_move_that_would_now_make_one_small_holder_too_many_leaves_its_units_free`.
+
+**Second fix.** From version 5 the limit on liens is checked again too. The test is `a_move_to_an_owner_that_has_since_reached_the_limit_of_liens_leaves_its_units_free`.
