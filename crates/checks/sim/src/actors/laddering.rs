@@ -1,8 +1,9 @@
-//! A trader who keeps a ladder of lapsed liens, so that one is always about to expire when marks jump.
-//! It is long under one key, on little collateral that lasts, and short under another.
+//! A trader who keeps ladders of lapsed liens, and a market that crashes as each ladder expires.
+//! The trader is long under one key, on little collateral that lasts, and short under another.
 
 use fixtures::key;
 use host::Host;
+use tokio::time::sleep;
 use wire::*;
 
 use super::examiner::until;
@@ -19,7 +20,7 @@ pub(crate) async fn laddering_trader(host: Host, stage: Stage) {
             until(|| mint(&user, asset, key.public())).await;
             lock(&user, key, units, Span::hours(24)).await;
         }
-        tokio::join!(keep_a_ladder(&user, &keys[0]), stay_long(&user, &keys));
+        tokio::join!(keep_ladders(&user, &keys[0]), stay_long(&user, &keys));
     });
 }
 
@@ -30,16 +31,34 @@ async fn lock(user: &User, key: &SecretKey, units: u64, life: Span) -> Option<Li
     Some(lien.id)
 }
 
-/// Locks for the shortest life that is allowed, and extends the older liens by a moment.
-async fn keep_a_ladder(user: &User, key: &SecretKey) {
-    let (protocol, mut rungs) = (user.stage.deployment.protocol, vec![]);
-    while user.stage.is_open() {
-        rungs.extend(lock(user, key, 300, protocol.span_of(protocol.backing_window())).await);
-        if let Some(&lien) = rungs.iter().rev().nth(user.random.range(8..20) as usize) {
-            let life = Span(user.random.range(protocol.pace.0..protocol.seizure_window.0));
-            user.act(lien.ledger, key, Action::Extend { lien, life }).await;
+/// Locks a few times for the shortest life that is allowed, and may extend the last lien by a moment.
+/// The first market crashes just before that expires, and then recovers.
+async fn keep_ladders(user: &User, key: &SecretKey) {
+    let User { stage, random, .. } = user;
+    let protocol = stage.deployment.protocol;
+    let life = protocol.span_of(protocol.backing_window());
+    let scale_mark = |percent: u64| {
+        if stage.is_open() {
+            let mark = &mut stage.marks.lock()[0];
+            mark.0 = mark.0 * percent / 100;
         }
-        dawdle(&user.random, 600).await;
+    };
+    while stage.is_open() {
+        let mut last = None;
+        for _ in 0..random.range(1..5) {
+            dawdle(random, 300).await;
+            last = lock(user, key, 1_000, life).await;
+        }
+        let left = Span(random.range(protocol.pace.0..protocol.stale_after.0 / 2));
+        sleep(Span(life.0 - left.0).into()).await;
+        if let Some(lien) = last.filter(|_| random.one_in(2)) {
+            user.act(lien.ledger, key, Action::Extend { lien, life: Span(2 * left.0) }).await;
+            sleep(left.into()).await;
+        }
+        scale_mark(75);
+        sleep(protocol.stale_after.into()).await;
+        scale_mark(133);
+        lock(user, key, 150, Span::hours(24)).await;
     }
 }
 
@@ -57,9 +76,6 @@ async fn stay_long(user: &User, [long, short]: &[SecretKey; 2]) {
             let place = Instruction::Place { order: NewOrder::new(id, side, size, kind) };
             let instructions = vec![Instruction::CancelAll { market: None }, place];
             user.act(LedgerId::VENUE, key, Action::Trade { account: None, instructions }).await;
-        }
-        if user.random.one_in(20) {
-            lock(user, long, 50, Span::hours(24)).await;
         }
         dawdle(&user.random, 200).await;
     }

@@ -25,7 +25,11 @@ pub(crate) async fn reporters(host: Host, stage: Stage) {
 
 async fn move_prices(user: &User, assets: &Mutex<Vec<Price>>) {
     while user.stage.is_open() {
-        for price in user.stage.marks.lock().iter_mut().chain(&mut assets.lock()[1..]) {
+        // Where relays lag, the first market follows the laddering trader's liens.
+        let scripted = usize::from(user.stage.lags.is_some());
+        for price in
+            user.stage.marks.lock().iter_mut().skip(scripted).chain(&mut assets.lock()[1..])
+        {
             let thousandths = if user.random.one_in(12) { 250 } else { 15 };
             *price = off_by(*price, thousandths, &user.random);
         }
