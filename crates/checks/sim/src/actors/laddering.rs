@@ -65,10 +65,9 @@ async fn keep_ladders(user: &User, key: &SecretKey) {
 /// Each fill's fee is a new debt, whose seizure keeps the lapsed claims from being dropped.
 async fn stay_long(user: &User, [long, short]: &[SecretKey; 2]) {
     let Market { id, tick, .. } = user.stage.deployment.markets[0];
-    while user.stage.is_open() {
+    let trades = [(Side::Buy, Size::whole(2)), (Side::Sell, Size(50_000))].into_iter().cycle();
+    for (side, size) in trades.take_while(|_| user.stage.is_open()) {
         let price = Price(user.stage.marks.lock()[id.index()].0 / tick.0 * tick.0);
-        let (side, size) =
-            *user.random.pick(&[(Side::Buy, Size::whole(4)), (Side::Sell, Size(100_000))]);
         for (key, side, kind) in [
             (short, side.opposite(), OrderKind::Limit { price }),
             (long, side, OrderKind::ImmediateOrCancel { price }),
@@ -77,6 +76,6 @@ async fn stay_long(user: &User, [long, short]: &[SecretKey; 2]) {
             let instructions = vec![Instruction::CancelAll { market: None }, place];
             user.act(LedgerId::VENUE, key, Action::Trade { account: None, instructions }).await;
         }
-        dawdle(&user.random, 200).await;
+        dawdle(&user.random, 100).await;
     }
 }
