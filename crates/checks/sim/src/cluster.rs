@@ -94,8 +94,7 @@ impl Cluster {
             cluster.add_actor("hostile-relay", Job::Hostile, actors::hostile_relay);
             cluster.add_actor("vandal", Job::Hostile, actors::vandal);
         }
-        // Their orders would give the laddering trader gains, which end its debt.
-        for machine in (0..TRADER_MACHINES).filter(|_| !setup.has_only_lag) {
+        for machine in 0..TRADER_MACHINES {
             let traders = move |host, stage| actors::traders(host, stage, machine);
             cluster.add_actor(&format!("traders-{machine}"), Job::User, traders);
         }

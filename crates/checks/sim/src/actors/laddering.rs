@@ -64,8 +64,9 @@ async fn keep_ladders(user: &User, key: &SecretKey) {
 
 /// Each fill's fee is a new debt, whose seizure keeps the lapsed claims from being dropped.
 async fn stay_long(user: &User, [long, short]: &[SecretKey; 2]) {
-    let Market { id, tick, .. } = user.stage.deployment.markets[0];
-    let trades = [(Side::Buy, Size::whole(2)), (Side::Sell, Size(50_000))].into_iter().cycle();
+    // Every tick that the operators may set divides this one.
+    let (id, tick) = (user.stage.deployment.markets[0].id, Price(50_000));
+    let trades = [(Side::Buy, Size::whole(2)), (Side::Sell, Size(200_000))].into_iter().cycle();
     for (side, size) in trades.take_while(|_| user.stage.is_open()) {
         let price = Price(user.stage.marks.lock()[id.index()].0 / tick.0 * tick.0);
         for (key, side, kind) in [
