@@ -1,5 +1,7 @@
 //! A trader who keeps ladders of lapsed liens, and a market that crashes as each ladder expires.
-//! The trader is long under one key, on little collateral that lasts, and short under another.
+//! Each time the trader is long under a new key, on little collateral that lasts, and short under another.
+
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use fixtures::key;
 use host::Host;
@@ -11,17 +13,32 @@ use super::traders::mint;
 use super::user::User;
 use super::{Stage, dawdle};
 
+/// Every tick that the operators may set divides this one.
+const TICK: Price = Price(50_000);
+
 pub(crate) async fn laddering_trader(host: Host, stage: Stage) {
     let user = User::new(host, stage);
     user.clone().begin(async move {
-        let asset = &user.stage.deployment.assets[0];
-        let keys = [0, 1].map(|it| key("laddering trader", LedgerId::VENUE, it));
-        for (key, units) in keys.iter().zip([150, 20_000]) {
-            until(|| mint(&user, asset, key.public())).await;
-            lock(&user, key, units, Span::hours(24)).await;
+        let short = open(&user, 0, 20_000).await;
+        for number in (1..).take_while(|_| user.stage.is_open()) {
+            let (long, has_crashed) = (open(&user, number, 120).await, AtomicBool::new(false));
+            let ladder = async {
+                keep_a_ladder(&user, &long).await;
+                has_crashed.store(true, Ordering::Relaxed);
+                scale_mark(&user.stage, 7_000);
+            };
+            tokio::join!(ladder, stay_long(&user, [&long, &short], &has_crashed));
+            sleep(user.stage.deployment.protocol.stale_after.into()).await;
+            scale_mark(&user.stage, 14_500);
         }
-        tokio::join!(keep_ladders(&user, &keys[0]), stay_long(&user, &keys));
     });
+}
+
+async fn open(user: &User, number: usize, units: u64) -> SecretKey {
+    let key = key("laddering trader", LedgerId::VENUE, number);
+    until(|| mint(user, &user.stage.deployment.assets[0], key.public())).await;
+    lock(user, &key, units, Span::hours(24)).await;
+    key
 }
 
 async fn lock(user: &User, key: &SecretKey, units: u64, life: Span) -> Option<LienId> {
@@ -31,52 +48,46 @@ async fn lock(user: &User, key: &SecretKey, units: u64, life: Span) -> Option<Li
     Some(lien.id)
 }
 
-/// Locks a few times for the shortest life that is allowed, and may extend the last lien by a moment.
-/// The first market crashes just before that expires, and then recovers.
-async fn keep_ladders(user: &User, key: &SecretKey) {
-    let User { stage, random, .. } = user;
-    let protocol = stage.deployment.protocol;
-    let life = protocol.span_of(protocol.backing_window());
-    let scale_mark = |percent: u64| {
-        if stage.is_open() {
-            let mark = &mut stage.marks.lock()[0];
-            mark.0 = mark.0 * percent / 100;
-        }
-    };
-    while stage.is_open() {
-        let mut last = None;
-        for _ in 0..random.range(1..5) {
-            dawdle(random, 300).await;
-            last = lock(user, key, 1_000, life).await;
-        }
-        let left = Span(random.range(protocol.pace.0..protocol.stale_after.0 / 2));
-        sleep(Span(life.0 - left.0).into()).await;
-        if let Some(lien) = last.filter(|_| random.one_in(2)) {
-            user.act(lien.ledger, key, Action::Extend { lien, life: Span(2 * left.0) }).await;
-            sleep(left.into()).await;
-        }
-        scale_mark(75);
-        sleep(protocol.stale_after.into()).await;
-        scale_mark(133);
-        lock(user, key, 150, Span::hours(24)).await;
+/// Prices stand still once the storm is over.
+fn scale_mark(stage: &Stage, ten_thousandths: u64) {
+    if stage.is_open() {
+        let mark = &mut stage.marks.lock()[0];
+        mark.0 = mark.0 * ten_thousandths / 10_000;
     }
 }
 
-/// Each fill's fee is a new debt, whose seizure keeps the lapsed claims from being dropped.
-async fn stay_long(user: &User, [long, short]: &[SecretKey; 2]) {
-    // Every tick that the operators may set divides this one.
-    let (id, tick) = (user.stage.deployment.markets[0].id, Price(50_000));
-    let trades = [(Side::Buy, Size::whole(2)), (Side::Sell, Size(200_000))].into_iter().cycle();
-    for (side, size) in trades.take_while(|_| user.stage.is_open()) {
-        let price = Price(user.stage.marks.lock()[id.index()].0 / tick.0 * tick.0);
+/// Locks a few times for the shortest life that is allowed, and may extend the last lien by a moment.
+/// Returns just before that expires.
+async fn keep_a_ladder(user: &User, key: &SecretKey) {
+    let (protocol, random) = (user.stage.deployment.protocol, &user.random);
+    let (life, mut last) = (protocol.span_of(protocol.backing_window()), None);
+    for _ in 0..random.range(1..5) {
+        dawdle(random, 300).await;
+        last = lock(user, key, 1_000, life).await;
+    }
+    let left = Span(random.range(protocol.pace.0..protocol.stale_after.0 / 2));
+    sleep(Span(life.0 - left.0).into()).await;
+    if let Some(lien) = last.filter(|_| random.one_in(2)) {
+        user.act(lien.ledger, key, Action::Extend { lien, life: Span(2 * left.0) }).await;
+        sleep(left.into()).await;
+    }
+}
+
+/// Each new low is a new debt, whose seizure keeps the lapsed claims from being dropped.
+async fn stay_long(user: &User, [long, short]: [&SecretKey; 2], has_crashed: &AtomicBool) {
+    let market = user.stage.deployment.markets[0].id;
+    while user.stage.is_open() && !has_crashed.load(Ordering::Relaxed) {
+        scale_mark(&user.stage, 9_990);
+        let price = Price(user.stage.marks.lock()[0].0 * 1_009 / 1_000 / TICK.0 * TICK.0);
         for (key, side, kind) in [
-            (short, side.opposite(), OrderKind::Limit { price }),
-            (long, side, OrderKind::ImmediateOrCancel { price }),
+            (short, Side::Sell, OrderKind::Limit { price }),
+            (long, Side::Buy, OrderKind::ImmediateOrCancel { price }),
         ] {
-            let place = Instruction::Place { order: NewOrder::new(id, side, size, kind) };
-            let instructions = vec![Instruction::CancelAll { market: None }, place];
+            let order = NewOrder::new(market, side, Size(400_000), kind);
+            let instructions =
+                vec![Instruction::CancelAll { market: None }, Instruction::Place { order }];
             user.act(LedgerId::VENUE, key, Action::Trade { account: None, instructions }).await;
         }
-        dawdle(&user.random, 100).await;
+        dawdle(&user.random, 250).await;
     }
 }
