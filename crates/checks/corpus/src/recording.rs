@@ -11,7 +11,7 @@ use crate::{Case, Start, Step};
 
 /// A case past these limits would be too slow to replay in every test run.
 const STEPS_MAX: usize = 3_000;
-const BYTES_MAX: usize = 2 << 20;
+const BYTES_MAX: usize = 16 << 20;
 
 /// Does nothing unless `TIDEWATER_RECORD` names a folder. Then the test runs under version 4, and
 /// its blocks are written there when it ends, even if it fails.

@@ -37,19 +37,19 @@ changes! {
         AuthorisedOnce,
         /// An approval that is refused holds up no later command of its account.
         RefusedAgentsHoldNothing,
-        /// An agent's orders end in the same way, however its approval ends.
+        /// Revoking an agent cancels its groups, even after its approval has ended.
         AgentsEndAlike,
         /// No order of a group fills once the group is cancelled.
         CancelledGroupsStop,
         /// A group's cancellation takes and counts only the orders that it ends.
         GroupsEndLiveOrders,
-        /// A bracket's legs cover all that its entry fills.
+        /// An entry ends with the stop that protects it, and a stop waits for its entry.
         BracketsStayCovered,
         /// Legs that have yet to open count toward the deposit and the limits on orders.
         LegsAreReserved,
         /// An order that is amended or fired is checked as a new one is.
         OneCheckOfOrders,
-        /// Waiting moves count toward the limit on an owner's liens.
+        /// A move opens no lien past the limit on an owner's liens.
         MovesCountAsLiens,
 
         // Seizures.
@@ -63,9 +63,9 @@ changes! {
         DoubtfulSeizuresAreCovered,
 
         // Links and clocks.
-        /// Any echo that lowers the bound on a ledger's height is taken.
+        /// Any echo of the current term that lowers the bound on a ledger's height is taken.
         EveryEchoBounds,
-        /// No minority of reporters' clocks decides how long an outage was.
+        /// No minority of reporters times an outage, and no read or order counts credit until its link answers.
         OutagesNeedAgreement,
 
         // Repairs and restores.
@@ -78,20 +78,18 @@ changes! {
         /// A repair pays no sub-account on a ledger of version 3, and states top-ups to a venue of any version.
         RepairChecksVersions,
 
-        // Funding and the fund.
-        /// Only orders that others could trade with move the funding rate.
-        FundingFromTradableOrders,
-        /// Equal winners are repaid equally.
+        // Losses and the fund.
+        /// A repayment that has begun reaches every account.
         EqualRepayment,
-        /// A liquidation's fee spends no value that is in doubt.
+        /// A forced close's fee spends no value that is in doubt.
         FeesSpareDoubt,
-        /// Nobody is written down for a debt that held units will pay.
+        /// The fund's value counts the held units that the price in force requires.
         WriteDownsCountHeldUnits,
-        /// After an outage, bankruptcies and write-downs wait for the prices that they depend on.
+        /// Prices that turned old together come back together, and write-downs wait for them and for suspect marks.
         LossesAwaitPrices,
         /// Units that no report has vouched for pay for no close, and free no sound lien.
         UnreportedUnitsCoverNothing,
-        /// A write-down takes no cash that a seizure raised.
+        /// A write-down takes all gains before the cash that last seizures raised.
         WriteDownsTakeOnlyGains,
     }
 
