@@ -16,6 +16,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Seizing at a price in doubt](provisional-seizures.md)
 - [Believing a slide sooner](slides.md)
 - [Stale collateral prices](stale-collateral-prices.md)
+- [Prices that turn old together](old-prices.md)
 - [Bounding what collateral can cost others](collateral-bounds.md)
 - [Stops that keep working, and amendments that count fills](stops-and-amendments.md)
 - [Keepers, chosen payments and recorded figures](keepers-and-figures.md)
@@ -33,6 +34,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [The slowest locks in a crash](path-of-a-lock.md)
 - [Showing a credit before a follower executes it](early-credits.md)
 - [Reports that carry time](timed-reports.md)
+- [Outages on which reporters disagree](disputed-outages.md)
 - [Restoring a ledger, and repairing its links](restore-and-repair.md)
 - [Bad debt that a repair leaves](shortfalls.md)
 - [Comparing claims with liens on running ledgers](comparing-claims.md)
@@ -80,6 +82,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Where an overloaded venue keeps its queue](where-to-queue.md)
 - [One queue with turns](one-queue-with-turns.md)
 - [Sharing a replica between senders](sharing-a-replica.md)
+- [The pools of turns that callers share](shared-pools.md)
 - [The worst legal activity](worst-activity.md)
 
 ## Execution and memory

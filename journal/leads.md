@@ -9,6 +9,9 @@ Money:
 - In `long-sleep` the books stay thin after the wake-up.
 - In one run of `cascade`, 473 of 20,000 accounts that the drill meant to breach did not. The audit was clean.
 - A sweep asks each holder only once, so one may keep some cents of gain while another pays.
+- A lapse may free a sound lien on the strength of a claim on a dark link. A hedge can still lose a leg if the other leg's price is suspect.
+- After a rise, the fund's value counts a gain on provisional seizures that settling will hand to their owners.
+- A repair buys held units if the venue forgot their whole seizure, and may charge a conversion fee twice if the collateral ledger forgot it.
 - On an overloaded machine, a record of requests across distant leaders had a home release end as `release_expired`, which nobody traced.
 
 Replicas:
@@ -16,7 +19,9 @@ Replicas:
 - After a restart in a crash, the leader's first commit can wait about 0.8 s, probably for the cuts that five replicas write to one disk.
 - `lagging-relays` may be slower since seizures ceased to put cuts off: 2.5 to 3.2 s against 2.0 to 2.9, on different machines.
 - One of 136 random topologies committed blocks and made no certificate. It did not repeat.
-- Looking up a key on a hung disk blocks the signer. Proofs that are admitted before a term's first block has run skip the wait for an echo.
+- Looking up a key on a hung disk blocks the signer.
+- A draft of flow control once gave 37 background steps where limits.md allows 33. A flood of payouts from unfunded keys got a quiet maker's orders refused.
+- A standby's list of replicas that are too old can go stale.
 - A gateway whose own path to a leader loses large packets does not ask for another leader.
 - On a starved machine, `slide`'s `order_p99` rose from 130 to 235 ms with the last changes. Closing the leader's window sooner may be why.
 - After a power cut at full size, every claim gets two events within a second or so. That has not been measured.
@@ -29,9 +34,10 @@ Replicas:
 
 Clients and tools:
 
-- Strangers can take a gateway's 64 readers of records, and perhaps its ports.
-- `keeper run` may wait out its patience on a ledger that dies between its read and its top-up, and so delay the others.
 - During an outage of the venue, queued what-ifs wait up to 40 s, and most get `overloaded` where `unavailable` would be truer.
+- A gateway's false `lien_life_max` puts a keeper's renewals off with no warning. `backing` allows a fixed 5 s of clock skew.
+- A gateway reached 1.3 GB under reduce-only orders on 1,500 connections. One with a slow clock may reuse history ids.
+- Sealing a converted history once ran out of the documented fifth of spare disk.
 - `drill = true` in a real deployment's file is believed if a replica also has `--drill`. The fingerprint shows the edit.
 
 ## Checks that are looser than the rule
@@ -48,8 +54,6 @@ Clients and tools:
 These come from reading, and none has a test.
 
 - The audit does not catch a trailing stop that never moves, or a margin call that never comes. Only the test `histories_of_firms` checks those. Nor does it count small holders or require deposits.
-- Legs of resting entries can take an account to three times its limit on orders. Waiting moves can take an owner 10,000 liens past its limit.
-- A key whose approval as an agent is refused in a block can still hold up that account's later commands in that block.
 
 ## From the check of every promise
 
