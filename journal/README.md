@@ -20,6 +20,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Bounding what collateral can cost others](collateral-bounds.md)
 - [Stops that keep working, and amendments that count fills](stops-and-amendments.md)
 - [Keepers, chosen payments and recorded figures](keepers-and-figures.md)
+- [How a keeper counts its own top-ups](keeper-top-ups.md)
 - [Brackets, trailing stops and groups](order-options.md)
 - [Sub-accounts](sub-accounts.md)
 - [Leverage, margin calls and what is seized first](owners-choices.md)
