@@ -6,8 +6,8 @@
 
 **Cause.** A backup kept the whole log, committed or not.
 
-**Fix.** `operator backup` asks the ledger. A replica that has executed as far in the same term settles it. After a later term, a binary search of the records finds the last committed block, and the copy is cut there. If the records are gone, the folder is refused.
+**Fix.** `operator backup` asks the ledger. A replica that has executed as far in the same term settles it. After a later term, the folder is refused unless the records have its last block.
 
 **Cost.** The command waits up to 2 s for a silent replica, and 10 s for an election. If no replica that answers has gone further, the last blocks stay, with a warning: a survivor's log looks the same whether or not they were saved, and cutting them could lose confirmed writes.
 
-**Test.** `a_backup_of_a_deposed_leader_leaves_out_the_blocks_that_never_committed` in `crates/tidewater/tests/tidewater/operating/backups.rs`.
+**Test.** `a_folder_with_blocks_that_the_ledger_replaced_is_backed_up_whole_or_not_at_all` in `crates/tidewater/tests/tidewater/operating/backups.rs`.

@@ -51,7 +51,6 @@ struct Copy<R> {
     /// Whether the source names a block that it must reach, as a backup and a standby do.
     is_named: bool,
     warning: Option<String>,
-    uncommitted: usize,
 }
 
 /// What a copy demands of its source.
@@ -61,15 +60,13 @@ pub enum Demand<'a> {
     Nothing,
     /// That it has lost nothing.
     Whole,
-    /// The same, and blocks that this ledger never committed are left out.
+    /// The same, and that this ledger has not gone on without its last blocks.
     Committed(&'a client::Ledger),
 }
 
 /// What a new backup holds.
 pub struct Taken {
     pub last: BlockInfo,
-    /// How many blocks of the source were left out, since the ledger has others in their place.
-    pub uncommitted: usize,
     /// Why it may lack saved blocks, or hold others. A restore repeats this.
     pub warning: Option<String>,
 }
@@ -83,8 +80,7 @@ pub async fn take<R: Rules>(
 ) -> Result<Taken> {
     files::require_absent(backup)?;
     let beside = cluster::files::parent(backup);
-    let Copy { folder, state, warning, uncommitted, .. } =
-        Copy::<R>::make(of, data, beside, demand).await?;
+    let Copy { folder, state, warning, .. } = Copy::<R>::make(of, data, beside, demand).await?;
     let host = Host::real();
     let marked = consensus::mark_backup(&host, folder.path()).await;
     drop(host.disk.remove_witness_folder(folder.path()));
@@ -97,7 +93,7 @@ pub async fn take<R: Rules>(
         .and_then(|()| cluster::files::sync_name(backup))
         .map_err(cluster::Error::io("write", backup))?;
     drop(folder.keep());
-    Ok(Taken { last: *state.last(), uncommitted, warning })
+    Ok(Taken { last: *state.last(), warning })
 }
 
 /// What a restore puts in force.
@@ -302,7 +298,7 @@ impl<R: Rules> Copy<R> {
         let folder = folder.map_err(cluster::Error::io("write in", parent))?;
         let from = ledger_folder(source);
         // A standby that is running may name a later block by the time that its log has been copied.
-        let (named, mut warning) =
+        let (named, warning) =
             (read_note(&from.join(LAST_BLOCK))?, read_note(&from.join(WARNING))?);
         Source::read(&from)
             .and_then(|it| it.write(folder.path()))
@@ -331,6 +327,10 @@ impl<R: Rules> Copy<R> {
             bodies.push(bytes);
         }
         let end = *blocks.last().unwrap_or(state.last());
+        // A replica keeps the notes of a backup that was put in place by hand, though it goes past them.
+        let is_at_end = |note| serde_json::from_str(note).is_ok_and(|it: BlockInfo| it == end);
+        let is_named = named.as_deref().is_some_and(|it| contents.is_marked || is_at_end(it));
+        let mut warning = warning.filter(|_| is_named);
         let refuse = |cause: &str| {
             bad(format!(
                 "{cause}; use another replica's copy, or another backup. If nothing better is left, \
@@ -343,30 +343,25 @@ impl<R: Rules> Copy<R> {
             warning =
                 Some(format!("it may lack saved blocks, since its source was damaged: {loss}"));
         }
-        let mut committed = blocks.len();
         // A standby has only committed blocks, and a backup's were judged when it was taken.
-        if named.is_none() {
+        if !is_named {
             let tail = match demand {
-                Demand::Committed(ledger) => log_tail::judge(ledger, &blocks).await,
+                Demand::Committed(_) if blocks.is_empty() => Tail::Committed,
+                Demand::Committed(ledger) => log_tail::judge(ledger, end).await,
                 _ => Tail::Unchecked,
             };
             match tail {
-                Tail::Committed(count) => committed = count,
+                Tail::Committed => {}
+                Tail::Replaced => return Err(refuse("the ledger has other blocks in place of its last ones, so either those never committed or the ledger has lost them")),
                 Tail::Outdated => return Err(refuse("the ledger has gone on without it, and can no longer show that its last blocks committed")),
                 Tail::Unchecked => _ = warning.get_or_insert("the ledger did not confirm that its last blocks committed, so a restore may run commands that were refused".into()),
             }
         }
-        if let Some(first) = blocks.get(committed) {
-            let cut = consensus::truncate_folder(&host, folder.path(), first.number).await;
-            drop(host.disk.remove_witness_folder(folder.path()));
-            cut?;
-        }
-        for (at, bytes) in blocks[..committed].iter().zip(bodies) {
+        for (at, bytes) in blocks.iter().zip(bodies) {
             let block = CheckedBlock::check(LogEntry::read(bytes)?.1, state.links());
             state.apply(at.number, at.term, &block);
         }
-        let (is_named, uncommitted) = (named.is_some(), blocks.len() - committed);
-        Ok(Self { folder, state, was_proved: contents.was_read, is_named, warning, uncommitted })
+        Ok(Self { folder, state, was_proved: contents.was_read, is_named, warning })
     }
 }
 

@@ -77,28 +77,25 @@ pub struct Contents {
     pub damage: Option<String>,
     /// Whether its log ends in the write that an earlier [`read_folder`] left.
     pub was_read: bool,
+    /// Whether it is a backup's or a standby's, and no replica has entered a term in it.
+    pub is_marked: bool,
 }
 
 /// Reads a folder that no replica is using, or gives `None` if it holds no state.
 pub async fn read_folder(host: &Host, path: &Path) -> Result<Option<Contents>, StartError> {
-    let Opened { store, damage, was_idle: was_read, .. } = open(host, path, None).await?;
+    let Opened { store, damage, was_idle: was_read, is_restored: is_marked, .. } =
+        open(host, path, None).await?;
     let unhealed = "its replica has lost saved writes, and has not caught up since";
     let damage = damage.or(store.loss().map(|_| unhealed.to_owned()));
     let mut contents = None;
     if let Some(snapshot) = store.snapshot() {
         let stored = store.read(snapshot.last().index + 1..u64::MAX, u64::MAX).await?;
         let entries = decode_entries(stored)?;
-        contents = Some(Contents { state: Saved::from(&snapshot), entries, damage, was_read });
+        let state = Saved::from(&snapshot);
+        contents = Some(Contents { state, entries, damage, was_read, is_marked });
     }
     store.close().await?;
     Ok(contents)
-}
-
-/// Drops the entries from index `from` on, in a folder that no replica is using.
-pub async fn truncate_folder(host: &Host, path: &Path, from: u64) -> Result<(), StartError> {
-    let store = open(host, path, None).await?.store;
-    store.truncate(from).await?;
-    Ok(store.close().await?)
 }
 
 pub(crate) fn decode_entries(stored: Vec<store::Entry>) -> io::Result<Vec<crate::Entry>> {

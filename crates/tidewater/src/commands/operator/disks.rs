@@ -89,19 +89,14 @@ impl Backup {
         let of = (client.deployment().id, ledger.id());
         let Self { data, out, .. } = &self;
         let demand = if self.as_is { Demand::Nothing } else { Demand::Committed(&ledger) };
-        let Taken { last, uncommitted, warning } = match ledger.id() {
+        let Taken { last, warning } = match ledger.id() {
             LedgerId::VENUE => backup::take::<Versioned>(of, data, out, demand).await?,
             _ => backup::take::<Collateral>(of, data, out, demand).await?,
         };
         warn(out, warning.as_deref());
-        let mut text =
+        let text =
             format!("{} holds {} up to block {}.", out.display(), ledger.name(), last.number);
-        if uncommitted > 0 {
-            text += &format!(
-                " It leaves out {uncommitted} later block(s) that the ledger lacks, which --as-is would keep."
-            );
-        }
-        output.show(&json!({ "ledger": ledger.name(), "last": last, "left_out": uncommitted, "warning": warning }), text)
+        output.show(&json!({ "ledger": ledger.name(), "last": last, "warning": warning }), text)
     }
 }
 

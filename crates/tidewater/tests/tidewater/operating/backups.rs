@@ -1,4 +1,4 @@
-//! A backup holds every block that its source had saved, and none that the ledger never committed.
+//! A backup holds every block that its source had saved, and is refused if the ledger has replaced any.
 
 use std::path::PathBuf;
 
@@ -57,11 +57,10 @@ async fn a_folder_that_has_lost_blocks_is_backed_up_only_as_it_is_and_its_restor
     }
 }
 
-#[tokio::test]
-async fn a_backup_of_a_deposed_leader_leaves_out_the_blocks_that_never_committed() {
-    let rig = &Rig::start().await;
+/// Leaves a leader stopped with blocks that the ledger has replaced. Returns its seat and its last block.
+async fn depose_a_leader(rig: &Rig) -> (u8, BlockInfo) {
     let newest = async || persist(|| rig.ledger(SALTMARSH).overview()).await.unwrap().at;
-    let (old, logged, shared) = loop {
+    let (old, logged) = loop {
         newest().await;
         let old = rig.cluster.leader(SALTMARSH).await.unwrap().0;
         let others = || (0..5).filter(|seat| *seat != old).map(|seat| replica(SALTMARSH, seat));
@@ -79,13 +78,39 @@ async fn a_backup_of_a_deposed_leader_leaves_out_the_blocks_that_never_committed
         let logged = ends.remove(old.into());
         // The leader may have stepped down before it cut another block.
         if ends.iter().all(|it| it.number < logged.number) {
-            break (old, logged, ends);
+            break (old, logged);
         }
         rig.cluster.start(replica(SALTMARSH, old)).unwrap();
     };
     becomes(true, async || newest().await.term > logged.term).await;
-    let kept = last_of(rig, &format!("{} --out backup", data(rig, old))).await;
-    assert!(shared.contains(&kept), "{kept:?} is not among {shared:?}");
-    assert_eq!(last_of(rig, "backup --out again").await, kept);
+    (old, logged)
+}
+
+async fn assert_refused_as_replaced(rig: &Rig, folder: &str) {
+    let back_up = format!("operator backup --ledger saltmarsh --data {folder} --out refused");
+    let refusal = rig.shell.fails(&back_up, 1, "bad_backup").await;
+    assert!(refusal.contains("other blocks") && refusal.contains("--as-is"), "{refusal}");
+    assert!(!rig.shell.path().join("refused").exists());
+}
+
+/// The folder would look the same if its blocks were confirmed, and the others had gone back to old disks.
+#[tokio::test]
+async fn a_folder_with_blocks_that_the_ledger_replaced_is_backed_up_whole_or_not_at_all() {
+    let rig = &Rig::start().await;
+    let (old, logged) = depose_a_leader(rig).await;
+    assert_refused_as_replaced(rig, &data(rig, old)).await;
     assert_eq!(last_of(rig, &format!("{} --out all --as-is", data(rig, old))).await, logged);
+    assert_eq!(last_of(rig, "all --out again").await, logged);
+    assert!(rig.shell.path().join("again/warning.txt").exists());
+}
+
+#[tokio::test]
+async fn a_replica_is_not_taken_for_the_backup_that_it_once_started_from() {
+    let rig = &Rig::start().await;
+    let first = persist(|| rig.ledger(SALTMARSH).overview()).await.unwrap().at;
+    let folder = data(rig, depose_a_leader(rig).await.0);
+    // A backup that is put in place by hand leaves this behind.
+    let note = Path::new(&folder).join("last-block.json");
+    fs::write(note, serde_json::to_string(&first).unwrap()).unwrap();
+    assert_refused_as_replaced(rig, &folder).await;
 }
