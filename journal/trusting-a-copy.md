@@ -10,3 +10,6 @@ Histories, standbys and backups each trusted a copy for its name, its length or 
 | Does the ledger contain a standby's old copy? | Its record of the copy's last block has the same stamp | Comparing terms and indexes: five old disks use them again. A new answer from the shipper: its log is purged just when the question arises |
 | How does a running standby check itself? | The survey that a start makes, on the janitor's thread, repeated with the log paused if it finds anything | Executing the copy, as a restore does: twice the memory. Always pausing the log: that would show as lag |
 | What about a log's last blocks? | Ask the ledger, and keep them with a warning if nobody knows | Cutting at the last block that the replica knew to be committed: a survivor can hold saved blocks past it |
+| What if the ledger has replaced them? | Refuse the folder | Cutting them off: a ledger that went back to old disks replaces confirmed blocks too. Asking about the snapshot's block as well: the old disks may be newer than the snapshot |
+| Did a backup ever have a segment that it lacks? | Yes if its catalog or tombstones name it, or the history dropped it against that backup's id | The catalog alone: it goes back with an old disk. Assuming so: a new backup then stops retention |
+| And a backup from 0.3.0? | Nobody can tell, so `verify` fails and retention goes on | Excusing it, which hides a loss. Comparing the files' times, which a copy changes |

@@ -41,6 +41,12 @@ pub enum Error {
          backup is lost for good, run `tidewater history backup` with --replace-lost"
     )]
     OtherBackup(PathBuf),
+    #[error(
+        "{0} held no backup when this history was first backed up after its upgrade; mount the \
+         backup's disk, or if this backup is meant to be new, run `tidewater history backup` with \
+         --replace-lost"
+    )]
+    UnconfirmedBackup(PathBuf),
     #[error("this history no longer has {0}")]
     Absent(AbsentSegments),
     #[error("{0}")]

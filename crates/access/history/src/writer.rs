@@ -26,7 +26,7 @@ use crate::progress::Progress;
 use crate::reader::Index;
 use crate::row::Label;
 use crate::seal::seal;
-use crate::segments::folder::identity::BACKUP_ID;
+use crate::segments::folder::identity::{BACKUP_ID, mark_backups_noted};
 use crate::segments::sealing::{Left, Sealer};
 use crate::segments::{CATALOG, FOLDER, Segments};
 use crate::undo::undo;
@@ -94,7 +94,10 @@ impl Writer {
         }
         let mut database = connect(&path)?;
         match database.pragma_query_value(None, "user_version", |row| row.get(0))? {
-            0 => create(&mut database, deployment)?,
+            0 => {
+                mark_backups_noted(folder)?;
+                create(&mut database, deployment)?;
+            }
             1 => {
                 require_deployment(&database, deployment)?;
                 upgrade::from_format_1(database, &path, deployment)?;

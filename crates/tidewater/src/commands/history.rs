@@ -38,7 +38,7 @@ enum Step {
         /// The backup's folder, which is made if need be
         #[arg(long, value_name = "DIR")]
         backup: PathBuf,
-        /// Rely on this backup from now on, since the one that was at its path is lost for good
+        /// Rely on this backup from now on, since any other that was at its path is lost for good
         #[arg(long)]
         replace_lost: bool,
     },
@@ -97,6 +97,7 @@ impl History {
             Step::Verify(it) => {
                 let all = Folder::open(&it.data)?.verify(it.period()?)?;
                 show(output, &all)?;
+                warn_of_lacking(all.iter().filter(|it| it.state == SegmentState::Elsewhere));
                 return require_sound(&all, &it.data);
             }
             Step::Backup { data, backup, replace_lost } => {
@@ -109,13 +110,7 @@ impl History {
                         "warning: no segment will be dropped against this copy: {error}"
                     ));
                 }
-                if let Some(first) = outcome.elsewhere.first() {
-                    let (count, name) = (outcome.elsewhere.len(), &first.name);
-                    print_aside(format_args!(
-                        "warning: this backup lacks {count} segment(s), from {name}, that were dropped \
-                         against another, so keep that one too"
-                    ));
-                }
+                warn_of_lacking(outcome.elsewhere.iter());
                 ("Copied the live file and", backup, outcome)
             }
             Step::Restore { segments: it, backup } => {
@@ -146,6 +141,15 @@ fn show(output: Output, segments: &[SegmentReport]) -> Outcome {
     };
     let headings = ["SEGMENT", "STATE", "FROM", "TO", "ENTRIES", "MB"];
     output.show(&segments, table(headings, segments.iter().map(row)))
+}
+
+fn warn_of_lacking<'a>(mut dropped: impl Iterator<Item = &'a SegmentReport>) {
+    let Some(SegmentReport { name, .. }) = dropped.next() else { return };
+    print_aside(format_args!(
+        "warning: this backup lacks {} segment(s), from {name}, that had already been dropped; keep \
+         any other backup that has them, since without one they are lost",
+        1 + dropped.count()
+    ));
 }
 
 fn megabytes(bytes: u64) -> String {

@@ -111,7 +111,7 @@ impl Keeper {
 
     /// Says whether all of the task was done.
     fn note(&self, task: &'static str, outcome: Result<Outcome, history::Error>) -> bool {
-        let Outcome { done, failed, .. } = match outcome {
+        let Outcome { done, failed, elsewhere } = match outcome {
             Ok(outcome) => outcome,
             Err(error) => {
                 self.gateway.0.metrics.history_damaged.inc_by(error.is_damage().into());
@@ -120,6 +120,10 @@ impl Keeper {
             }
         };
         done.iter().for_each(|it| tracing::info!(task, segment = it.name, "a segment is done"));
+        if let Some(first) = elsewhere.first() {
+            let (count, from) = (elsewhere.len(), &first.name);
+            tracing::warn!(count, from, "the backup lacks segments that had already been dropped");
+        }
         let Some(first) = failed.first() else { return true };
         let (count, name) = (failed.len(), &first.name);
         self.note_failure(task, format_args!("{count} segment(s) have no sound copy, from {name}"));

@@ -106,6 +106,12 @@ impl Segment {
         folder.join(self.name() + ".elsewhere")
     }
 
+    /// An empty file in a backup from 0.3.0, which says that it lacked the segment before the upgrade.
+    /// That release left the same files whether a segment was given up or lost.
+    pub fn unexplained(&self, folder: &Path) -> PathBuf {
+        folder.join(self.name() + ".unexplained")
+    }
+
     /// Where its file is until the catalog has it.
     pub fn pending(&self, folder: &Path) -> PathBuf {
         folder.join(format!(".{}.pending", self.name()))

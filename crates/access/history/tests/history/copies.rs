@@ -22,7 +22,7 @@ fn live_file(it: &TempDir) -> Connection {
     Connection::open(it.path().join("history.sqlite")).unwrap()
 }
 
-fn drop_all(data: &TempDir, backup: Option<&TempDir>) -> Result<Outcome, Error> {
+pub fn drop_all(data: &TempDir, backup: Option<&TempDir>) -> Result<Outcome, Error> {
     folder(data).drop_segments(ALL, backup.map(folder).as_ref(), |_| true)
 }
 
@@ -102,7 +102,7 @@ fn a_backup_that_loses_the_only_copy_of_a_segment_fails_until_that_is_given_up()
 }
 
 #[test]
-fn a_new_backup_owes_the_segments_that_were_archived_and_not_those_that_were_given_up() {
+fn a_new_backup_tells_the_segments_that_are_in_another_from_those_that_were_given_up() {
     let ((data, _writer, _), new) = (sealed(), tempdir().unwrap());
     folder(&data).drop_segments(blocks(0, 10), None, |_| true).unwrap();
     let backup = backup_of(&data);
@@ -110,11 +110,14 @@ fn a_new_backup_owes_the_segments_that_were_archived_and_not_those_that_were_giv
     for _ in 0..2 {
         let by_hand = folder(&data).back_up(new.path()).unwrap();
         assert_eq!([by_hand.failed.len(), by_hand.elsewhere.len()], [0, 3]);
-        assert_eq!(counts(folder(&data).keep_backup(new.path(), 1)), [0, 3]);
-        assert_eq!(states(&new), [Dropped, Missing, Missing, Missing]);
+        assert_eq!(counts(folder(&data).keep_backup(new.path(), 1)), [0, 0]);
+        assert_eq!(states(&new), [Dropped, Elsewhere, Elsewhere, Elsewhere]);
     }
     assert_eq!(counts(folder(&backup).restore(new.path(), None)), [3, 0]);
     assert_eq!(states(&new), [Dropped, Present, Present, Present]);
+    fs::remove_file(&files(&new)[1]).unwrap();
+    assert_eq!(counts(folder(&data).keep_backup(new.path(), 1)), [0, 1]);
+    assert_eq!(states(&new), [Dropped, Missing, Present, Present]);
 }
 
 #[test]
@@ -158,6 +161,61 @@ fn a_copy_that_rots_is_mended_while_its_original_lasts_and_reported_after_that()
     assert_eq!(counts(drop_all(&data, Some(&backup))), [4, 0]);
     flip_a_bit(&files(&backup)[1]);
     assert_eq!(rounds(), [[0, 0], [0, 1], [0, 1], [0, 1]]);
+}
+
+#[test]
+fn retention_goes_on_with_a_new_backup_that_never_had_the_dropped_segments() {
+    let (data, _writer, _) = sealed();
+    let backup = backup_of(&data);
+    folder(&data).drop_segments(blocks(0, 10), Some(&folder(&backup)), |_| true).unwrap();
+    folder(&data).back_up(backup.path()).unwrap();
+    let [second, its_backup] = [(); 2].map(|()| tempdir().unwrap());
+    folder(&backup).restore(second.path(), None).unwrap();
+
+    fs::remove_dir_all(backup.path()).unwrap();
+    folder(&data).back_up(backup.path()).unwrap();
+    folder(&data).accept_backup(backup.path()).unwrap();
+    for (data, backup) in [(&second, &its_backup), (&data, &backup)] {
+        assert_eq!(counts(folder(data).keep_backup(backup.path(), 1))[1], 0);
+        assert_eq!(counts(drop_all(data, Some(backup))), [3, 0]);
+    }
+}
+
+#[test]
+fn a_backup_that_goes_back_to_an_old_disk_still_owes_what_was_dropped_against_it() {
+    let (data, mut writer, mut traffic) = sealed();
+    let backup = backup_of(&data);
+    let old = copy_of(backup.path());
+    traffic.run(10, &mut [&mut writer]);
+    writer.seal(every(10)).unwrap();
+    folder(&data).back_up(backup.path()).unwrap();
+    drop_all(&data, Some(&backup)).unwrap();
+    fs::remove_dir_all(backup.path()).unwrap();
+    fs::rename(old.path(), backup.path()).unwrap();
+    assert_eq!(counts(folder(&data).keep_backup(backup.path(), 1)), [0, 1]);
+    assert_eq!(states(&backup), [Present, Present, Present, Present, Missing]);
+}
+
+#[test]
+fn a_backups_damaged_live_file_is_replaced_only_by_the_history_that_made_it() {
+    let (data, mut writer, mut traffic) = sealed();
+    let backup = backup_of(&data);
+    let earlier = copy_of(data.path());
+    traffic.run(10, &mut [&mut writer]);
+    writer.seal(every(10)).unwrap();
+    folder(&data).back_up(backup.path()).unwrap();
+    drop_all(&data, Some(&backup)).unwrap();
+    fs::remove_file(&files(&backup)[0]).unwrap();
+    let file = backup.path().join("history.sqlite");
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[3] ^= 1;
+    fs::write(&file, bytes).unwrap();
+
+    for other in [&earlier, &sealed().0] {
+        assert!(folder(other).back_up(backup.path()).unwrap_err().is_damage());
+    }
+    assert_eq!(counts(folder(&data).back_up(backup.path())), [0, 1]);
+    assert_eq!(states(&backup), [Missing, Present, Present, Present, Present]);
 }
 
 #[test]

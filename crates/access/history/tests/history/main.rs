@@ -7,6 +7,7 @@ mod fixture;
 mod folders;
 mod lists;
 mod markets;
+mod old_backups;
 mod orders;
 mod receipts;
 mod restores;

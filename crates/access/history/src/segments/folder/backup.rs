@@ -1,11 +1,13 @@
 //! Brings a history's backup up to date. Nothing in it is replaced by a file that has not been
 //! synced, read back and found sound.
 
-use std::fs;
+use std::collections::HashSet;
 use std::ops::Range;
 use std::path::Path;
+use std::{fs, io};
 
-use super::{Folder, Outcome, SegmentState, create_if_missing, report};
+use super::identity::mark_backups_noted;
+use super::{Folder, Outcome, SegmentState, clear_excuses, create_if_missing, report};
 use crate::segments::{FOLDER, Segment};
 use crate::writer::{LIVE_FILE, Lock};
 use crate::{Error, daily, durable};
@@ -22,12 +24,17 @@ impl Folder {
     }
 
     /// The same for a gateway's upkeep. Of the older copies it reads about `scrub_bytes`, from where
-    /// the last round stopped. It never begins again a backup that has gone, and requires every
-    /// segment to be in this one.
+    /// the last round stopped. It never begins again a backup that has gone.
     pub fn keep_backup(&self, target: &Path, scrub_bytes: u64) -> Result<Outcome, Error> {
+        self.require_no_other_backup(target)?;
+        self.doubt_new_backup(target)?;
+        let outcome = self.back_up_reading(target, Some(scrub_bytes))?;
         self.require_same_backup(target)?;
-        let mut outcome = self.back_up_reading(target, Some(scrub_bytes))?;
-        outcome.failed.append(&mut outcome.elsewhere);
+        self.accept_first_backup(target)?;
+        if self.knows_backup(target)? {
+            // On a full disk this waits, so that segments can still be dropped.
+            _ = mark_backups_noted(&self.path);
+        }
         Ok(outcome)
     }
 
@@ -40,8 +47,11 @@ impl Folder {
         if is_own || target.join(format!("{LIVE_FILE}-wal")).exists() {
             return Err(Error::Refused(format!("{} is a gateway's folder", target.display())));
         }
-        let earlier =
-            target.join(LIVE_FILE).try_exists()?.then(|| Self::open(target)).transpose()?;
+        let has_live_file = target.join(LIVE_FILE).try_exists()?;
+        let earlier = match has_live_file.then(|| Self::open(target)).transpose() {
+            Err(error) if error.is_damage() && self.accounts_for(target)? => None,
+            opened => opened?,
+        };
         let (draft, snapshot) = self.snapshot(target)?;
         if earlier.as_ref().is_some_and(|it| !snapshot.continues(it)) {
             fs::remove_file(draft)?;
@@ -49,6 +59,9 @@ impl Folder {
                 "{} is the backup of another history, or of a later state of this one; give another folder",
                 target.display()
             )));
+        }
+        if let Some(old) = earlier.as_ref().filter(|it| it.backup_id.is_none()) {
+            snapshot.mark_unexplained(old)?;
         }
         snapshot.mark_backup(target)?;
         let (backup, mut outcome) = (Self::read(target, &draft, |_| Ok(()))?, Outcome::default());
@@ -61,8 +74,12 @@ impl Folder {
                 && segment.path(&copies).metadata().is_ok_and(|it| it.len() == segment.bytes);
             let copy =
                 if is_trusted { SegmentState::Present } else { backup.synced_state(segment)? };
+            // The catalog may be lost or have gone back, so it alone does not show what the backup had.
+            let is_new = at >= older.len()
+                && !segment.tombstone(&copies).exists()
+                && !self.note_of_drop(segment, &backup).is_some_and(|it| it.exists());
             // Scrubbing stays at damage that cannot be mended, so that every round reports it.
-            if snapshot.update_copy(segment, copy, at >= older.len(), &copies, &mut outcome)?
+            if snapshot.update_copy(segment, copy, is_new, &copies, &mut outcome)?
                 == SegmentState::Damaged
             {
                 sound_until = sound_until.min(at);
@@ -96,13 +113,17 @@ impl Folder {
         // A backup that has had the only copy still owes it, however the original was dropped.
         let is_excused = || segment.discarded(&own).exists() && !segment.tombstone(copies).exists();
         match (copy, self.state(segment)) {
-            (Present | Restored, _) | (Dropped, Dropped) => {}
+            (Present | Restored, _) => clear_excuses(segment, copies)?,
+            (Dropped, Dropped) => {}
             (Missing, Dropped) if is_excused() => {
                 create_if_missing(&segment.discarded(copies))?;
                 copy = Dropped;
             }
-            (Missing, Dropped) if is_new || segment.elsewhere(copies).exists() => {
+            (Missing | Elsewhere, Dropped) if is_new || copy == Elsewhere => {
                 create_if_missing(&segment.elsewhere(copies))?;
+                outcome.elsewhere.push(report(segment, Elsewhere));
+            }
+            (Missing, Dropped) if segment.unexplained(copies).exists() => {
                 outcome.elsewhere.push(report(segment, Missing));
             }
             (Missing | Damaged, Dropped) => outcome.add(segment, copy),
@@ -116,6 +137,32 @@ impl Folder {
             create_if_missing(&segment.tombstone(copies))?;
         }
         Ok(copy)
+    }
+
+    /// Marks the dropped segments that a backup from 0.3.0 already lacks.
+    fn mark_unexplained(&self, old: &Self) -> io::Result<()> {
+        let copies = old.path.join(FOLDER);
+        for segment in &old.catalog {
+            if (old.state(segment), self.state(segment))
+                == (SegmentState::Missing, SegmentState::Dropped)
+            {
+                create_if_missing(&segment.unexplained(&copies))?;
+            }
+        }
+        durable::sync(&copies)
+    }
+
+    /// Whether `backup` is this history's and no later, as far as can be told without its live file.
+    fn accounts_for(&self, backup: &Path) -> io::Result<bool> {
+        let copies = backup.join(FOLDER);
+        let known = HashSet::<_>::from_iter(self.catalog.iter().map(|it| it.path(&copies)));
+        for file in fs::read_dir(&copies)? {
+            let path = file?.path();
+            if path.extension().is_some_and(|it| it == "parquet") && !known.contains(&path) {
+                return Ok(false);
+            }
+        }
+        self.knows_backup(backup)
     }
 
     /// Whether this history has all that `earlier` had. No two give out the same ids.

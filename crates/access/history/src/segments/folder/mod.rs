@@ -15,7 +15,7 @@ use serde::Serialize;
 use sha2::Digest;
 use wire::Stamp;
 
-use self::identity::{BACKUP_ID, read_id};
+use self::identity::{BACKUP_ID, BACKUPS_NOTED, mark_backups_noted, read_id};
 use super::file::Summing;
 use super::{FOLDER, Segment, read_catalog};
 use crate::durable::sync_and_evict;
@@ -31,7 +31,8 @@ pub struct Folder {
     deployment: Vec<u8>,
     extent: Extent,
     catalog: Vec<Segment>,
-    /// Only a backup has one.
+    is_backup: bool,
+    /// Only a backup has one, and not if 0.3.0 was the last to write it.
     backup_id: Option<String>,
 }
 
@@ -54,6 +55,8 @@ pub enum SegmentState {
     /// It was dropped, and has been put back. A gateway's retention rule leaves it alone.
     Restored,
     Dropped,
+    /// This backup has never had it, since it had already been dropped against another.
+    Elsewhere,
     /// It is absent, and was not dropped from this folder.
     Missing,
     Damaged,
@@ -65,7 +68,7 @@ pub struct Outcome {
     pub done: Vec<SegmentReport>,
     /// Those of which it found no sound copy, each in the state of the copy that it needed.
     pub failed: Vec<SegmentReport>,
-    /// Those that a backup has never had, since they had been dropped against another.
+    /// Dropped ones that a backup lacks, and is not known ever to have had.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub elsewhere: Vec<SegmentReport>,
 }
@@ -108,7 +111,11 @@ impl Folder {
         let (extent, catalog) = (Extent::load(&snapshot)?, read_catalog(&snapshot)?);
         check(&snapshot)?;
         let backup_id = read_id(&path.join(BACKUP_ID))?;
-        Ok(Self { path: path.to_owned(), deployment, extent, catalog, backup_id })
+        // A live file has a write-ahead log from when a gateway first opens it.
+        let mode: String = snapshot.pragma_query_value(None, "journal_mode", |row| row.get(0))?;
+        let is_history = mode == "wal" || path.join(BACKUPS_NOTED).try_exists()?;
+        let is_backup = backup_id.is_some() || !is_history;
+        Ok(Self { path: path.to_owned(), deployment, extent, catalog, is_backup, backup_id })
     }
 
     /// The segments that overlap `period`, oldest first.
@@ -148,7 +155,7 @@ impl Folder {
             let is_wanted = match own.synced_state(segment)? {
                 SegmentState::Present | SegmentState::Restored => false,
                 SegmentState::Dropped => period.is_some(),
-                SegmentState::Missing | SegmentState::Damaged => true,
+                SegmentState::Elsewhere | SegmentState::Missing | SegmentState::Damaged => true,
             };
             if is_wanted {
                 outcome.add(segment, self.copy(segment, &folder)?);
@@ -190,9 +197,14 @@ impl Folder {
                     outcome.add(segment, if is_damaged { copy } else { SegmentState::Missing });
                     continue;
                 }
+                if let Some(note) = backup.as_ref().and_then(|it| self.note_of_drop(segment, it)) {
+                    create_if_missing(&note)?;
+                }
                 // The file becomes its tombstone in one step, so it is never missing or restored.
                 match state {
-                    SegmentState::Missing => create_if_missing(&tombstone)?,
+                    SegmentState::Elsewhere | SegmentState::Missing => {
+                        create_if_missing(&tombstone)?
+                    }
                     _ => fs::rename(self.source(segment), &tombstone)?,
                 }
                 durable::sync(&folder)?;
@@ -204,7 +216,7 @@ impl Folder {
                 File::create(&empty)?;
                 fs::rename(empty, tombstone)?;
             }
-            if is_due(state) && (backup.is_none() || self.backup_id.is_some()) {
+            if is_due(state) && (backup.is_none() || self.is_backup) {
                 create_if_missing(&discarded)?;
                 durable::sync(&folder)?;
             }
@@ -259,14 +271,17 @@ impl Folder {
         let is_there = !matches!(self.open_file(segment), Ok(None));
         let folder = self.path.join(FOLDER);
         // A backup's tombstones are its gateway's, and mark the very segments that it must have.
-        let is_dropped = match self.backup_id {
-            Some(_) => !is_there && segment.discarded(&folder).exists(),
-            None => segment.tombstone(&folder).exists(),
+        let is_dropped = match self.is_backup {
+            true => !is_there && segment.discarded(&folder).exists(),
+            false => segment.tombstone(&folder).exists(),
         };
         match (is_there, is_dropped) {
             (true, false) => SegmentState::Present,
             (true, true) => SegmentState::Restored,
             (false, true) => SegmentState::Dropped,
+            (false, false) if self.is_backup && segment.elsewhere(&folder).exists() => {
+                SegmentState::Elsewhere
+            }
             (false, false) => SegmentState::Missing,
         }
     }
@@ -300,8 +315,7 @@ impl Folder {
             return is_copied.map(|_| SegmentState::Damaged);
         }
         fs::rename(draft, to)?;
-        durable::remove_if_there(&segment.elsewhere(folder))?;
-        durable::remove_if_there(&segment.discarded(folder)).map(|()| SegmentState::Present)
+        clear_excuses(segment, folder).map(|()| SegmentState::Present)
     }
 
     /// Copies the live file, as of one transaction, into a draft in `target`, and checks every row of that.
@@ -319,7 +333,7 @@ impl Folder {
             Self::read_whole(&self.path, &draft)
         };
         let error = match copy() {
-            Ok(snapshot) => return Ok((draft, snapshot)),
+            Ok(snapshot) => return Ok((draft, Self { is_backup: self.is_backup, ..snapshot })),
             Err(error) => blame(&live_file, error),
         };
         fs::remove_file(&draft)?;
@@ -345,6 +359,7 @@ impl Folder {
             fs::rename(log, names.find(|it| !it.exists()).expect("there is no last number"))?;
         }
         durable::remove_if_there(&target.join(format!("{LIVE_FILE}-shm")))?;
+        mark_backups_noted(target)?;
         durable::sync(&own)?;
         durable::sync(target)?;
         fs::rename(draft, target.join(LIVE_FILE))?;
@@ -388,6 +403,12 @@ fn pour(from: &File, to: impl io::Write, segment: &Segment) -> io::Result<bool> 
     let mut to = Summing::new(to);
     io::copy(&mut BufReader::with_capacity(COPY_BYTES, from), &mut to)?;
     Ok(to.whole.finalize()[..] == segment.sha256)
+}
+
+/// Removes the marks that say why `folder` lacks a segment, once it has it.
+fn clear_excuses(segment: &Segment, folder: &Path) -> io::Result<()> {
+    let marks = [Segment::elsewhere, Segment::discarded, Segment::unexplained];
+    marks.into_iter().try_for_each(|mark| durable::remove_if_there(&mark(segment, folder)))
 }
 
 fn create_if_missing(path: &Path) -> io::Result<()> {

@@ -1,0 +1,84 @@
+//! Histories and backups as 0.3.0 left them, with no ids and no marks but tombstones.
+
+use std::fs;
+
+use tempfile::{TempDir, tempdir};
+use tidewater_history::SegmentState::*;
+
+use crate::copies::drop_all;
+use crate::folders::{backup_of, counts, folder, states};
+use crate::segments::{copy_of, files, sealed};
+use crate::traffic::blocks;
+
+/// Removes the files that 0.3.0 did not write.
+fn make_old(it: &TempDir) {
+    let entries = ["", "segments"].map(|name| it.path().join(name).read_dir().unwrap());
+    for path in entries.into_iter().flatten().map(|it| it.unwrap().path()) {
+        if path.extension().is_some_and(|it| it == "id" || it == "noted" || it == "discarded") {
+            fs::remove_file(path).unwrap();
+        }
+    }
+}
+
+#[test]
+fn an_old_backup_that_loses_the_only_copy_of_a_segment_shows_it_missing() {
+    let (data, writer, _) = sealed();
+    let backup = backup_of(&data);
+    drop_all(&data, Some(&backup)).unwrap();
+    folder(&data).back_up(backup.path()).unwrap();
+    drop(writer);
+    [&data, &backup].into_iter().for_each(make_old);
+    fs::remove_file(&files(&backup)[0]).unwrap();
+    assert_eq!(states(&backup), [Missing, Present, Present, Present]);
+
+    let new = tempdir().unwrap();
+    assert_eq!(counts(folder(&backup).restore(new.path(), None)), [0, 0]);
+    assert_eq!([states(&data), states(&new)], [[Dropped; 4]; 2]);
+    folder(&backup).drop_segments(blocks(0, 10), None, |_| true).unwrap();
+    assert_eq!(states(&backup), [Dropped, Present, Present, Present]);
+}
+
+#[test]
+fn retention_goes_on_with_an_old_backup_until_it_loses_a_segment_that_it_had_at_the_upgrade() {
+    let (data, _writer, _) = sealed();
+    folder(&data).drop_segments(blocks(0, 10), None, |_| true).unwrap();
+    let backup = backup_of(&data);
+    [&data, &backup].into_iter().for_each(make_old);
+    let upkeep = || counts(folder(&data).keep_backup(backup.path(), 1));
+    assert_eq!([upkeep(), upkeep()], [[0, 0]; 2]);
+    assert_eq!(counts(drop_all(&data, Some(&backup))), [3, 0]);
+    // Nothing says whether it was given up or lost.
+    assert_eq!(states(&backup), [Missing, Present, Present, Present]);
+
+    fs::remove_file(files(&backup).last().unwrap()).unwrap();
+    assert_eq!(upkeep(), [0, 1]);
+}
+
+#[test]
+fn an_old_history_drops_nothing_against_a_backup_that_its_gateway_began_until_that_is_confirmed() {
+    for is_disk_away in [true, false] {
+        let (data, _writer, _) = sealed();
+        let backup = backup_of(&data);
+        [&data, &backup].into_iter().for_each(make_old);
+        let disk = copy_of(backup.path());
+        fs::remove_dir_all(backup.path()).unwrap();
+        let upkeep = || folder(&data).keep_backup(backup.path(), 1);
+        for _ in 0..2 {
+            for refused in [upkeep(), drop_all(&data, Some(&backup))] {
+                assert!(refused.unwrap_err().to_string().contains("--replace-lost"));
+            }
+            assert_eq!(states(&backup), [Present; 4]);
+            folder(&data).back_up(backup.path()).unwrap();
+        }
+
+        if is_disk_away {
+            fs::remove_dir_all(backup.path()).unwrap();
+            fs::rename(disk.path(), backup.path()).unwrap();
+        } else {
+            folder(&data).accept_backup(backup.path()).unwrap();
+        }
+        assert_eq!(counts(upkeep()), [0, 0]);
+        assert_eq!(counts(folder(&data).keep_backup(tempdir().unwrap().path(), 1)), [4, 0]);
+        assert_eq!(counts(drop_all(&data, Some(&backup))), [4, 0]);
+    }
+}
