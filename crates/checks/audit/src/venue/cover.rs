@@ -113,8 +113,15 @@ impl Venue {
         let freed = margin(|it| it.initial_margin);
         let loss = wide(fill.notional) - wide(fill.size).times(mark);
         let cost = loss + if self.is_v4() { wide(fill.fee) } else { ZERO };
+        let unreported = self.unreported_credit(account);
         let can_bear = |book: &Book| {
-            let (equity, standing) = (self.worse_equity(book), self.world.now().standing(book));
+            let (equity, standing) =
+                (self.worse_equity(book) - unreported, self.world.now().standing(book));
+            let worse = self.worse_scene(book);
+            let then = self.world.under(worse.as_ref().unwrap_or(&self.world.scene));
+            let withheld = book.claims.iter().filter(|it| self.withholds_credit(it.lien.ledger));
+            let equity =
+                equity - withheld.map(|it| then.credit(it, Counting::Credit)).sum::<Wide>();
             let part = margin(|it| it.maintenance_margin) + Wide(2);
             let share = equity.share(part, standing.maintenance);
             cost <= share.max(equity - standing.initial + freed) + book.rounding()
@@ -128,7 +135,7 @@ impl Venue {
             is_allowed,
             UncoveredRisk,
             "{account} lost ${loss} against the mark, and at the worse values its equity is ${}",
-            self.worse_equity(book)
+            self.worse_equity(book) - unreported
         );
     }
 }

@@ -284,7 +284,7 @@ fn top_up_in_an_outage() -> Desk {
     desk.block_after(Span::seconds(5), vec![]);
     desk.wait(Span::seconds(9));
     desk.venue = reload(&desk.venue);
-    assert_eq!((desk.position('A'), desk.risk().pause), (n("1000"), Some(Pause::Sweep)));
+    assert_eq!((desk.position('A'), desk.btc()), (n("1000"), (n("100"), Some(Doubt::Old))));
     desk
 }
 
