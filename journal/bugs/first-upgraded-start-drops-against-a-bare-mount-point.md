@@ -6,8 +6,8 @@
 
 **Cause.** A history with no note of its backup adopted the folder that it had just made.
 
-**Fix.** `backups.noted` marks a history whose notes are complete. If the gateway of any other has to begin a backup, it marks that `backup.unconfirmed`. Nothing adopts it or drops against it.
+**Fix.** `backups.noted` marks a history whose notes are complete. A backup that any other begins gets `backup.new`, which a gateway turns into `backup.unconfirmed`. Nothing then adopts it or drops against it.
 
-**Cost.** A history from 0.3.0 whose gateway gets its first backup after the upgrade needs one `history backup --replace-lost`. A backup by hand that reaches the bare mount point before the gateway does is still trusted.
+**Cost.** A history from 0.3.0 whose gateway gets its first backup after the upgrade needs one `history backup --replace-lost`. A backup and a drop that are both made by hand, before a gateway has met the bare mount point, still succeed: they look like a first backup.
 
-**Test.** `an_old_history_drops_nothing_against_a_backup_that_its_gateway_began_until_that_is_confirmed` in `crates/access/history/tests/history`.
+**Test.** `an_upgraded_gateway_drops_nothing_against_a_new_backup_until_that_is_confirmed` in `crates/access/history/tests/history`.

@@ -55,14 +55,17 @@ fn retention_goes_on_with_an_old_backup_until_it_loses_a_segment_that_it_had_at_
 }
 
 #[test]
-fn an_old_history_drops_nothing_against_a_backup_that_its_gateway_began_until_that_is_confirmed() {
-    for is_disk_away in [true, false] {
+fn an_upgraded_gateway_drops_nothing_against_a_new_backup_until_that_is_confirmed() {
+    for (is_disk_away, is_begun_by_hand) in [(true, false), (true, true), (false, false)] {
         let (data, _writer, _) = sealed();
         let backup = backup_of(&data);
         [&data, &backup].into_iter().for_each(make_old);
         let disk = copy_of(backup.path());
         fs::remove_dir_all(backup.path()).unwrap();
         let upkeep = || folder(&data).keep_backup(backup.path(), 1);
+        if is_begun_by_hand {
+            folder(&data).back_up(backup.path()).unwrap();
+        }
         for _ in 0..2 {
             for refused in [upkeep(), drop_all(&data, Some(&backup))] {
                 assert!(refused.unwrap_err().to_string().contains("--replace-lost"));
@@ -81,4 +84,24 @@ fn an_old_history_drops_nothing_against_a_backup_that_its_gateway_began_until_th
         assert_eq!(counts(folder(&data).keep_backup(tempdir().unwrap().path(), 1)), [4, 0]);
         assert_eq!(counts(drop_all(&data, Some(&backup))), [4, 0]);
     }
+}
+
+#[test]
+fn an_old_history_is_backed_up_and_dropped_by_hand_with_no_further_step() {
+    let (data, _writer, _) = sealed();
+    make_old(&data);
+    let backup = backup_of(&data);
+    assert_eq!(counts(drop_all(&data, Some(&backup))), [4, 0]);
+    assert_eq!(counts(folder(&data).keep_backup(backup.path(), 1)), [0, 0]);
+}
+
+/// A known limit: these are the same files as if the backup had lost the segment.
+#[test]
+#[should_panic(expected = "a segment that was given up is missing")]
+fn an_old_backup_does_not_owe_a_segment_that_was_dropped_with_no_backup() {
+    let (data, _writer, _) = sealed();
+    folder(&data).drop_segments(blocks(0, 10), None, |_| true).unwrap();
+    let backup = backup_of(&data);
+    make_old(&backup);
+    assert_eq!(states(&backup)[0], Dropped, "a segment that was given up is missing");
 }

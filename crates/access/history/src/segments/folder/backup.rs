@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::{fs, io};
 
-use super::identity::mark_backups_noted;
+use super::identity::{is_marked_new, mark_backups_noted, mark_unconfirmed};
 use super::{Folder, Outcome, SegmentState, clear_excuses, create_if_missing, report};
 use crate::segments::{FOLDER, Segment};
 use crate::writer::{LIVE_FILE, Lock};
@@ -27,8 +27,10 @@ impl Folder {
     /// the last round stopped. It never begins again a backup that has gone.
     pub fn keep_backup(&self, target: &Path, scrub_bytes: u64) -> Result<Outcome, Error> {
         self.require_no_other_backup(target)?;
-        self.doubt_new_backup(target)?;
         let outcome = self.back_up_reading(target, Some(scrub_bytes))?;
+        if is_marked_new(target)? {
+            mark_unconfirmed(target)?;
+        }
         self.require_same_backup(target)?;
         self.accept_first_backup(target)?;
         if self.knows_backup(target)? {
@@ -47,6 +49,7 @@ impl Folder {
         if is_own || target.join(format!("{LIVE_FILE}-wal")).exists() {
             return Err(Error::Refused(format!("{} is a gateway's folder", target.display())));
         }
+        self.doubt_new_backup(target)?;
         let has_live_file = target.join(LIVE_FILE).try_exists()?;
         let earlier = match has_live_file.then(|| Self::open(target)).transpose() {
             Err(error) if error.is_damage() && self.accounts_for(target)? => None,
@@ -92,7 +95,7 @@ impl Folder {
         if scrub_bytes.is_some() || sound_until < scrubbed.end {
             durable::replace(target, SCRUBBED, &sound_until.to_string())?;
         }
-        if outcome.failed.is_empty() && outcome.elsewhere.is_empty() {
+        if outcome.failed.is_empty() && outcome.elsewhere.is_empty() && !is_marked_new(target)? {
             self.accept_first_backup(target)?;
         }
         Ok(outcome)

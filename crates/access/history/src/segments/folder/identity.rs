@@ -20,6 +20,8 @@ pub(crate) const BACKUP_ID: &str = "backup.id";
 /// In a history's folder, says that its gateway has no backup but those that it has notes of.
 pub(super) const BACKUPS_NOTED: &str = "backups.noted";
 /// In a backup, says that it may only stand in for one whose disk was away.
+const NEW: &str = "backup.new";
+/// The same once a gateway has met it. Until then, a drop by hand confirms it.
 const UNCONFIRMED: &str = "backup.unconfirmed";
 
 impl Folder {
@@ -41,8 +43,7 @@ impl Folder {
                 return Ok(());
             }
         }
-        durable::create_folder(path)?;
-        durable::replace(path, UNCONFIRMED, "")
+        durable::replace(path, NEW, "")
     }
 
     /// Whether this history has a note of the very backup that is at `path`.
@@ -65,7 +66,7 @@ impl Folder {
     pub fn accept_backup(&self, path: &Path) -> Result<(), Error> {
         let Some(id) = read_id(&path.join(BACKUP_ID))? else { return Ok(()) };
         durable::replace(&self.path, &note_of(path)?, &id)?;
-        durable::remove_if_there(&path.join(UNCONFIRMED))?;
+        [NEW, UNCONFIRMED].iter().try_for_each(|it| durable::remove_if_there(&path.join(it)))?;
         Ok(durable::sync(path)?)
     }
 
@@ -97,6 +98,15 @@ impl Folder {
     pub(super) fn fits(&self, backup_id: &str) -> bool {
         backup_id.split('-').next() == Some(&hex::encode(&self.deployment))
     }
+}
+
+pub(super) fn is_marked_new(backup: &Path) -> io::Result<bool> {
+    backup.join(NEW).try_exists()
+}
+
+pub(super) fn mark_unconfirmed(backup: &Path) -> io::Result<()> {
+    fs::rename(backup.join(NEW), backup.join(UNCONFIRMED))?;
+    durable::sync(backup)
 }
 
 pub(crate) fn mark_backups_noted(history: &Path) -> io::Result<()> {
