@@ -78,7 +78,9 @@ async fn orders_take_every_option_and_a_preview_sends_nothing() {
             (it["order"]["trigger"]["type"] == "stop").then(|| it["id"].to_string())
         });
     let stop = stop.unwrap();
-    shell.fails(&format!("amend {stop} --price 95 --size 30"), 1, "invalid").await;
+    shell.fails(&format!("amend {stop} --price 95"), 1, "invalid").await;
+    shell.text(&format!("amend {stop} --price 94 --size 30")).await;
+    assert!(shell.text("account").await.contains("market within 2%, stop at 94, reduce-only"));
     shell.text(&format!("amend {stop} --trigger 95")).await;
     assert!(shell.text("account").await.contains("stop at 95, reduce-only"));
     assert_eq!(shell.text("cancel 5").await, "Cancelled 1 order.");
