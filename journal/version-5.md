@@ -14,3 +14,19 @@ because a loader that forgot would answer previews by the wrong rules. A state o
 exhausted budgets, doubts and repairs. Each changed rule then got a case from the test of its fix, again digested by 0.3.0.
 
 **The rolling upgrade** now runs from 0.3.0 as well as from 0.2.0. Its first run found that [`doctor` missed an old replica](bugs/doctor-missed-an-emptied-old-replica.md).
+
+## What the first fixes cost
+
+`tidewater drill drills/cascade.toml` ran on an idle machine with 32 threads, in three alternating pairs of release builds. Every run passed, with a clean audit.
+
+| | 7ec0a142 | ab98080f |
+| --- | --- | --- |
+| Lock, median, ms | 15.4, 12.5, 12.7 | 18.3, 15.6, 15.3 |
+| Lock, p99, ms | 107, 39, 48 | 98, 125, 171 |
+| Order, median, ms | 15.0, 12.2, 12.3 | 17.5, 14.8, 14.6 |
+| Order, p99, ms | 120, 52, 113 | 81, 102, 344 |
+| Orders served, % | 100, 100, 100 | 100, 100, 99.99 |
+| Cores | 16.8, 16.2, 16.1 | 16.2, 16.2, 15.8 |
+| A replica's peak memory, MB | 1,744, 1,838, 1,760 | 1,939, 1,849, 1,860 |
+
+Medians rose by 2 to 3 ms in every pair. The slowest locks waited longer for their commit and for the venue's feed, though the ranges overlap. Which fix costs that was not traced.

@@ -183,6 +183,7 @@ fn every_section_of_the_runbook_with_commands_has_a_test() {
         include_str!("membership.rs"),
         include_str!("rolling.rs"),
         include_str!("segments.rs"),
+        include_str!("shortfalls.rs"),
         include_str!("standby.rs"),
     ];
     for section in RUNBOOK.split("\n## ").filter(|section| section.contains("```sh")) {
