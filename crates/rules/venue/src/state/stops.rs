@@ -7,7 +7,10 @@
 //! and a pass queues the accounts whose stops were there at the time.
 //!
 //! A reduce-only order that falls due before its position opens is parked, where it is never due.
-//! Once the position opens, each of the account's turns puts one back.
+//! Once the position opens, each of the account's turns puts one back. A reduce-only stop counts only
+//! the levels that the mark left after its position opened.
+
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{OrderId, Price, Side, Span, Stamp, Trigger};
@@ -63,12 +66,40 @@ pub(crate) struct Held {
 }
 
 /// The levels that the mark has left while turns were still to come.
-#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default)]
 struct Reached {
     /// Each level's rank, and the last arrival before the mark left it. Highest first.
     levels: Vec<(u64, u64)>,
     /// Where in `firsts` the pass has got to, until it ends.
     pass: Option<Place>,
+    /// For each position that has opened since a level was left, an arrival later than that level's.
+    opened: Sorted<AccountId, u64>,
+}
+
+/// Flags for the parts that follow the levels. Without `opened`, the bytes are those of version 4.
+const HAS_PASS: u8 = 1;
+const HAS_OPENED: u8 = 2;
+
+impl BorshSerialize for Reached {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let opened = (!self.opened.is_empty()).then_some(&self.opened);
+        let form = self.pass.map_or(0, |_| HAS_PASS) | opened.map_or(0, |_| HAS_OPENED);
+        (&self.levels, form).serialize(writer)?;
+        self.pass.map_or(Ok(()), |it| it.serialize(writer))?;
+        opened.map_or(Ok(()), |it| it.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Reached {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (levels, form): (_, u8) = BorshDeserialize::deserialize_reader(reader)?;
+        if form > (HAS_PASS | HAS_OPENED) {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "levels have no such form"));
+        }
+        let pass = (form & HAS_PASS != 0).then(|| Place::deserialize_reader(reader)).transpose()?;
+        let opened = (form & HAS_OPENED != 0).then(|| Sorted::deserialize_reader(reader));
+        Ok(Self { levels, pass, opened: opened.transpose()?.unwrap_or_default() })
+    }
 }
 
 /// For each wait, the highest rank that is due.
@@ -169,6 +200,15 @@ impl Stops {
         }
     }
 
+    /// Keeps the levels left so far from the exits on `side` of a position that has just opened.
+    /// Matching uses up an arrival, so every later level counts.
+    pub fn note_opening(&mut self, account: AccountId, side: Side) {
+        let reached = &mut self.reached[side.opposite() as usize];
+        if let Some((_, arrival)) = reached.levels.last() {
+            reached.opened.insert(account, arrival + 1);
+        }
+    }
+
     /// Queues an account if it has parked orders on `side`, and returns whether it has.
     pub fn wake(&mut self, account: AccountId, side: Side) -> bool {
         self.first_parked(account, side).inspect(|_| self.enqueue(account)).is_some()
@@ -235,14 +275,22 @@ impl Stops {
         next.into_iter().for_each(|(_, account)| self.enqueue(account));
     }
 
-    fn reached_stop(&self, account: AccountId, wait: usize) -> Option<OrderId> {
-        let levels = &self.reached[wait].levels;
+    fn reached_stop(
+        &self,
+        account: AccountId,
+        wait: usize,
+        is_exit: impl Fn(OrderId) -> bool,
+    ) -> Option<OrderId> {
+        let Reached { levels, opened, .. } = &self.reached[wait];
         let (highest, _) = *levels.first()?;
         let key = |place| (account, wait as Wait, place);
         let mut held = self.held.range(key((0, 0))..=key((highest, u64::MAX))).take(HIDING_MAX + 1);
-        let was_there =
-            |(rank, arrival): Place| levels.iter().any(|it| rank <= it.0 && arrival <= it.1);
-        held.find(|((_, _, place), it)| it.is_stop && was_there(*place)).map(|(_, it)| it.id)
+        let opened = opened.get(&account);
+        let was_there = |(rank, arrival): Place, id| {
+            let since = opened.filter(|_| is_exit(id)).map_or(arrival, |it| arrival.max(*it));
+            levels.iter().any(|it| rank <= it.0 && since <= it.1)
+        };
+        held.find(|((_, _, place), it)| it.is_stop && was_there(*place, it.id)).map(|(_, it)| it.id)
     }
 
     fn forget_served_levels(&mut self) {
@@ -264,23 +312,26 @@ impl Stops {
         Some(account)
     }
 
-    /// An order of `account` that is due.
-    pub fn due_order(&self, account: AccountId, due: Due) -> Option<OrderId> {
+    /// An order of `account` that is due. `is_exit` says whether one is reduce-only.
+    pub fn due_order(
+        &self,
+        account: AccountId,
+        due: Due,
+        is_exit: impl Fn(OrderId) -> bool,
+    ) -> Option<OrderId> {
         let due_now = WAITS.into_iter().find_map(|wait| {
             let ((rank, _), id) = self.first_of(account, wait)?;
             due.covers(wait, rank).then_some(id)
         });
         let mut waits = 0..self.reached.len();
-        due_now.or_else(|| waits.find_map(|wait| self.reached_stop(account, wait)))
+        due_now.or_else(|| waits.find_map(|wait| self.reached_stop(account, wait, &is_exit)))
     }
 
-    /// Takes `account` out of the queue, unless it has more that is due.
-    pub fn end_turn(&mut self, account: AccountId, due: Due) {
-        if self.due_order(account, due).is_none() {
-            self.queue.remove(&account);
-            WAITS.into_iter().for_each(|wait| self.index(account, wait));
-            self.forget_served_levels();
-        }
+    /// Takes `account` out of the queue. It must have nothing more to serve.
+    pub fn dequeue(&mut self, account: AccountId) {
+        self.queue.remove(&account);
+        WAITS.into_iter().for_each(|wait| self.index(account, wait));
+        self.forget_served_levels();
     }
 
     fn first_due(&self, wait: Wait, due: Due) -> Option<AccountId> {

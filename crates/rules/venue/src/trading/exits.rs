@@ -26,7 +26,7 @@ impl Matcher<'_> {
                 self.note_bracket_fill(party, side, deal.size, past_zero);
             }
             if (Size(1)..=deal.size).contains(&past_zero) {
-                self.wake_exits(party.id);
+                self.begin_exits(party.id, side.opposite());
             }
             if (Size::ZERO..deal.size).contains(&past_zero) {
                 let participant = &mut self.sheet.participants[place];

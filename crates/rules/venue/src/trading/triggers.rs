@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 
 use ledger::Context;
 use wire::{
-    Change, NewOrder, OrderChange, OrderKind, Price, Rate, Refusal, Side, Size, Stamp, Trigger, Usd,
+    Change, NewOrder, OrderChange, OrderId, OrderKind, Price, Rate, Refusal, Side, Size, Stamp,
+    Trigger, Usd,
 };
 
 use super::form::limit_for;
@@ -76,7 +77,7 @@ impl Matcher<'_> {
         if let Some(side) = self.exit_side(id) {
             self.book.stops.unpark_one(id, side);
         }
-        if let Some(order) = self.book.stops.due_order(id, due) {
+        if let Some(order) = self.due_order(id, due) {
             let order = self.order(id, order).expect("its owner has it");
             match self.why_void(id, &order) {
                 Some(change) => self.cancel_order(id, &order, change),
@@ -86,8 +87,15 @@ impl Matcher<'_> {
                 None => self.try_held(id, &order, due, budget),
             }
         }
-        self.book.stops.end_turn(id, due);
+        if self.due_order(id, due).is_none() {
+            self.book.stops.dequeue(id);
+        }
         self.wake_exits(id);
+    }
+
+    fn due_order(&self, id: AccountId, due: Due) -> Option<OrderId> {
+        let is_exit = |order| self.order(id, order).is_some_and(|it| it.terms.reduce_only);
+        self.book.stops.due_order(id, due, is_exit)
     }
 
     /// An exit whose position has closed is void, so an open one with none is ahead of its entry.
@@ -100,9 +108,18 @@ impl Matcher<'_> {
             && self.shared.has(Change::BracketsStayCovered)
     }
 
+    /// Follows a fill that has opened a position, which orders on `side` would reduce.
+    #[inline]
+    pub(super) fn begin_exits(&mut self, id: AccountId, side: Side) {
+        if self.traders.accounts[id].has_exits() && self.shared.has(Change::BracketsStayCovered) {
+            self.book.stops.note_opening(id, side);
+            self.wake_exits(id);
+        }
+    }
+
     /// Gives an account a turn if it has a position that its parked orders would reduce.
     #[inline]
-    pub(super) fn wake_exits(&mut self, id: AccountId) {
+    fn wake_exits(&mut self, id: AccountId) {
         if self.traders.accounts[id].has_exits()
             && self.exit_side(id).is_some_and(|side| self.book.stops.wake(id, side))
         {

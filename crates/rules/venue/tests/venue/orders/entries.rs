@@ -61,6 +61,37 @@ fn stops_ahead_of_their_entry_wait_through_a_gap_and_then_go_by_the_mark() {
 }
 
 #[test]
+fn a_stop_loss_ignores_a_mark_from_before_its_position_opened() {
+    for is_parked in [true, false] {
+        let mut desk = traders();
+        desk.place('B', limit(Sell, "1", "102")).unwrap();
+        desk.place('B', limit(Buy, "41", "99")).unwrap();
+        desk.place('A', stop("101.5", market_order(Buy, "1"))).unwrap();
+        desk.place('A', stop("99.5", reducing(market_order(Sell, "1")))).unwrap();
+        // These keep turns due as the mark moves.
+        let order = stop(if is_parked { "99" } else { "99.6" }, market_order(Sell, "1"));
+        let (owner, order) = if is_parked { ('C', order) } else { ('A', reducing(order)) };
+        desk.run(owner, trade([Instruction::Place { order }; 40])).unwrap();
+        if is_parked {
+            desk.mark("99.5");
+        }
+        let stops = open(&desk).len() - 1;
+        desk.allowance = 1;
+        desk.mark("99");
+        desk.mark("102");
+        for _ in 0..4 {
+            desk.venue = reload(&desk.venue);
+            desk.mark("102");
+        }
+        desk.finish_work();
+        assert_eq!((desk.position('A'), open(&desk).len()), (n("1"), stops));
+        desk.mark("99.5");
+        desk.finish_work();
+        assert_eq!(desk.position('A'), n("0"));
+    }
+}
+
+#[test]
 fn a_fired_stop_that_fills_nothing_leaves_its_owners_orders() {
     let mut desk = Desk::long(USD, "10000", "1");
     desk.place('A', limit(Buy, "1", "97")).unwrap();
