@@ -87,10 +87,10 @@ impl Matcher<'_> {
                 None => self.try_held(id, &order, due, budget),
             }
         }
-        if self.due_order(id, due).is_none() {
+        // An empty queue would forget the levels that its parked stops have yet to fire by.
+        if !self.wake_exits(id) && self.due_order(id, due).is_none() {
             self.book.stops.dequeue(id);
         }
-        self.wake_exits(id);
     }
 
     fn due_order(&self, id: AccountId, due: Due) -> Option<OrderId> {
@@ -117,14 +117,15 @@ impl Matcher<'_> {
         }
     }
 
-    /// Gives an account a turn if it has a position that its parked orders would reduce.
+    /// Gives an account a turn if it has a position that its parked orders would reduce, and says so.
     #[inline]
-    fn wake_exits(&mut self, id: AccountId) {
-        if self.traders.accounts[id].has_exits()
-            && self.exit_side(id).is_some_and(|side| self.book.stops.wake(id, side))
-        {
+    fn wake_exits(&mut self, id: AccountId) -> bool {
+        let is_woken = self.traders.accounts[id].has_exits()
+            && self.exit_side(id).is_some_and(|side| self.book.stops.wake(id, side));
+        if is_woken {
             self.sheet.holding.push(self.id());
         }
+        is_woken
     }
 
     fn exit_side(&self, id: AccountId) -> Option<Side> {

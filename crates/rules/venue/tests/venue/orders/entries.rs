@@ -92,6 +92,21 @@ fn a_stop_loss_ignores_a_mark_from_before_its_position_opened() {
 }
 
 #[test]
+fn every_parked_stop_fires_by_the_mark_at_which_its_position_opened() {
+    let mut desk = traders();
+    desk.place('A', limit(Buy, "40", "99")).unwrap();
+    desk.run('A', trade([Instruction::Place { order: stop_loss("1") }; 40])).unwrap();
+    desk.place('C', limit(Buy, "40", "97")).unwrap();
+    desk.mark("97");
+    desk.finish_work();
+    desk.allowance = 1;
+    desk.place('B', market_order(Sell, "40")).unwrap();
+    desk.mark("99");
+    desk.finish_work();
+    assert_eq!((desk.position('A'), open(&desk).len()), (n("0"), 0));
+}
+
+#[test]
 fn a_fired_stop_that_fills_nothing_leaves_its_owners_orders() {
     let mut desk = Desk::long(USD, "10000", "1");
     desk.place('A', limit(Buy, "1", "97")).unwrap();
