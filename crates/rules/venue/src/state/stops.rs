@@ -268,7 +268,7 @@ impl Stops {
 
     /// Queues the next account that may have a stop at a level that the mark has left.
     fn continue_pass(&mut self, wait: usize) {
-        let Reached { levels, pass: Some(from) } = &self.reached[wait] else { return };
+        let Reached { levels, pass: Some(from), .. } = &self.reached[wait] else { return };
         let next = self.firsts[wait].get_next(from).filter(|((rank, _), _)| *rank <= levels[0].0);
         let next = next.map(|(place, account)| (*place, *account));
         self.reached[wait].pass = next.map(|((rank, arrival), _)| (rank, arrival + 1));
