@@ -100,6 +100,7 @@ pub async fn whereabouts_to_act_on(client: &Client, account: Key, within: Durati
 }
 
 /// [`whereabouts`] for only these collateral ledgers, so that it does not wait for any other.
+/// The others are left out, but for the venue's side of their liens.
 pub async fn whereabouts_on(
     client: &Client,
     homes: &[Ledger],
@@ -144,7 +145,11 @@ pub async fn whereabouts_on(
     let (reading, at_venue) =
         if overview.is_some() { (reading, at_venue) } else { (listing, None) };
     let unreachable = not_in_file(client.deployment(), overview.as_deref());
-    at_homes.extend(unreachable.into_iter().map(|it| Home::unread(it, reading.clone())));
+    let unasked = client.ledgers()[1..]
+        .iter()
+        .filter(|it| homes.iter().all(|home| home.id() != it.id()))
+        .map(|it| Reading { ledger: it.id(), name: it.name().into(), at: None, error: None });
+    at_homes.extend(unasked.chain(unreachable).map(|it| Home::unread(it, reading.clone())));
     let margin = at_venue.as_ref().map(|account| account.margin);
     let (free, liens, payouts, keepers, totals) = Default::default();
     let mut all = Whereabouts {

@@ -195,3 +195,25 @@ async fn a_keeper_complains_while_a_lien_is_due_that_it_may_not_renew() {
     kept.shell.text(&kept.once()).await;
     kept.rig.finish().await;
 }
+
+#[tokio::test]
+async fn a_keeper_counts_credit_that_is_withheld_until_a_link_answers_after_a_power_cut() {
+    let kept = Kept::start(1_000, |_| {}).await;
+    let Kept { rig, shell, owner, .. } = &kept;
+    let venue = rig.leader_first(VENUE).await;
+    rig.cluster.kill(RELAY);
+    rig.cluster.kill_all(venue.iter().copied());
+    for replica in venue {
+        // With no record of the steady clock, the outage is unmeasured, as after a reboot.
+        std::fs::remove_file(rig.site().data(replica).join("clock")).ok();
+        rig.cluster.start(replica).unwrap();
+    }
+    becomes(Some(Usd::ZERO), async || owner.account().await.ok().map(|it| it.margin.credit)).await;
+    becomes((Some(0), String::new()), async || {
+        let output = shell.run(&kept.once()).await;
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(!said.contains("short of its target"), "{said}");
+        (output.status.code(), said)
+    })
+    .await;
+}
