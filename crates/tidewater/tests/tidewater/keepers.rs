@@ -1,10 +1,17 @@
 //! A keeper beside releases, full caps, dark ledgers and a log that cannot be written.
 
+use std::cell::Cell;
 use std::process::Stdio;
+use std::time::Duration;
 
 use client::Trader;
 use cluster::Plan;
+use futures::FutureExt;
 use rustix::process::Signal;
+use tokio::io::{AsyncBufReadExt, BufReader, copy_bidirectional};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 use wire::*;
 
 use crate::harness::*;
@@ -216,4 +223,60 @@ async fn a_keeper_counts_credit_that_is_withheld_until_a_link_answers_after_a_po
         (output.status.code(), said)
     })
     .await;
+}
+
+/// Writes `far.toml`, in which saltmarsh answers nothing for a second after it is first called.
+async fn put_saltmarsh_far_away(kept: &Kept) -> JoinSet<()> {
+    let mut deployment = Deployment::clone(kept.rig.site().deployment());
+    let delay = async { sleep(Duration::from_secs(1)).await }.shared();
+    let mut proxies = JoinSet::new();
+    for replica in &mut deployment.ledgers[SALTMARSH.index()].replicas {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let far = listener.local_addr().unwrap().to_string();
+        let (near, delay) = (std::mem::replace(&mut replica.client_address, far), delay.clone());
+        proxies.spawn(async move {
+            while let Ok((mut keeper, _)) = listener.accept().await {
+                let (near, delay) = (near.clone(), delay.clone());
+                tokio::spawn(async move {
+                    delay.await;
+                    copy_bidirectional(&mut keeper, &mut TcpStream::connect(near).await?).await
+                });
+            }
+        });
+    }
+    std::fs::write(kept.shell.path().join("far.toml"), deployment.to_toml()).unwrap();
+    proxies
+}
+
+async fn starts_with_the_cheaper_asset_of_a_distant_ledger(options: &str) {
+    let kept = Kept::start(110, |plan| {
+        plan.collateral_ledgers = 2;
+        lasting_links(plan);
+    })
+    .await;
+    kept.approve_ferro().await;
+    let target = Cell::new(Rate::whole(3));
+    // A starved machine can spoil any one try, but a keeper that does not wait always picks FERRO.
+    becomes(true, async || {
+        let _proxies = put_saltmarsh_far_away(&kept).await;
+        let (owner, times) = (kept.owner.key(), target.replace(Rate(target.get().0 + 100_000)));
+        let run = format!(
+            "keeper run {owner} --below {times} --to {times} --deployment far.toml {options}"
+        );
+        let mut keeper = kept.shell.command(&run).stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(keeper.stdout.take().unwrap()).lines();
+        let first = timeout(PATIENCE / 4, lines.next_line()).await;
+        matches!(first, Ok(Ok(Some(it))) if it.starts_with("Added") && it.contains("SALT"))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_keeper_that_runs_once_waits_for_a_distant_ledger() {
+    starts_with_the_cheaper_asset_of_a_distant_ledger("--once").await;
+}
+
+#[tokio::test]
+async fn a_keeper_that_has_just_started_waits_for_a_distant_ledger() {
+    starts_with_the_cheaper_asset_of_a_distant_ledger("").await;
 }

@@ -1,5 +1,5 @@
-//! The keeper's fast loop. It goes on checking margin while its top-ups are in flight, and does not
-//! wait for one collateral ledger when another can pay.
+//! The keeper's fast loop. It goes on checking margin while its top-ups are in flight, and once it is
+//! under way it does not wait for one collateral ledger when another can pay.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -40,8 +40,9 @@ pub struct TopUps<'a> {
     report: &'a Report,
     sent: RefCell<BTreeMap<AssetId, Sent>>,
     last_sent: Cell<Instant>,
-    /// Whether the last look found too little, so that a slow ledger is worth waiting for.
-    fell_short: Cell<bool>,
+    /// Whether a slow ledger is worth waiting for. It is if the last look found too little, if no look
+    /// may follow, and at the first, when a new connection takes several round trips.
+    waits_for_all: Cell<bool>,
     failed: RefCell<BTreeMap<AssetId, Instant>>,
     returned: RefCell<BTreeMap<AssetId, Instant>>,
 }
@@ -51,14 +52,14 @@ type Decision = (TopUp, String);
 
 impl<'a> TopUps<'a> {
     pub fn new(trader: &'a Trader, cover: Cover, report: &'a Report) -> Self {
-        let (sent, fell_short, failed, returned) = Default::default();
+        let (sent, failed, returned) = Default::default();
         Self {
             trader,
             cover,
             report,
             sent,
             last_sent: Instant::now().into(),
-            fell_short,
+            waits_for_all: true.into(),
             failed,
             returned,
         }
@@ -95,6 +96,7 @@ impl<'a> TopUps<'a> {
                 tried.insert(decision.0.asset);
                 send(decision);
             };
+            self.waits_for_all.set(true);
             let troubles = self.look(&skipped, try_asset).await;
             let overdue = self.last_sent.get() + Duration::from(UNSEEN_TIME_MAX);
             let next = overdue.max(Instant::now() + MARGIN_EVERY);
@@ -122,7 +124,7 @@ impl<'a> TopUps<'a> {
         let follows =
             !self.sent.borrow().is_empty() && self.last_sent.get().elapsed() < FOLLOW_TIME;
         if !follows && self.cover.shortfall(margin.equity, margin.maintenance) == Usd::ZERO {
-            self.fell_short.set(false);
+            self.waits_for_all.set(false);
             return Ok(None);
         }
         let overview = from_venue(client.venue().overview()).await?;
@@ -163,7 +165,7 @@ impl<'a> TopUps<'a> {
         let (mut answered, mut deadline) = (vec![], Instant::now() + READ_WAIT);
         while let Ok(Some((home, answer))) = timeout_at(deadline, answers.next()).await {
             let Ok(holdings) = answer else { continue };
-            if self.can_pay(&holdings) && !self.fell_short.get() {
+            if self.can_pay(&holdings) && !self.waits_for_all.get() {
                 deadline = deadline.min(Instant::now() + STRAGGLER_WAIT);
             }
             answered.push(home.clone());
@@ -215,7 +217,7 @@ impl<'a> TopUps<'a> {
             short -= top_up.credit;
             send((top_up, asset.name.clone()));
         }
-        self.fell_short.set(short > Usd::ZERO);
+        self.waits_for_all.set(short > Usd::ZERO);
         if short <= Usd::ZERO {
             return vec![];
         }
