@@ -117,16 +117,24 @@ impl AccountRef<'_> {
             }
         }
         if self.may_have_provisional_cash() {
-            let provisional = self.provisional_cash();
+            let provisional = self.provisional_cash_beyond(|it| self.doubtful_cash(it));
             backing.cash -= provisional;
             backing.withheld += provisional;
-            backing.awaits_report |= provisional > Usd::ZERO;
+            backing.awaits_report |= self.provisional_sales().any(|(_, it)| it.raised > Usd::ZERO);
         }
         backing.counted_cash = treasury.cash_share().of(backing.cash);
         if backing.counted_cash < backing.cash {
             self.explain_share(treasury, &mut backing);
         }
         backing
+    }
+
+    /// The cash from the unconfirmed seizures of `holding` whose liens back no new risk.
+    pub(crate) fn doubtful_cash(&self, holding: &Holding) -> Usd {
+        match self.backs_new_risk(holding) {
+            true => holding.seized_value() - holding[Phase::Backing].seized_value,
+            false => holding.seized_value(),
+        }
     }
 
     /// The credit of the claims on a stale link that are past backing new risk. Its silence may be

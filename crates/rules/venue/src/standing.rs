@@ -255,11 +255,15 @@ impl AccountRef<'_> {
     fn with_provisional_cash(&self, mut standing: Standing) -> Standing {
         for (asset, sale) in self.provisional_sales() {
             let lacking = sale.raised - self.shared.listings[asset].fetch(sale.units);
-            standing.unreliable += lacking.max(Usd::ZERO);
+            if lacking > Usd::ZERO {
+                let counted = self.raised_beyond(asset, sale, |it| self.unreliable_cash(it));
+                standing.unreliable += Usd(mul_div_floor(lacking.0, counted.0, sale.raised.0));
+            }
             standing.provisional += sale.raised;
         }
         standing.in_doubt |= standing.provisional > Usd::ZERO;
-        standing.credit_at_risk += standing.provisional;
+        standing.credit_at_risk +=
+            self.provisional_cash_beyond(|it| it[Phase::Overdue].seized_value + it.sealed_cash());
         standing.may_turn_unreliable += standing.provisional;
         standing
     }
@@ -331,26 +335,28 @@ impl AccountRef<'_> {
 
     /// Solvency at the worse values, without the liens on dark links that may have expired.
     pub(crate) fn sure_solvency(&self, standing: &Standing) -> Usd {
+        let late = |holding: &Holding| match self.link(holding).is_dark() {
+            true => holding[Phase::Overdue].seized_value + holding.sealed_cash(),
+            false if self.shared.has(Change::SealedClaims) => self.unreliable_cash(holding),
+            false => Usd::ZERO,
+        };
         let fetch = |holding: &Holding| {
             let (asset, mut claimed) = (self.asset(holding), holding.live() + holding.lapsed());
-            let mut late = Usd::ZERO;
             let mut lost = self.sealed_claims(holding);
-            if self.shared.has(Change::SealedClaims) {
-                late = self.unreliable_cash(holding);
-            }
             if self.link(holding).is_dark() {
                 lost = lost.max(holding[Phase::Overdue].claimed);
-                late = holding[Phase::Overdue].seized_value + holding.sealed_cash();
             }
             claimed -= lost;
             claimed = match self.shared.has(Change::UnreportedUnitsCoverNothing) {
                 true => self.vouched_for(asset, claimed),
                 false => self.held_before_fall(asset, claimed),
             };
-            asset.fetch(claimed) - asset.at_risk(claimed, asset.terms.conversion_fee) - late
+            asset.fetch(claimed)
+                - asset.at_risk(claimed, asset.terms.conversion_fee)
+                - late(holding)
         };
         let holdings = self.account.holdings.iter().filter(|holding| !holding.is_pending());
-        standing.balance - standing.exposure.at_risk - standing.provisional
+        standing.balance - standing.exposure.at_risk - self.provisional_cash_beyond(late)
             + holdings.map(fetch).sum()
     }
 }

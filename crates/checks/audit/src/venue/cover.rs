@@ -45,12 +45,17 @@ impl Venue {
         let worse = self.worse_scene(book);
         let now = worse.as_ref().map_or(now, |scene| self.world.under(scene));
         let standing = if worse.is_some() { now.standing(book) } else { standing };
-        let balance =
-            standing.without_gain() + self.cash_due(account) - self.provisional_cash(account);
+        let provisional = |counting| match self.provisional_cash(account) {
+            ZERO => ZERO,
+            cash => (cash - now.doubtful_cash(book, counting).max(ZERO)).max(ZERO),
+        };
+        let balance = standing.without_gain() + self.cash_due(account);
         let added = |counting| {
             worse.as_ref().map_or(ZERO, |it| self.added_credit(account, it, counting, Lean::Surely))
         };
-        let cover = |counting| now.cover(book, balance - added(counting), needed, counting);
+        let cover = |counting| {
+            now.cover(book, balance - provisional(counting) - added(counting), needed, counting)
+        };
         let is_enough = |cover| cover + book.rounding() >= needed;
         let had = Some(cover(Counting::Backing)).filter(|had| !is_enough(*had))?;
         Some(Lack { needed, had, is_for_links: is_enough(cover(Counting::BackingIfFresh)) })

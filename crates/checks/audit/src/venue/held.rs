@@ -103,11 +103,14 @@ impl Venue {
         self.sales(account).map(|(_, (_, raised))| raised).sum()
     }
 
-    /// What an account would be charged if its provisional seizures were settled now.
-    pub(super) fn provisional_loss(&self, account: Key) -> Wide {
+    /// What an account would be charged if its provisional seizures were settled now, for the part of
+    /// their cash that gives solvency.
+    pub(super) fn provisional_loss(&self, account: Key, lean: Lean) -> Wide {
         let loss = |(asset, (units, raised)): (_, (Wide, Wide))| {
             let units = Amount(units.0.try_into().unwrap_or(u64::MAX));
-            (raised - self.world.fetches(asset, units)).max(ZERO)
+            let unreliable = self.unreliable_cash_in(self.book(account), |it| it == asset, lean);
+            let lacking = (raised - self.world.fetches(asset, units)).max(ZERO);
+            if raised > unreliable { lacking.share(raised - unreliable, raised) } else { ZERO }
         };
         self.sales(account).map(loss).sum()
     }

@@ -122,11 +122,20 @@ impl Venue {
         let sealed = self.world.now().lapsed_claims(book).filter(|it| self.is_sealed(it, lean));
         sealed.map(|it| self.world.fetches(it.asset, it.amount)).sum::<Wide>()
             + self.unreliable_cash(book, lean)
-            + self.provisional_loss(account)
+            + self.provisional_loss(account, lean)
     }
 
     /// The part of that from unconfirmed seizures.
     pub(super) fn unreliable_cash(&self, book: &Book, lean: Lean) -> Wide {
+        self.unreliable_cash_in(book, |_| true, lean)
+    }
+
+    pub(super) fn unreliable_cash_in(
+        &self,
+        book: &Book,
+        assets: impl Fn(AssetId) -> bool,
+        lean: Lean,
+    ) -> Wide {
         // It counts while the lapse of another lien that may have expired is being served.
         let has_no_turn = |ledger| {
             let upper = self.world.scene.bound(ledger).upper.map(Height::estimate);
@@ -139,7 +148,7 @@ impl Venue {
                     && !self.is_excused(lien, expiry, lean.opposite())
                     && (lean == Lean::Maybe || has_no_turn(lien.ledger))
         };
-        let seizures = book.seizures.iter().filter(|_| self.seals_claims());
+        let seizures = book.seizures.iter().filter(|it| self.seals_claims() && assets(it.0.asset));
         seizures.filter(is_unreliable).map(|(it, _)| wide(it.value)).sum()
     }
 

@@ -24,6 +24,7 @@ use crate::scopes::{AccountRef, Custody};
 use crate::state::claim_rows::Amendment;
 use crate::state::claims::Place;
 use crate::state::held::Owed;
+use crate::state::holding::Holding;
 use crate::state::provisional::{Provisional, Sale};
 
 impl AccountRef<'_> {
@@ -57,9 +58,20 @@ impl AccountRef<'_> {
         !self.claims.rare().provisional.is_empty() && self.shared.has(Change::UnsureCashIsHeld)
     }
 
+    /// Its provisional cash, less what the caller has `deducted` for each holding's unconfirmed seizures.
     #[cold]
-    pub(crate) fn provisional_cash(&self) -> Usd {
-        self.provisional_sales().map(|(_, it)| it.raised).sum()
+    pub(crate) fn provisional_cash_beyond(&self, deducted: impl Fn(&Holding) -> Usd) -> Usd {
+        self.provisional_sales().map(|(asset, it)| self.raised_beyond(asset, it, &deducted)).sum()
+    }
+
+    /// The same for one asset.
+    pub(crate) fn raised_beyond(
+        &self,
+        asset: AssetId,
+        sale: Sale,
+        deducted: impl Fn(&Holding) -> Usd,
+    ) -> Usd {
+        (sale.raised - self.account.holding(asset).map_or(Usd::ZERO, deducted)).max(Usd::ZERO)
     }
 }
 

@@ -13,7 +13,6 @@ use crate::scopes::{AccountRef, Custody};
 use crate::standing::Standing;
 use crate::state::account::AccountId;
 use crate::state::holding::Holding;
-use crate::state::links::Phase;
 use crate::state::permits::Excuse;
 use crate::state::stake::Position;
 
@@ -98,10 +97,7 @@ impl AccountRef<'_> {
             false => !standing.is_unsure() || standing.worse_gap() <= Usd::ZERO,
         };
         // If such a seizure turns out to be late, the debt comes back.
-        let has_doubtful_seizure = |holding: &Holding| match self.backs_new_risk(holding) {
-            true => holding.seized_value() > holding[Phase::Backing].seized_value,
-            false => holding.seized_value() > Usd::ZERO,
-        };
+        let has_doubtful_seizure = |holding: &Holding| self.doubtful_cash(holding) > Usd::ZERO;
         sound && !self.account.holdings.iter().any(has_doubtful_seizure)
     }
 }

@@ -33,6 +33,7 @@ mod operators;
 mod order_options;
 mod orders;
 mod outages;
+mod overlapping_doubts;
 mod payouts;
 mod phantoms;
 mod phases;

@@ -1,0 +1,36 @@
+//! Two doubts at once cost no more than each does, and neither hides the other.
+
+use wire::*;
+
+use crate::desk::*;
+use crate::usual::*;
+
+/// `A` has paid 10,000 provisionally, on a dark link, from a lien that may have expired since. Its dollars give 24,500 of credit.
+fn with_overdue_provisional_cash() -> Desk {
+    let mut desk = usual();
+    desk.fund_pool(USD, "400000");
+    desk.lock_for('A', ETH, "20", minutes(46));
+    desk.lose('A', 10_000);
+    desk.dead_feeds = true;
+    desk.set_link(ETH, false);
+    desk.wait(minutes(47));
+    assert_eq!((desk.account('A').seizures.len(), desk.margin('A').balance.0 / MICRO), (1, 0));
+    desk.lock('A', USD, "25000");
+    desk
+}
+
+#[test]
+fn overdue_provisional_cash_comes_off_free_margin_once() {
+    assert_eq!(with_overdue_provisional_cash().margin('A').free, n("14500"));
+}
+
+#[test]
+fn overdue_provisional_cash_comes_off_solvency_once() {
+    let mut desk = with_overdue_provisional_cash();
+    desk.cross('A', 'B', "400");
+    desk.mark("72.5");
+    desk.dead_feeds = false;
+    desk.report_price(ETH, "1020");
+    desk.wait(Span::seconds(2));
+    assert_eq!(desk.position('A'), n("400"));
+}
