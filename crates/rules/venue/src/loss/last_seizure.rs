@@ -269,10 +269,15 @@ impl AccountRef<'_> {
         asset.credit(counted) - asset.credit(left) + live(Amount::ZERO) - live(units)
     }
 
-    /// What a position would lose if the reporters are right.
+    /// What a position would lose if the reporters are right. An old mark may have a successor that
+    /// is accepted, and not yet in force.
     fn reported_loss(&self, NetPosition { market, size }: NetPosition) -> Usd {
         let pricing = &self.shared.listings[market].pricing;
-        (value_floor(size, pricing.price) - value_floor(size, pricing.reported())).max(Usd::ZERO)
+        let loss = |price| value_floor(size, pricing.price) - value_floor(size, price);
+        let may_wait =
+            pricing.doubt() == Some(Doubt::Old) && self.shared.has(Change::LossesAwaitPrices);
+        let accepted = if may_wait { pricing.accepted() } else { pricing.price };
+        loss(pricing.reported()).max(loss(accepted)).max(Usd::ZERO)
     }
 }
 

@@ -34,3 +34,18 @@ fn overdue_provisional_cash_comes_off_solvency_once() {
     desk.wait(Span::seconds(2));
     assert_eq!(desk.position('A'), n("400"));
 }
+
+#[test]
+fn a_last_seizure_pays_for_a_mark_that_waits_for_another() {
+    let mut desk = usual().with_long(USD, "40000", "1000", minutes(46));
+    desk.wait(minutes(15));
+    desk.reporting = false;
+    desk.wait(Span::seconds(54));
+    (desk.reporting, desk.dead_feeds) = (true, true);
+    desk.report_marks(&["75"]);
+    assert_eq!(seized(&desk), []);
+    desk.wait(Span::seconds(8));
+    assert_eq!((desk.btc(), seized(&desk).len()), ((n("100"), Some(Doubt::Old)), 1));
+    desk.pass(Span::seconds(20));
+    assert_eq!(desk.margin('B').balance, n("25000"));
+}
