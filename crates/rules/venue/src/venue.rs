@@ -232,7 +232,8 @@ impl Venue {
         });
         self.run_task(Task::Bankruptcies, |it, budget| {
             it.sweep_bankrupt(context, budget);
-            it.custody().write_down(context, budget);
+            let awaits_prices = it.gains_await_prices();
+            it.custody().write_down(context, awaits_prices, budget);
         });
         self.pause_if_unfinished(context);
         if self.shared.pause.is_none() {

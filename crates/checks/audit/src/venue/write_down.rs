@@ -103,7 +103,12 @@ impl Venue {
     }
 
     fn gains_await_a_mark(&self) -> bool {
-        self.doubts.any_mark_is_suspect() && self.version.has(Change::LossesAwaitPrices)
+        let is_suspect = |market| {
+            matches!(self.doubts.of(Priced::Market { market }), Some(Doubt::Suspect { .. }))
+        };
+        self.doubts.any_mark_is_suspect()
+            && self.version.has(Change::LossesAwaitPrices)
+            && self.accounts.values().any(|book| book.positions().any(|it| is_suspect(it.market)))
     }
 
     /// From version 5, a repayment reaches every account before another begins, or a write-down.
@@ -175,8 +180,7 @@ impl Venue {
 
     /// Notices a deficit that is left for later traders.
     pub(super) fn watch_deficit(&mut self, out: &mut Findings) {
-        let awaits_prices = self.gains_await_a_mark()
-            || self.may_await_a_price() && self.version.has(Change::LossesAwaitPrices);
+        let awaits_prices = self.may_await_a_price() && self.version.has(Change::LossesAwaitPrices);
         if self.sweep.pause.is_some() || self.may_be_in_grace() || awaits_prices {
             self.write_downs.looks_in_deficit = 0;
         } else if self.now.stamp >= self.write_downs.next_look {
@@ -185,7 +189,8 @@ impl Venue {
             let is_due = (-fund.value - self.uncharged() - fund.rounding) * THRESHOLD
                 > fund.held + crate::wide::ONE
                 && fund.gains > fund.rounding
-                && !self.may_have_shortfalls();
+                && !self.may_have_shortfalls()
+                && !self.gains_await_a_mark();
             let looks = &mut self.write_downs.looks_in_deficit;
             *looks = if is_due { *looks + 1 } else { 0 };
             require!(

@@ -58,6 +58,10 @@ fn one_price_comes_back_without_the_others() {
 #[test]
 fn a_write_down_goes_by_a_suspect_mark() {
     is_caught(Version::V4, Check::WrongWriteDown, "a mark was suspect", |world| {
+        let holder = trader("holder");
+        world.lock(&holder, DOLLARS, 500, HOUR);
+        world.pass(2);
+        world.trade(&trader("short"), &holder, 2);
         fill_the_pool(world);
         world.coin_price = Price::whole(7);
         move_to(world, 30);

@@ -4,9 +4,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{CashReason, Change, Doubt, Event, Rate, Span, Stamp, Usd};
+use wire::{CashReason, Change, Doubt, Event, Rate, Size, Span, Stamp, Usd};
 
 use super::fund::Reckoned;
+use crate::Venue;
 use crate::budget::{Budget, VISITS_PER_STEP};
 use crate::math::{mul_div_ceil, mul_div_floor, share_floor};
 use crate::parts::Shared;
@@ -101,15 +102,37 @@ fn loss_to_write_down(fund: &Reckoned) -> Option<Usd> {
     Some(-fund.value - fund.uncharged).filter(|loss| *loss > tolerated)
 }
 
+impl Venue {
+    /// Whether a price that is about to come into force may change who has gains.
+    pub(crate) fn gains_await_prices(&self) -> bool {
+        let Shared { listings, awaited_prices, old_prices, .. } = &self.shared;
+        let suspect = listings
+            .markets
+            .iter()
+            .filter(|it| matches!(it.pricing.doubt(), Some(Doubt::Suspect { .. })));
+        let mut at_stake = suspect.map(|it| self.books[it.terms.id].open_interest);
+        self.shared.has(Change::LossesAwaitPrices)
+            && (awaited_prices.any()
+                || old_prices.any_waiting(listings)
+                || at_stake.any(|it| it > Size::ZERO))
+    }
+}
+
 impl Custody<'_> {
     /// Starts or continues a write-down.
-    pub(crate) fn write_down(&mut self, context: &mut Context, budget: &mut Budget) {
+    pub(crate) fn write_down(
+        &mut self,
+        context: &mut Context,
+        awaits_prices: bool,
+        budget: &mut Budget,
+    ) {
         let fund = &self.reckon();
         if context.held || self.shared.current_move.is_unfinished {
             return;
         }
         if self.shared.pause.is_none()
             && loss_to_write_down(fund).is_some()
+            && !awaits_prices
             && self.may_write_down()
             && self.shared.now.since(self.treasury.write_downs.began) >= SPACING
         {
@@ -123,7 +146,7 @@ impl Custody<'_> {
             && budget.step()
         {
             self.treasury.write_downs.round =
-                self.continue_write_down(context, fund, round, budget);
+                self.continue_write_down(context, fund, round, awaits_prices, budget);
             // The fund must have the gains before it is known what proceeds have to give.
             if round.loss.is_some()
                 && self.treasury.write_downs.round.is_some_and(|it| it.loss.is_none())
@@ -141,16 +164,6 @@ impl Custody<'_> {
             && !self.treasury.shortfalls.has_debts()
             && !self.treasury.has_held_units_to_settle(self.shared)
             && self.promised_repayment() == Usd::ZERO
-            && !(self.gains_await_prices() && self.shared.has(Change::LossesAwaitPrices))
-    }
-
-    /// Whether a price that is about to come into force may change who has gains.
-    fn gains_await_prices(&self) -> bool {
-        let Shared { listings, awaited_prices, old_prices, .. } = self.shared;
-        let mut marks = listings.markets.iter().map(|it| it.pricing.doubt());
-        awaited_prices.any()
-            || old_prices.any_waiting(listings)
-            || marks.any(|it| matches!(it, Some(Doubt::Suspect { .. })))
     }
 
     /// What the fund must still repay, whatever becomes of its value.
@@ -167,6 +180,7 @@ impl Custody<'_> {
         context: &mut Context,
         fund: &Reckoned,
         mut round: Round,
+        awaits_prices: bool,
         budget: &mut Budget,
     ) -> Option<Round> {
         let end = self.traders.accounts.len().min(round.next.0 + VISITS_PER_STEP as u32);
@@ -190,7 +204,7 @@ impl Custody<'_> {
             return (round.loss > Some(round.gains)).then(|| self.turn_to_proceeds())?;
         };
         // A deposit may have arrived during the first round, or an outage may have begun a grace.
-        let loss = loss_to_write_down(fund).filter(|_| self.may_write_down())?;
+        let loss = loss_to_write_down(fund).filter(|_| !awaits_prices && self.may_write_down())?;
         if gains == Usd::ZERO {
             return self.turn_to_proceeds();
         }

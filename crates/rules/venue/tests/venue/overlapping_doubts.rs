@@ -49,3 +49,30 @@ fn a_last_seizure_pays_for_a_mark_that_waits_for_another() {
     desk.pass(Span::seconds(20));
     assert_eq!(desk.margin('B').balance, n("25000"));
 }
+
+/// What a winner has given two minutes after the pool's FERRO fell, while `SOL` is quoted in the wrong unit.
+fn written_down_beside_a_wrong_mark(is_held: bool) -> Usd {
+    let mut desk = usual();
+    desk.join(&[('E', USD, "500000"), ('D', FERRO, "500000"), ('S', USD, "1000")]);
+    hand_over(&mut desk, 'D', 'E', 195_000);
+    settle_up(&mut desk, 'D');
+    if is_held {
+        desk.cross_in(SOL, 'S', 'E', "1");
+    }
+    desk.report_marks(&["100", "10000"]);
+    desk.report_price(FERRO, "0.6");
+    desk.wait(minutes(2));
+    desk.account('E').written_down
+}
+
+#[test]
+fn a_suspect_mark_that_nobody_holds_delays_no_write_down() {
+    assert!(written_down_beside_a_wrong_mark(false) > n("70000"));
+}
+
+#[test]
+#[should_panic = "the deficit is left for newcomers"]
+fn a_suspect_mark_that_could_change_little_delays_no_write_down() {
+    let given = written_down_beside_a_wrong_mark(true);
+    assert!(given > n("70000"), "the deficit is left for newcomers");
+}
