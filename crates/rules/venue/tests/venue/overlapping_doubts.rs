@@ -76,3 +76,31 @@ fn a_suspect_mark_that_could_change_little_delays_no_write_down() {
     let given = written_down_beside_a_wrong_mark(true);
     assert!(given > n("70000"), "the deficit is left for newcomers");
 }
+
+#[test]
+#[should_panic = "the units went home"]
+fn a_fall_that_is_reported_after_a_provisional_seizure_holds_units() {
+    let mut desk = usual();
+    desk.fund_pool(USD, "400000");
+    desk.lock_for('A', ETH, "50", minutes(46));
+    desk.lose('A', 4_000);
+    desk.dead_feeds = true;
+    desk.pass(minutes(17));
+    desk.dead_feeds = false;
+    desk.report_price(ETH, "100");
+    desk.pass(minutes(31));
+    desk.price(ETH, "100.000001");
+    desk.pass(Span::seconds(10));
+    assert!(desk.risk().fund_value >= n("400000"), "the units went home");
+}
+
+#[test]
+#[should_panic = "a leg was closed"]
+fn a_price_that_returns_suspect_closes_no_leg_of_a_hedge() {
+    let mut desk = usual().with_long(USD, "3300", "100", DAY);
+    desk.cross_in(SOL, 'B', 'A', "100");
+    desk.marks = vec![n("55"), n("48")];
+    desk.block_after(minutes(1), vec![]);
+    desk.wait(Span::seconds(15));
+    assert_eq!(desk.account('A').positions.len(), 2, "a leg was closed");
+}

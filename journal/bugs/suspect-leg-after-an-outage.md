@@ -1,0 +1,14 @@
+# After an outage, a suspect leg lets a hedge be judged on half of a move
+
+**Found by.** An independent test of version 5's money rules. 0.3.0 does the same.
+
+**How it showed.** A trader with 100,000 SALT was long $300,000 of BTC and short $300,000 of ETH. While the venue was down, BTC slid by 45% and ETH by 52%, which was a gain all the way.
+On its return the BTC leg was closed as bankrupt, and the BTC short got $99,775 of $135,000. With the same slide and no outage, both legs stayed.
+
+**Cause.** `OldPrices::must_wait` stops waiting for a price once it is heard. ETH's had moved by over a factor of two, so it was suspect and kept its old value, while BTC's came into force.
+
+**Fix.** None yet. Waiting for a suspect price would keep every other price old for a minute, or until operators act.
+
+**Test.** `a_price_that_returns_suspect_closes_no_leg_of_a_hedge` in the venue's `overlapping_doubts.rs` is expected to fail.
+
+**Still open.** All of it.
