@@ -8,6 +8,7 @@
   Another has gained at least the greatest figure that more than a minority reaches. If the two are within 30 s, the first is taken. Otherwise the venue waits for more reporters.
 
 Orders do not fill during that wait, since a dead-man's switch may have run out. The reporter who disagrees could cause the same by saying nothing, which leaves every price old.
+[Liquidations and closes for a lapse wait too](bugs/liquidation-in-a-disputed-outage.md). Seizures for debts and the sweep of bankrupt accounts go on, since they meet no order.
 
 ## Options
 

@@ -27,6 +27,8 @@ pub struct Outages {
     leads: BTreeMap<Key, Range>,
     /// The last outage that no steady clock measured.
     last: Option<Outage>,
+    /// For how much longer the reporters may dispute an outage that the audit did not see, if any can.
+    unseen_dispute: Option<Span>,
     /// The upper bounds that are estimates.
     estimates: BTreeMap<LedgerId, Height>,
 }
@@ -76,11 +78,17 @@ impl Outages {
         out: &mut Findings,
     ) -> Option<Span> {
         let Record { number, term, block, effects } = record;
+        let passed = block.stamp.since(std::mem::replace(&mut self.stamp, block.stamp));
+        let wait = outage_wait(protocol);
+        if let Some(left) = self.unseen_dispute.as_mut().filter(|_| passed <= protocol.stale_after)
+        {
+            left.0 = left.0.saturating_sub(passed.0);
+        }
         // After a gap in the records, or a restore, the venue goes by other reports than these.
         if std::mem::replace(&mut self.followed, *number) != effects.previous {
             (self.leads, self.last, self.estimates) = Default::default();
+            self.unseen_dispute = Some(wait);
         }
-        let passed = block.stamp.since(std::mem::replace(&mut self.stamp, block.stamp));
         self.leads.retain(|reporter, _| reporters.contains(reporter));
         if block.version >= Version::V4 && block.downtime != Downtime::Measured {
             self.begin(*term);
@@ -89,7 +97,11 @@ impl Outages {
             let Action::TimedReport { echo, clock, .. } = action else { continue };
             let over = |stamp: Stamp| i128::from(clock.0) - i128::from(stamp.0);
             let lead = Range { least: over(block.stamp), most: over(echo.stamp) };
-            self.leads.insert(*signer, lead);
+            // Any reporter's first report may be the one that completes a majority.
+            if self.leads.insert(*signer, lead).is_none() {
+                let is_any_unheard = self.leads.len() < reporters.len();
+                self.unseen_dispute = self.unseen_dispute.and(is_any_unheard.then_some(wait));
+            }
             let Some(outage) = &mut self.last else { continue };
             let is_new = echo.term >= outage.term;
             require!(out, is_new, BadPrice, "{signer}'s report from before an outage was accepted");
@@ -101,6 +113,13 @@ impl Outages {
         let is_disputed = outage.waited.is_some() && !outage.may_be_timed;
         self.check_estimates(record, is_disputed.then(|| protocol.heights_ceil(passed)), out);
         missed
+    }
+
+    /// Whether the venue may be waiting for more reporters, as those that it has heard disagree.
+    pub fn may_be_disputed(&self, version: Version) -> bool {
+        let is_open = self.last.as_ref().is_some_and(|it| it.waited.is_some() && !it.is_timed);
+        version.has(Change::OutagesNeedAgreement)
+            && (is_open || self.unseen_dispute > Some(Span(0)))
     }
 
     fn begin(&mut self, term: u64) {

@@ -303,7 +303,15 @@ impl Auditor {
         if let Some(money) = &mut self.money {
             let linked = self.ledgers.iter().take_while(|it| it.membership != Membership::Unlinked);
             let bounds = linked.map(|ledger| ledger.knowledge.declared()).collect();
-            let block = money::Executed { ledger: id, record, accepted, arrived, bounds };
+            let clocks_may_disagree = self.outages.may_be_disputed(record.block.version);
+            let block = money::Executed {
+                ledger: id,
+                record,
+                accepted,
+                arrived,
+                bounds,
+                clocks_may_disagree,
+            };
             self.causes.extend(money.execute(&block, &mut self.findings));
         }
         let ledger = &mut self.ledgers[id.index()];

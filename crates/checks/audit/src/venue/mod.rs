@@ -328,7 +328,7 @@ impl Venue {
         if self.sweep.pause.is_none() {
             self.end_sweep(out);
         }
-        self.patrol(passed, out);
+        self.patrol(passed, block.clocks_may_disagree, out);
         self.look_for_debtors(block.record);
         self.forget_answered_requests(block);
         self.close(out)

@@ -74,13 +74,13 @@ impl Patrol {
 
 impl Venue {
     /// Ends a block that came `passed` after the last.
-    pub(super) fn patrol(&mut self, passed: Span, out: &mut Findings) {
+    pub(super) fn patrol(&mut self, passed: Span, clocks_may_disagree: bool, out: &mut Findings) {
         let idle = std::mem::take(&mut self.patrol.steps) < BUSY_STEPS
             && self.block.has_room
             && self.sweep.pause.is_none()
             && !self.awaits_a_link(Lean::Maybe);
         let blocks_max = IDLE_BLOCKS_MAX + self.accounts.len() as u64 / ACCOUNTS_SEARCHED;
-        self.seal(idle, blocks_max);
+        self.seal(idle && !clocks_may_disagree, blocks_max);
         let mut suspects = std::mem::take(&mut self.patrol.suspects);
         suspects.retain_mut(|it| {
             let changed = self.book(it.account).changed_in > it.since;
@@ -88,7 +88,7 @@ impl Venue {
                 return false;
             }
             let waits = matches!(it.duty, Duty::Close | Duty::Back)
-                && (self.may_await_a_price() || self.may_be_briefly_stale());
+                && (clocks_may_disagree || self.may_await_a_price() || self.may_be_briefly_stale());
             if idle && !waits {
                 it.blocks += 1;
                 it.time.0 += passed.min(self.world.protocol.pace).0;

@@ -9,6 +9,7 @@ use wire::*;
 
 use crate::tape::Tape;
 use crate::world::*;
+use crate::wrong_venues::limit;
 
 const MISSED: Span = Span::seconds(100);
 
@@ -118,6 +119,36 @@ fn a_bound_that_follows_one_reporters_clock_is_found_from_version_5() {
     world.tape.of(VENUE).next_back().unwrap().block.version = Version::V5;
     let report = world.tape.audit();
     assert!(report.to_string().contains("only a minority of the reporters"), "{report}");
+}
+
+#[test]
+fn a_liquidation_may_wait_only_while_the_reporters_disagree() {
+    let mut world = World::found_with(Version::V5, |deployment| {
+        deployment.protocol.seizure_window = Span::seconds(100);
+    });
+    let (long, short) = (trader("long"), trader("short"));
+    world.lock(&long, DOLLARS, 1_100, Span::hours(1));
+    world.lock(&short, DOLLARS, 50_000, Span::hours(1));
+    world.pass(2);
+    world.trade(&long, &short, 100);
+    world.marks[0] = Price::whole(96);
+    world.pass(2);
+    world.place(&short, limit(Side::Buy, 100, 93)).unwrap();
+    world.reporting = false;
+    world.power_cut(Downtime::Estimated, Span(0));
+    let states = [VENUE, FIRST, SECOND].map(|ledger| world.export(ledger)).concat();
+    world.marks[0] = Price::whole(93);
+    (0..120).for_each(|_| hear(&mut world, [Some(0), Some(60), None]));
+    assert_eq!(world.tape.audit().violations, []);
+    assert_eq!(world.tape.audit_from(&states).violations, []);
+
+    for signed in world.tape.of(VENUE).flat_map(|it| &mut it.block.commands) {
+        if let Action::TimedReport { echo, clock, .. } = &mut signed.command.action {
+            *clock = echo.stamp;
+        }
+    }
+    let report = world.tape.audit();
+    assert!(report.violations.iter().any(|it| it.check == Check::MissedLiquidation), "{report}");
 }
 
 #[test]

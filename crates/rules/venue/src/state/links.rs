@@ -182,7 +182,8 @@ impl Links {
         let clocks_agree = self.timing != Timing::Disputed;
         self.permits = Permits {
             // Makers cannot fill until their links are heard, and the bounds may yet go back.
-            close_by_force: are_known,
+            // While clocks disagree, no trader can close, and any maker's switch may have run out.
+            close_by_force: are_known && clocks_agree,
             // For these two, a top-up may be waiting on a link.
             act_on_lapses: !(in_grace && self.follows_outage()),
             liquidate_early: self.awaited.top_ups == Span(0),

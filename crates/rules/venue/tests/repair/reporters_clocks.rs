@@ -99,7 +99,45 @@ impl Scene {
         self.world.at_venue(ANN, switch).unwrap();
     }
 
-    /// He sells into that bid, in a block that has no report.
+    /// Ann is long 400 with a stop at 94, and Bob bids for it all under a switch of two hours. The clocks
+    /// then disagree on a power cut, while the link is fresh and the mark falls until she is in breach.
+    fn disputed_breach(missed: i64) -> Self {
+        let mut world = World::new();
+        world.ann_buys(300);
+        let mut scene = Self::of(world, [Some(0); 3]);
+        scene.move_mark([98, 96, 95]);
+        let kind = OrderKind::ImmediateOrCancel { price: Price::whole(92) };
+        let order = NewOrder {
+            trigger: Some(Trigger::Stop { mark: Price::whole(94) }),
+            reduce_only: true,
+            ..NewOrder::new(MarketId(0), Side::Sell, Size::whole(400), kind)
+        };
+        let instructions = vec![Instruction::Place { order }];
+        scene.world.at_venue(ANN, Action::Trade { account: None, instructions }).unwrap();
+        scene.world.order(BOB, Side::Buy, 400, 93).unwrap();
+        let switch = Action::DeadMansSwitch { account: None, after: Some(Span::hours(2)) };
+        scene.world.at_venue(BOB, switch).unwrap();
+        scene.power_cut(Estimated, missed);
+        scene.leads = [Some(0), Some(3 * HOUR), None];
+        scene.move_mark([95, 94, 92]);
+        let margin = scene.world.account(ANN).margin;
+        assert_eq!(scene.anns_size(), Size::whole(400), "she was liquidated in the dispute");
+        assert!(margin.equity < margin.maintenance, "{margin:?}");
+        scene
+    }
+
+    fn move_mark(&mut self, marks: impl IntoIterator<Item = u64>) {
+        for mark in marks {
+            self.world.mark = mark;
+            self.relay();
+        }
+    }
+
+    fn anns_size(&self) -> Size {
+        self.world.account(ANN).positions.first().map_or(Size::ZERO, |it| it.size)
+    }
+
+    /// He sells into Ann's bid, in a block that has no report.
     fn bob_sells(&mut self) -> Result<(), Refusal> {
         let kind = OrderKind::Limit { price: Price::whole(99) };
         let order = NewOrder::new(MarketId(0), Side::Sell, Size::whole(1), kind);
@@ -270,6 +308,38 @@ fn an_order_whose_switch_may_have_run_out_does_not_fill_while_the_clocks_disagre
         assert_eq!(code(scene.bob_sells()), "ok");
         assert_eq!(scene.world.account(ANN).positions[0].size, Size::whole(size));
     }
+}
+
+#[test]
+fn liquidation_waits_as_a_stop_does_while_the_clocks_disagree() {
+    let mut scene = Scene::disputed_breach(0);
+    scene.move_mark([94]);
+    assert_eq!((scene.anns_size(), scene.world.account(ANN).orders.len()), (Size::whole(400), 1));
+    scene.leads[2] = Some(0);
+    scene.relay();
+    assert_eq!(scene.anns_size(), Size::ZERO);
+}
+
+#[test]
+fn liquidation_fills_no_order_whose_switch_ran_out_in_a_disputed_outage() {
+    for (missed, fills) in [(0, true), (3 * HOUR, false)] {
+        let mut scene = Scene::disputed_breach(missed);
+        let before = scene.world.account(BOB).positions[0].size;
+        scene.leads[2] = Some(missed);
+        scene.wait(1);
+        let after = scene.world.account(BOB).positions.first().map(|it| it.size);
+        assert_eq!(after != Some(before), fills);
+    }
+}
+
+#[test]
+fn a_disagreement_puts_off_liquidation_for_no_more_than_30_seconds() {
+    let mut scene = Scene::disputed_breach(0);
+    scene.leads[1] = Some(60);
+    scene.move_mark([92; 12]);
+    assert_eq!(scene.anns_size(), Size::whole(400));
+    scene.wait(1);
+    assert!(scene.anns_size() < Size::whole(400));
 }
 
 #[test]
