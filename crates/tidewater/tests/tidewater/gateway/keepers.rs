@@ -341,7 +341,8 @@ async fn a_gateway_cannot_hide_a_ledger_by_calling_it_retired() {
     let keep = remote.line(&format!("keeper run {} --once", remote.kept.owner.key()));
     becomes(true, async || {
         let said = String::from_utf8(remote.kept.shell.run(&keep).await.stderr).unwrap();
-        said.contains("the liens on saltmarsh are left alone") && said.contains("hidden")
+        said.contains("saltmarsh does not answer, so its liens are left alone")
+            && said.contains("hidden")
     })
     .await;
     let extend = remote.line("extend --all --life 3days --key owner.key");

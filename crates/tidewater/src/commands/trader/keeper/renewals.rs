@@ -90,7 +90,7 @@ fn unread(reading: &Reading, all: &Whereabouts) -> Option<Failure> {
         return Some(Failure::new("unproven", cause));
     }
     if reading.ledger != wire::LedgerId::VENUE {
-        let why = format!("the liens on {} are left alone, since {cause}", reading.name);
+        let why = format!("{} does not answer, so its liens are left alone: {cause}", reading.name);
         return Some(Failure::new("unreachable", why));
     }
     let mut why = format!("nothing is renewed or topped up, since {cause}");
