@@ -87,7 +87,6 @@ impl Custody<'_> {
             if is_done && account.key != Key::FUND && !account.has_orders() {
                 self.account_mut(id).move_switch(None);
                 self.account_mut(id).clear_alarms();
-                self.traders.queues.proceeds.forget(id);
                 self.traders.accounts.close(id);
             }
         }

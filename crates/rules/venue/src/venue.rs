@@ -252,6 +252,7 @@ impl Venue {
         });
         self.review_touched(context);
         self.custody().update_shortfalls(context);
+        self.custody().drop_lost_proceeds();
         self.custody().close_empty_accounts();
         self.custody().reckon();
         outcomes

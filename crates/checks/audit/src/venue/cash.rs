@@ -75,6 +75,7 @@ impl Venue {
         }
         self.book_mut(account).cash += change;
         self.follow_proceeds(account, reason, change);
+        self.proceeds.note_cash_change(account);
         if matches!(reason, CashReason::WriteDown | CashReason::Restated { .. }) {
             self.note_loss(account, -change);
         }

@@ -316,6 +316,7 @@ impl Venue {
             }
         }
         self.accrue(out);
+        self.drop_lost_proceeds();
         self.watch_lapses(out);
         self.watch_held(out);
         self.note_oldest_price();

@@ -1,5 +1,7 @@
-//! Proceeds are the cash that last seizures raise beyond a debt, less what is taken out afterwards.
+//! Proceeds are the cash that last seizures raise beyond a debt, less what is taken out or lost.
 //! From version 5 a write-down takes them only once no gain is left.
+
+use std::collections::BTreeSet;
 
 use wire::*;
 
@@ -12,6 +14,8 @@ use crate::wide::{Wide, ZERO};
 pub struct Proceeds {
     known: Map<Key, Wide>,
     is_complete: bool,
+    /// The owners whose cash this block has changed.
+    changed: BTreeSet<Key>,
     /// How far the venue's rounding may put its sums from these.
     pub rounding: Wide,
 }
@@ -19,6 +23,10 @@ pub struct Proceeds {
 impl Proceeds {
     pub fn founded() -> Self {
         Self { is_complete: true, ..Self::default() }
+    }
+
+    pub fn note_cash_change(&mut self, account: Key) {
+        self.changed.extend(self.known.get(&account).map(|_| account));
     }
 
     pub fn of(&self, account: Key) -> Wide {
@@ -49,6 +57,22 @@ impl Venue {
         }
         let sum = self.proceeds.known.remove(&account).unwrap_or(ZERO) + added;
         self.proceeds.known.extend((sum > ZERO).then_some((account, sum)));
+    }
+
+    /// A block that changes an account's cash leaves it no more proceeds than the greater of its cash
+    /// and its balance, with what write-downs owe it.
+    pub(super) fn drop_lost_proceeds(&mut self) {
+        for account in std::mem::take(&mut self.proceeds.changed) {
+            let book = self.book(account);
+            let rounding = book.rounding();
+            let left = book.cash.max(self.world.now().standing(book).balance())
+                + self.write_downs.given_by(account);
+            let Some(sum) = self.proceeds.known.remove(&account) else { continue };
+            if left < sum + rounding {
+                self.proceeds.rounding += rounding;
+            }
+            self.proceeds.known.extend((left > ZERO).then_some((account, sum.min(left))));
+        }
     }
 
     pub(super) fn knows_proceeds(&self) -> bool {

@@ -271,6 +271,7 @@ impl Venue {
             self.lapses.forget(account);
         }
         self.funding_dust += dust * self.funding_rounding();
+        self.proceeds.note_cash_change(account);
         self.compare_cash(account, fill.cash, out);
         before
     }

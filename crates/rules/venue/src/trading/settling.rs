@@ -264,6 +264,9 @@ impl Changing<'_> {
         if voided > 0 {
             self.note(|queues, id| queues.voiding.add(id));
         }
+        if participant.has_filled() {
+            self.note(|queues, id| queues.proceeds.note_cash_change(id));
+        }
         if participant.has_added_risk {
             self.use_credit();
         }

@@ -208,3 +208,21 @@ fn once_that_margin_is_paid_out_it_shields_no_gain() {
     desk.price(FERRO, "0.6");
     assert_eq!(desk.account('A').written_down.0 / MICRO, 384);
 }
+
+#[test]
+fn a_loss_uses_up_gains_and_then_that_margin() {
+    // Each leaves `A` with $1,000 beyond what it has not lost of its margin.
+    for results in [[-8_000, 1_000], [-3_000, 1_000], [3_000, -2_000]] {
+        let mut desk = with_kept_margin(USD);
+        desk.set_status(SOL, MarketStatus::Open);
+        desk.join(&[('A', USD, "500000"), ('C', USD, "500000")]);
+        for result in results {
+            let (loser, winner) = if result < 0 { ('A', 'C') } else { ('C', 'A') };
+            hand_over(&mut desk, loser, winner, i64::abs(result));
+        }
+        let mut desk = desk.with_a_pool_of_ferro();
+        desk.price(FERRO, "0.6");
+        let [own, other] = ['A', 'E'].map(|it| desk.account(it).written_down.0);
+        assert_eq!(own / MICRO, other / 195 / MICRO, "after {results:?}");
+    }
+}
