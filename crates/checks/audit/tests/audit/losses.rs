@@ -199,3 +199,35 @@ fn a_lock_in_a_pause_may_count_at_a_lower_price() {
     assert!(world.tape.events(VENUE).any(|it| is_closed(it)));
     assert_eq!(world.tape.audit().violations, []);
 }
+
+#[test]
+fn an_account_that_lost_its_kept_margin_and_left_returns_as_any_winner() {
+    let mut world = World::found_with(Version::CURRENT, |deployment| {
+        for market in &mut deployment.markets {
+            (market.taker_fee, market.maker_fee) = (Rate::ZERO, Rate::ZERO);
+        }
+    });
+    let (owner, short) = (trader("bystander"), trader("short"));
+    world.lock(&short, DOLLARS, 1_000_000, HOUR);
+    keep_margin(&mut world, DOLLARS, 50);
+    let lien = world.lock(&owner, DOLLARS, 2_000, HOUR);
+    world.pass(2);
+    let status = MarketStatus::Open;
+    world.operate(VENUE, Operation::SetMarketStatus { market: MARKET, status }).unwrap();
+    move_to(&mut world, 80);
+    world.trade(&short, &owner, 50);
+    world.run(VENUE, &owner, Action::Release { lien, amount: None }).unwrap();
+    world.pass(5);
+    world.lock(&owner, DOLLARS, 2_000, HOUR);
+    world.pass(2);
+    world.trade(&owner, &short, 50);
+    move_to(&mut world, 85);
+    world.coin_price = Price::whole(6);
+    world.pass(5);
+    let gave = |it: &Event| {
+        matches!(it, Event::Cash { account, reason: CashReason::WriteDown, .. }
+        if *account == owner.public())
+    };
+    assert!(world.tape.events(VENUE).any(|it| gave(it)));
+    assert_eq!(world.tape.audit().violations, []);
+}
