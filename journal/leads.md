@@ -12,6 +12,9 @@ Money:
 - A lapse may free a sound lien on the strength of a claim on a dark link. A hedge can still lose a leg if the other leg's price is suspect.
 - After a rise, the fund's value counts a gain on provisional seizures that settling will hand to their owners.
 - A repair buys held units if the venue forgot their whole seizure, and may charge a conversion fee twice if the collateral ledger forgot it.
+- A provisional seizure's correction may land late with under a window of lag. Halting a market whose price waits puts that price in force alone.
+- A parked stop outlives its cancelled entry. A trailing entry can drift past its stop-loss. The venue's limit on orders leaves out reserved legs.
+- A second power cut keeps a dispute's used-up time. A reporter that was not heard before a cut still counts toward the majority that times it.
 - On an overloaded machine, a record of requests across distant leaders had a home release end as `release_expired`, which nobody traced.
 
 Replicas:
@@ -22,6 +25,7 @@ Replicas:
 - Looking up a key on a hung disk blocks the signer.
 - A draft of flow control once gave 37 background steps where limits.md allows 33. A flood of payouts from unfunded keys got a quiet maker's orders refused.
 - A standby's list of replicas that are too old can go stale.
+- Three slow standbys of one replica may keep cutting off each other's seeds. A standby asks only once whether the ledger has its old copy's blocks, and missed a damaged `last-block.json` once.
 - A gateway whose own path to a leader loses large packets does not ask for another leader.
 - On a starved machine, `slide`'s `order_p99` rose from 130 to 235 ms with the last changes. Closing the leader's window sooner may be why.
 - After a power cut at full size, every claim gets two events within a second or so. That has not been measured.
