@@ -41,6 +41,7 @@ fn a_link_that_is_back_within_half_a_window_of_a_power_cut_finds_its_claims_whol
     world.relay();
     wait(&mut world, 1_000);
     assert_eq!(claim_and_positions(&world), (true, 1));
+    assert!(world.account(ANN).margin.credit > usd(0));
 }
 
 #[test]
@@ -80,6 +81,7 @@ fn an_echo_can_end_one_claims_warning_as_it_makes_another_overdue() {
     world.relay();
     assert_eq!(claim_and_positions(&world), (true, 1));
     world.assert_sound();
+    assert!(world.account(ANN).margin.credit > usd(0));
 }
 
 #[test]
@@ -93,6 +95,7 @@ fn a_restored_venue_keeps_its_claims_until_the_repair_however_long_that_takes() 
     world.repair(0);
     wait(&mut world, 1_000);
     assert_eq!(claim_and_positions(&world), (true, 1));
+    assert!(world.account(ANN).margin.credit > usd(0));
 }
 
 #[test]

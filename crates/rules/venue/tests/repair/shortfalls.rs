@@ -197,6 +197,69 @@ fn a_shortfall_that_its_owner_covers_needs_no_decision() {
     world.payout(BOB, 100).unwrap();
 }
 
+/// Reporters say that the asset has fallen to a twentieth, which waits for the operators.
+fn collapse(world: &mut World) {
+    world.salt_price = Price(Price::whole(1).0 / 20);
+    world.relay();
+}
+
+fn move_mark(world: &mut World, mark: u64) {
+    world.mark = mark;
+    world.relay();
+}
+
+/// A known issue: unsure value counts as cover.
+#[test]
+#[should_panic = "the shortfall was ended"]
+fn a_lock_of_a_collapsed_asset_ends_no_shortfall() {
+    let mut world = short_by_390();
+    collapse(&mut world);
+    world.lock(SUB, 400, DAY).unwrap();
+    world.relay();
+    assert_eq!(world.shortfalls(), [(public(SUB), usd(390))], "the shortfall was ended");
+    charge(&mut world, &[(SUB, BOB, 390)]).unwrap();
+}
+
+/// A known issue: unsure value counts as cover.
+#[test]
+#[should_panic = "the shortfall was hidden"]
+fn a_gain_at_the_backups_mark_hides_no_shortfall() {
+    let mut world = with_a_sub_account(World::new());
+    world.order(ANN, Side::Sell, 1, 100).unwrap();
+    send_cash(&mut world, BOB, SUB, 20).unwrap();
+    world.order(SUB, Side::Buy, 1, 100).unwrap();
+    move_mark(&mut world, 104);
+    let backup = world.clone();
+    send_cash(&mut world, BOB, SUB, 100).unwrap();
+    world.payout(SUB, 32).unwrap();
+    world.relay();
+    world.restore_venue(&backup);
+    world.mark = 100;
+    world.repair(NO_LIMIT);
+    assert_eq!(code(world.payout(BOB, 380)), "awaiting_repair", "the shortfall was hidden");
+}
+
+/// A known issue: unsure value counts as cover.
+#[test]
+#[should_panic = "the shortfall was hidden"]
+fn a_suspect_price_hides_no_shortfall() {
+    let mut world = with_a_sub_account(World::new());
+    move_to_sub(&mut world, 1_000).unwrap();
+    world.relay();
+    let backup = world.clone();
+    move_to_sub(&mut world, 3_000).unwrap();
+    world.relay();
+    lose(&mut world, SUB, ANN, 100);
+    collapse(&mut world);
+    world.restore_home(&backup);
+    world.repair(0);
+    // It owes $400, and has 1,010 units at five cents.
+    assert_eq!(world.shortfalls(), [(public(SUB), Usd(349_500_000))], "the shortfall was hidden");
+    world.salt_price = Price::whole(1);
+    world.relay();
+    assert_eq!(world.shortfalls(), []);
+}
+
 #[test]
 fn a_claim_whose_lien_has_expired_hides_no_shortfall() {
     let mut world = World::new();

@@ -309,8 +309,9 @@ fn a_lapse_is_not_missed_when_the_bound_goes_back_and_returns_before_the_pass_ha
     (desk.stalled, desk.allowance) = (Span(0), 512);
     desk.tick();
     desk.mark("97");
-    let values = Vec::from_iter(desk.account('A').seizures.iter().map(|it| it.value));
-    assert_eq!(values, [n("10"), n("20")]);
+    let seizures = desk.account('A').seizures;
+    let values = Vec::from_iter(seizures.iter().map(|it| (it.lien == lien, it.value)));
+    assert_eq!(values, [(true, n("10")), (false, n("20"))]);
 }
 
 #[test]

@@ -248,8 +248,12 @@ fn check_margin_call(venue: &Ledger<Versioned>, account: &Account, called: Optio
 
 /// Histories take turns at plain running, restores, and each order of activating the newest version.
 fn audit_firms(seed: u64) -> Result<Coverage, String> {
-    let chaos =
-        &mut Chaos::with_firms(seed, if seed % 6 < 4 { Version::CURRENT } else { Version::V3 });
+    let version = match (seed % 24, seed % 6) {
+        (18.., _) => Version::V4,
+        (_, ..4) => Version::CURRENT,
+        _ => Version::V3,
+    };
+    let chaos = &mut Chaos::with_firms(seed, version);
     let coverage = match seed % 6 {
         0 | 1 => audit_chaos(seed, chaos),
         2 | 3 => audit_disasters(seed, chaos),
@@ -275,7 +279,7 @@ fn audit_firms(seed: u64) -> Result<Coverage, String> {
 
 #[test]
 fn histories_of_firms_that_use_every_feature_are_clean_and_the_same_on_every_replica() {
-    audit_seeds_of(18, audit_firms);
+    audit_seeds_of(24, audit_firms);
 }
 
 #[test]
