@@ -79,3 +79,7 @@ The guarantees say of their known limits that no code can remove them. That is s
 | Collapses, deficits and long outages | These follow from the product | The 0.25% that two accounts can take is a choice. Allowing only the mark or better would end it, and make closing harder |
 | Old disks and cut backups | Three old disks are a majority, and a cut backup of version 2 has a whole one's files | One machine restored with its memory is a minority, and no argument was found for it. It could rejoin after any long pause, or peers could remember what it acknowledged |
 | Lying replicas | With quorums of three in five, one liar can fork. Four would break the promise to serve with any majority | Two can forge a trade only because attested trades skip a check, for speed. Two signers for a snapshot is a choice too |
+
+## What followed
+
+The edits to the tests of power cuts, of the lapse and of firms were made, and the other edits were not. The lead on shortfalls [was reproduced](bugs/unsure-value-covers-a-shortfall.md).
