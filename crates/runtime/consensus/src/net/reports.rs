@@ -30,7 +30,7 @@ pub(crate) struct PeerState {
 }
 
 impl PeerState {
-    fn last_term(&self) -> u64 {
+    pub fn last_term(&self) -> u64 {
         self.last.unwrap_or_default().term
     }
 }

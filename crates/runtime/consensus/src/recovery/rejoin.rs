@@ -18,12 +18,12 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::fencing;
 use super::lineage::survivors_at_risk;
 use crate::disk::folder;
-use crate::format::skip::next_term;
+use crate::format::skip::{has_skipped, next_term};
 use crate::net::Traffic;
 use crate::net::protocol::{Request, Response};
 use crate::net::reports::{
@@ -37,6 +37,8 @@ use crate::{Position, Readiness, Seat};
 pub(crate) const RETRY: Duration = Duration::from_millis(50);
 /// How long a peer has to answer.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
+/// How long a restored group's first leader has to spread its first entry.
+const FIRST_ENTRY_WAIT: Duration = Duration::from_secs(5);
 const CATCH_UP_CHECK: Duration = Duration::from_millis(10);
 
 /// No forgotten vote is in a later term, and no forgotten entry that can commit is past `last`.
@@ -79,11 +81,14 @@ async fn from_leader(node: &Node) -> Floor {
     asking.next().await.expect("there are four other seats")
 }
 
-/// Source 2, or else the seats that it waits for.
+/// Source 2 with the reports of all five, or else the seats that it waits for.
 ///
 /// One round is not enough: a report may be overtaken by a commit that counts this replica's
 /// forgotten acknowledgement, and the committer then be wiped before it reports.
-async fn from_reports(service: &Service, mut own: PeerState) -> Result<Floor, Vec<Seat>> {
+async fn from_reports(
+    service: &Service,
+    mut own: PeerState,
+) -> Result<(Floor, Reports), Vec<Seat>> {
     let node = &service.node;
     let require = |held: &dyn Fn(&Seat) -> bool| {
         let missing: Vec<_> = node.peers.seats().filter(|seat| !held(seat)).collect();
@@ -116,8 +121,30 @@ async fn from_reports(service: &Service, mut own: PeerState) -> Result<Floor, Ve
     if let Some(seats) = lost_majority(&all).or(strangers) {
         return Err(seats.into_iter().filter(|other| *other != seat).collect());
     }
-    let term = highest_term(&all);
-    Ok(Floor { term: if needs_skip(&all) { next_term(&node.host, term) } else { term }, last })
+    Ok((Floor { term: highest_term(&all), last }, all))
+}
+
+/// Source 2, with more terms skipped if a restore could otherwise pass unnoticed.
+///
+/// A log that is a restore ahead of this one may be a survivor's, or may have the first entry of this
+/// very restore. A second skip would then count as another restore. So it waits to see whether that
+/// entry spreads, and `waiting` has the entry's term and when the wait began.
+async fn from_cold_start(
+    service: &Service,
+    own: PeerState,
+    waiting: &mut Option<(u64, Instant)>,
+) -> Result<Floor, Vec<Seat>> {
+    let (floor, all) = from_reports(service, own).await?;
+    if !needs_skip(&all) {
+        return Ok(floor);
+    }
+    let newest = highest_log(&all).unwrap_or_default().term;
+    waiting.take_if(|(term, _)| *term != newest);
+    let (_, since) = waiting.get_or_insert((newest, Instant::now()));
+    if has_skipped(own.last_term(), newest) && since.elapsed() < FIRST_ENTRY_WAIT {
+        return Err(Vec::new());
+    }
+    Ok(Floor { term: next_term(&service.node.host, floor.term), ..floor })
 }
 
 /// What an operator's override makes do with: the reports of any two others. Raft could elect nobody
@@ -156,10 +183,10 @@ pub(crate) async fn find_floor(service: &Service) -> io::Result<Option<Floor>> {
     };
     // Until the incarnation has begun, this only keeps the status true.
     let cold_start = async {
-        let mut begun = has_begun.subscribe();
+        let (mut begun, mut waiting) = (has_begun.subscribe(), None);
         loop {
             let (counts, own) = (*begun.borrow_and_update(), service.report(None)?);
-            let mut outcome = from_reports(service, own).await;
+            let mut outcome = from_cold_start(service, own, &mut waiting).await;
             if counts
                 && outcome.is_err()
                 && let Some(floor) = from_override(service, own).await?
@@ -245,7 +272,7 @@ async fn keep_lowering(service: &Service, mut floor: Floor) -> io::Result<Floor>
         node.role.stand(Readiness::CatchingUp { floor: position, waiting_for });
         sleep(4 * RETRY).await;
         waiting_for = match from_reports(service, service.report(None)?).await {
-            Ok(Floor { last, .. }) if last < floor.last => {
+            Ok((Floor { last, .. }, _)) if last < floor.last => {
                 floor.last = last;
                 witness(service, floor).await?;
                 Vec::new()

@@ -326,3 +326,19 @@ async fn a_survivor_that_restarts_keeps_its_records_if_its_log_leads_past_the_re
     group.settle(&blocks).await;
     assert!(!group.replica(4).list.0.lock().is_disowned);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_joins_a_restore_during_its_first_election_skips_no_more_terms() {
+    for seed in 0..60 {
+        let mut group = Group::new(seed).await;
+        let backup = group.machine(0).disk_image();
+        group.world.set_delay(ms(0)..ms(100));
+        group.machine(0).set_job_delay(ms(0)..ms(10 * seed));
+        restore(&mut group, &ALL, &backup).await;
+        let (_, first) = group.until_some("one leads", |it| it.leading(&ALL)).await;
+        let are_sound = |it: &Group| ALL.iter().all(|seat| it.status(*seat).is_sound());
+        group.until("all have caught up", are_sound).await;
+        let last = ALL.map(|seat| group.status(seat).term).into_iter().max().unwrap();
+        assert!(last < first + NOTICED, "seed {seed}: term {last} follows {first}");
+    }
+}
