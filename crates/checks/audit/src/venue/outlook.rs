@@ -118,13 +118,18 @@ impl Venue {
     }
 
     /// The unconfirmed cash on dark links that the last seizure of `payer` stands in for. From version 5,
-    /// a claim on a dark link does so for the other links, while it may still be reached.
+    /// a claim on a dark link does so for the other links, while it may still be reached. A sealed claim
+    /// stops when a seizure would have too little time to land.
     pub(super) fn covered_by(&self, book: &Book, payer: &Held, lean: Lean) -> Wide {
         let (Held { lien, expiry, .. }, scene) = (*payer, &self.world.scene);
         let is_slow = self.version.has(Change::DoubtfulSeizuresAreCovered)
             && !scene.may_have_expired(lien, expiry)
             && (lean == Lean::Maybe || !self.may_be_in_grace());
-        let covers = is_slow || !self.is_dark(lien.ledger, lean.opposite());
+        let protocol = &self.world.protocol;
+        let landing = protocol.heights_ceil(Span::seconds(10)).min(protocol.window() / 3);
+        let is_too_late = self.is_sealed(payer, lean.opposite())
+            && self.world.now().heights_left(payer) <= landing;
+        let covers = !is_too_late && (is_slow || !self.is_dark(lien.ledger, lean.opposite()));
         let elsewhere = book.seizures.iter().map(|(it, _)| it).filter(|it| {
             covers && it.lien.ledger != lien.ledger && self.is_dark(it.lien.ledger, lean)
         });

@@ -8,7 +8,7 @@
 //! A claim is sealed when its turn has been served, and not at a set height. So after an outage of
 //! the venue, a lapsed claim still pays for the prices that moved meanwhile.
 
-use wire::{Amount, Change, Height, Seizure, Stage, Usd};
+use wire::{Amount, Change, Height, Seizure, Span, Stage, Usd};
 
 use crate::scopes::{AccountMut, AccountRef};
 use crate::state::claims::Place;
@@ -17,9 +17,20 @@ use crate::state::links::Phase;
 use crate::state::permits::Excuse;
 use crate::state::seal::Seal;
 
+/// The time that a seizure is given to land. It is at most a third of the seizure window.
+const LANDING: Span = Span::seconds(10);
+
 impl AccountRef<'_> {
     pub(crate) fn is_sealed(&self, place: Place) -> bool {
         self.account.holding(place.asset).is_some_and(|it| place.expiry < it.sealed_below())
+    }
+
+    /// Whether the claim at `place` is sealed, and so near its expiry that a seizure may land late.
+    pub(crate) fn is_about_to_go_home(&self, place: Place) -> bool {
+        let links = &self.shared.links;
+        let landing = links.protocol.heights_ceil(LANDING).min(links.protocol.window() / 3);
+        self.is_sealed(place)
+            && links.estimate(place.ledger).is_some_and(|it| place.expiry <= it.plus(landing))
     }
 
     pub(crate) fn sealed_claims(&self, holding: &Holding) -> Amount {

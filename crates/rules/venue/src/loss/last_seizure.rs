@@ -140,6 +140,7 @@ impl AccountRef<'_> {
             || self.shared.has(Change::DoubtfulSeizuresAreCovered)
                 && !may_have_expired
                 && link.excuses != Excuse::All;
+        let may_arrive = may_arrive && !self.is_about_to_go_home(place);
         let maybe_late = |it: &Holding| {
             let is_elsewhere = self.asset(it).terms.ledger != place.ledger;
             match may_arrive && is_elsewhere && self.link(it).is_dark() {

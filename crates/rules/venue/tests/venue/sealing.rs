@@ -209,6 +209,25 @@ fn a_slow_link_pays_for_a_dead_one() {
 }
 
 #[test]
+fn a_sealed_claim_pays_for_a_dead_link_only_while_the_seizure_has_time_to_land() {
+    let mut it = Lagging::new(Span::seconds(6));
+    it.lags[FERRO.index()] = DAY;
+    it.lock(FERRO, "40000", DAY);
+    let sealed = it.lock(USD, "30000", minutes(46));
+    it.desk.cross('A', 'B', "1000");
+    it.desk.set_link(FERRO, false);
+    it.slide(minutes(45), "0.001");
+    let left = |it: &Lagging| {
+        it.desk.account('A').claims.iter().find(|it| it.lien == sealed).unwrap().amount
+    };
+    let before = left(&it);
+    it.slide(Span::seconds(40), "0.001");
+    assert_eq!(before - left(&it), n("20"), "it still pays for new losses");
+    it.slide(minutes(1), "0.001");
+    assert_eq!(it.late, 0);
+}
+
+#[test]
 fn two_slow_links_pay_once_each_and_the_second_payment_is_cash() {
     let it = after_a_dead_and_a_slow_link(FERRO, USD, [minutes(20); 2]);
     assert_eq!(it.desk.margin('A').cash, n("8000"));
