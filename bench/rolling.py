@@ -3,7 +3,7 @@
 
     bench/rolling.py OLD_PROGRAM NEW_PROGRAM drills/steady.toml [--scale 0.05]
 
-The old program founds the cluster and keeps running the relays. The new one runs the drill, and so
+The last release founds the cluster and keeps running the relays. The new one runs the drill, and so
 reports the prices. Times are in seconds of the drill, which must outlast the upgrade.
 """
 
@@ -21,7 +21,7 @@ from roles import show_result
 
 LEDGERS = ["tidewater", "ledger1", "ledger2", "ledger3"]
 SEATS = range(5)
-VERSION = 4
+VERSION = 5
 FOUND = Path(__file__).parent.parent / "scripts/found-rehearsal"
 
 
