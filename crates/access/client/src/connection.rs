@@ -176,6 +176,11 @@ impl Connection {
         answer
     }
 
+    /// Sends a request that has no answer.
+    pub(crate) fn tell(&self, request: Bytes) {
+        self.send(Outgoing::Tell(request));
+    }
+
     /// Sends a request that has many responses. They carry `tag`.
     pub fn subscribe(&self, tag: u64, request: &Request, overflow: Overflow) -> Subscription {
         let (sender, responses) = mpsc::channel(overflow.queue_max(request));

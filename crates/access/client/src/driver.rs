@@ -83,6 +83,7 @@ impl Mark {
 
 pub(crate) enum Outgoing {
     Call(u64, Bytes, oneshot::Sender<Response>),
+    Tell(Bytes),
     Subscribe(u64, Bytes, Subscriber),
     Unsubscribe(u64),
     Mark(u64),
@@ -241,6 +242,7 @@ impl Driver {
                 self.feeds += usize::from(subscriber.is_feed);
                 self.subscribers.insert(id, subscriber);
             }
+            Outgoing::Tell(request) => self.write(OWN_CALL, &request),
             Outgoing::Unsubscribe(id) => self.unsubscribe(id),
             Outgoing::Mark(id) => self.write(id, &encode(&Request::Mark)),
             Outgoing::Probe(within) => {

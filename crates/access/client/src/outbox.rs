@@ -3,16 +3,19 @@
 //! Each call waits and resends by itself, and calls wake in no set order. So a call never sends only
 //! its own command: it first sends every earlier one that the present connection has not carried.
 //! A call that is not being polled therefore holds up no other.
+//!
+//! Each copy of a cancel tells the leader which of its signer's earlier orders were shed.
 
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use host::shed_orders::ShedOrders;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use wire::stream::Response;
-use wire::{Action, Command, Instruction, Key};
+use wire::stream::{Request, Response};
+use wire::{Action, Command, Key, OVERTAKEN_MAX, ShedOrder, encode};
 
 use crate::Connection;
 
@@ -29,10 +32,13 @@ struct Queue {
     connection: Option<Connection>,
     /// The last command that `connection` has carried.
     sent_through: u64,
+    shed: ShedOrders<ShedOrder>,
 }
 
 struct Queued {
     request: Bytes,
+    /// If it takes orders back: its signer, and the shed orders that it has overtaken.
+    overtakes: Option<(Key, Vec<ShedOrder>)>,
     /// The answer to the latest copy, until its own call takes it.
     answer: Option<oneshot::Receiver<Response>>,
     /// The copies that were sent and may have entered the log.
@@ -58,18 +64,25 @@ pub(crate) struct Place<'a> {
 
 /// Whether it reduces risk and places no order, so that it may run late.
 fn is_cancel(action: &Action) -> bool {
-    let places = |it: &Instruction| it.new_order().is_some();
-    action.reduces_risk()
-        && !matches!(action, Action::Trade { instructions, .. } if instructions.iter().any(places))
+    action.reduces_risk() && !action.has_orders()
 }
 
 impl Outbox {
+    /// Notes an order that was shed before it could join.
+    pub fn note_shed(&self, signer: &Key, order: ShedOrder) {
+        let queue = &mut *self.0.lock();
+        queue.last_number += 1;
+        queue.shed.add(&signer.0, queue.last_number, order);
+    }
+
     /// Queues `request`, which submits `command`.
     pub fn join(&self, command: &Command, request: Bytes) -> Place<'_> {
         let queue = &mut *self.0.lock();
         queue.last_number += 1;
         let (number, is_cancel) = (queue.last_number, is_cancel(&command.action));
-        queue.commands.insert(number, Queued { request, answer: None, copies: 0, is_shed: false });
+        let overtakes = command.action.takes_orders_back().then_some((command.signer, vec![]));
+        let queued = Queued { request, overtakes, answer: None, copies: 0, is_shed: false };
+        queue.commands.insert(number, queued);
         let signer = queue.signers.entry(command.signer).or_default();
         (signer.queued, signer.last_command) = (signer.queued + 1, number);
         if is_cancel {
@@ -86,7 +99,14 @@ impl Queue {
 }
 
 impl Queued {
-    fn send(&mut self, connection: &Connection) {
+    fn send(&mut self, number: u64, shed: &mut ShedOrders<ShedOrder>, connection: &Connection) {
+        if let Some((signer, orders)) = &mut self.overtakes {
+            orders.extend(shed.take_before(&signer.0, number, OVERTAKEN_MAX - orders.len()));
+            if !orders.is_empty() {
+                let notice = Request::Shed { signer: *signer, orders: orders.clone() };
+                connection.tell(encode(&notice).into());
+            }
+        }
         self.answer = Some(connection.call_encoded(self.request.clone()));
         self.copies += 1;
     }
@@ -105,12 +125,14 @@ impl Place<'_> {
         }
         if queue.sent_through < self.number {
             let unsent = queue.commands.range_mut(queue.sent_through + 1..=self.number);
-            unsent.filter(|(_, it)| !it.is_shed).for_each(|(_, it)| it.send(connection));
+            for (number, queued) in unsent.filter(|(_, it)| !it.is_shed) {
+                queued.send(*number, &mut queue.shed, connection);
+            }
             queue.sent_through = self.number;
         }
-        let own = queue.queued(self);
+        let own = queue.commands.get_mut(&self.number).expect("it stays while its place does");
         if std::mem::take(&mut own.is_shed) || own.answer.is_none() {
-            own.send(connection);
+            own.send(self.number, &mut queue.shed, connection);
         }
         own.answer.take()
     }
@@ -120,6 +142,11 @@ impl Place<'_> {
         let queue = &mut *self.outbox.0.lock();
         let own = queue.queued(self);
         (own.copies, own.is_shed) = (own.copies - 1, true);
+    }
+
+    /// The leader shed it, and it is this `order`.
+    pub fn note_shed(&self, order: ShedOrder) {
+        self.outbox.0.lock().shed.add(&self.signer.0, self.number, order);
     }
 
     /// The ledger says that no copy has run, or can.

@@ -10,8 +10,9 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use host::Host;
+use host::shed_orders::ShedOrders;
 use tokio::time::Instant;
-use wire::{Receipt, Refusal, Signed};
+use wire::{Key, OVERTAKEN_MAX, Receipt, Refusal, ShedOrder, Signed};
 
 use crate::Upstream;
 use crate::backlog::Backlog;
@@ -23,11 +24,22 @@ type Ticket = (u64, usize);
 /// A command's id, and what became of it.
 pub type CommandAnswer = (u64, Result<Receipt, Refusal>);
 
+/// What is kept of a command during its check, which may shed it.
+struct Arrival {
+    ticket: Ticket,
+    number: u64,
+    signer: Key,
+    order: Option<ShedOrder>,
+}
+
 pub struct Submissions {
     upstream: Arc<Upstream>,
     quota: Arc<Quota>,
     backlog: Backlog,
-    checks: Checks<Ticket>,
+    checks: Checks<Arrival>,
+    last_number: u64,
+    /// These may be forged, so only a cancel on this connection takes them along.
+    shed: ShedOrders<ShedOrder>,
     forwarded: FuturesUnordered<BoxFuture<'static, (Ticket, Result<Receipt, Refusal>)>>,
 }
 
@@ -36,7 +48,8 @@ impl Submissions {
         let (backlog, forwarded) = Default::default();
         let checks = Checks::new(host, upstream.shedding.clone());
         let quota = Arc::new(upstream.quota());
-        Self { upstream, quota, backlog, checks, forwarded }
+        let shed = upstream.shed.sibling();
+        Self { upstream, quota, backlog, checks, last_number: 0, shed, forwarded }
     }
 
     /// Whether the connection may be read for further commands.
@@ -57,9 +70,23 @@ impl Submissions {
     /// Takes a command that took `bytes` to send. Those added between two polls are checked together.
     pub fn add(&mut self, id: u64, bytes: usize, signed: Signed) -> Result<(), Refusal> {
         let may_shed = signed.command.action.opens_risk() && !self.backlog.is_quiet();
-        self.backlog.admit(bytes, signed.command.action.reduces_risk())?;
-        self.checks.add((id, bytes), signed, may_shed);
+        self.last_number += 1;
+        let arrival = Arrival {
+            ticket: (id, bytes),
+            number: self.last_number,
+            signer: signed.command.signer,
+            order: ShedOrder::of(&signed.command),
+        };
+        let admitted = self.backlog.admit(bytes, signed.command.action.reduces_risk());
+        admitted.inspect_err(|_| self.note_shed(&arrival))?;
+        self.checks.add(arrival, signed, may_shed);
         Ok(())
+    }
+
+    fn note_shed(&mut self, arrival: &Arrival) {
+        if let Some(order) = arrival.order {
+            self.shed.add(&arrival.signer.0, arrival.number, order);
+        }
     }
 
     /// Ready once some commands have moved on, which may have made room. It gives those that now
@@ -78,8 +105,19 @@ impl Submissions {
         if has_moved { Poll::Ready(answers) } else { Poll::Pending }
     }
 
-    fn forward(&mut self, checked: Checked<Ticket>) {
-        for ((id, bytes), verified) in checked {
+    fn forward(&mut self, checked: Checked<Arrival>) {
+        for (arrival, verified) in checked {
+            let Arrival { ticket: (id, bytes), number, signer, .. } = arrival;
+            match &verified {
+                Err(Refusal::Overloaded) => self.note_shed(&arrival),
+                Ok(command) if command.command().action.takes_orders_back() => {
+                    let overtaken = self.shed.take_before(&signer.0, number, OVERTAKEN_MAX);
+                    for order in overtaken.into_iter().rev() {
+                        self.upstream.leader.note_shed(&signer, order);
+                    }
+                }
+                _ => {}
+            }
             let (upstream, quota) = (self.upstream.clone(), self.quota.clone());
             let receipt = async move { upstream.submit(verified?, bytes, &quota).await };
             self.forwarded.push(receipt.map(move |it| ((id, bytes), it)).boxed());

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use client::{At, Ledger};
+use host::shed_orders::ShedOrders;
 use host::shedding::Shedding;
 use host::turns::{Caller, Turn, Turns};
 use parking_lot::Mutex;
@@ -43,6 +44,8 @@ pub struct Upstream {
     pub(crate) metrics: Arc<Metrics>,
     /// How long orders may wait for their signature checks here.
     pub(crate) shedding: Arc<Mutex<Shedding>>,
+    /// The room that connections share for the orders that they shed unchecked.
+    pub(crate) shed: ShedOrders<ShedOrder>,
     quota: Quota,
     queries: Arc<Semaphore>,
     /// By encoded request.
@@ -82,6 +85,7 @@ impl Upstream {
             topics: Topics::new(follower),
             lanes: Lanes::default(),
             shedding: Arc::default(),
+            shed: ShedOrders::default(),
             quota: Quota::new(),
             queries: Arc::new(Semaphore::new(QUERIES_MAX)),
             long_lists: Batched::new(),
@@ -113,7 +117,12 @@ impl Upstream {
         bytes: usize,
         quota: &Quota,
     ) -> Result<Receipt, Refusal> {
-        let _room = quota.take(command.command().action.reduces_risk(), bytes)?;
+        let _room =
+            quota.take(command.command().action.reduces_risk(), bytes).inspect_err(|_| {
+                if let Some(order) = ShedOrder::of(command.command()) {
+                    self.leader.note_shed(&command.command().signer, order);
+                }
+            })?;
         let start = Instant::now();
         let receipt = self.leader.forward_command(command.into_signed()).await;
         self.metrics.commands.observe(start.elapsed().as_secs_f64());

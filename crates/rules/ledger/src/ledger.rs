@@ -9,9 +9,9 @@ use runner::Runner;
 use table::Listed;
 use wire::{
     Action, AddedLedger, Basis, BlockInfo, Bound, Change, Command, CommandId, Delivery, Deployment,
-    Done, Downtime, Effects, Event, KeySet, LedgerId, LedgerView, LinkView, Message, Operation,
-    Outcome, Payload, Protocol, Query, REVOCATIONS_MAX, Receipt, Refusal, ReplicaInfo, Restore,
-    Revocation, Span, Verified, Version, Versions, View, latest_keys,
+    Done, Downtime, Effects, Event, Key, KeySet, LedgerId, LedgerView, LinkView, Message,
+    Operation, Outcome, Payload, Protocol, Query, REVOCATIONS_MAX, Receipt, Refusal, ReplicaInfo,
+    Restore, Revocation, Span, Verified, Version, Versions, View, latest_keys,
 };
 
 use crate::backlog::Backlog;
@@ -21,7 +21,7 @@ use crate::funds::FundsIndex;
 use crate::gate::Gate;
 use crate::reading::Reading;
 use crate::receipts::{Found, Receipts, Seen};
-use crate::revoked::Revoked;
+use crate::revoked::{Overtaken, Revoked};
 use crate::rules::{Context, Peer, Rules, Uncounted, Work};
 use crate::sending::Sender;
 use crate::versions::PeerVersions;
@@ -63,6 +63,8 @@ pub struct Ledger<R> {
     /// These two are stored from version 4 on.
     pub(crate) peer_versions: PeerVersions,
     revoked: Revoked,
+    /// It is stored from version 5 on.
+    overtaken: Overtaken,
 }
 
 impl<R: BorshSerialize> BorshSerialize for Ledger<R> {
@@ -85,6 +87,7 @@ impl<R: BorshSerialize> BorshSerialize for Ledger<R> {
             changes,
             peer_versions,
             revoked,
+            overtaken,
         } = self;
         (version, gate, protocol, replicas, last, clock_offset, effort).serialize(writer)?;
         (links, added, restores, receipts, rules).serialize(writer)?;
@@ -93,6 +96,9 @@ impl<R: BorshSerialize> BorshSerialize for Ledger<R> {
         }
         if *version >= Version::V4 {
             (peer_versions, revoked).serialize(writer)?;
+        }
+        if *version >= Version::V5 {
+            overtaken.serialize(writer)?;
         }
         Ok(())
     }
@@ -113,6 +119,10 @@ impl<R: BorshDeserialize> BorshDeserialize for Ledger<R> {
             true => BorshDeserialize::deserialize_reader(reader)?,
             false => Default::default(),
         };
+        let overtaken = match version >= Version::V5 {
+            true => Overtaken::deserialize_reader(reader)?,
+            false => Overtaken::default(),
+        };
         let backlog = Backlog::default();
         Ok(Self {
             version,
@@ -132,6 +142,7 @@ impl<R: BorshDeserialize> BorshDeserialize for Ledger<R> {
             changes,
             peer_versions,
             revoked,
+            overtaken,
         })
     }
 }
@@ -184,6 +195,7 @@ impl<R: Rules> Ledger<R> {
             changes: Changes::default(),
             peer_versions: PeerVersions::default(),
             revoked: Revoked::default(),
+            overtaken: Overtaken::default(),
         })
     }
 
@@ -251,6 +263,7 @@ impl<R: Rules> Ledger<R> {
             changes: Changes::default(),
             peer_versions: PeerVersions::default(),
             revoked: Revoked::default(),
+            overtaken: Overtaken::default(),
         })
     }
 
@@ -597,6 +610,7 @@ impl<R: Rules> Ledger<R> {
             block.version,
         );
         self.revoked.advance(self.last.stamp);
+        self.overtaken.advance(self.last.stamp);
         self.receipts.warm(block.commands.iter().flatten());
         let attesters = self.attesters();
         let judge = |(place, command)| self.judge(command, place, &attesters, context);
@@ -628,18 +642,13 @@ impl<R: Rules> Ledger<R> {
             self.gate.check_new_operators(command.signed())?;
         }
         self.receipts.reserve(request, command, place, &self.last);
-        if self.revoked.bars(command) {
+        if self.revoked.bars(command) || self.overtaken.bars(command) {
             return Ok(Verdict::Operated(Err(Refusal::Overloaded)));
         }
         let (signed, command) = (command.signed(), command.command());
         if let Action::Revoke { orders } = &command.action {
             context.work.commands += command.action.steps() as u32;
-            return Ok(Verdict::Operated(match self.gate.ledger {
-                LedgerId::VENUE => {
-                    self.revoked.add(orders, self.last.stamp).map(|()| Done::Accepted)
-                }
-                _ => Err(Refusal::WrongLedger),
-            }));
+            return Ok(Verdict::Operated(self.revoke(command.signer, orders)));
         }
         let Some(operation) = command.action.operation() else { return Ok(Verdict::New) };
         if self.version > Version::V1
@@ -665,6 +674,18 @@ impl<R: Rules> Ledger<R> {
             context.events.insert(first_event, Event::Operated { operation });
         }
         Ok(Verdict::Operated(result.map(|()| Done::Accepted)))
+    }
+
+    fn revoke(&mut self, signer: Key, orders: &[Revocation]) -> Outcome {
+        if self.gate.ledger != LedgerId::VENUE {
+            return Err(Refusal::WrongLedger);
+        }
+        let is_replica = self.replicas.iter().any(|it| it.identity == signer);
+        match is_replica && self.version.has(Change::CancelsBarEarlierOrders) {
+            true => self.overtaken.add(orders, self.last.stamp),
+            false => self.revoked.add(orders, self.last.stamp)?,
+        }
+        Ok(Done::Accepted)
     }
 
     /// Runs an operation on the frame itself, or returns `None` for one that is for the rules.

@@ -44,16 +44,14 @@ impl Revoked {
     }
 
     pub fn contains(&self, order: Revocation) -> bool {
-        self.0.contains_key(&order)
+        // A new order's deadline is nearly always past all of these.
+        self.0.get_max().is_some_and(|(last, ())| order <= *last) && self.0.contains_key(&order)
     }
 
     /// Only a command that opens risk is ever barred, so nobody can revoke a cancel or a payment.
     pub fn bars(&self, command: &Verified) -> bool {
         let order = Revocation::of(command.command().deadline, command.digest());
-        // A new order's deadline is nearly always past all of these.
-        self.0.get_max().is_some_and(|(last, ())| order <= *last)
-            && self.contains(order)
-            && command.command().action.opens_risk()
+        self.contains(order) && command.command().action.opens_risk()
     }
 
     fn forget(&mut self, most: usize, now: Stamp) {
@@ -64,6 +62,40 @@ impl Revoked {
             self.0.remove(&first);
         }
     }
+}
+
+/// The orders that a leader revoked, because they were shed and their signer's cancel then ran.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Overtaken(Revoked);
+
+impl Overtaken {
+    /// A cancel is never refused, so a full list drops the most distant deadlines.
+    pub fn add(&mut self, orders: &[Revocation], now: Stamp) {
+        self.0.forget(orders.len(), now);
+        let Revoked(kept) = &mut self.0;
+        kept.extend(orders.iter().filter(|it| it.deadline >= now).map(|it| (*it, ())));
+        while let Some(&(last, ())) = kept.get_max().filter(|_| kept.len() > REVOKED_MAX) {
+            kept.remove(&last);
+        }
+    }
+
+    pub fn advance(&mut self, now: Stamp) {
+        self.0.advance(now);
+    }
+
+    pub fn bars(&self, command: &Verified) -> bool {
+        self.0.contains(Revocation::of(command.command().deadline, command.request()))
+            && command.command().action.has_orders()
+    }
+}
+
+#[test]
+fn a_flood_of_distant_deadlines_displaces_no_near_one() {
+    let at = |deadline: usize| Revocation::of(Stamp(deadline as u64), wire::Hash([0; 32]));
+    let mut overtaken = Overtaken::default();
+    overtaken.add(&Vec::from_iter((1..=REVOKED_MAX).map(at)), Stamp(0));
+    overtaken.add(&[at(0)], Stamp(0));
+    assert!(overtaken.0.contains(at(0)) && !overtaken.0.contains(at(REVOKED_MAX)));
 }
 
 #[test]

@@ -128,9 +128,11 @@ impl Venue {
                 .filter(|agent| self.shared.now < agent.until)
                 .copied()
                 .collect(),
-            cancel_at: account.cancel_at,
+            cancel_at: account
+                .cancel_at
+                .filter(|at| self.traders.queues.switches.is_armed(id, *at)),
             preferences: account.preferences().clone(),
-            groups: account.groups_view(self.shared.now),
+            groups: self.traders.groups_view(id, self.shared.now),
             volume: account.volume.at(self.shared.now),
             fee_tier: self.account(id).fee_tier().copied(),
             written_down: self.treasury.write_downs.owed_to(id),

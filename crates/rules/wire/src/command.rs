@@ -238,6 +238,28 @@ impl Action {
         matches!(self, Action::Trade { .. }) && !self.reduces_risk()
     }
 
+    /// Whether it is a trade that does more than cancel. A change here changes the rules.
+    pub fn has_orders(&self) -> bool {
+        let Action::Trade { instructions, .. } = self else { return false };
+        instructions.iter().any(|it| it.new_order().is_some()) || self.opens_risk()
+    }
+
+    /// Whether it cancels or changes orders, so that none of its signer's earlier ones may run after it.
+    pub fn takes_orders_back(&self) -> bool {
+        use Instruction::{Amend, Cancel, CancelAll, CancelGroup, Modify};
+        let Action::Trade { instructions, .. } = self else { return false };
+        instructions.iter().any(|it| {
+            matches!(
+                it,
+                Cancel { .. }
+                    | CancelAll { .. }
+                    | CancelGroup { .. }
+                    | Amend { .. }
+                    | Modify { .. }
+            )
+        })
+    }
+
     /// Refuses lists that are empty or past their limit.
     pub fn check_size(&self) -> Result<(), Refusal> {
         let (what, count, limit) = match self {

@@ -2,6 +2,9 @@
 //!
 //! A gateway keeps the bytes of an order that it says was shed, and could still send them. So the venue
 //! records that the order may no longer run, and a replica signs that for many orders at once.
+//!
+//! A sender that never heard of the shedding would send the order again too. So a leader revokes it
+//! unasked, in the block that has its signer's next cancel.
 
 use crate::derives::*;
 use crate::text::hex_bytes;
@@ -13,8 +16,10 @@ pub const REVOCATIONS_MAX: usize = 256;
 pub const REVOCATION_LIFE_MAX: Span = Span::seconds(12);
 /// Most of the venue's room is only for deadlines this near, which the default of 3 s is.
 pub const REVOCATION_LIFE_SHORT: Span = Span::seconds(4);
+/// The most shed orders that one cancel stops, newest first. A gateway's connection holds about as many.
+pub const OVERTAKEN_MAX: usize = 4_096;
 /// Revoking this many orders takes about as long as running one.
-pub(crate) const REVOCATIONS_PER_STEP: usize = 16;
+pub const REVOCATIONS_PER_STEP: usize = 16;
 /// Each caller gets the whole list that names its order, so a longer one would cost more than it saves.
 const ORDERS_PER_SIGNATURE: usize = 32;
 
@@ -30,6 +35,28 @@ hex_bytes! {
 pub struct Revocation {
     pub deadline: Stamp,
     pub digest: DigestPrefix,
+}
+
+/// An order that was shed, as its signer's later cancel names it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ShedOrder {
+    pub request: RequestId,
+    pub deadline: Stamp,
+}
+
+impl ShedOrder {
+    /// `None` unless a cancel must stop such a command.
+    pub fn of(command: &Command) -> Option<Self> {
+        let Command { request, deadline, .. } = *command;
+        command.action.has_orders().then_some(Self { request, deadline })
+    }
+
+    /// How a leader names it. This needs no hash of the whole order, and fits no other signer's.
+    pub fn revocation(self, signer: Key) -> Revocation {
+        let Self { request, deadline } = self;
+        let id = CommandId { signer, request, deadline, digest: Hash([0; 32]) };
+        Revocation::of(deadline, id.request_hash())
+    }
 }
 
 impl Revocation {

@@ -146,6 +146,9 @@ pub enum Request {
     Revoked { orders: Vec<CommandId> },
     /// To a replica, even one that has no state. Answered by `Supported`.
     Supported,
+    /// To the leader of the venue. It gets no answer. These orders were shed, and must not run once the
+    /// `signer`'s next cancel on this connection has.
+    Shed { signer: Key, orders: Vec<ShedOrder> },
 }
 
 /// What can be asked of a ledger's certified state. `docs/state-format.md` has the answers' bytes.

@@ -12,6 +12,7 @@ mod net;
 mod random;
 mod real;
 pub mod share;
+pub mod shed_orders;
 pub mod shedding;
 pub mod simulated;
 mod throttle;

@@ -114,6 +114,12 @@ impl Ledger {
         }
     }
 
+    /// Notes someone else's order that was shed and not [passed on](Self::forward_command). The venue
+    /// will bar it when it runs the next cancel of that `signer` to be passed on.
+    pub fn note_shed(&self, signer: &Key, order: ShedOrder) {
+        self.0.outbox.note_shed(signer, order);
+    }
+
     /// A command that is too new runs if its ledger activates a version in time. So its sender is
     /// told to resend it, until the ledger says that it has expired.
     async fn answer_too_new(
@@ -341,6 +347,12 @@ impl Ledger {
             }
             place.refused();
             is_shed = *refusal == Refusal::Overloaded;
+            if is_shed
+                && !self.uses_gateway()
+                && let Some(order) = ShedOrder::of(command)
+            {
+                place.note_shed(order);
+            }
             if !is_shed || !(insists || place.may_have_run()) {
                 return None;
             }

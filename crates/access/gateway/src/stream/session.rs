@@ -272,6 +272,7 @@ impl Session {
             | Request::State
             | Request::RestoredExport
             | Request::Supported
+            | Request::Shed { .. }
             | Request::Log { .. }
             | Request::Summaries { .. } => {
                 return Err(Refusal::invalid("only a replica answers that"));

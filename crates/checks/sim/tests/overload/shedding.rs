@@ -172,3 +172,39 @@ fn strangers_revocations_leave_four_fifths_to_orders_and_hold_up_no_real_cancel(
         assert!(removed >= 17_000, "{removed} of 30,000 steps");
     });
 }
+
+#[test]
+fn a_shed_order_that_is_sent_again_does_not_run_after_its_cancel() {
+    simulate(async |rig, traders| {
+        let (connection, maker) = (rig.connect().await, &traders[..1]);
+        let orders = rig.sign(batches(maker, 1_500, taking(Sell, 1, false))).await;
+        let calls = orders.iter().map(|it| connection.call(&Request::Submit(it.clone())));
+        let calls = join_all(Vec::from_iter(calls));
+        let (answers, _) =
+            tokio::join!(calls, wait_for(rig, &connection, &maker[0], trade(1, CANCEL_ALL)));
+        let is_shed = |it: &(_, _)| it.1 == Some(Response::Refused(Refusal::Overloaded));
+        let shed = Vec::from_iter(orders.into_iter().zip(answers).filter(is_shed));
+        assert!(shed.len() > REVOCATIONS_MAX, "{}", shed.len());
+        for (order, _) in shed.into_iter().step_by(10) {
+            assert_eq!(rig.venue.submit(order).await.unwrap().outcome, Err(Refusal::Overloaded));
+        }
+        rig.prepare([(&maker[0], trade(1, LOW_BID))]).await;
+    });
+}
+
+#[test]
+fn an_order_that_a_gateway_shed_is_barred_only_by_its_own_signers_later_cancel() {
+    simulate(async |rig, traders| {
+        let [ann, bob] = [&traders[0], &traders[1]];
+        let orders = rig.sign([ann, bob, ann].map(|it| (it, trade(1, LOW_BID)))).await;
+        let shed = |Signed { command, .. }: &Signed| {
+            rig.venue.note_shed(&command.signer, ShedOrder::of(command).unwrap());
+        };
+        orders[..2].iter().for_each(shed);
+        rig.prepare([(ann, trade(1, CANCEL_ALL))]).await;
+        shed(&orders[2]);
+        let receipts = join_all(orders.into_iter().map(|it| rig.venue.submit(it))).await;
+        let refusals = Vec::from_iter(receipts.into_iter().map(|it| it.unwrap().outcome.err()));
+        assert_eq!(refusals, [Some(Refusal::Overloaded), None, None]);
+    });
+}

@@ -115,3 +115,22 @@ fn only_its_signer_can_revoke_an_order() {
     _ = venue.submit(by_stranger);
     assert!(venue.submit(order).is_ok(), "a stranger stopped the order");
 }
+
+#[test]
+fn a_leader_bars_the_orders_and_exits_that_a_cancel_overtook_and_nothing_else() {
+    let ((mut venue, _), alice) = (pair(), SecretKey::from_phrase("alice"));
+    let instructions = vec![Instruction::CancelAll { market: None }];
+    let cancel = venue.sign(&alice, Action::Trade { account: None, instructions });
+    let [entry, exit, later] = [false, true, false].map(|it| order(&mut venue, it));
+    let name = |signed: &Signed| {
+        let Command { signer, request, deadline, .. } = signed.command;
+        ShedOrder { request, deadline }.revocation(signer)
+    };
+    let orders = [&entry, &exit, &cancel].map(name).into();
+    venue.run(&fixtures::founder(0).1, Action::Revoke { orders }).unwrap();
+    let by_stranger = Action::Revoke { orders: vec![name(&later)] };
+    venue.run(&SecretKey::from_phrase("stranger"), by_stranger).unwrap();
+    restart(&mut venue);
+    let refusals = [entry, exit, cancel, later].map(|it| venue.submit(it).err());
+    assert_eq!(refusals, [Some(Refusal::Overloaded), Some(Refusal::Overloaded), None, None]);
+}

@@ -127,6 +127,10 @@ impl Group {
         self.members.is_empty() && !self.has_settings()
     }
 
+    pub fn has_members(&self) -> bool {
+        !self.members.is_empty()
+    }
+
     pub fn has_settings(&self) -> bool {
         self.cancel_at.is_some() || self.protection.is_some()
     }

@@ -344,6 +344,7 @@ impl<'a, 'b> Admission<'a, 'b> {
         let market = self.owner.shared.listings.market(order.market)?;
         check_form(&order, market)?;
         self.owner.account.key.require_market(order.market)?;
+        self.owner.shared.check_switch(self.owner.account.cancel_at, &order)?;
         if let Some(client_id) = order.client_id
             && let Some(slot) = self.find_open(OrderRef::ClientId(client_id))?
         {

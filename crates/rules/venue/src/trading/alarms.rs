@@ -4,7 +4,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{GroupId, OrderChange, OrderId, OrderRef, Stamp};
+use wire::{DEADLINE_MAX, GroupId, OrderChange, OrderId, OrderRef, Stamp};
 
 use super::requests::Requests;
 use super::voiding::REMOVALS_PER_TURN;
@@ -24,19 +24,37 @@ impl Alarms {
     pub fn due(&self, now: Stamp) -> Option<Alarm> {
         self.0.first().filter(|(at, ..)| *at <= now)
     }
+
+    /// Whether a group's switch with this time has yet to fire.
+    pub fn is_armed(&self, id: AccountId, group: GroupId, at: Stamp) -> bool {
+        self.0.contains_key(&(at, id, Some(group)))
+    }
 }
 
 impl AccountMut<'_> {
     /// Sets the alarm of a group's switch, or with no group that of the account's expiries.
     pub(super) fn move_alarm(&mut self, group: Option<GroupId>, at: Option<Stamp>) {
+        self.queue_alarm(group, at, at);
+    }
+
+    /// The same, but the venue looks at it `next` at another time.
+    pub(super) fn queue_alarm(
+        &mut self,
+        group: Option<GroupId>,
+        at: Option<Stamp>,
+        next: Option<Stamp>,
+    ) {
         let old = match group {
             Some(group) => std::mem::replace(&mut self.options().group_mut(group).cancel_at, at),
             None => std::mem::replace(&mut self.options().expiry_alarm, at),
         };
         self.note(move |queues, id| {
             let Alarms(alarms) = &mut queues.alarms;
-            old.inspect(|old| _ = alarms.remove(&(*old, id, group)));
-            at.inspect(|at| alarms.add((*at, id, group)));
+            if let Some(old) = old {
+                let once_fired = (old.after(DEADLINE_MAX), id, group);
+                alarms.remove(&(old, id, group)).or_else(|| alarms.remove(&once_fired));
+            }
+            next.inspect(|at| alarms.add((*at, id, group)));
         });
         self.drop_unused_options();
     }

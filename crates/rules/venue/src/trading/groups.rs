@@ -58,7 +58,7 @@ impl Admission<'_, '_> {
             Some(it) if self.owner.shared.now < it.frozen_until => {
                 Err(Refusal::GroupFrozen { group })
             }
-            _ => Ok(()),
+            kept => self.owner.shared.check_switch(kept.and_then(|it| it.cancel_at), order),
         }
     }
 
@@ -142,8 +142,9 @@ impl AccountMut<'_> {
 
     pub(super) fn fire_group_switch_if_due(&mut self, context: &mut Context, group: GroupId) {
         let cancel_at = self.account.group(group).and_then(|it| it.cancel_at);
-        if cancel_at.is_some_and(|at| at <= self.shared.now) {
-            self.move_alarm(Some(group), None);
+        if let Some(at) = cancel_at.filter(|at| *at <= self.shared.now) {
+            let until = self.shared.refuses_until(at);
+            self.queue_alarm(Some(group), until.and(Some(at)), until);
             if self.cancel_group(context, group, OrderChange::DeadMansSwitch) > 0 {
                 self.note(|queues, id| queues.voiding.add(id));
             }

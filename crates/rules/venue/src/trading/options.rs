@@ -14,6 +14,7 @@ use super::brackets::{EntryFill, LegFill, check_bracket};
 use super::form::{can_rest, check_form};
 use super::trailing::{Trail, first_trigger};
 use crate::TRAILING_STOPS_MAX;
+use crate::parts::Traders;
 use crate::scopes::{AccountMut, Exchange};
 use crate::state::account::{Account, AccountId};
 use crate::state::order_options::{Attachment, Options, Tags};
@@ -100,13 +101,16 @@ impl Account {
             OpenOptions { order: order.id, options, entry }
         })
     }
+}
 
-    pub(crate) fn groups_view(&self, now: Stamp) -> Vec<OrderGroup> {
-        let groups = self.groups().iter().map(|it| OrderGroup {
-            id: it.id,
-            cancel_at: it.cancel_at,
-            protection: it.protection,
-            frozen: now < it.frozen_until,
+impl Traders {
+    /// It leaves out a switch that has fired, and a group that has nothing else.
+    pub(crate) fn groups_view(&self, id: AccountId, now: Stamp) -> Vec<OrderGroup> {
+        let groups = self.accounts[id].groups().iter().filter_map(|it| {
+            let cancel_at = it.cancel_at.filter(|at| self.queues.alarms.is_armed(id, it.id, *at));
+            let (protection, frozen) = (it.protection, now < it.frozen_until);
+            (it.has_members() || cancel_at.is_some() || protection.is_some())
+                .then_some(OrderGroup { id: it.id, cancel_at, protection, frozen })
         });
         groups.collect()
     }

@@ -1,11 +1,17 @@
 //! Dead-man's switches, which void an account's orders at a time that it keeps putting off.
 //! Its reduce-only stops and take-profits stay, since nobody may be left to close its positions.
+//!
+//! Orders may be on their way when a switch runs out. So it keeps its time once it has fired, and refuses
+//! orders until it is set again or turned off, or all that were signed before then have expired.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{Done, Downtime, OrderChange, Outcome, Refusal, Span, Stamp};
+use wire::{
+    Change, DEADLINE_MAX, Done, Downtime, NewOrder, OrderChange, Outcome, Refusal, Span, Stamp,
+};
 
 use super::agents::no_account;
+use super::form::can_rest;
 use crate::budget::Budget;
 use crate::parts::{Shared, Traders};
 use crate::scopes::AccountMut;
@@ -19,6 +25,29 @@ pub(crate) struct Switches(Sorted<(Stamp, AccountId)>);
 impl Switches {
     pub fn due(&self, now: Stamp) -> Option<AccountId> {
         self.0.first().filter(|(at, _)| *at <= now).map(|(_, id)| id)
+    }
+
+    /// Whether an account's switch with this time has yet to fire.
+    pub fn is_armed(&self, id: AccountId, at: Stamp) -> bool {
+        self.0.contains_key(&(at, id))
+    }
+}
+
+impl Shared {
+    /// Until when a switch that ran out `at` that time refuses orders, if it still does.
+    pub(super) fn refuses_until(&self, at: Stamp) -> Option<Stamp> {
+        let until = at.after(DEADLINE_MAX);
+        (self.now < until && self.has(Change::CancelsBarEarlierOrders)).then_some(until)
+    }
+
+    /// Refuses an `order` under a switch that has fired, unless it only closes or protects a position.
+    #[inline]
+    pub(super) fn check_switch(&self, at: Option<Stamp>, order: &NewOrder) -> Result<(), Refusal> {
+        Refusal::unless(
+            at.is_none_or(|at| self.now < at)
+                || order.reduce_only && (order.trigger.is_some() || !can_rest(order)),
+            "a dead-man's switch has just fired; set it again or turn it off, and then place the order",
+        )
     }
 }
 
@@ -83,18 +112,28 @@ impl Traders {
 impl AccountMut<'_> {
     /// Makes the account's switch fire `at` a new time, or with `None` disarms it.
     pub(crate) fn move_switch(&mut self, at: Option<Stamp>) {
+        self.queue_switch(at, at);
+    }
+
+    /// The same, but the venue looks at it `next` at another time.
+    fn queue_switch(&mut self, at: Option<Stamp>, next: Option<Stamp>) {
         let old = std::mem::replace(&mut self.account.cancel_at, at);
         self.note(move |queues, id| {
             let Switches(switches) = &mut queues.switches;
-            old.inspect(|old| _ = switches.remove(&(*old, id)));
-            switches.extend(at.map(|at| ((at, id), ())));
+            if let Some(old) = old {
+                switches
+                    .remove(&(old, id))
+                    .or_else(|| switches.remove(&(old.after(DEADLINE_MAX), id)));
+            }
+            switches.extend(next.map(|at| ((at, id), ())));
         });
     }
 
     /// Called before an account acts too, as its switch may be behind many others.
     pub(super) fn fire_switch_if_due(&mut self, context: &mut Context) {
-        if self.account.cancel_at.is_some_and(|at| at <= self.shared.now) {
-            self.move_switch(None);
+        if let Some(at) = self.account.cancel_at.filter(|at| *at <= self.shared.now) {
+            let until = self.shared.refuses_until(at);
+            self.queue_switch(until.and(Some(at)), until);
             self.void_all_orders(context, OrderChange::DeadMansSwitch);
         }
     }

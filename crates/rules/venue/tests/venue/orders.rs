@@ -2,6 +2,7 @@
 
 mod authorisation;
 mod entries;
+mod fired_switches;
 mod group_endings;
 mod mixed;
 
@@ -298,7 +299,8 @@ fn a_dead_mans_switch_voids_every_order_at_once_however_many() {
     desk.wait(Span::millis(4_900));
     assert_eq!(desk.account('B').orders.len(), 2_000);
 
-    let (newer, ..) = desk.place('B', limit(Sell, "1", "101")).unwrap();
+    let block = vec![(key('B'), switch(None)), (key('B'), place(limit(Sell, "1", "101")))];
+    let (newer, ..) = placed(desk.block_after(PACE, block).remove(1)).unwrap();
     assert!(desk.risk().open_orders > 900, "one block removes only so many");
     assert_eq!(code(desk.place('A', limit(Buy, "1", "100"))), "ok");
     assert_eq!(desk.trades(), []);

@@ -91,6 +91,7 @@ fn reduce_only_orders_of_version_3_outlive_a_switch_and_end_with_their_position(
     assert_eq!(open(&desk), orders);
     desk.allowance = 1_024;
     desk.wait(Span::seconds(6));
+    desk.run('A', Action::DeadMansSwitch { account: None, after: None }).unwrap();
     assert_eq!((open(&desk), desk.risk().open_orders), (vec![stop_loss], 1));
     desk.cross('B', 'A', "1");
     assert_eq!(desk.risk().open_orders, 0);

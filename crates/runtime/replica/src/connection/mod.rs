@@ -9,9 +9,11 @@ use std::time::Duration;
 
 use host::Throttle;
 use host::share::Share;
+use host::shed_orders::ShedOrders;
 use host::turns::Caller;
-use wire::Refusal;
+use parking_lot::Mutex;
 use wire::stream::Response;
+use wire::{Command, Refusal, ShedOrder};
 
 pub use outbox::Outbox;
 
@@ -28,6 +30,7 @@ pub struct Connection {
     pub heard_at: AtomicU64,
     /// Whether one of its commands has been sent away to another leader.
     pub is_redirected: AtomicBool,
+    pub shed: Mutex<ShedOrders<ShedOrder>>,
     pub junk: Throttle,
     pub metrics: Arc<Metrics>,
 }
@@ -58,6 +61,14 @@ impl Reply {
     pub fn refuse(&self, refusal: Refusal) {
         self.connection.metrics.refused(&refusal);
         self.send(Response::Refused(refusal));
+    }
+
+    /// Refuses the connection's command of this `number` because of overload.
+    pub fn shed(&self, command: &Command, number: u64) {
+        if let Some(order) = ShedOrder::of(command) {
+            self.connection.shed.lock().add(&command.signer.0, number, order);
+        }
+        self.refuse(Refusal::Overloaded);
     }
 
     /// Refuses a command because this replica does not lead.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use host::shedding::{OVERLOAD_WAIT_MAX, Shedding, WAIT_MAX};
-use wire::{Action, Command, Done, LedgerId, Receipt, Refusal, Stamp};
+use wire::{Action, Command, Done, LedgerId, Receipt, Stamp};
 
 use super::Submission;
 use super::governor::Class;
@@ -123,7 +123,7 @@ impl Intake {
         if let Err(refusal) = gate.check(&call.signed, stamp).and(signers) {
             return call.reply.refuse(refusal);
         }
-        let (kind, accounts) = (ticket.kind, &mut self.accounts);
+        let accounts = &mut self.accounts;
         // Anyone can replay commands from the records. They cannot run again, so they wait together,
         // and never ahead of what their signers send now.
         if command.deadline < stamp || is_copy {
@@ -144,7 +144,7 @@ impl Intake {
             self.privileged.admit(ticket, Unchecked { call, expires_at }, accounts);
             return;
         }
-        let has_orders = kind != Kind::Cancel && matches!(command.action, Action::Trade { .. });
+        let has_orders = command.action.has_orders();
         ticket.waits_since = has_orders.then_some(call.arrived_at);
         if !self.traders.admit(ticket, Unchecked { call, expires_at }, accounts) && has_orders {
             self.shedding.refused(now);
@@ -179,9 +179,9 @@ impl Intake {
         let checked = ready.senders.shed(ago(wait_max + CHECKED_GRACE), ago(WAIT_MAX));
         let has_more = unchecked.senders.has_more_to_shed(ago(wait_max));
         self.next_shed = if has_more { 0 } else { now + SHED_GAP };
-        for reply in checked.iter().map(|it| &it.reply).chain(early.iter().map(|it| &it.call.reply))
-        {
-            reply.refuse(Refusal::Overloaded);
+        checked.iter().for_each(|it| it.reply.shed(it.command.command(), it.number));
+        early.iter().for_each(|it| it.call.shed());
+        if checked.len() + early.len() > 0 {
             self.shedding.refused(now);
         }
     }

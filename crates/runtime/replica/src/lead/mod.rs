@@ -7,6 +7,7 @@ mod governor;
 mod inboxes;
 mod intake;
 mod logged;
+mod overtaken;
 mod pacing;
 mod pipeline;
 mod proof_checks;
@@ -79,7 +80,15 @@ pub struct Submission {
     /// The size of its frame.
     pub bytes: usize,
     pub arrived_at: u64,
+    /// Its place among its connection's commands.
+    pub number: u64,
     pub reply: Reply,
+}
+
+impl Submission {
+    pub fn shed(&self) {
+        self.reply.shed(&self.signed.command, self.number);
+    }
 }
 
 /// A relay's call. A connection has one at a time, so connections take turns.

@@ -66,6 +66,8 @@ type Verdict = Result<Box<Verified>, Refusal>;
 /// A command that may go in a block.
 pub struct Ready {
     pub command: Box<Verified>,
+    /// See [`Submission::number`].
+    pub number: u64,
     pub reply: Reply,
     pub checked_at: u64,
 }
@@ -114,6 +116,7 @@ pub struct Unchecked {
 struct Checking {
     ticket: Ticket,
     turn: Option<Turn>,
+    number: u64,
     reply: Reply,
     began: u64,
 }
@@ -199,7 +202,7 @@ impl Pipeline {
         let has_room = self.has_room(&ticket);
         match has_room {
             true => self.unchecked.push(ticket, command, arrived_at, accounts),
-            false => command.call.reply.refuse(Refusal::Overloaded),
+            false => command.call.shed(),
         }
         has_room
     }
@@ -328,7 +331,7 @@ impl Pipeline {
         {
             if self.stamp > expires_at {
                 // Only the log could say that it never ran, since it may be a resend.
-                call.reply.refuse(Refusal::Overloaded);
+                call.shed();
                 continue;
             }
             oldest = oldest.min(call.arrived_at);
@@ -336,8 +339,9 @@ impl Pipeline {
             count += 1 + ticket.steps.saturating_sub(SHORT_COMMAND_STEPS);
             self.checking_steps[ticket.served_as as usize] += ticket.steps;
             self.was_taken[ticket.served_as as usize] = false;
-            self.checking.push_back(Checking { ticket, turn, reply: call.reply, began });
-            commands.push(call.signed);
+            let Submission { signed, number, reply, .. } = call;
+            self.checking.push_back(Checking { ticket, turn, number, reply, began });
+            commands.push(signed);
         }
         if commands.is_empty() {
             return None;
@@ -373,12 +377,13 @@ impl Pipeline {
         self.check_time = took.max(self.check_time + (took - self.check_time) * CHECK_TIME_GAIN);
         let mut judged = [0; KINDS];
         for verdict in verdicts {
-            let Checking { ticket, turn, reply, .. } = self.checking.pop_front().expect("one each");
+            let Checking { ticket, turn, number, reply, .. } =
+                self.checking.pop_front().expect("one each");
             self.checking_steps[ticket.served_as as usize] -= ticket.steps;
             match verdict {
                 Ok(command) => {
                     turn.inspect(|turn| self.unchecked.senders.confirm(&ticket, *turn));
-                    let ready = Ready { command, reply, checked_at };
+                    let ready = Ready { command, number, reply, checked_at };
                     let earlier = &mut judged[ticket.served_as as usize];
                     match turn.is_some_and(Turn::is_accounts) && *earlier < OVERTAKING {
                         true => self.ready.push_ahead(ticket, ready, checked_at, accounts),

@@ -13,15 +13,20 @@ use tokio::runtime::Handle;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 use wire::stream::Response;
-use wire::{Certificate, Downtime, Height, LedgerId, Operation, Refusal, Stamp};
+use wire::{
+    Certificate, Downtime, Height, LedgerId, Operation, REVOCATIONS_PER_STEP, Receipt, Refusal,
+    Revocation, Stamp, Version,
+};
 
 use super::activation::Activation;
 use super::governor::{Class, Demand, Governor, Size};
 use super::inboxes::Inboxes;
 use super::intake::Intake;
+use super::overtaken::Overtaken;
 use super::pacing::Pacing;
 use super::proof_checks::ProofChecks;
 use super::senders::{Kind, Ticket};
+use super::traders::COPIES;
 use super::{Inputs, News, RelayCall, Submission};
 use crate::connection::Reply;
 use crate::execute::{Executed, Head, Rechecks};
@@ -69,6 +74,8 @@ pub struct Term {
 }
 
 struct Flight {
+    /// How many of the leader's own commands begin it. Nobody waits for those.
+    own_commands: usize,
     replies: Vec<Reply>,
     /// Who sent each of its commands.
     tickets: Vec<Ticket>,
@@ -256,6 +263,9 @@ impl Term {
         self.blocks_cut += 1;
         let (mut proofs, mut oldest) = (vec![], u64::MAX);
         let (mut taken, mut tickets) = (vec![], vec![]);
+        let may_revoke =
+            self.node.config.ledger == LedgerId::VENUE && self.activation.version() >= Version::V5;
+        let mut overtaken = Overtaken::default();
         let allowance =
             self.governor.cut(demand, self.pacing.stamp(now), now, |class| match class {
                 Class::Proofs | Class::Backlog => {
@@ -267,10 +277,19 @@ impl Term {
                 _ => {
                     let (ticket, ready) = self.intake.take(class, is_holding)?;
                     oldest = oldest.min(ready.checked_at);
+                    let revoked = match may_revoke && ticket.sender.1 != COPIES {
+                        true => overtaken.add(&ready, self.head.block.stamp),
+                        false => 0,
+                    };
+                    let further = revoked / REVOCATIONS_PER_STEP;
+                    if further > 0 {
+                        self.intake.charge(ticket, further);
+                    }
                     tickets.push(ticket);
                     taken.push(ready);
                     let markup = self.intake.markup(&ticket);
-                    Some(Size { steps: ticket.steps, bytes: ticket.bytes, markup })
+                    let bytes = ticket.bytes + revoked * size_of::<Revocation>();
+                    Some(Size { steps: ticket.steps + further, bytes, markup })
                 }
             });
         // Only now are the commands read, in short loops, where their cache misses overlap.
@@ -291,11 +310,18 @@ impl Term {
         }
         let (stamp, height) = self.pacing.next(now);
         let handovers = std::mem::take(&mut self.handovers);
+        let own = overtaken.into_commands(&self.node, stamp);
         if may_activate {
             taken.splice(..0, self.activation.take_due(&self.head, stamp, now));
         }
-        let (commands, replies) = taken.into_iter().map(|it| (Ok(*it.command), it.reply)).unzip();
         let version = self.activation.version();
+        let (own_commands, mut commands) = (own.len(), Vec::from_iter(own.into_iter().map(Ok)));
+        let mut replies = Vec::with_capacity(taken.len());
+        commands.reserve(taken.len());
+        for ready in taken {
+            commands.push(Ok(*ready.command));
+            replies.push(ready.reply);
+        }
         let clock_offset = self.pacing.clock.offset();
         let block = CheckedBlock {
             version,
@@ -309,7 +335,8 @@ impl Term {
             commands,
         };
         let bytes = self.rechecks.expect_own(block);
-        let flight = Flight { replies, tickets, height, bytes: bytes.len(), proposed_at: now };
+        let flight =
+            Flight { own_commands, replies, tickets, height, bytes: bytes.len(), proposed_at: now };
         self.flights.push_back(flight);
         self.node.consensus.propose(self.number, bytes)
     }
@@ -369,7 +396,7 @@ impl Term {
                 self.governor.matched(class, *steps);
             }
         }
-        self.intake.charge_voids(&flight.tickets, &block.effects.receipts);
+        self.intake.charge_voids(&flight.tickets, &block.effects.receipts[flight.own_commands..]);
         let Executed { head, work, took, .. } = &**block;
         self.governor.executed(head.block.stamp, work, *took, head.has_work, self.node.now());
         match self.node.require_sound() {
@@ -377,7 +404,9 @@ impl Term {
             Ok(()) => {
                 // There each connection's receipts leave in one write, and no lock is contended.
                 let block = block.clone();
-                serving.spawn(async move { send_receipts(flight.replies, &block) });
+                serving.spawn(async move {
+                    send_receipts(flight.replies, &block.effects.receipts[flight.own_commands..])
+                });
             }
             Err(refusal) => flight.replies.iter().for_each(|reply| reply.refuse(refusal.clone())),
         }
@@ -408,8 +437,8 @@ impl Term {
     }
 }
 
-fn send_receipts(replies: Vec<Reply>, block: &Executed) {
-    for (reply, receipt) in replies.into_iter().zip(&block.effects.receipts) {
+fn send_receipts(replies: Vec<Reply>, receipts: &[Receipt]) {
+    for (reply, receipt) in replies.into_iter().zip(receipts) {
         match &receipt.outcome {
             // A receipt is final, and this command can still run once more operators have signed.
             Err(refusal @ Refusal::QuorumShort { .. }) => reply.refuse(refusal.clone()),

@@ -15,7 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
 use wire::stream::{CALL_BYTES_MAX, Call, Dialect, Request, Response, Resume};
-use wire::{Refusal, Topic};
+use wire::{OVERTAKEN_MAX, Refusal, Topic};
 
 use super::backlog::Backlog;
 use super::deliveries::Deliveries;
@@ -84,6 +84,7 @@ struct Session {
     deliveries: Deliveries,
     /// Those that have been read, and go to the leader's task together.
     commands: Vec<Submission>,
+    last_number: u64,
     backlog: Backlog,
     /// Whether the calls in hand have waited too long in the connection.
     is_behind: bool,
@@ -103,9 +104,15 @@ impl Session {
             building: Arc::default(),
             deliveries,
             commands: vec![],
+            last_number: 0,
             backlog: Backlog::default(),
             is_behind: false,
         }
+    }
+
+    fn next_number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.last_number
     }
 
     fn reply(&self, call: u64) -> Reply {
@@ -186,7 +193,7 @@ impl Session {
             return self.connection.charge_waste(node.now() - began);
         };
         let reply = self.reply(id);
-        if !matches!(request, Request::Submit(_)) {
+        if !matches!(request, Request::Submit(_) | Request::Shed { .. }) {
             self.submit().await;
         }
         match request {
@@ -198,16 +205,19 @@ impl Session {
             Request::Supported => {
                 reply.send(Response::Supported(node.config.options.version_max.number()))
             }
-            Request::Submit(signed) if self.is_behind && signed.command.action.opens_risk() => {
-                reply.refuse(Refusal::Overloaded)
-            }
             Request::Submit(signed) => {
-                self.commands.push(Submission {
-                    signed: Box::new(signed),
-                    bytes,
-                    arrived_at,
-                    reply,
-                });
+                let (signed, number) = (Box::new(signed), self.next_number());
+                let call = Submission { signed, bytes, arrived_at, number, reply };
+                match self.is_behind && call.signed.command.action.opens_risk() {
+                    true => call.shed(),
+                    false => self.commands.push(call),
+                }
+            }
+            Request::Shed { signer, orders } => {
+                for order in orders.into_iter().take(OVERTAKEN_MAX).rev() {
+                    let number = self.next_number();
+                    self.connection.shed.lock().add(&signer.0, number, order);
+                }
             }
             Request::Cursor { source, lane } => self.deliveries.cursor(reply, source, lane).await,
             Request::Deliver(proof) => {

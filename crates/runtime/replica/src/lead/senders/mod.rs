@@ -10,7 +10,7 @@ use foldhash::{HashMap, HashSet};
 use ledger::Trader;
 use slab::Slab;
 use strum::VariantArray;
-use wire::{Action, Instruction};
+use wire::Action;
 
 use super::weights::{Place, Turn, Weights};
 
@@ -42,10 +42,9 @@ impl Kind {
     }
 
     pub fn of(action: &Action) -> Self {
-        let places = |it: &Instruction| it.new_order().is_some();
         match action {
             _ if !action.reduces_risk() => Self::Order,
-            Action::Trade { instructions, .. } if instructions.iter().any(places) => Self::Close,
+            _ if action.has_orders() => Self::Close,
             _ => Self::Cancel,
         }
     }

@@ -1,0 +1,47 @@
+//! Orders that were on their way when a dead-man's switch ran out.
+
+use wire::Side::{Buy, Sell};
+use wire::*;
+
+use crate::desk::*;
+use crate::groups::{GROUP, quote};
+use crate::orders::traders;
+
+const DELAY: Span = Span::seconds(5);
+const SWITCHES: [fn(Option<Span>) -> Action; 2] = [
+    |after| Action::DeadMansSwitch { account: None, after },
+    |after| trade([Instruction::GroupSwitch { group: GROUP, after }]),
+];
+
+#[test]
+fn a_switch_that_has_fired_refuses_orders_until_it_is_set_again_or_they_have_expired() {
+    for switch in SWITCHES {
+        for renewal in [Some(Some(DELAY)), Some(None), None] {
+            let mut desk = traders();
+            desk.run('A', switch(Some(DELAY))).unwrap();
+            for wait in [DELAY, Span::seconds(50)] {
+                desk.wait(wait);
+                assert_eq!(code(desk.instruct('A', quote(BTC, Buy, "99"))), "invalid");
+            }
+            assert_eq!((desk.account('A').cancel_at, desk.account('A').groups), (None, vec![]));
+            match renewal {
+                Some(after) => _ = desk.run('A', switch(after)).unwrap(),
+                None => _ = desk.wait(Span::seconds(10)),
+            }
+            desk.instruct('A', quote(BTC, Buy, "99")).unwrap();
+            desk.place('B', market_order(Sell, "1")).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_position_can_be_closed_just_after_a_switch_has_fired() {
+    let mut desk = Desk::long(USD, "10000", "1");
+    desk.run('A', SWITCHES[0](Some(DELAY))).unwrap();
+    desk.wait(DELAY);
+    desk.place('B', limit(Buy, "1", "100")).unwrap();
+    let exit = |order| NewOrder { reduce_only: true, ..order };
+    assert_eq!(code(desk.place('A', exit(limit(Sell, "1", "101")))), "invalid");
+    desk.place('A', exit(market_order(Sell, "1"))).unwrap();
+    assert_eq!(desk.account('A').positions, []);
+}

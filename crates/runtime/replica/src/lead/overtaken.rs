@@ -1,0 +1,44 @@
+//! Revoking the shed orders that a block's cancels have overtaken.
+//!
+//! The revocations begin that block. So once a cancel is acknowledged, no copy of such an order can run,
+//! whoever sends it and whoever leads.
+
+use wire::*;
+
+use super::pipeline::Ready;
+use crate::node::Node;
+
+#[derive(Default)]
+pub struct Overtaken(Vec<Revocation>);
+
+impl Overtaken {
+    /// Adds the orders that a command has overtaken and that could still run `now`, and counts them.
+    pub fn add(&mut self, Ready { command, number, reply, .. }: &Ready, now: Stamp) -> usize {
+        let (Command { signer, action, deadline, .. }, before) = (command.command(), self.0.len());
+        // Anyone can replay an old cancel.
+        if action.takes_orders_back() && *deadline >= now {
+            let shed = reply.connection.shed.lock().take_before(&signer.0, *number, OVERTAKEN_MAX);
+            let live = shed.into_iter().filter(|it| it.deadline >= now);
+            self.0.extend(live.map(|it| it.revocation(*signer)));
+        }
+        self.0.len() - before
+    }
+
+    /// The commands that revoke them, in a block with this `stamp`.
+    pub fn into_commands(mut self, node: &Node, stamp: Stamp) -> Vec<Verified> {
+        self.0.sort_unstable();
+        self.0.dedup();
+        let sign = |orders: &[Revocation]| {
+            let command = Command {
+                deployment: node.config.deployment.id,
+                ledger: node.config.ledger,
+                signer: node.config.identity.public(),
+                request: RequestId(node.host.random.bytes()),
+                deadline: stamp,
+                action: Action::Revoke { orders: orders.to_vec() },
+            };
+            Verified::checked_before(command.sign(&node.config.identity))
+        };
+        self.0.chunks(REVOCATIONS_MAX).map(sign).collect()
+    }
+}
