@@ -61,6 +61,14 @@ impl Money {
         self.venue.held_seizures()
     }
 
+    pub fn proceeds(&self) -> impl BorshSerialize {
+        self.venue.proceeds()
+    }
+
+    pub fn read_proceeds(&mut self, bytes: &mut &[u8]) -> std::io::Result<()> {
+        self.venue.read_proceeds(bytes)
+    }
+
     pub fn all_preferences(&self) -> Vec<(Key, Preferences)> {
         self.venue.all_preferences()
     }

@@ -3,7 +3,8 @@
 
 use ledger::Context;
 use wire::{
-    AssetPrice, Change, Doubt, Event, MarketPrice, MarketStatus, Price, Priced, Rate, Refusal, Span,
+    Amount, AssetPrice, Change, Doubt, Event, MarketPrice, MarketStatus, Price, Priced, Rate,
+    Refusal, Size, Span,
 };
 
 use crate::Venue;
@@ -101,7 +102,11 @@ impl Venue {
     fn move_prices(&mut self, context: &mut Context) {
         let (mut markets, mut assets, mut moves) = (vec![], vec![], Moves::default());
         let Shared { now, terms, listings, old_prices, .. } = &self.shared;
-        let must_wait = old_prices.must_wait(listings, *now, terms.price_age_max);
+        let is_held = |of| match of {
+            Priced::Market { market } => self.books[market].open_interest > Size::ZERO,
+            Priced::Asset { asset } => self.treasury[asset].claimed > Amount::ZERO,
+        };
+        let must_wait = old_prices.must_wait(listings, *now, terms.price_age_max, is_held);
         let waits = |of| must_wait && self.shared.old_prices.contains(of);
         for market in &mut self.shared.listings.markets {
             if market.takes_reports() && waits(Priced::Market { market: market.terms.id }) {
@@ -178,7 +183,7 @@ impl Venue {
         }
         self.shared.listings.epoch += u64::from(changed);
         if self.shared.old_prices.any() || changed && self.shared.has(Change::LossesAwaitPrices) {
-            self.shared.old_prices.follow(&self.shared.listings, now);
+            self.shared.old_prices.follow(&self.shared.listings, now, age_max);
         }
         if self.shared.awaited_prices.any() {
             let heard =

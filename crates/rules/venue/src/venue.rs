@@ -4,8 +4,8 @@ use std::{io, thread};
 
 use ledger::{Context, Listed, Reading, Rules, Uncounted};
 use wire::{
-    Action, Command, Deployment, Downtime, Event, Key, LedgerId, Message, Outcome, Pause, Query,
-    Refusal, Span, Stamp, View,
+    Action, Change, Command, Deployment, Downtime, Event, Key, LedgerId, Message, Outcome, Pause,
+    Query, Refusal, Span, Stamp, View,
 };
 
 use crate::budget::{Allowance, Task};
@@ -73,6 +73,7 @@ impl Rules for Venue {
         std::mem::swap(&mut self.events, &mut context.events);
 
         let before = self.conditions();
+        let was_disputed = self.shared.permits().require_agreed_clocks().is_err();
         let elapsed = self.advance(context);
         self.resume(context);
 
@@ -101,7 +102,7 @@ impl Rules for Venue {
         self.receive_all(context, inbox);
         self.run_task(Task::Stages, |it, budget| it.custody().age_claims(context, budget));
         let outcomes = self.with_chores(context, |it, context| {
-            it.judge_and_trade(context, (inbox, commands), reported, rechecked)
+            it.judge_and_trade(context, (inbox, commands), reported, rechecked, was_disputed)
         });
         self.allowance.end_block(&mut context.work);
         context.work.arrears = self.arrears();
@@ -217,6 +218,7 @@ impl Venue {
         (inbox, commands): (&[(LedgerId, Message)], &[&Command]),
         reported: Vec<Outcome>,
         rechecked: bool,
+        was_disputed: bool,
     ) -> Vec<Outcome> {
         self.run_task(Task::Revisits, |it, budget| {
             it.traders.revisit_watched(&it.shared, budget);
@@ -232,11 +234,16 @@ impl Venue {
         });
         self.run_task(Task::Bankruptcies, |it, budget| {
             it.sweep_bankrupt(context, budget);
-            let awaits_prices = it.gains_await_prices();
-            it.custody().write_down(context, awaits_prices, budget);
+            let prices = it.gain_prices();
+            it.custody().write_down(context, prices, budget);
         });
         self.pause_if_unfinished(context);
         if self.shared.pause.is_none() {
+            if was_disputed && self.shared.has(Change::OutagesNeedAgreement) {
+                // The stops that waited would have fired before their owners were in breach.
+                self.fire_stops(context);
+                self.review_touched(context);
+            }
             self.work_while_running(context, rechecked);
         } else if self.is_sweeping() {
             self.seize_queued(context);
@@ -326,6 +333,12 @@ impl Venue {
         self.run_task(Task::Collection, |it, budget| it.custody().collect_debts(context, budget));
         if rely_on_links {
             self.run_task(Task::Calls, |it, budget| it.custody().continue_calls(context, budget));
+        }
+        self.fire_stops(context);
+    }
+
+    fn fire_stops(&mut self, context: &mut Context) {
+        if self.shared.permits().rely_on_links {
             self.custody().reckon();
             self.run_task(Task::Triggers, |it, budget| {
                 it.exchange().fire_triggers(context, budget)

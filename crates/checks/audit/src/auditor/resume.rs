@@ -16,12 +16,15 @@ use crate::{Check, Moment};
 pub(crate) struct Model(Vec<Followed>, Money);
 
 impl Model {
-    /// A model that release 0.2.0 saved ends before the held seizures.
+    /// A model that release 0.2.0 saved ends before the held seizures, and one of 0.3.0 before the proceeds.
     pub(crate) fn read(bytes: &mut &[u8]) -> io::Result<Self> {
         let (ledgers, mut money): (_, Money) = BorshDeserialize::deserialize(bytes)?;
         if !bytes.is_empty() {
             Vec::deserialize(bytes)?.into_iter().for_each(|it| money.hold(it));
             Vec::deserialize(bytes)?.into_iter().for_each(|it| money.import_preferences(it));
+        }
+        if !bytes.is_empty() {
+            money.read_proceeds(bytes)?;
         }
         Ok(Self(ledgers, money))
     }
@@ -58,7 +61,13 @@ impl Auditor {
             && self.report().partial.is_empty()
             && self.ledgers.iter().all(|ledger| ledger.importing.is_none());
         let money = self.money.as_ref().filter(|_| is_sound)?;
-        Some((&self.ledgers, money, money.held_seizures(), money.all_preferences()))
+        Some((
+            &self.ledgers,
+            money,
+            money.held_seizures(),
+            money.all_preferences(),
+            money.proceeds(),
+        ))
     }
 
     /// `deployment` may list ledgers that were added since the model was saved.

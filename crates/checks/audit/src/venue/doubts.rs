@@ -111,11 +111,6 @@ impl Doubts {
         Some(self.reported.get(&priced).map_or(Price::ZERO, |(low, _)| *low))
     }
 
-    pub fn any_mark_is_suspect(&self) -> bool {
-        let mut declared = self.declared.iter();
-        declared.any(|it| matches!(it, (Priced::Market { .. }, (Doubt::Suspect { .. }, _))))
-    }
-
     pub fn any_is_old(&self) -> bool {
         self.declared.values().any(|(doubt, _)| *doubt == Doubt::Old)
     }

@@ -3,7 +3,8 @@
 //! ends. The venue then keeps what the accepted price requires, and sends the rest back.
 //!
 //! From version 5, every seizure at a price in doubt is provisional. Its cash frees nothing, and is
-//! corrected to what the units that are kept fetch at the accepted price.
+//! corrected to what the units that are kept fetch at the accepted price. A fall that is reported
+//! later holds further units.
 
 use std::collections::BTreeMap;
 
@@ -227,6 +228,55 @@ impl Venue {
             "seizure {id} holds {amount} of {lien}, after {paid} raised ${raised}; the lowest report is {lowest}"
         );
         HeldSeizure { id, account, asset, amount, paid, raised }
+    }
+
+    /// Whether a seizure holds units for earlier ones, which are all confirmed.
+    pub(super) fn is_further_hold(&self, account: Key, seizure: &Seizure) -> bool {
+        seizure.reason == SeizureReason::Held
+            && self.sales(account).any(|(asset, _)| asset == seizure.asset)
+            && self.book(account).seizures.iter().all(|(it, _)| it.asset != seizure.asset)
+    }
+
+    /// It takes what the lowest report needs, or doubles what was taken. The owner's records then
+    /// share the units that paid, and their cash, by what each holds.
+    pub(super) fn hold_further(
+        &mut self,
+        account: Key,
+        claim: &Held,
+        seizure: &Seizure,
+        out: &mut Findings,
+    ) {
+        let Seizure { id, lien, asset, amount, value, .. } = *seizure;
+        let ((taken, mut raised), lowest) =
+            (self.held.sales[&(account, asset)], self.lowest_reported(asset));
+        let lacking = self.units_to_raise(asset, raised, lowest) - taken;
+        require!(
+            out,
+            value == Usd::ZERO
+                && lowest < self.world.scene.price(asset)
+                && self.is_ending(claim, Lean::Maybe)
+                && lacking > ZERO
+                && wide(amount) <= lacking.max(taken),
+            SeizedTooMuch,
+            "seizure {id} holds {amount} more of {lien}, after {taken} raised ${raised}; the lowest report is {lowest}"
+        );
+        let own = self.held.by_id.values().filter(|it| (it.account, it.asset) == (account, asset));
+        let own = Vec::from_iter(own.copied());
+        let mut paid: Wide = own.iter().map(|it| wide(it.paid)).sum();
+        let mut held = taken - paid + wide(amount);
+        let record = |id, amount, paid: Wide, raised: Wide| {
+            let paid = Amount(paid.0.try_into().unwrap_or(u64::MAX));
+            HeldSeizure { id, account, asset, amount, paid, raised: Usd(raised.0) }
+        };
+        for it in own {
+            self.held.remove(it.id);
+            if it.amount > Amount::ZERO {
+                let [units, cash] = [paid, raised].map(|all| all.share(wide(it.amount), held));
+                self.held.insert(record(it.id, it.amount, units, cash));
+                (paid, raised, held) = (paid - units, raised - cash, held - wide(it.amount));
+            }
+        }
+        self.hold(record(id, amount, paid, raised));
     }
 
     /// A late result leaves nothing to hold.

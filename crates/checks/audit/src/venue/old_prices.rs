@@ -14,7 +14,8 @@ use crate::report::{Findings, require};
 pub struct OldPrices(BTreeMap<Priced, OldPrice>);
 
 struct OldPrice {
-    since: Stamp,
+    /// Unknown if it was suspect, as it may have turned old before that too.
+    since: Option<Stamp>,
     /// The earliest that the venue may have had a new price for it.
     reported: Option<Stamp>,
     /// The lowest and the highest median that it has had since.
@@ -28,7 +29,12 @@ impl Venue {
             Priced::Market { market } => self.world.scene.mark(market),
             Priced::Asset { asset } => self.world.scene.price(asset),
         };
+        let was_suspect = matches!(self.doubts.of(of), Some(Doubt::Suspect { .. }));
+        // A jump that has just been accepted may be waiting for another.
+        let may_be_accepted =
+            was_suspect && (self.lacks_reports() || self.reports.is_fresh(of, &self.world.terms));
         if doubt == Some(Doubt::Old)
+            && !may_be_accepted
             && price > Price::ZERO
             && self.version.has(Change::LossesAwaitPrices)
         {
@@ -36,6 +42,7 @@ impl Venue {
             let (since, is_paused) = (self.now.stamp, self.sweep.pause.is_some());
             let medians = is_paused.then_some((Price::ZERO, Price::MAX));
             let reported = is_paused.then_some(since);
+            let since = (!was_suspect).then_some(since);
             self.old_prices.0.insert(of, OldPrice { since, reported, medians });
         }
     }
@@ -79,7 +86,7 @@ impl Venue {
         let since = |of| {
             let dropped =
                 (is_dropped(of) && self.doubts.final_price(of).is_none()).then_some(self.now.stamp);
-            all.get(&of).map(|it| it.since).or(dropped)
+            all.get(&of).and_then(|it| it.since).or(dropped)
         };
         let is_checked = self.version.has(Change::LossesAwaitPrices) && !self.lacks_reports();
         let Some(own) = since(of).filter(|_| is_checked) else { return };

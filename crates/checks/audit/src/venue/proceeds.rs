@@ -3,18 +3,20 @@
 
 use std::collections::BTreeSet;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
 use super::Venue;
 use crate::Map;
 use crate::wide::{Wide, ZERO};
 
-/// It is not saved or exported, so an audit that starts later knows only a part of each sum.
-#[derive(Default)]
+/// It is not exported, so an audit that starts from an export knows only a part of each sum.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Proceeds {
     known: Map<Key, Wide>,
     is_complete: bool,
     /// The owners whose cash this block has changed.
+    #[borsh(skip)]
     changed: BTreeSet<Key>,
     /// How far the venue's rounding may put its sums from these.
     pub rounding: Wide,
@@ -35,6 +37,14 @@ impl Proceeds {
 }
 
 impl Venue {
+    pub fn proceeds(&self) -> &Proceeds {
+        &self.proceeds
+    }
+
+    pub fn read_proceeds(&mut self, bytes: &mut &[u8]) -> std::io::Result<()> {
+        Proceeds::deserialize(bytes).map(|it| self.proceeds = it)
+    }
+
     /// Must be called once the model has taken a `change` of cash.
     pub(super) fn follow_proceeds(&mut self, account: Key, reason: CashReason, change: Wide) {
         let book = self.book(account);

@@ -35,7 +35,9 @@ impl Venue {
             );
         };
         self.seized_from.insert(id, account);
-        if seizure.reason == SeizureReason::Held {
+        if self.is_further_hold(account, &seizure) {
+            self.hold_further(account, &claim, &seizure, out);
+        } else if seizure.reason == SeizureReason::Held {
             self.hold(self.check_held_seizure(account, &claim, &seizure, out));
         } else {
             let owed = self.seizable_debt(account, &claim, &seizure);

@@ -5,6 +5,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
 use super::Venue;
+use super::account::Book;
+use super::margin::Scene;
 use crate::Map;
 use crate::report::{Findings, require};
 use crate::wide::{Wide, ZERO, wide};
@@ -17,6 +19,8 @@ const THRESHOLD: Wide = Wide(100);
 const LOOK_INTERVAL: Span = Span::seconds(30);
 /// A deficit at this many looks in a row has outlasted `SPACING`.
 const LOOKS_MAX: u32 = 4;
+/// At this many it has also outlasted the waits for an old price and for a mark in doubt, of 80 s each.
+const LOOKS_IN_DOUBT_MAX: u32 = 10;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct WriteDowns {
@@ -91,24 +95,27 @@ impl Venue {
             WrongWriteDown,
             "it came too soon after another, an outage or a sweep"
         );
-        require!(
-            out,
-            !self.gains_await_a_mark(),
-            WrongWriteDown,
-            "it came while a mark was suspect"
-        );
         self.require_all_repaid(out);
         self.write_downs.taking = Some((wide(loss), wide(gains)));
         self.write_downs.looks_in_deficit = 0;
     }
 
-    fn gains_await_a_mark(&self) -> bool {
-        let is_suspect = |market| {
-            matches!(self.doubts.of(Priced::Market { market }), Some(Doubt::Suspect { .. }))
-        };
-        self.doubts.any_mark_is_suspect()
-            && self.version.has(Change::LossesAwaitPrices)
-            && self.accounts.values().any(|book| book.positions().any(|it| is_suspect(it.market)))
+    /// The least and the most that an account may have lost at marks in doubt. From version 5, a
+    /// write-down takes no more than the gain that is left after that.
+    fn unseen_loss(&self, book: &Book) -> (Wide, Wide) {
+        let worse =
+            self.worse_scene(book).filter(|_| self.version.has(Change::WriteDownsTakeOnlyGains));
+        let Some(mut worse) = worse else { return (ZERO, ZERO) };
+        let balance = |scene: &Scene| self.world.under(scene).standing(book).balance();
+        let loss = |scene: &Scene| balance(&self.world.scene) - balance(scene);
+        let most = loss(&worse) + loss(&self.reported_scene(book, AssetId::default()));
+        // A halted market may still be reported, and no event gives that median.
+        for market in book.positions().map(|it| it.market) {
+            if self.doubts.of(Priced::Market { market }) == Some(Doubt::Halted) {
+                *worse.price_mut(Priced::Market { market }) = self.world.scene.mark(market);
+            }
+        }
+        (loss(&worse), most)
     }
 
     /// From version 5, a repayment reaches every account before another begins, or a write-down.
@@ -122,7 +129,8 @@ impl Venue {
         let balance = self.world.now().standing(book).balance();
         let (gain, unknown) = match self.write_downs.spares {
             Some(unknown) => (balance - self.proceeds.of(account), unknown),
-            None if self.write_downs.was_seen || self.knows_proceeds() => (balance, ZERO),
+            None if self.write_downs.was_seen => (balance, ZERO),
+            None if self.knows_proceeds() => (balance, self.proceeds.of(account)),
             None => (balance, balance),
         };
         let error = book.rounding() + self.proceeds.rounding;
@@ -131,9 +139,11 @@ impl Venue {
             None if self.sweep.imported => taken.min(balance),
             None => ZERO,
         };
+        let (least, most) = self.unseen_loss(book);
+        let due_after = |loss: Wide| due.min((gain - loss).max(ZERO));
         require!(
             out,
-            (due - unknown - error..=due + error).contains(&taken),
+            (due_after(most) - unknown - error..=due_after(least) + error).contains(&taken),
             WrongWriteDown,
             "{account} gave ${taken} of a balance of ${balance}, and its share is ${due}"
         );
@@ -189,13 +199,18 @@ impl Venue {
             let is_due = (-fund.value - self.uncharged() - fund.rounding) * THRESHOLD
                 > fund.held + crate::wide::ONE
                 && fund.gains > fund.rounding
-                && !self.may_have_shortfalls()
-                && !self.gains_await_a_mark();
+                && !self.may_have_shortfalls();
+            let looks_max = if self.has_any_doubt() && self.version.has(Change::LossesAwaitPrices) {
+                LOOKS_IN_DOUBT_MAX
+            } else {
+                LOOKS_MAX
+            };
             let looks = &mut self.write_downs.looks_in_deficit;
-            *looks = if is_due { *looks + 1 } else { 0 };
+            let is_missed = is_due && *looks + 1 >= looks_max;
+            *looks = if is_due && !is_missed { *looks + 1 } else { 0 };
             require!(
                 out,
-                *looks != LOOKS_MAX,
+                !is_missed,
                 WrongWriteDown,
                 "a deficit of ${} is not written down",
                 -fund.value

@@ -6,6 +6,7 @@ use wire::*;
 
 use crate::backing::{BRIEF, HOUR, buy_on, halt, is_caught, move_to};
 use crate::saved::resume_after;
+use crate::tape::change;
 use crate::world::*;
 
 /// "long" loses 1,000 to "short", on coins that have this `life`.
@@ -57,14 +58,14 @@ fn one_price_comes_back_without_the_others() {
 
 #[test]
 fn a_write_down_goes_by_a_suspect_mark() {
-    is_caught(Version::V4, Check::WrongWriteDown, "a mark was suspect", |world| {
+    is_caught(Version::V4, Check::WrongWriteDown, "of a balance of", |world| {
         let holder = trader("holder");
         world.lock(&holder, DOLLARS, 500, HOUR);
         world.pass(2);
         world.trade(&trader("short"), &holder, 2);
         fill_the_pool(world);
         world.coin_price = Price::whole(7);
-        move_to(world, 30);
+        move_to(world, 300);
     });
 }
 
@@ -152,6 +153,19 @@ fn an_audit_may_start_while_margin_is_kept_and_a_price_waits() {
         assert_eq!(world.tape.audit_from(&states).violations, []);
         assert_eq!(resume_after(&world.tape, records).violations, []);
     }
+}
+
+#[test]
+fn a_resumed_audit_notices_gains_that_are_understated() {
+    let mut world = World::found(HOUR);
+    world.lock(&trader("short"), DOLLARS, 1_000_000, HOUR);
+    keep_margin(&mut world, DOLLARS, 50);
+    let records = world.tape.records.len();
+    world.coin_price = Price::whole(6);
+    world.pass(5);
+    change!(world.tape, VENUE, Event::WriteDown { gains, .. } => *gains -= Usd::whole(100));
+    let violations = resume_after(&world.tape, records).violations;
+    assert!(format!("{violations:?}").contains("is taken from gains"), "{violations:?}");
 }
 
 #[test]

@@ -168,6 +168,18 @@ pub const FALSE_LOSSES: Mix = Mix {
     opening: |history| history.world.start_replica(),
 };
 
+/// Falls that come to light only after a lapse or an outage.
+pub const LATE_FALLS: Mix = Mix {
+    name: "falls_that_are_reported_late",
+    kinds: steps![
+        fall_after_a_lapse 5, return_suspect 4, flap 2, silence 2, add_cheap_units 2, take_home 3,
+        withdraw 5, jump 2, drift 3, confirm 4, halt 2, link 1, outage 2, renew 1, allowance 1
+    ],
+    themes: &[("", ""), ("", "link halt")],
+    diligence: [0.0, 0.3, 0.6],
+    opening: |history| history.world.start_replica(),
+};
+
 /// Power cuts in which the venue's clocks lose time, among other faults and collapses.
 pub const POWER_CUTS: Mix = Mix {
     name: "clocks_that_go_back",

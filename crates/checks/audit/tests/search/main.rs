@@ -108,6 +108,11 @@ fn nobody_bears_a_loss_that_is_not_real_or_that_a_second_key_took() {
 }
 
 #[test]
+fn falls_that_are_reported_late_stay_within_the_bounds() {
+    search(&history::LATE_FALLS, 12, &["held units kept", "held units returned", "write-downs"]);
+}
+
+#[test]
 fn the_losses_that_version_4_allowed_are_found() {
     for (mix, step, bound) in [
         (&history::LAGS, "jump_at_an_expiry", "early bad debt"),

@@ -12,6 +12,9 @@ use crate::backing::Scene;
 use crate::books::{Books, holding, real};
 use crate::bounds::{CENT, Change};
 
+/// More blocks than it takes to seal a claim, and to hold its units.
+const UNHELD_BLOCKS_MAX: u32 = 10;
+
 #[derive(Default)]
 pub struct TruePrices {
     /// Each asset's price at the last block, and now.
@@ -21,6 +24,8 @@ pub struct TruePrices {
     /// The payouts that return held units, until their own ledgers have made them.
     returning: BTreeSet<PayoutId>,
     sales: BTreeMap<(Key, AssetId), Sale>,
+    /// For how many blocks each owner has had a lapsed claim that a reported fall calls for.
+    unheld_for: BTreeMap<(Key, AssetId), u32>,
 }
 
 /// What an owner has given of an asset while its price was in doubt, and has got for that.
@@ -143,6 +148,7 @@ impl TruePrices {
         }
         self.follow_seizures(change, key)?;
         self.sales_are_fair(change, key)?;
+        self.holds_follow_reports(after, key)?;
         self.costs_the_fund_no_more(after, key)
     }
 
@@ -165,11 +171,14 @@ impl TruePrices {
                     }
                 }
                 Event::HeldSettled { account, seizure, asset, kept, .. }
-                    if account == key && trader.bought[&seizure].reason == SeizureReason::Held =>
+                    if account == key
+                        && trader
+                            .bought
+                            .get(&seizure)
+                            .is_some_and(|it| it.reason == SeizureReason::Held) =>
                 {
-                    // If the first was late, nothing is kept.
-                    let first = trader.bought.get(&SeizureId(seizure.0 - 1));
-                    let (paid, raised) = first.map(|it| (it.amount, it.value)).unwrap_or_default();
+                    let record = change.before.held.iter().find(|it| it.id == seizure);
+                    let (paid, raised) = record.map(|it| (it.paid, it.raised)).unwrap_or_default();
                     trader.bought.entry(seizure).and_modify(|it| it.amount = kept);
                     let taken = books.worth(asset, (paid + kept).max(Amount(1)) - Amount(1))
                         * after_fee(change.before, asset);
@@ -212,6 +221,29 @@ impl TruePrices {
                 || prices.iter().all(|it| cash < units * it - CENT)
             {
                 return Err(format!("unsure sale: {key} got {cash} for {units} at {}", prices[0]));
+            }
+        }
+        Ok(())
+    }
+
+    /// No lapsed claim waits to go home while a reported fall leaves confirmed seizures short of units.
+    fn holds_follow_reports(&mut self, books: &Books, key: Key) -> Verdict {
+        let account = &books.accounts[&key];
+        for &asset in self.now.keys() {
+            let each = reported(books, asset) * after_fee(books, asset);
+            let own = books.held.iter().filter(|it| (it.account, it.asset) == (key, asset));
+            let lacking: f64 =
+                own.map(|it| real(it.raised.0) - real((it.paid + it.amount).wide()) * each).sum();
+            let is_due = each > 0.0
+                && lacking > CENT
+                && books.risk.pause.is_none()
+                && account.positions.is_empty()
+                && account.seizures.is_empty()
+                && account.claims.iter().any(|it| (it.asset, it.stage) == (asset, Stage::Lapsed));
+            let blocks = self.unheld_for.remove(&(key, asset)).unwrap_or_default() + 1;
+            self.unheld_for.extend(is_due.then_some(((key, asset), blocks)));
+            if blocks > UNHELD_BLOCKS_MAX {
+                return Err(format!("unheld units: {key} lacks {lacking} at the reported price"));
             }
         }
         Ok(())

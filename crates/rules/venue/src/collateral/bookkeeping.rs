@@ -50,6 +50,8 @@ pub(crate) enum Entry {
     /// One that has reached its pool does.
     HeldInPool(Box<HeldSeizure>),
     HeldRevised(Box<HeldSeizure>),
+    /// Other records have taken over all of this one.
+    HeldReplaced(SeizureId),
     /// A seizure has reached its pool.
     Confirmed {
         id: SeizureId,
@@ -95,6 +97,7 @@ impl Bookkeeping for Treasury {
                 totals.held.confirm(seizure.id);
             }
             Entry::HeldRevised(seizure) => totals.held.revise(*seizure),
+            Entry::HeldReplaced(id) => totals.held.remove(id),
             Entry::Confirmed { id, ledger, owner, amount, reason } => {
                 totals.pool += amount;
                 totals.held.confirm(id);

@@ -10,6 +10,7 @@ mod claims;
 mod comparison;
 mod debts;
 mod falls;
+mod further_holds;
 mod held;
 pub(crate) mod inbox;
 mod minimums;

@@ -10,8 +10,8 @@ use std::ops::RangeInclusive;
 use ledger::Context;
 use smallvec::SmallVec;
 use wire::{
-    Amount, CashReason, Change, ClaimChange, Event, Height, LedgerId, Message, Priced, Rate,
-    Refusal, Seizure, SeizureId, SeizureReason, Usd,
+    Amount, AssetId, CashReason, Change, ClaimChange, Event, Height, LedgerId, Message, Priced,
+    Rate, Refusal, Seizure, SeizureId, SeizureReason, Usd,
 };
 
 use super::bookkeeping::{Bookkeeping, Entry, Journal};
@@ -45,15 +45,28 @@ pub(crate) struct Plan {
     fallen: Usd,
     /// Whether they pay the whole debt of an account that is in breach.
     ends_a_breach: bool,
+    /// How many records of held units they change. Each is a step of work.
+    pub records_revised: usize,
 }
 
 impl Plan {
     pub fn new(owed: Usd, reason: SeizureReason) -> Self {
-        Self { seizures: SmallVec::new(), reason, owed, fallen: Usd::ZERO, ends_a_breach: false }
+        Self {
+            seizures: SmallVec::new(),
+            reason,
+            owed,
+            fallen: Usd::ZERO,
+            ends_a_breach: false,
+            records_revised: 0,
+        }
     }
 
     pub fn is_complete(&self) -> bool {
         self.owed <= Usd::ZERO
+    }
+
+    fn units_of(&self, asset: AssetId) -> Amount {
+        self.seizures.iter().filter(|(_, it)| it.asset == asset).map(|(_, it)| it.amount).sum()
     }
 }
 
@@ -187,8 +200,7 @@ impl AccountRef<'_> {
         let listed = &self.shared.listings[asset];
         let mut is_fallen = false;
         if let Some(held) = self.units_that_pay_first(listed) {
-            let planned = plan.seizures.iter().filter(|(_, it)| it.asset == asset);
-            match held - held.min(planned.map(|(_, it)| it.amount).sum()) {
+            match held - held.min(plan.units_of(asset)) {
                 Amount::ZERO => is_fallen = true,
                 left => most = most.min(left),
             }
@@ -231,7 +243,10 @@ impl AccountRef<'_> {
     pub(super) fn check_owners_plan(&self, plan: &Plan) -> Result<(), Refusal> {
         let is_unreported = |(place, _): &(Place, Seizure)| {
             let asset = &self.shared.listings[place.asset];
-            !asset.pricing.in_doubt() && self.before_fall(asset).is_some()
+            let exceeds = |vouched| {
+                !self.shared.has(Change::UnsureUnitsPayLast) || plan.units_of(place.asset) > vouched
+            };
+            !asset.pricing.in_doubt() && self.before_fall(asset).is_some_and(exceeds)
         };
         if plan.seizures.iter().any(is_unreported) {
             return Err(Refusal::PricesStale);
@@ -284,6 +299,8 @@ impl Custody<'_> {
     }
 
     fn number(&mut self, plan: &mut Plan) {
+        // The id before a held seizure's stands for the units that paid, so no other may have it.
+        self.treasury.counts.last_seizure += u64::from(plan.reason == SeizureReason::Held);
         for (_, seizure) in &mut plan.seizures {
             self.treasury.counts.last_seizure += 1;
             seizure.id = SeizureId(self.treasury.counts.last_seizure);
@@ -350,7 +367,10 @@ impl Changing<'_> {
             let now = self.shared.now;
             self.account.breaches.note_payment(now);
         }
-        self.await_prices(treasury, &plan.seizures);
+        match (plan.reason, &plan.seizures[..]) {
+            (SeizureReason::Held, &[(_, hold)]) => self.record_further_hold(treasury, hold),
+            (_, seizures) => self.await_prices(treasury, seizures),
+        }
     }
 
     fn issue_seizure(

@@ -54,7 +54,10 @@ impl AccountRef<'_> {
         if !standing.has_lapsed {
             return None;
         }
-        self.last_payers().into_iter().find_map(|it| self.last_seizure_from(standing, it))
+        let mut payers = self.last_payers().into_iter();
+        payers
+            .find_map(|it| self.last_seizure_from(standing, it))
+            .or_else(|| self.plan_further_hold())
     }
 
     /// Whether a claim that is not sealed has yet to make a last seizure.
@@ -271,7 +274,7 @@ impl AccountRef<'_> {
 
     /// What a position would lose if the reporters are right. An old mark may have a successor that
     /// is accepted, and not yet in force.
-    fn reported_loss(&self, NetPosition { market, size }: NetPosition) -> Usd {
+    pub(super) fn reported_loss(&self, NetPosition { market, size }: NetPosition) -> Usd {
         let pricing = &self.shared.listings[market].pricing;
         let loss = |price| value_floor(size, pricing.price) - value_floor(size, price);
         let may_wait =

@@ -248,7 +248,7 @@ impl Venue {
             return;
         }
         if let Some(mut plan) = self.account(id).plan_last_seizure(&standing) {
-            budget.spend(1);
+            budget.spend(1 + plan.records_revised);
             return self.custody().issue_seizures(context, id, &mut plan);
         }
         let Some(need) = self.account(id).need_after_seizing(&standing) else { return };

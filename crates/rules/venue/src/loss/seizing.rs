@@ -88,6 +88,7 @@ impl AccountMut<'_> {
         } else if account.delisted_position().is_some() {
             Decision::Close
         } else if let Some(plan) = debt().or_else(|| account.plan_last_seizure(&standing)) {
+            budget.spend(plan.records_revised);
             Decision::Seize(plan)
         } else {
             account.need_after_seizing(&standing).map_or(Decision::Nothing, |_| Decision::Close)

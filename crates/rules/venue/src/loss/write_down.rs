@@ -4,16 +4,18 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{CashReason, Change, Doubt, Event, Rate, Size, Span, Stamp, Usd};
+use wire::{CashReason, Change, Event, Rate, Size, Span, Stamp, Usd};
 
 use super::fund::Reckoned;
 use crate::Venue;
 use crate::budget::{Budget, VISITS_PER_STEP};
 use crate::math::{mul_div_ceil, mul_div_floor, share_floor};
 use crate::parts::Shared;
-use crate::scopes::Custody;
+use crate::scopes::{AccountRef, Custody};
 use crate::state::account::{AccountId, FUND};
 use crate::state::collections::Sorted;
+use crate::state::listings::MarketState;
+use crate::state::stake::{NetPosition, Position};
 
 /// A loss within this share of the pools is left to the cut on payouts, as it is not worth a pause.
 const TOLERATED: Rate = Rate(10_000);
@@ -21,12 +23,16 @@ const TOLERATED: Rate = Rate(10_000);
 const ROUNDING_ALLOWANCE: Usd = Usd(32);
 /// Write-downs are at least this far apart, so that a slide cannot keep the venue paused.
 const SPACING: Span = Span::seconds(60);
+/// How long one that is due waits for a mark in doubt. A true jump is accepted within that time, and
+/// a longer wait would leave the loss to newcomers.
+const MARK_WAIT: Span = Span::seconds(80);
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct WriteDowns {
     /// What each account has given and not had back, and the sum of that.
     owed: Sorted<AccountId, Usd>,
     total: Usd,
+    /// The next is due `SPACING` after this: when the last began, or later if none was due by then.
     began: Stamp,
     round: Option<Round>,
     repayment: Option<Repayment>,
@@ -102,19 +108,52 @@ fn loss_to_write_down(fund: &Reckoned) -> Option<Usd> {
     Some(-fund.value - fund.uncharged).filter(|loss| *loss > tolerated)
 }
 
+/// What a write-down knows of the prices that decide who has gains.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum GainPrices {
+    /// None is expected to come out of doubt.
+    Settled,
+    /// A mark with open interest is suspect or old, and may stay so.
+    InDoubt,
+    /// A price is about to come into force.
+    Awaited,
+}
+
 impl Venue {
-    /// Whether a price that is about to come into force may change who has gains.
-    pub(crate) fn gains_await_prices(&self) -> bool {
+    pub(crate) fn gain_prices(&self) -> GainPrices {
         let Shared { listings, awaited_prices, old_prices, .. } = &self.shared;
-        let suspect = listings
-            .markets
-            .iter()
-            .filter(|it| matches!(it.pricing.doubt(), Some(Doubt::Suspect { .. })));
-        let mut at_stake = suspect.map(|it| self.books[it.terms.id].open_interest);
-        self.shared.has(Change::LossesAwaitPrices)
-            && (awaited_prices.any()
-                || old_prices.any_waiting(listings)
-                || at_stake.any(|it| it > Size::ZERO))
+        let is_in_doubt = |it: &MarketState| {
+            it.pricing.in_doubt()
+                && it.takes_reports()
+                && self.books[it.terms.id].open_interest > Size::ZERO
+        };
+        if !self.shared.has(Change::LossesAwaitPrices) {
+            GainPrices::Settled
+        } else if awaited_prices.any() || old_prices.any_waiting(listings) {
+            GainPrices::Awaited
+        } else if listings.markets.iter().any(is_in_doubt) {
+            GainPrices::InDoubt
+        } else {
+            GainPrices::Settled
+        }
+    }
+}
+
+impl AccountRef<'_> {
+    /// What it may have lost at the marks in doubt. Each is taken as reported, or else at its worse value.
+    fn unseen_loss(&self) -> Usd {
+        let loss = |position: Position| {
+            let Position { market, size, .. } = position;
+            let listed = &self.shared.listings[market];
+            match listed.pricing.is_reported_in_halt(self.shared.now, &self.shared.terms) {
+                true => self.reported_loss(NetPosition { market, size }),
+                false => position.exposure(listed).at_risk,
+            }
+        };
+        match self.shared.has(Change::WriteDownsTakeOnlyGains) {
+            true => self.account.positions().iter().map(loss).sum(),
+            false => Usd::ZERO,
+        }
     }
 }
 
@@ -123,18 +162,26 @@ impl Custody<'_> {
     pub(crate) fn write_down(
         &mut self,
         context: &mut Context,
-        awaits_prices: bool,
+        prices: GainPrices,
         budget: &mut Budget,
     ) {
         let fund = &self.reckon();
         if context.held || self.shared.current_move.is_unfinished {
             return;
         }
+        let awaits_prices = prices == GainPrices::Awaited;
+        let is_due = loss_to_write_down(fund).is_some() && !awaits_prices && self.may_write_down();
+        if !is_due && self.shared.has(Change::LossesAwaitPrices) {
+            let began = &mut self.treasury.write_downs.began;
+            *began = Stamp(self.shared.now.0.saturating_sub(SPACING.0)).max(*began);
+        }
+        let wait = match prices {
+            GainPrices::InDoubt => MARK_WAIT,
+            _ => Span(0),
+        };
         if self.shared.pause.is_none()
-            && loss_to_write_down(fund).is_some()
-            && !awaits_prices
-            && self.may_write_down()
-            && self.shared.now.since(self.treasury.write_downs.began) >= SPACING
+            && is_due
+            && self.shared.now.since(self.treasury.write_downs.began.after(wait)) >= SPACING
         {
             self.traders.queues.proceeds.are_taken = false;
             let write_downs = &mut self.treasury.write_downs;
@@ -190,7 +237,8 @@ impl Custody<'_> {
             match round.loss {
                 None => round.gains += gain,
                 Some(loss) if gain > Usd::ZERO => {
-                    let part = gain.min(Usd(mul_div_ceil(gain.0, loss.0, round.gains.0)));
+                    let sure = (gain - self.account(id).unseen_loss()).max(Usd::ZERO);
+                    let part = sure.min(Usd(mul_div_ceil(gain.0, loss.0, round.gains.0)));
                     self.change_written_down(context, id, part, CashReason::WriteDown);
                     budget.spend(1);
                 }

@@ -9,7 +9,7 @@ const SUSPECT_FACTOR: u64 = 2;
 /// A step beyond this factor is more likely a wrong unit than a crash, and needs the operators.
 const ABSURD_FACTOR: u64 = 10;
 /// How long suspect reports must go on before they are believed.
-const HOLD: Span = Span::seconds(60);
+pub(super) const HOLD: Span = Span::seconds(60);
 const MINUTE: Span = Span::seconds(60);
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]

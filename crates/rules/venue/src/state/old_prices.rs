@@ -3,17 +3,33 @@
 //! After an outage, a change of reporters or a silence of theirs, prices may return one at a time. The
 //! first would then show one leg of a hedge with its whole loss, and the other without its gain. So it
 //! stays old until the others are back. The wait is bounded, since a feed may have died meanwhile.
+//! A price that returns suspect keeps its old value, so it is not back until it is accepted.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{Doubt, Priced, Span, Stamp};
 
 use super::collections::Sorted;
+use super::guard::HOLD;
 use super::listings::Listings;
+use super::pricing::Pricing;
+
+/// The longest that a live feed takes to have a jump accepted: a report, the hold, and another report.
+fn time_to_accept_a_jump(age_max: Span) -> Span {
+    Span(HOLD.0 + 2 * age_max.0)
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct TurnedOld {
+    at: Stamp,
+    /// If so, its jump is no part of the move that the silence hid.
+    was_suspect: bool,
+    has_returned: bool,
+}
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct OldPrices {
-    /// When each turned old.
-    since: Sorted<Priced, Stamp>,
+    /// Those that are old, or have returned suspect.
+    since: Sorted<Priced, TurnedOld>,
     /// For how long one of them has had a new price that is not in force.
     waited: Span,
 }
@@ -25,20 +41,35 @@ impl OldPrices {
         let markets = markets.map(|it| Priced::Market { market: it.terms.id });
         let assets = listings.assets.iter().map(|it| Priced::Asset { asset: it.terms.id });
         for of in markets.chain(assets).filter(|of| listings.pricing(*of).known_price().is_some()) {
-            self.since.entry(of).or_insert(now);
+            let turned_old = self.turned_old(of, listings.pricing(of), now);
+            self.since.insert(of, turned_old);
         }
+    }
+
+    /// One that has returned suspect turns old anew, unless others are still waiting for it.
+    fn turned_old(&self, of: Priced, pricing: &Pricing, now: Stamp) -> TurnedOld {
+        let known = self.since.get(&of).filter(|it| !it.has_returned || self.waited > Span(0));
+        let new = TurnedOld { at: now, was_suspect: pricing.is_suspect(), has_returned: false };
+        known.copied().unwrap_or(new)
     }
 
     pub fn any(&self) -> bool {
         !self.since.is_empty()
     }
 
-    /// Keeps just the prices that are old, once their doubts are up to date.
-    pub fn follow(&mut self, listings: &Listings, now: Stamp) {
-        let old = listings
-            .priced()
-            .filter(|(_, it)| it.doubt() == Some(Doubt::Old) && it.known_price().is_some());
-        self.since = old.map(|(of, _)| (of, self.since.get(&of).copied().unwrap_or(now))).collect();
+    /// Keeps just the prices that are not back, once their doubts are up to date.
+    pub fn follow(&mut self, listings: &Listings, now: Stamp, age_max: Span) {
+        let has_time = self.waited < time_to_accept_a_jump(age_max);
+        let away =
+            listings.priced().filter_map(|(of, it)| match it.known_price().and(it.doubt())? {
+                Doubt::Old => Some((of, self.turned_old(of, it, now))),
+                Doubt::Suspect { .. } => {
+                    let known = self.since.get(&of).filter(|it| has_time && !it.was_suspect)?;
+                    Some((of, TurnedOld { has_returned: true, ..*known }))
+                }
+                Doubt::Halted => None,
+            });
+        self.since = away.collect();
     }
 
     pub fn contains(&self, of: Priced) -> bool {
@@ -56,23 +87,36 @@ impl OldPrices {
     }
 
     /// Whether their new prices stay out of force. Prices turned old together if they did so within
-    /// `age_max`, and a feed that is alive reports within that time too.
-    pub fn must_wait(&self, listings: &Listings, now: Stamp, age_max: Span) -> bool {
+    /// `age_max`, and a feed that is alive reports within that time too. A suspect price is
+    /// waited for only if it `is_held` by someone.
+    pub fn must_wait(
+        &self,
+        listings: &Listings,
+        now: Stamp,
+        age_max: Span,
+        is_held: impl Fn(Priced) -> bool,
+    ) -> bool {
         let (Some(first), Some(last)) =
             (self.waiting(listings).min(), self.waiting(listings).max())
         else {
             return false;
         };
-        let is_awaited = |(of, since): (&Priced, &Stamp)| {
-            first.since(*since).max(since.since(last)) <= age_max
-                && !listings.pricing(*of).was_heard_within(age_max, now)
+        let is_awaited = |(of, since): (&Priced, &TurnedOld)| {
+            let pricing = listings.pricing(*of);
+            let has_jumped = pricing.is_suspect() && !since.was_suspect && !pricing.is_behind();
+            let wait = match pricing.was_heard_within(age_max, now) {
+                false => age_max,
+                true if has_jumped && is_held(*of) => time_to_accept_a_jump(age_max),
+                true => Span(0),
+            };
+            first.since(since.at).max(since.at.since(last)) <= age_max && self.waited < wait
         };
-        self.waited < age_max && self.since.iter().any(is_awaited)
+        self.since.iter().any(is_awaited)
     }
 
     /// When each of those turned old that has a new price.
     fn waiting(&self, listings: &Listings) -> impl Iterator<Item = Stamp> {
         let waiting = self.since.iter().filter(|(of, _)| listings.pricing(**of).is_behind());
-        waiting.map(|(_, since)| *since)
+        waiting.map(|(_, since)| since.at)
     }
 }

@@ -9,6 +9,7 @@ use super::collections::Sorted;
 pub(crate) struct Provisional {
     by_id: Sorted<SeizureId, HeldSeizure>,
     by_owner: Sorted<(Key, AssetId), Sale>,
+    ids: Sorted<(Key, AssetId, SeizureId)>,
 }
 
 /// The units that an owner has given, held ones included, and the cash that it has for them so far.
@@ -16,6 +17,7 @@ pub(crate) struct Provisional {
 pub(crate) struct Sale {
     pub units: Amount,
     pub raised: Usd,
+    pub records: u64,
 }
 
 impl Provisional {
@@ -33,6 +35,13 @@ impl Provisional {
         own.map(|((_, asset), sale)| (*asset, *sale))
     }
 
+    /// An owner's records in one asset, oldest first.
+    pub fn records(&self, owner: Key, asset: AssetId) -> impl Iterator<Item = HeldSeizure> {
+        let own =
+            self.ids.range((owner, asset, SeizureId(0))..=(owner, asset, SeizureId(u64::MAX)));
+        own.filter_map(|((.., id), _)| self.get(*id))
+    }
+
     /// It replaces any with the same id.
     pub fn insert(&mut self, it: HeldSeizure) {
         self.remove(it.id);
@@ -40,13 +49,20 @@ impl Provisional {
         let sale = self.by_owner.entry((it.account, it.asset)).or_default();
         sale.units += it.paid + it.amount;
         sale.raised += it.raised;
+        sale.records += 1;
+        self.ids.add((it.account, it.asset, it.id));
     }
 
     pub fn remove(&mut self, id: SeizureId) {
         let Some(it) = self.by_id.remove(&id) else { return };
         let key = (it.account, it.asset);
-        let Sale { units, raised } = self.by_owner.remove(&key).unwrap_or_default();
-        let left = Sale { units: units - it.paid - it.amount, raised: raised - it.raised };
+        self.ids.remove(&(it.account, it.asset, id));
+        let Sale { units, raised, records } = self.by_owner.remove(&key).unwrap_or_default();
+        let left = Sale {
+            units: units - it.paid - it.amount,
+            raised: raised - it.raised,
+            records: records - 1,
+        };
         if left.units > Amount::ZERO {
             self.by_owner.insert(key, left);
         }

@@ -321,6 +321,23 @@ fn liquidation_waits_as_a_stop_does_while_the_clocks_disagree() {
 }
 
 #[test]
+fn a_stop_that_waited_for_the_clocks_fires_before_its_owner_is_liquidated() {
+    let mut scene = Scene::disputed_breach(0);
+    let mut cured = Scene::disputed_breach(0);
+    cured.move_mark([94]);
+    for scene in [&mut scene, &mut cured] {
+        scene.leads[2] = Some(0);
+        scene.relay();
+        assert_eq!(scene.anns_size(), Size::ZERO);
+    }
+    let worth = |scene: &Scene| {
+        let Account { margin, claims, .. } = scene.world.account(ANN);
+        margin.balance.0 + claims.iter().map(|it| it.amount.wide()).sum::<i128>()
+    };
+    assert_eq!(worth(&scene), worth(&cured));
+}
+
+#[test]
 fn liquidation_fills_no_order_whose_switch_ran_out_in_a_disputed_outage() {
     for (missed, fills) in [(0, true), (3 * HOUR, false)] {
         let mut scene = Scene::disputed_breach(missed);

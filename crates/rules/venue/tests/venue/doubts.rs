@@ -337,6 +337,22 @@ fn a_collapsed_claim_pays_no_margin_that_a_healthy_lapsed_claim_can() {
 }
 
 #[test]
+fn one_that_lapses_just_before_the_healthy_claim_pays_only_provisionally() {
+    let mut desk = usual();
+    desk.lock('A', ETH, "5");
+    desk.lock_for('A', USD, "3000", minutes(50));
+    let collapsed = desk.lock_for('A', ETH, "5", minutes(50));
+    collapse_eth(&mut desk);
+    let mut desk = desk.with_long(USD, "7000", "800", minutes(50));
+    desk.pass(minutes(56));
+    assert_eq!((desk.position('A'), seized_from(&desk, collapsed)), (n("800"), n("5")));
+    desk.price(ETH, "100.000001");
+    let dollars = seized(&desk).into_iter().filter(|it| it.0 != collapsed).map(|it| it.1.wide());
+    assert_eq!((desk.margin('A').cash.0 - dollars.sum::<i128>()) / MICRO, 487);
+    assert!(desk.margin('A').cash > n("7000") && desk.risk().fund_value >= n("0"));
+}
+
+#[test]
 fn a_collapsed_claim_that_was_never_used_is_not_bought_at_its_old_price() {
     let mut desk = usual().with_long(ETH, "10", "800", DAY);
     collapse_eth(&mut desk);

@@ -208,7 +208,6 @@ fn a_write_down_waits_for_a_suspect_mark() {
 }
 
 #[test]
-#[should_panic = "the loser was written down"]
 fn a_write_down_charges_no_loser_in_a_market_whose_feed_is_dead() {
     let mut desk = with_yesterdays_winner();
     desk.marks.clear();
@@ -217,6 +216,44 @@ fn a_write_down_charges_no_loser_in_a_market_whose_feed_is_dead() {
     desk.marks = vec![n("95"); 2];
     desk.tick();
     assert_eq!(is_written_down(&desk), [false, true], "the loser was written down");
+}
+
+#[test]
+fn nor_however_long_that_mark_is_dead_halted_or_far_off() {
+    let doubts: [fn(&mut Desk); 4] = [
+        |desk| desk.marks.clear(),
+        |desk| desk.marks[BTC.index()] = n("9"),
+        |desk| {
+            desk.set_status(BTC, MarketStatus::Halted);
+            desk.marks[BTC.index()] = n("95");
+        },
+        |desk| {
+            desk.set_status(BTC, MarketStatus::Halted);
+            desk.marks.clear();
+        },
+    ];
+    for doubt in doubts {
+        let mut desk = with_yesterdays_winner();
+        desk.prices[FERRO.index()] = n("1");
+        doubt(&mut desk);
+        desk.wait(Span::seconds(12));
+        desk.report_price(FERRO, "0.7");
+        desk.wait(minutes(10));
+        desk.marks = vec![n("95"); 2];
+        desk.set_status(BTC, MarketStatus::Open);
+        desk.wait(minutes(1));
+        assert_eq!(is_written_down(&desk), [false, true]);
+    }
+}
+
+#[test]
+fn a_halt_spares_no_winner_whom_the_reporters_bear_out() {
+    let mut desk = with_yesterdays_winner();
+    desk.prices[FERRO.index()] = n("1");
+    desk.set_status(BTC, MarketStatus::Halted);
+    desk.report_marks(&["109"]);
+    desk.report_price(FERRO, "0.7");
+    assert_eq!((is_written_down(&desk), desk.risk().fund_value.0 / MICRO), ([true, false], 0));
 }
 
 /// A crowd has been written down alike, and the fund has just begun to repay half of that.

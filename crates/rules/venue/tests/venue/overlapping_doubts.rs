@@ -3,6 +3,7 @@
 use wire::*;
 
 use crate::desk::*;
+use crate::held::returned;
 use crate::usual::*;
 
 /// `A` has paid 10,000 provisionally, on a dark link, from a lien that may have expired since. Its dollars give 24,500 of credit.
@@ -71,36 +72,119 @@ fn a_suspect_mark_that_nobody_holds_delays_no_write_down() {
 }
 
 #[test]
-#[should_panic = "the deficit is left for newcomers"]
 fn a_suspect_mark_that_could_change_little_delays_no_write_down() {
     let given = written_down_beside_a_wrong_mark(true);
     assert!(given > n("70000"), "the deficit is left for newcomers");
 }
 
-#[test]
-#[should_panic = "the units went home"]
-fn a_fall_that_is_reported_after_a_provisional_seizure_holds_units() {
+/// `A` has paid 4,000 from `units` of ETH, whose feed was dead as they lapsed.
+fn after_a_provisional_seizure(units: &str) -> Desk {
     let mut desk = usual();
     desk.fund_pool(USD, "400000");
-    desk.lock_for('A', ETH, "50", minutes(46));
+    desk.lock_for('A', ETH, units, minutes(46));
     desk.lose('A', 4_000);
     desk.dead_feeds = true;
     desk.pass(minutes(17));
     desk.dead_feeds = false;
-    desk.report_price(ETH, "100");
-    desk.pass(minutes(31));
-    desk.price(ETH, "100.000001");
-    desk.pass(Span::seconds(10));
-    assert!(desk.risk().fund_value >= n("400000"), "the units went home");
+    desk
 }
 
 #[test]
-#[should_panic = "a leg was closed"]
-fn a_price_that_returns_suspect_closes_no_leg_of_a_hedge() {
+fn a_fall_that_is_reported_after_a_provisional_seizure_holds_units() {
+    for reports in [&["100"][..], &["800", "150", "100"]] {
+        let mut held = after_a_provisional_seizure("50");
+        for price in reports {
+            held.report_price(ETH, price);
+            held.pass(Span::seconds(2));
+            held.venue = reload(&held.venue);
+        }
+        held.pass(minutes(31));
+        for (price, kept) in [("100.000001", "41.025"), ("500", "8.205"), ("2000", "2.051")] {
+            let mut desk = held.clone();
+            desk.price(ETH, price);
+            desk.pass(Span::seconds(10));
+            assert!(desk.risk().fund_value >= n("400000"), "the units went home");
+            let taken = seized(&desk).iter().map(|it| it.1).sum::<Amount>() - returned(&desk);
+            assert_eq!(Amount(taken.0 / 1_000 * 1_000), n(kept));
+            assert!(desk.margin('A').balance.0.abs() < MICRO / 100);
+        }
+    }
+}
+
+#[test]
+fn a_slide_takes_a_further_seizure_only_for_each_halving() {
+    let mut desk = after_a_provisional_seizure("5000");
+    for price in (10..=150).rev() {
+        desk.report_price(ETH, &price.to_string());
+        desk.confirm('A', true);
+    }
+    assert_eq!(seized(&desk).len(), 6);
+}
+
+#[test]
+fn further_units_pay_if_they_land_and_leave_the_debt_if_they_are_late() {
+    for (executed, balance) in [(true, 0), (false, -3_499)] {
+        let mut desk = after_a_provisional_seizure("50");
+        desk.report_price(ETH, "799.9");
+        desk.confirm('A', true);
+        desk.report_price(ETH, "100");
+        desk.price(ETH, "100.000001");
+        desk.wait(minutes(31));
+        desk.confirm('A', executed);
+        desk.tick();
+        assert_eq!(desk.margin('A').balance.0 / MICRO, balance);
+    }
+}
+
+/// `A` is long `BTC` and short `SOL`, which return from an outage at 55 and `sol`.
+fn hedge_after_an_outage(sol: &str) -> Desk {
     let mut desk = usual().with_long(USD, "3300", "100", DAY);
     desk.cross_in(SOL, 'B', 'A', "100");
-    desk.marks = vec![n("55"), n("48")];
+    desk.marks = vec![n("55"), n(sol)];
     desk.block_after(minutes(1), vec![]);
     desk.wait(Span::seconds(15));
-    assert_eq!(desk.account('A').positions.len(), 2, "a leg was closed");
+    desk.venue = reload(&desk.venue);
+    desk
+}
+
+#[test]
+fn a_price_that_returns_suspect_closes_no_leg_of_a_hedge() {
+    for second_outage in [PACE, Span::seconds(5)] {
+        let mut desk = hedge_after_an_outage("48");
+        desk.block_after(second_outage, vec![]);
+        desk.wait(Span::seconds(62));
+        assert_eq!(desk.account('A').positions.len(), 2, "a leg was closed");
+        assert_eq!((desk.btc(), desk.margin('A').balance), ((n("55"), None), n("700")));
+    }
+}
+
+#[test]
+fn a_wrong_unit_holds_the_others_up_once_and_for_80_seconds_at_most() {
+    let mut desk = hedge_after_an_outage("1");
+    let mut halted = desk.clone();
+    halted.set_status(SOL, MarketStatus::Halted);
+    halted.tick();
+    assert_eq!(halted.btc(), (n("55"), None));
+    desk.wait(Span::seconds(64));
+    assert_eq!(desk.btc(), (n("100"), Some(Doubt::Old)));
+    desk.wait(Span::seconds(1));
+    assert_eq!(desk.btc(), (n("55"), None));
+    desk.marks[BTC.index()] = n("56");
+    desk.block_after(minutes(1), vec![]);
+    assert_eq!(desk.btc(), (n("56"), None));
+}
+
+#[test]
+fn no_price_waits_for_a_jump_that_nobody_holds_or_that_came_before_the_outage() {
+    for is_held in [false, true] {
+        let mut desk = usual().with_long(USD, "3300", "100", DAY);
+        if is_held {
+            desk.cross_in(SOL, 'B', 'A', "1");
+            desk.marks[SOL.index()] = n("48");
+            desk.block_after(minutes(1), vec![]);
+        }
+        desk.marks = vec![n("99"), n("48")];
+        desk.block_after(Span::seconds(3), vec![]);
+        assert_eq!(desk.btc(), (n("99"), None));
+    }
 }

@@ -59,6 +59,21 @@ fn a_last_seizure_takes_no_unreported_units_for_a_debt_that_sound_ones_cover() {
 }
 
 #[test]
+fn a_release_may_rest_on_the_vouched_units_that_its_seizure_leaves() {
+    for (wanted, outcome) in
+        [(Some("1"), "ok"), (Some("7"), "prices_stale"), (None, "prices_stale")]
+    {
+        let mut desk = usual().with_long(ETH, "10", "1000", DAY);
+        // At 94, the debt leaves 6.9 ETH. At 90 it leaves 4.9, and margin needs 5.6.
+        desk.mark(if wanted == Some("7") { "90" } else { "94" });
+        desk.dead_feeds = true;
+        desk.wait(Span::seconds(3));
+        let lien = desk.lock('A', ETH, "500");
+        assert_eq!(code(desk.release('A', lien, wanted)), outcome);
+    }
+}
+
+#[test]
 fn unreported_units_still_cure_a_breach_that_the_others_cannot() {
     let mut desk = usual().with_long(USD, "10300", "1000", DAY);
     desk.dead_feeds = true;

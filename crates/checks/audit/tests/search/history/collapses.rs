@@ -162,6 +162,31 @@ impl History {
         }
     }
 
+    /// A debtor's lien lapses on a dead feed or a first fall, and lower reports follow.
+    pub(super) fn fall_after_a_lapse(&mut self) {
+        let (asset, dollars) = (self.pick(&ASSETS[1..]), self.pick(&[20_000.0, 2e6]));
+        let debtor = self.on_a_short_lien(asset, dollars);
+        self.lose(debtor);
+        self.world.pass_promptly(10);
+        let feed = self.feed_of(asset);
+        let old = self.world.feeds[feed].1;
+        self.scale(feed, 9);
+        self.world.feeds[feed].2 = self.rng.random();
+        self.world.pass_promptly(10);
+        self.world.feeds[feed].2 = false;
+        for percent in [100, 90, 30] {
+            self.scale(feed, percent);
+            self.world.homes[1].hears &= self.rng.random_bool(0.85);
+            let paces = self.pick(&[1, 3]);
+            self.world.pass_promptly(paces);
+        }
+        let paces = self.pick(&[0, 20]);
+        self.world.pass_promptly(paces);
+        self.world.homes[1].hears = true;
+        self.world.feeds[feed].1 =
+            self.pick(&[old, Price(old.0 / 5 + 1), self.world.feeds[feed].1]);
+    }
+
     /// The reporters say far too little of an asset for a while, and then correct it.
     pub(super) fn misreport(&mut self) {
         let (long, feeds) = (self.both_sides(), self.world.feeds.clone());

@@ -10,7 +10,7 @@ const LIFE_SHORT: Span = Span::seconds(190);
 
 impl History {
     /// A new trader whose only lien is short.
-    fn on_a_short_lien(&mut self, asset: AssetId, dollars: f64) -> usize {
+    pub(super) fn on_a_short_lien(&mut self, asset: AssetId, dollars: f64) -> usize {
         self.begin_afresh();
         let trader = self.newcomer(0.0, STABLE);
         self.lock(trader, asset, dollars, LIFE_SHORT);
@@ -52,6 +52,21 @@ impl History {
             self.world.feeds.iter_mut().for_each(|feed| feed.2 &= self.rng.random_bool(chance));
             self.world.pass_promptly(1);
         }
+    }
+
+    /// Prices fall while the venue is down, and some by enough to return suspect.
+    pub(super) fn return_suspect(&mut self) {
+        self.begin_afresh();
+        self.hedge();
+        self.world.pass_without_venue(7);
+        for feed in
+            (0..self.world.feeds.len()).filter(|it| *it != self.feed_of(STABLE)).collect::<Vec<_>>()
+        {
+            let percent = self.pick(&[55, 55, 48, 48, 5]);
+            self.scale(feed, percent);
+        }
+        let paces = self.pick(&[2, 18]);
+        self.world.pass(paces);
     }
 
     /// A long rests on units that it added after a fall, and their price is slow to follow an outage.
