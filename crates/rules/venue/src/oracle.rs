@@ -22,6 +22,7 @@ impl Shared {
         self.awaited_prices.age(passed);
         self.old_prices.age(&self.listings, passed);
         if was_down {
+            self.old_prices.skip_outage(elapsed);
             self.forget_prices();
         }
     }
@@ -102,14 +103,19 @@ impl Venue {
     fn move_prices(&mut self, context: &mut Context) {
         let (mut markets, mut assets, mut moves) = (vec![], vec![], Moves::default());
         let Shared { now, terms, listings, old_prices, .. } = &self.shared;
-        let is_held = |of| match of {
+        let could_save = |of| match of {
             Priced::Market { market } => self.books[market].open_interest > Size::ZERO,
-            Priced::Asset { asset } => self.treasury[asset].claimed > Amount::ZERO,
+            Priced::Asset { asset } => {
+                self.treasury[asset].claimed > Amount::ZERO
+                    && listings[asset].pricing.has_suspect_rise()
+            }
         };
-        let must_wait = old_prices.must_wait(listings, *now, terms.price_age_max, is_held);
+        let must_wait = old_prices.must_wait(listings, *now, terms.price_age_max, could_save);
         let waits = |of| must_wait && self.shared.old_prices.contains(of);
         for market in &mut self.shared.listings.markets {
-            if market.takes_reports() && waits(Priced::Market { market: market.terms.id }) {
+            if market.status != MarketStatus::Delisted
+                && waits(Priced::Market { market: market.terms.id })
+            {
                 continue;
             }
             let Some(old) = market.pricing.advance() else { continue };

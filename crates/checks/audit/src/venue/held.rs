@@ -18,6 +18,8 @@ use crate::wide::{ONE, Wide, ZERO, wide};
 
 /// Work per block is bounded, but held units must not wait for this many blocks that settle none.
 const IDLE_BLOCKS_MAX: u64 = 10;
+/// With more unconfirmed seizures than this, the venue may deduct provisional cash twice.
+const MATCHED_MAX: usize = 64;
 
 #[derive(Default)]
 pub struct HeldSeizures {
@@ -49,6 +51,11 @@ impl HeldSeizures {
 
     fn remove(&mut self, id: SeizureId) -> Option<HeldSeizure> {
         self.by_id.remove(&id).inspect(|it| self.count(it, -1))
+    }
+
+    fn includes(&self, id: SeizureId) -> bool {
+        let next = self.by_id.get(&SeizureId(id.0.saturating_add(1)));
+        self.by_id.contains_key(&id) || next.is_some_and(|it| it.amount > Amount::ZERO)
     }
 
     pub fn pooled(&self, asset: AssetId) -> Wide {
@@ -109,7 +116,13 @@ impl Venue {
     pub(super) fn provisional_loss(&self, account: Key, lean: Lean) -> Wide {
         let loss = |(asset, (units, raised)): (_, (Wide, Wide))| {
             let units = Amount(units.0.try_into().unwrap_or(u64::MAX));
-            let unreliable = self.unreliable_cash_in(self.book(account), |it| it == asset, lean);
+            let book = self.book(account);
+            let is_matched = |it: &Seizure| {
+                it.asset == asset
+                    && self.held.includes(it.id)
+                    && (lean == Lean::Surely || book.seizures.len() <= MATCHED_MAX)
+            };
+            let unreliable = self.unreliable_cash_in(book, is_matched, lean);
             let lacking = (raised - self.world.fetches(asset, units)).max(ZERO);
             if raised > unreliable { lacking.share(raised - unreliable, raised) } else { ZERO }
         };

@@ -24,6 +24,17 @@ struct OldPrice {
 
 impl Venue {
     pub(super) fn note_doubt_for_old_prices(&mut self, of: Priced, doubt: Option<Doubt>) {
+        if doubt == Some(Doubt::Halted) {
+            // A price that was waiting still comes into force, and no other does.
+            let none = OldPrice { since: None, reported: None, medians: None };
+            let old = self.old_prices.0.remove(&of).map(|it| OldPrice {
+                since: None,
+                reported: it.reported.or(Some(self.now.stamp)),
+                ..it
+            });
+            let old = if self.doubts.of(of) == Some(Doubt::Old) { old } else { Some(none) };
+            return self.old_prices.0.extend(old.map(|it| (of, it)));
+        }
         self.old_prices.0.remove(&of);
         let price = match of {
             Priced::Market { market } => self.world.scene.mark(market),
@@ -49,7 +60,10 @@ impl Venue {
 
     /// Ends a block.
     pub(super) fn note_reports_of_old_prices(&mut self) {
-        for (&of, old) in &mut self.old_prices.0 {
+        let all = self.old_prices.0.iter_mut();
+        for (&of, old) in
+            all.filter(|it| self.doubts.of(*it.0) == Some(Doubt::Old) || it.1.reported.is_some())
+        {
             if self.reports.is_fresh(of, &self.world.terms) {
                 old.reported.get_or_insert(self.now.stamp);
             }
@@ -64,7 +78,7 @@ impl Venue {
     pub(super) fn may_have_waited(&self, of: Priced, price: Price) -> bool {
         let was_median =
             |it: &OldPrice| it.medians.is_some_and(|it| (it.0..=it.1).contains(&price));
-        self.doubts.of(of) == Some(Doubt::Old)
+        matches!(self.doubts.of(of), Some(Doubt::Old | Doubt::Halted))
             && self.old_prices.0.get(&of).is_none_or(was_median)
             && self.version.has(Change::LossesAwaitPrices)
     }

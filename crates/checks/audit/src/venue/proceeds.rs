@@ -49,11 +49,13 @@ impl Venue {
     pub(super) fn follow_proceeds(&mut self, account: Key, reason: CashReason, change: Wide) {
         let book = self.book(account);
         let is_last = |id| self.unconfirmed(id).is_some_and(|it| it.reason == SeizureReason::Lapse);
+        let surplus = || self.world.now().standing(book).balance().min(change).max(ZERO);
         let added = match reason {
-            _ if !self.version.has(Change::WriteDownsTakeOnlyGains) => return,
-            CashReason::Seizure { seizure } if is_last(seizure) => {
-                self.world.now().standing(book).balance().min(change).max(ZERO)
+            _ if account == Key::FUND || !self.version.has(Change::WriteDownsTakeOnlyGains) => {
+                return;
             }
+            CashReason::Seizure { seizure } if is_last(seizure) => surplus(),
+            CashReason::Restated { .. } if change > ZERO => surplus(),
             CashReason::LateSeizure { .. }
             | CashReason::Payout { .. }
             | CashReason::PayoutCut { .. }

@@ -133,7 +133,7 @@ impl Venue {
     pub(super) fn unreliable_cash_in(
         &self,
         book: &Book,
-        assets: impl Fn(AssetId) -> bool,
+        among: impl Fn(&Seizure) -> bool,
         lean: Lean,
     ) -> Wide {
         // It counts while the lapse of another lien that may have expired is being served.
@@ -148,7 +148,7 @@ impl Venue {
                     && !self.is_excused(lien, expiry, lean.opposite())
                     && (lean == Lean::Maybe || has_no_turn(lien.ledger))
         };
-        let seizures = book.seizures.iter().filter(|it| self.seals_claims() && assets(it.0.asset));
+        let seizures = book.seizures.iter().filter(|it| self.seals_claims() && among(&it.0));
         seizures.filter(is_unreliable).map(|(it, _)| wide(it.value)).sum()
     }
 

@@ -603,18 +603,17 @@ impl Bounds {
             .map(|it| (real(it.raised.0) - books.fetch(it.asset, it.paid + it.amount)).max(0.0));
         let is_large = -surplus - uncharged.sum::<f64>() > books.pooled() / 100.0 + rounding;
         let wrote_down = change.has(|it| matches!(it, Event::WriteDown { .. }));
-        let is_suspect =
-            books.listings.markets.iter().any(|it| matches!(it.doubt, Some(Doubt::Suspect { .. })));
-        if is_paused
-            || is_suspect
-            || wrote_down
-            || !self.graces.is_empty()
-            || !(has_gains && is_large)
-        {
+        // An old price may wait 80 s for another, and a write-down as long again for a mark in doubt.
+        let may_wait = [change.before, books]
+            .iter()
+            .flat_map(|it| &it.listings.markets)
+            .any(|it| matches!(it.doubt, Some(Doubt::Suspect { .. } | Doubt::Old)));
+        let wait = Span::seconds(if may_wait { 160 } else { 0 });
+        if is_paused || wrote_down || !self.graces.is_empty() || !(has_gains && is_large) {
             self.sound_at = self.now;
         }
         let age = self.now.since(self.sound_at);
-        require!(self, age.0 <= MINUTE.0 + PACE.0, "old deficit: {surplus} for {age}");
+        require!(self, age.0 <= MINUTE.0 + wait.0 + PACE.0, "old deficit: {surplus} for {age}");
     }
 
     /// An order trades no more than was asked, and a stop that has fired is not lost.

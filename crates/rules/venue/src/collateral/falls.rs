@@ -45,6 +45,22 @@ impl Shared {
         pricing.accepted_low() < pricing.price && self.has(Change::UnreportedUnitsCoverNothing)
     }
 
+    /// The lowest and the highest price that a last seizure allows for.
+    pub(crate) fn expected_range(&self, pricing: &Pricing) -> [Price; 2] {
+        match pricing.is_missing() && self.has(Change::LossesAwaitPrices) {
+            true => pricing.expected_range(self.now, &self.terms),
+            false => [pricing.reported_low(), pricing.reported()],
+        }
+    }
+
+    pub(crate) fn expected_low(&self, pricing: &Pricing) -> Price {
+        self.expected_range(pricing)[0]
+    }
+
+    pub(super) fn expects_a_fall(&self, asset: &AssetState) -> bool {
+        self.expected_low(&asset.pricing) < asset.pricing.price
+    }
+
     /// The price that added units have toward solvency. There is none unless it is being reported.
     pub(crate) fn price_of_added_units(&self, asset: &AssetState) -> Option<Price> {
         let pricing = &asset.pricing;

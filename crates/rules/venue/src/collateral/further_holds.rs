@@ -25,11 +25,14 @@ impl AccountRef<'_> {
     fn further_hold(&self, holding: &Holding, sale: Sale) -> Option<Plan> {
         let listed = self.asset(holding);
         // A late result could not be taken back out of records that have been shared.
-        if !listed.has_fallen() || holding.tallies().iter().any(|it| it.seized > Amount::ZERO) {
+        if !self.shared.expects_a_fall(listed)
+            || holding.tallies().iter().any(|it| it.seized > Amount::ZERO)
+        {
             return None;
         }
         let rounding = listed.fetch(Amount(sale.records)) + Usd(sale.records.into());
-        let (reported, fee) = (listed.pricing.reported_low(), listed.terms.conversion_fee);
+        let (reported, fee) =
+            (self.shared.expected_low(&listed.pricing), listed.terms.conversion_fee);
         let needed = amount_ceil((sale.raised - rounding).max(Usd::ZERO), reported, fee);
         let unexpired = self.shared.links.seen(listed.terms.ledger).plus(1);
         if needed <= sale.units || holding.sealed_below() <= unexpired {

@@ -25,7 +25,13 @@ use crate::state::claim_rows::Amendment;
 use crate::state::claims::Place;
 use crate::state::held::Owed;
 use crate::state::holding::Holding;
+use crate::state::links::Phase;
 use crate::state::provisional::{Provisional, Sale};
+use crate::state::seal::Seal;
+
+/// Valuing an account reads at most this many unconfirmed seizures of an asset. Provisional cash
+/// from any others may be deducted twice until they are confirmed.
+const MATCHED_MAX: usize = 64;
 
 impl AccountRef<'_> {
     /// Revises a seizure at `place` that would raise `value` at the old price, toward `owed`. Returns
@@ -37,7 +43,8 @@ impl AccountRef<'_> {
         let (asset, claimed) = (&self.shared.listings[place.asset], self.claims.amount(&place));
         let holding = self.account.holding(place.asset);
         let all = holding.map_or(claimed, |it| it.live() + it.lapsed());
-        let (reported, fee) = (asset.pricing.reported_low(), asset.terms.conversion_fee);
+        let (reported, fee) =
+            (self.shared.expected_low(&asset.pricing), asset.terms.conversion_fee);
         let share = Usd(mul_div_ceil(owed.0, claimed.wide(), all.wide()));
         let most = share.max(worth_floor(claimed, reported, fee));
         if value >= most {
@@ -71,7 +78,30 @@ impl AccountRef<'_> {
         sale: Sale,
         deducted: impl Fn(&Holding) -> Usd,
     ) -> Usd {
-        (sale.raised - self.account.holding(asset).map_or(Usd::ZERO, deducted)).max(Usd::ZERO)
+        let holding = self.account.holding(asset).filter(|it| deducted(it) > Usd::ZERO);
+        let deducted = holding.map_or(Usd::ZERO, |it| deducted(&self.with_only_provisional(it)));
+        (sale.raised - deducted).max(Usd::ZERO)
+    }
+
+    /// A copy of `holding` whose unconfirmed cash is only what is provisional.
+    fn with_only_provisional(&self, holding: &Holding) -> Holding {
+        let (mut copy, mut tallies, mut seal) =
+            (holding.clone(), holding.tallies(), Seal::default());
+        tallies.iter_mut().for_each(|it| it.seized_value = Usd::ZERO);
+        seal.below = holding.sealed_below();
+        let seizures = self.claims.seizures_of(self.id, holding.asset, ..).take(MATCHED_MAX);
+        for (place, it) in seizures.filter(|it| self.claims.rare().provisional.includes(it.1.id)) {
+            let phase = self.shared.links.phase(place.expiry, holding.staged_at);
+            tallies[phase as usize].seized_value += it.value;
+            if self.was_sealed_for(place, &it) {
+                seal.add(place.expiry, &it, phase == Phase::Overdue);
+            }
+        }
+        copy.set_tallies(tallies);
+        if let Some(own) = copy.seal_mut() {
+            *own = seal;
+        }
+        copy
     }
 }
 

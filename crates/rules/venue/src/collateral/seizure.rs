@@ -161,7 +161,7 @@ impl AccountRef<'_> {
             false => Height(u64::MAX),
             true if !self.shared.may_seize_without(priced) => return None,
             // Operators have until the last seizure to confirm a fall.
-            true if asset.has_fallen() => return None,
+            true if self.shared.expects_a_fall(asset) => return None,
             // A lapsed claim cannot wait for a better price.
             true => Height(unlapsed.0 - 1),
         };
@@ -222,7 +222,7 @@ impl AccountRef<'_> {
         let mut amount = amount_ceil(owed, listed.pricing.price, conversion_fee).min(most);
         let mut value = worth_floor(amount, listed.pricing.price, conversion_fee);
         let mut in_all = amount;
-        if listed.has_fallen() && value > Usd::ZERO {
+        if self.shared.expects_a_fall(listed) && value > Usd::ZERO {
             (value, in_all) = self.seizure_during_fall(place, value, owed);
             amount = amount_ceil(value, listed.pricing.price, conversion_fee);
             value = worth_floor(amount, listed.pricing.price, conversion_fee);

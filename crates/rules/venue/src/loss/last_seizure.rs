@@ -9,6 +9,7 @@ use wire::{Amount, Change, Doubt, Height, Price, Priced, SeizureReason, Usd};
 
 use crate::collateral::seizure::Plan;
 use crate::math::{value_floor, worth_floor};
+use crate::parts::Shared;
 use crate::scopes::AccountRef;
 use crate::standing::Standing;
 use crate::state::claims::Place;
@@ -19,7 +20,7 @@ use crate::state::pricing::Pricing;
 use crate::state::stake::NetPosition;
 
 /// How a claim that gives credit is valued.
-type Valuation = fn(&Pricing) -> Price;
+type Valuation = fn(&Shared, &Pricing) -> Price;
 
 /// A claim that may make a last seizure.
 #[derive(Clone, Copy)]
@@ -96,7 +97,7 @@ impl AccountRef<'_> {
         let Payer { holding, place, claimed } = payer;
         let in_doubt = self.is_in_doubt(holding);
         // Turning a sure claim into cash risks nothing, so the others count their least.
-        let value: Valuation = if in_doubt { Pricing::reported_low } else { Pricing::low };
+        let value: Valuation = if in_doubt { Shared::expected_low } else { |_, it| it.low() };
         let lack = match in_doubt {
             false => self.lack(standing, value),
             true => self.left_for_claims_in_doubt(standing, place, value),
@@ -155,8 +156,7 @@ impl AccountRef<'_> {
         let provisional = sales.map(|(asset, sale)| {
             let listed = &self.shared.listings[asset];
             let sure = if listed.pricing.in_doubt() { Usd::ZERO } else { listed.fetch(sale.units) };
-            (sale.raised - sure - self.account.holding(asset).map_or(Usd::ZERO, maybe_late))
-                .max(Usd::ZERO)
+            (self.raised_beyond(asset, sale, maybe_late) - sure).max(Usd::ZERO)
         });
         self.account.holdings.iter().map(maybe_late).chain(provisional).sum()
     }
@@ -254,7 +254,7 @@ impl AccountRef<'_> {
     fn live_credit(&self, holding: &Holding, seized: Amount, value: Valuation) -> Usd {
         let asset = self.asset(holding);
         let held = self.held_before_fall(asset, holding.live() + seized);
-        worth_floor(held - held.min(seized), value(&asset.pricing), asset.haircut())
+        worth_floor(held - held.min(seized), value(self.shared, &asset.pricing), asset.haircut())
     }
 
     /// The credit that goes from behind the positions if `units` are seized at `place`.
@@ -272,15 +272,12 @@ impl AccountRef<'_> {
         asset.credit(counted) - asset.credit(left) + live(Amount::ZERO) - live(units)
     }
 
-    /// What a position would lose if the reporters are right. An old mark may have a successor that
-    /// is accepted, and not yet in force.
+    /// What a position would lose if the reporters are right.
     pub(super) fn reported_loss(&self, NetPosition { market, size }: NetPosition) -> Usd {
         let pricing = &self.shared.listings[market].pricing;
         let loss = |price| value_floor(size, pricing.price) - value_floor(size, price);
-        let may_wait =
-            pricing.doubt() == Some(Doubt::Old) && self.shared.has(Change::LossesAwaitPrices);
-        let accepted = if may_wait { pricing.accepted() } else { pricing.price };
-        loss(pricing.reported()).max(loss(accepted)).max(Usd::ZERO)
+        let [low, high] = self.shared.expected_range(pricing);
+        loss(low).max(loss(high)).max(Usd::ZERO)
     }
 }
 

@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{CashReason, Change, Seizure, SeizureReason, Usd};
 
 use crate::scopes::{AccountMut, Custody};
-use crate::state::account::AccountId;
+use crate::state::account::{AccountId, FUND};
 use crate::state::collections::Sorted;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -58,8 +58,13 @@ impl Custody<'_> {
 impl AccountMut<'_> {
     /// Must be called once the account has the seizure's cash.
     pub(crate) fn count_proceeds(&mut self, seizure: &Seizure) {
-        if seizure.reason == SeizureReason::Lapse
-            && let surplus = seizure.value.min(self.read().last_standing().balance)
+        if seizure.reason == SeizureReason::Lapse {
+            self.add_proceeds(seizure.value);
+        }
+    }
+
+    fn add_proceeds(&mut self, raised: Usd) {
+        if let surplus = raised.min(self.read().last_standing().balance)
             && surplus > Usd::ZERO
             && self.shared.has(Change::WriteDownsTakeOnlyGains)
         {
@@ -67,7 +72,8 @@ impl AccountMut<'_> {
         }
     }
 
-    /// Cash that is withdrawn or taken back comes out of proceeds first.
+    /// Cash that is withdrawn or taken back comes out of proceeds first. A seizure that is repriced
+    /// upward adds to them.
     pub(crate) fn spend_proceeds(&mut self, change: Usd, reason: CashReason) {
         use CashReason::{LateSeizure, Payout, PayoutCut, Restated, Transfer};
         let leaves = matches!(
@@ -81,6 +87,9 @@ impl AccountMut<'_> {
         if leaves && change < Usd::ZERO {
             self.note(move |queues, id| queues.proceeds.add(id, change));
         } else {
+            if matches!(reason, Restated { .. }) && self.id != FUND {
+                self.add_proceeds(change);
+            }
             self.note(|queues, id| queues.proceeds.note_cash_change(id));
         }
     }

@@ -28,7 +28,7 @@ struct TurnedOld {
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct OldPrices {
-    /// Those that are old, or have returned suspect.
+    /// Those that are old, have returned suspect, or were halted while they waited.
     since: Sorted<Priced, TurnedOld>,
     /// For how long one of them has had a new price that is not in force.
     waited: Span,
@@ -67,7 +67,7 @@ impl OldPrices {
                     let known = self.since.get(&of).filter(|it| has_time && !it.was_suspect)?;
                     Some((of, TurnedOld { has_returned: true, ..*known }))
                 }
-                Doubt::Halted => None,
+                Doubt::Halted => Some((of, *self.since.get(&of).filter(|_| it.is_behind())?)),
             });
         self.since = away.collect();
     }
@@ -86,15 +86,22 @@ impl OldPrices {
         self.waited.0 = if self.any_waiting(listings) { self.waited.0 + passed.0 } else { 0 };
     }
 
+    /// No price can turn old while the venue is down, so that time sets none apart from another.
+    pub fn skip_outage(&mut self, length: Span) {
+        // Those that it drops count as old from the moment after the last block.
+        let later = |it: &TurnedOld| TurnedOld { at: it.at.after(Span(length.0 - 1)), ..*it };
+        self.since = self.since.iter().map(|(of, it)| (*of, later(it))).collect();
+    }
+
     /// Whether their new prices stay out of force. Prices turned old together if they did so within
     /// `age_max`, and a feed that is alive reports within that time too. A suspect price is
-    /// waited for only if it `is_held` by someone.
+    /// waited for only if it `could_save` someone.
     pub fn must_wait(
         &self,
         listings: &Listings,
         now: Stamp,
         age_max: Span,
-        is_held: impl Fn(Priced) -> bool,
+        could_save: impl Fn(Priced) -> bool,
     ) -> bool {
         let (Some(first), Some(last)) =
             (self.waiting(listings).min(), self.waiting(listings).max())
@@ -106,7 +113,7 @@ impl OldPrices {
             let has_jumped = pricing.is_suspect() && !since.was_suspect && !pricing.is_behind();
             let wait = match pricing.was_heard_within(age_max, now) {
                 false => age_max,
-                true if has_jumped && is_held(*of) => time_to_accept_a_jump(age_max),
+                true if has_jumped && could_save(*of) => time_to_accept_a_jump(age_max),
                 true => Span(0),
             };
             first.since(since.at).max(since.at.since(last)) <= age_max && self.waited < wait

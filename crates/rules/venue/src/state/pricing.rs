@@ -130,6 +130,29 @@ impl Pricing {
         self.guard.suspect().is_some()
     }
 
+    pub fn has_suspect_rise(&self) -> bool {
+        self.guard.suspect() > Some(self.price)
+    }
+
+    /// The lowest and the highest that the reporters have given reason to expect. A missing price may
+    /// have a successor that waits, or reports that differ and still put the median on one side of it.
+    pub fn expected_range(&self, now: Stamp, terms: &VenueTerms) -> [Price; 2] {
+        let [mut low, mut high] = [self.reported_low(), self.price.max(self.reported())];
+        if self.is_missing() {
+            let mut prices = Vec::from_iter(self.recent_reports(now, terms));
+            prices.sort_unstable();
+            let (nth, accepted) = (terms.reporters.len() / 2, self.guard.accepted);
+            low = low.min(accepted).min(*prices.get(nth).unwrap_or(&low));
+            high = high.max(accepted).max(*prices.iter().nth_back(nth).unwrap_or(&high));
+        }
+        [low, high]
+    }
+
+    fn recent_reports(&self, now: Stamp, terms: &VenueTerms) -> impl Iterator<Item = Price> {
+        let is_recent = move |it: &&Report| now.since(it.stamp) <= terms.price_age_max;
+        self.reports.iter().filter(is_recent).map(|it| it.price)
+    }
+
     /// Whether the accepted price has yet to come into force.
     pub fn is_behind(&self) -> bool {
         self.price != self.guard.accepted
@@ -147,7 +170,7 @@ impl Pricing {
 
     /// Whether its market is halted, and a majority still reports it.
     pub fn is_reported_in_halt(&self, now: Stamp, terms: &VenueTerms) -> bool {
-        let recent = self.reports.iter().filter(|it| now.since(it.stamp) <= terms.price_age_max);
+        let recent = self.recent_reports(now, terms);
         self.doubt == Some(Doubt::Halted) && recent.count() > terms.reporters.len() / 2
     }
 

@@ -25,6 +25,12 @@ impl Provisional {
         self.by_id.get(&id).copied()
     }
 
+    /// Whether a seizure has a record, or shares that of the held units which follow it.
+    pub fn includes(&self, id: SeizureId) -> bool {
+        let next = self.get(SeizureId(id.0 + 1)).filter(|it| it.amount > Amount::ZERO);
+        self.get(id).or(next).is_some()
+    }
+
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.by_id.is_empty()

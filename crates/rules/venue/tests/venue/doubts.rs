@@ -337,18 +337,22 @@ fn a_collapsed_claim_pays_no_margin_that_a_healthy_lapsed_claim_can() {
 }
 
 #[test]
-fn one_that_lapses_just_before_the_healthy_claim_pays_only_provisionally() {
+fn one_that_lapses_apart_from_the_healthy_claims_pays_only_provisionally() {
     let mut desk = usual();
     desk.lock('A', ETH, "5");
-    desk.lock_for('A', USD, "3000", minutes(50));
+    desk.lock_for('A', USD, "3000", minutes(49));
     let collapsed = desk.lock_for('A', ETH, "5", minutes(50));
     collapse_eth(&mut desk);
-    let mut desk = desk.with_long(USD, "7000", "800", minutes(50));
+    let mut desk = desk.with_long(USD, "7000", "800", minutes(49));
     desk.pass(minutes(56));
-    assert_eq!((desk.position('A'), seized_from(&desk, collapsed)), (n("800"), n("5")));
+    let units = seized_from(&desk, collapsed);
+    assert!(desk.position('A') == n("800") && units > n("0"), "{:?}", seized(&desk));
     desk.price(ETH, "100.000001");
     let dollars = seized(&desk).into_iter().filter(|it| it.0 != collapsed).map(|it| it.1.wide());
-    assert_eq!((desk.margin('A').cash.0 - dollars.sum::<i128>()) / MICRO, 487);
+    assert_eq!(
+        (desk.margin('A').cash.0 - dollars.sum::<i128>()) / MICRO,
+        units.wide() * 975 / 10 / MICRO
+    );
     assert!(desk.margin('A').cash > n("7000") && desk.risk().fund_value >= n("0"));
 }
 

@@ -123,6 +123,31 @@ fn the_first_price_to_return_closes_no_leg_of_a_hedge() {
 }
 
 #[test]
+fn nor_if_one_turned_old_just_before_an_outage() {
+    let mut desk = usual().with_long(USD, "2100", "100", DAY);
+    desk.cross_in(SOL, 'B', 'A', "100");
+    desk.dead_feeds = true;
+    desk.wait(Span::seconds(12));
+    desk.marks.fill(n("72"));
+    let mut desk = desk.with_half_the_prices(SILENCES[0]);
+    desk.report_the_rest();
+    assert_eq!((desk.btc(), desk.account('A').positions.len()), ((n("72"), None), 2));
+}
+
+#[test]
+fn nor_if_its_market_is_halted_while_it_waits() {
+    let mut desk = usual().with_long(USD, "2100", "100", DAY);
+    desk.cross_in(SOL, 'B', 'A', "100");
+    desk.marks.fill(n("72"));
+    let mut desk = desk.with_half_the_prices(SILENCES[0]);
+    desk.set_status(BTC, MarketStatus::Halted);
+    desk.tick();
+    desk.report_the_rest();
+    desk.wait(Span::seconds(10));
+    assert_eq!((desk.btc().0, desk.account('A').positions.len()), (n("72"), 2));
+}
+
+#[test]
 fn nor_a_short_that_hedges_its_own_collateral() {
     for silence in SILENCES {
         let mut desk = usual();

@@ -51,6 +51,54 @@ fn a_last_seizure_pays_for_a_mark_that_waits_for_another() {
     assert_eq!(desk.margin('B').balance, n("25000"));
 }
 
+#[test]
+fn it_holds_units_for_a_fall_that_waits_too() {
+    let mut desk = usual().with_long(FERRO, "150000", "1000", minutes(46));
+    desk.wait(minutes(15));
+    desk.reporting = false;
+    desk.wait(Span::seconds(54));
+    (desk.reporting, desk.dead_feeds, desk.prices[FERRO.index()]) = (true, true, n("0.55"));
+    desk.report_marks(&["65"]);
+    desk.pass(Span::seconds(30));
+    assert_eq!(desk.margin('B').balance, n("35000"));
+}
+
+#[test]
+fn it_pays_for_the_least_fall_that_a_majority_of_differing_reporters_shows() {
+    for (prices, kept) in [(["75", "75", "76"], "34000"), (["75", "75", "100"], "10000")] {
+        let mut desk = usual().with_long(USD, "40000", "1000", minutes(46));
+        desk.wait(minutes(15));
+        desk.marks.clear();
+        let report = |price| {
+            let markets = vec![MarketPrice { market: BTC, price: n(price) }];
+            Action::Report { markets, assets: vec![] }
+        };
+        for _ in 0..40 {
+            let reporters = desk.deployment.venue.reporters.iter().copied();
+            desk.block_after(Span::seconds(2), reporters.zip(prices.map(report)).collect());
+        }
+        assert_eq!(desk.margin('A').cash, n(kept));
+    }
+}
+
+#[test]
+fn an_ordinary_seizure_that_is_overdue_hides_no_provisional_cash() {
+    let mut desk = usual();
+    desk.lock_for('A', ETH, "3.2", minutes(46));
+    let mut desk = desk.with_long(ETH, "3.2", "1000", minutes(80));
+    desk.place('B', limit(Side::Buy, "1000", "97")).unwrap();
+    desk.set_status(BTC, MarketStatus::Halted);
+    desk.set_link(ETH, false);
+    desk.wait(minutes(47));
+    desk.dead_feeds = true;
+    desk.wait(minutes(4));
+    assert_eq!(desk.account('A').seizures.len(), 2);
+    desk.set_status(BTC, MarketStatus::Open);
+    desk.wait(Span::seconds(2));
+    assert!(desk.position('A') < n("1000"));
+    assert!(desk.margin('B').balance <= n("250"), "a second key was paid with unsure cash");
+}
+
 /// What a winner has given two minutes after the pool's FERRO fell, while `SOL` is quoted in the wrong unit.
 fn written_down_beside_a_wrong_mark(is_held: bool) -> Usd {
     let mut desk = usual();
@@ -91,7 +139,7 @@ fn after_a_provisional_seizure(units: &str) -> Desk {
 
 #[test]
 fn a_fall_that_is_reported_after_a_provisional_seizure_holds_units() {
-    for reports in [&["100"][..], &["800", "150", "100"]] {
+    for reports in [&["100"][..], &["190", "150", "100"]] {
         let mut held = after_a_provisional_seizure("50");
         for price in reports {
             held.report_price(ETH, price);

@@ -59,6 +59,7 @@ impl Shadow {
             self.follow_falls(event, desk.now, listings.terms.price_age_max);
             self.apply(event);
         }
+        self.follow_further_holds(desk);
         let mut bad_debt = Usd::ZERO;
         let mut fund_balance = Usd::ZERO;
         for (key, rebuilt) in &mut self.accounts {
@@ -104,6 +105,22 @@ impl Shadow {
             assert_eq!(desk.risk().fund_value, fund_balance + held - self.booked - bad_debt);
         }
         listings.markets.iter().for_each(|listed| self.check_book(desk, listed.market.id));
+    }
+
+    /// A hold that follows no seizure shares out what earlier ones paid. The audit checks those shares.
+    fn follow_further_holds(&mut self, desk: &Desk) {
+        let is_further = |it: &Event| {
+            matches!(it, Event::Seizure { seizure, .. }
+                if self.for_owners.get(&seizure.id).is_some_and(|it| it.1.is_none()))
+        };
+        if desk.events.iter().any(is_further)
+            && let Ok(View::HeldSeizures(records)) = desk.query(Query::HeldSeizures { after: None })
+        {
+            for HeldSeizure { id, paid: amount, raised: value, .. } in records {
+                let entry = self.for_owners.entry(id);
+                entry.and_modify(|it| it.1 = Some(Seizure { amount, value, ..it.0 }));
+            }
+        }
     }
 
     fn of(&mut self, key: Key) -> &mut Rebuilt {

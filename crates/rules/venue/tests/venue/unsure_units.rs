@@ -148,6 +148,19 @@ fn their_owner_gets_their_worth_if_the_report_was_wrong_or_the_price_has_risen()
 }
 
 #[test]
+fn what_they_fetch_more_at_a_higher_price_is_no_gain_to_write_down() {
+    let (mut desk, _) = after_a_lapse_in_doubt("11000", "100", None);
+    accept(&mut desk, "3000");
+    desk.join(&[('E', USD, "5000000"), ('D', FERRO, "5000000")]);
+    desk.set_status(BTC, MarketStatus::Open);
+    desk.tick();
+    hand_over(&mut desk, 'D', 'E', 1_950_000);
+    settle_up(&mut desk, 'D');
+    desk.price(FERRO, "0.6");
+    assert_eq!(['A', 'E'].map(|it| desk.account(it).written_down > n("0")), [false, true]);
+}
+
+#[test]
 fn their_cash_frees_nothing_until_the_price_is_accepted() {
     for reported in [Some("20.000001"), None] {
         let (mut desk, dollars) = after_a_lapse_in_doubt("5000", "94", reported);
