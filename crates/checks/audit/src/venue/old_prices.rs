@@ -14,7 +14,8 @@ use crate::report::{Findings, require};
 pub struct OldPrices(BTreeMap<Priced, OldPrice>);
 
 struct OldPrice {
-    since: Stamp,
+    /// Unknown if it was suspect, as it may have turned old before that too.
+    since: Option<Stamp>,
     /// The earliest that the venue may have had a new price for it.
     reported: Option<Stamp>,
     /// The lowest and the highest median that it has had since.
@@ -23,12 +24,28 @@ struct OldPrice {
 
 impl Venue {
     pub(super) fn note_doubt_for_old_prices(&mut self, of: Priced, doubt: Option<Doubt>) {
+        if doubt == Some(Doubt::Halted) {
+            // A price that was waiting still comes into force, and no other does.
+            let none = OldPrice { since: None, reported: None, medians: None };
+            let old = self.old_prices.0.remove(&of).map(|it| OldPrice {
+                since: None,
+                reported: it.reported.or(Some(self.now.stamp)),
+                ..it
+            });
+            let old = if self.doubts.of(of) == Some(Doubt::Old) { old } else { Some(none) };
+            return self.old_prices.0.extend(old.map(|it| (of, it)));
+        }
         self.old_prices.0.remove(&of);
         let price = match of {
             Priced::Market { market } => self.world.scene.mark(market),
             Priced::Asset { asset } => self.world.scene.price(asset),
         };
+        let was_suspect = matches!(self.doubts.of(of), Some(Doubt::Suspect { .. }));
+        // A jump that has just been accepted may be waiting for another.
+        let may_be_accepted =
+            was_suspect && (self.lacks_reports() || self.reports.is_fresh(of, &self.world.terms));
         if doubt == Some(Doubt::Old)
+            && !may_be_accepted
             && price > Price::ZERO
             && self.version.has(Change::LossesAwaitPrices)
         {
@@ -36,13 +53,17 @@ impl Venue {
             let (since, is_paused) = (self.now.stamp, self.sweep.pause.is_some());
             let medians = is_paused.then_some((Price::ZERO, Price::MAX));
             let reported = is_paused.then_some(since);
+            let since = (!was_suspect).then_some(since);
             self.old_prices.0.insert(of, OldPrice { since, reported, medians });
         }
     }
 
     /// Ends a block.
     pub(super) fn note_reports_of_old_prices(&mut self) {
-        for (&of, old) in &mut self.old_prices.0 {
+        let all = self.old_prices.0.iter_mut();
+        for (&of, old) in
+            all.filter(|it| self.doubts.of(*it.0) == Some(Doubt::Old) || it.1.reported.is_some())
+        {
             if self.reports.is_fresh(of, &self.world.terms) {
                 old.reported.get_or_insert(self.now.stamp);
             }
@@ -57,7 +78,7 @@ impl Venue {
     pub(super) fn may_have_waited(&self, of: Priced, price: Price) -> bool {
         let was_median =
             |it: &OldPrice| it.medians.is_some_and(|it| (it.0..=it.1).contains(&price));
-        self.doubts.of(of) == Some(Doubt::Old)
+        matches!(self.doubts.of(of), Some(Doubt::Old | Doubt::Halted))
             && self.old_prices.0.get(&of).is_none_or(was_median)
             && self.version.has(Change::LossesAwaitPrices)
     }
@@ -79,7 +100,7 @@ impl Venue {
         let since = |of| {
             let dropped =
                 (is_dropped(of) && self.doubts.final_price(of).is_none()).then_some(self.now.stamp);
-            all.get(&of).map(|it| it.since).or(dropped)
+            all.get(&of).and_then(|it| it.since).or(dropped)
         };
         let is_checked = self.version.has(Change::LossesAwaitPrices) && !self.lacks_reports();
         let Some(own) = since(of).filter(|_| is_checked) else { return };
