@@ -11,14 +11,13 @@ from conftest import ROOT
 from stand_in import BOB, FILE, ID, KEY
 from tidewater import Client, FalseAnswer, clocks
 from tidewater.encoding import outcome_bytes
+from tidewater.outcomes import Outcomes
+from tidewater.proofs import reads
+from tidewater.transport import Transport
 
 VECTORS = json.loads((ROOT / "docs/proof-vectors.json").read_text())
-PROOFS = [(it["verdict"], it["proof"]) for it in VECTORS["proofs"]]
-TRUE = [proof for verdict, proof in PROOFS if verdict == "new"]
-
-
-def checkpoint(proof):
-    return proof["certificate"]["checkpoint"]
+PROOF = next(it["proof"] for it in VECTORS["proofs"] if it["verdict"] == "new")
+NOW = PROOF["certificate"]["checkpoint"]["stamp"]
 
 
 @pytest.fixture(autouse=True)
@@ -28,55 +27,61 @@ def slow_clock(monkeypatch):
 
 
 @pytest.fixture
-def transfer(gateway, file):
+def transfer(gateway, file, monkeypatch):
     keys = json.dumps(VECTORS["ledgers"][1]["link_keys"])
     file.write_text(FILE.replace('name = "saltmarsh"', f"link_keys = {keys}"))
 
-    def transfer(proof, beyond=0, handovers=TRUE, deployment=file):
-        chain = [it["certificate"] for it in handovers if checkpoint(it)["next_keys"]]
+    def transfer():
         gateway.answers |= {
-            "/v1/ledgers/1/clock": {"now": checkpoint(proof)["stamp"] + beyond},
-            "/v1/lanes/1/0/0/proofs": {"proofs": [proof]},
-            "/v1/ledgers/1/links/0/handovers": {"value": chain},
+            "/v1/ledgers/1/clock": {"now": NOW},
+            "/v1/lanes/1/0/0/proofs": {"proofs": [PROOF]},
+            f"/v1/ledgers/1/state?from=0&owner={reads.NOBODY}": (200, {}, b""),
         }
-        with Client(gateway.url, KEY, deployment=deployment, deadline="60s") as client:
+        with Client(gateway.url, KEY, deployment=file, deadline="60s") as client:
             client.transfer("SALT", BOB, 7)
 
+    monkeypatch.setattr(reads, "_now", int)
     return transfer
 
 
-def test_a_clock_that_a_checkpoint_proves_is_believed_across_a_change_of_keys(gateway, transfer):
-    assert {checkpoint(it)["epoch"] for it in TRUE} == {0, 1}
-    for proof in TRUE:
-        transfer(proof)
-    assert len(gateway.commands) == len(TRUE)
-
-
-def test_a_forged_or_old_checkpoint_proves_no_clock(gateway, transfer):
-    moved = json.loads(json.dumps(TRUE[0]))
-    checkpoint(moved)["stamp"] += 1
-    false = [(proof,) for verdict, proof in PROOFS if verdict == "no_quorum"]
-    for arguments in [*false, (moved,), (PROOFS[0][1],), (TRUE[0], 6_000_000), (TRUE[-1], 0, [])]:
-        with pytest.raises(FalseAnswer, match="no checkpoint proves it"):
-            transfer(*arguments)
+def test_a_checkpoint_proves_no_clock_since_its_keys_may_be_retired(gateway, transfer):
+    with pytest.raises(FalseAnswer, match="no signature proves it"):
+        transfer()
     assert gateway.commands == []
 
 
-def test_a_true_lead_is_believed_once_every_link_has_been_repaired(gateway, transfer, file):
-    """No handover leads to a repair's keys, so it takes a replica's own signature."""
+def test_a_certified_state_proves_a_clock_only_up_to_its_stamp(cluster, monkeypatch):
+    key, _ = cluster.trader(free=7)
+    monkeypatch.setattr(Outcomes, "can_check", lambda *_: False)
+    monkeypatch.setattr(clocks, "ANSWER_SECONDS", 60)
+    file = cluster.folder / "deployment.toml"
+    options = {"deployment": file, "proof_age_max": "2m", "clock_skew_max": "2m"}
+    cluster.client(key, **options).transfer("SALT", BOB, 1)
+    reader = cluster.client(key, **options)
+    honest = Transport.json
+
+    async def an_hour_ahead(self, path, *more, **named):
+        answer = await honest(self, path, *more, **named)
+        return {"now": answer["now"] + 3_600 * 10**6} if path.endswith("/clock") else answer
+
+    monkeypatch.setattr(Transport, "json", an_hour_ahead)
+    with pytest.raises(FalseAnswer, match="no signature proves it"):
+        reader.transfer("SALT", BOB, 1)
+
+
+def test_a_true_lead_is_believed_on_a_replicas_signature(gateway, transfer, file):
     replica, stranger = SigningKey(bytes([1] * 32)), SigningKey(bytes([2] * 32))
     listed = f'replica = [{{ identity = "{bytes(replica.verify_key).hex()}" }}], link_keys'
     file.write_text(file.read_text().replace("link_keys", listed))
-    now = checkpoint(TRUE[-1])["stamp"]
 
     def transfer_on_the_word_of(key, signed_stamp, said_stamp):
         nothing = {"signer": "0" * 64, "request": "0" * 32, "deadline": 0, "digest": "0" * 64}
         signature = key.sign(outcome_bytes(ID, 1, nothing, signed_stamp, "null")).signature
         said = {"stamp": said_stamp, "receipt": "null", "replica": bytes(key.verify_key).hex()}
         gateway.answers["/v1/ledgers/1/outcome"] = {**said, "signature": signature.hex()}
-        transfer(TRUE[-1], handovers=[])
+        transfer()
 
-    old = now - 60_000_000
+    now, old = NOW, NOW - 60_000_000
     for false in [(stranger, now, now), (replica, old, now), (replica, old, old)]:
         with pytest.raises(FalseAnswer):
             transfer_on_the_word_of(*false)

@@ -97,6 +97,54 @@ def test_later_keys_outdate_a_statement_and_a_read_that_was_under_way(monkeypatc
             asyncio.run(read)
 
 
+def test_a_statement_from_before_a_change_of_keys_is_asked_for_again(monkeypatch) -> None:
+    reader, answers = replaying(6, 1, monkeypatch), [6, 0]
+
+    async def confirm(_, earliest: int) -> int:
+        return earliest
+
+    async def get(_: str) -> bytes:
+        return bytes.fromhex(VECTORS["statements"][answers.pop()]["bytes"])
+
+    monkeypatch.setattr(reader, "_ask_witnesses", confirm)
+    monkeypatch.setattr(reader, "_get", get)
+    asyncio.run(reader._confirm_keys(venue_of(6)))
+    assert asyncio.run(reader.backing(False, None)).verdict == "backed"
+    assert answers == []
+
+
+def test_only_a_repair_after_a_restore_may_use_an_epoch_again(monkeypatch) -> None:
+    reader, lost, new = replaying(6, 1, monkeypatch), venue_of(6), venue_of(6)
+
+    async def confirm(_, earliest: int) -> int:
+        return earliest
+
+    def read(state, restored: int, deadline: int) -> None:
+        state.restored, state.lineage.repair[-1].deadline = restored, deadline
+        asyncio.run(reader._confirm_keys(state))
+
+    monkeypatch.setattr(reader, "_ask_witnesses", confirm)
+    before, after = lost.time - 1, lost.time + 1
+    new.keys = [tuple(reversed(keys)) for keys in lost.keys]
+    read(lost, before, before)
+    for dates in [(before, after), (after, before)]:
+        with pytest.raises(FalseAnswer, match="later keys"):
+            read(new, *dates)
+    read(new, after, after)
+    with pytest.raises(FalseAnswer, match="later keys"):
+        read(lost, after, after)
+
+
+def test_a_dark_ledger_may_have_keys_from_before_another_links_repair() -> None:
+    check = Check(Reader(bytes.fromhex(VECTORS["statements"][6]["bytes"])), DEPLOYMENT)
+    witness = check.latest[3 - check.venue.lineage.peer]
+    witness.links[0].peer_keys = venue_of(0).keys[0]
+    with pytest.raises(FalseAnswer, match="other keys"):
+        check.venue.confirmed_at(witness)
+    witness.links[0].lag += 60 * 10**6
+    assert check.venue.confirmed_at(witness) is None
+
+
 def test_known_keys_are_taken_only_while_a_linked_ledger_has_recent_news(monkeypatch) -> None:
     reader = replaying(0, 1, monkeypatch)
     check = Check(Reader(bytes.fromhex(VECTORS["statements"][0]["bytes"])), DEPLOYMENT)

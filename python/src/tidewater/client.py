@@ -96,7 +96,7 @@ class AsyncClient:
         self._proven = ProvenReads(self._transport, self._directory, microseconds(proof_age_max))
         skew_max = None if deployment is None else microseconds(clock_skew_max)
         outcomes = Outcomes(self._transport, self._directory)
-        clocks = Clocks(self._transport, self._directory, outcomes, skew_max)
+        clocks = Clocks(self._transport, self._proven, outcomes, skew_max)
         self._commands = Commands(
             self._transport,
             self._sockets,

@@ -8,11 +8,11 @@ from functools import partial
 
 from nacl.exceptions import CryptoError
 
-from . import checkpoints
-from .directory import ANSWER_SECONDS, Directory
+from .directory import ANSWER_SECONDS
 from .errors import FalseAnswer, TidewaterError
 from .loops import SharedReads
 from .outcomes import Outcomes
+from .proofs.reads import ProvenReads
 from .transport import Transport
 
 KEPT_SECONDS = 5.0
@@ -31,10 +31,10 @@ class Reading:
 
 class Clocks:
     def __init__(
-        self, transport: Transport, directory: Directory, outcomes: Outcomes, skew_max: int | None
+        self, transport: Transport, reads: ProvenReads, outcomes: Outcomes, skew_max: int | None
     ) -> None:
         self._outcomes = outcomes
-        self._transport, self._directory, self._skew_max = transport, directory, skew_max
+        self._transport, self._reads, self._skew_max = transport, reads, skew_max
         self._proven: dict[int, Reading] = {}
         self._readings: dict[int, Reading] = {}
         self._shared = SharedReads()
@@ -64,28 +64,17 @@ class Clocks:
         ahead = reading.stamp - time.time_ns() // 1_000
         if self._skew_max is None or ahead <= self._skew_max:
             return
-        links = self._directory.links_from(ledger).items()
-        sources = [partial(self._checkpoint_stamp, ledger, *link) for link in links]
-        # No handover leads to the keys of a repaired link, but replicas keep their identities.
-        if self._outcomes.can_check(ledger):
-            sources.append(partial(self._outcomes.stamp, ledger))
+        # A certified state still serves once every replica in the file has been replaced.
+        signers = [self._outcomes.stamp] if self._outcomes.can_check(ledger) else []
+        sources = [*signers, self._reads.stamp]
         untried, least = iter(sources), reading.stamp - self._skew_max
         while not (it := self._proven.get(ledger)) or it.stamp_at(reading.taken) < least:
             if (source := next(untried, None)) is None:
                 raise FalseAnswer(
                     f"the gateway says that the clock of ledger {ledger} is {ahead / 1e6:.1f} s"
-                    " ahead of this machine's, and no checkpoint proves it; set this clock, or"
+                    " ahead of this machine's, and no signature proves it; set this clock, or"
                     " raise `clock_skew_max` if that is true"
                 )
             with suppress(*_NO_PROOF):
-                stamp = await asyncio.wait_for(source(), ANSWER_SECONDS)
+                stamp = await asyncio.wait_for(source(ledger), ANSWER_SECONDS)
                 self._proven[ledger] = Reading(stamp, time.monotonic())
-
-    async def _checkpoint_stamp(self, ledger: int, peer: int, keys: list[str]) -> int:
-        listed = await self._transport.json(f"/v1/lanes/{ledger}/{peer}/0/proofs", "proofs")
-        newest, handovers = listed["proofs"][-1]["certificate"], []
-        if newest["checkpoint"]["epoch"]:
-            path = f"/v1/ledgers/{ledger}/links/{peer}/handovers"
-            handovers = (await self._transport.json(path, "value"))["value"]
-        deployment = await self._directory.deployment_id()
-        return int(checkpoints.verified(newest, handovers, keys, deployment, ledger)["stamp"])

@@ -115,9 +115,6 @@ class DeploymentFile:
         message = f"{self._name} has no {kind} {name!r}; it has {known}. {advice}"
         raise Refused({"code": f"unknown_{kind}", "message": message})
 
-    def links_from(self, source: int) -> dict[int, list[str]]:
-        return self.deployment.links_from(source)
-
     def identities(self, ledger: int, read_again: bool) -> list[str]:
         if read_again:
             with suppress(OSError, ValueError):

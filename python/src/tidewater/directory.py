@@ -65,10 +65,6 @@ class Directory:
             self._id = (await self._deployment()).id
         return self._id
 
-    def links_from(self, source: int) -> dict[int, list[str]]:
-        """Keys are believed only from the file."""
-        return self._file.links_from(source) if self._file else {}
-
     def identities(self, ledger: int, read_again: bool = False) -> list[str]:
         """With no file and no second gateway to ask, they come from this user's own gateway."""
         file = self._file

@@ -179,28 +179,6 @@ _action: Encoder = _choice(
 _command = _record(
     deployment=_id, ledger=_u16, signer=_key, request=_id, deadline=_u64, action=_action
 )
-_heads = _list(_record(size=_u64, root=_key))
-_checkpoint = _record(
-    source=_u16,
-    destination=_u16,
-    epoch=_integer(4),
-    next_keys=_optional(lambda keys: _hex(5 * 32)("".join(keys))),
-    block=_u64,
-    height=_u64,
-    term=_u64,
-    stamp=_u64,
-    lanes=_heads,
-    cursors=_heads,
-    echo=_optional(_echo),
-)
-_since_version_2 = _record(lane_epoch=_integer(4), frozen=_integer(1, bool))
-
-
-def checkpoint_bytes(checkpoint: Json) -> bytes:
-    version, fields = checkpoint.get("version", 1), _checkpoint(checkpoint)
-    if version > 1:
-        fields = b"\xff\xff" + _u16(version) + fields + _since_version_2(checkpoint)
-    return b"tidewater/checkpoint/%d\0" % version + _id(checkpoint["deployment"]) + fields
 
 
 def signing_bytes(command: Json) -> bytes:

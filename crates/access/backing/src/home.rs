@@ -43,6 +43,10 @@ impl Basis<'_> {
         let (lag_max, mut is_confirmed) = (self.deployment.protocol.stale_after, true);
         for state in [&earlier].into_iter().chain(&later) {
             let (time, by_venue) = (state.state().time(), state.confirmed_at(self.venue, lag_max)?);
+            // The venue cannot vouch for a ledger that has other keys for it.
+            let accepted = state.state().link(LedgerId::VENUE).map(|it| it.peer_keys);
+            let by_venue =
+                by_venue.filter(|_| accepted.is_some_and(|keys| self.venue.descends_from(&keys)));
             let confirmed = self.known.contains(&ledger).then_some(time).or(by_venue);
             is_confirmed &= confirmed.is_some();
             times.extend(confirmed.into_iter().chain([time]));

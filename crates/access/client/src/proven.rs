@@ -335,7 +335,7 @@ impl Verifier {
         if !self.needs_witnesses {
             return Ok(());
         }
-        let (ledger, signed) = (state.state().ledger, SeenKeys::of(state));
+        let (ledger, signed) = (state.state().ledger, state.signers());
         let confirmed = self.confirmed.lock()[ledger.index()];
         if confirmed
             .is_some_and(|(keys, time)| keys == signed.keys && self.is_recent_news(ledger, time))
@@ -347,8 +347,9 @@ impl Verifier {
         // Another read may have seen later keys meanwhile.
         let seen = self.recall(state)?;
         self.confirmed.lock()[ledger.index()] = Some((signed.keys, time));
-        if seen.as_ref() != Some(&signed) {
-            self.memory.remember(self.deployment.id, ledger, signed);
+        let latest = seen.as_ref().map_or_else(|| SeenKeys::of(state), |it| it.followed_by(state));
+        if seen.as_ref() != Some(&latest) {
+            self.memory.remember(self.deployment.id, ledger, latest);
         }
         Ok(())
     }

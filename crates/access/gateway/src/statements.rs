@@ -1,16 +1,19 @@
 //! Statements of backing: those that callers share, and the regular ones behind the metrics.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use backing::{Form, Report, Verdict};
 use bytes::Bytes;
 use client::Client;
+use futures::future::join_all;
 use host::Priority;
 use host::turns::{Caller, Turn, Turns};
-use tokio::time::sleep;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
 use wire::stream::Selection;
-use wire::{Key, Refusal};
+use wire::{Key, KeySet, LedgerId, Refusal, Stamp};
 
 use crate::Gateway;
 use crate::limits::{FULL_STATEMENT_KEPT, PATIENCE, SHORT_STATEMENT_KEPT, STATEMENTS_MAX};
@@ -21,6 +24,8 @@ const SHORT_EVERY: Duration = Duration::from_secs(5);
 const FULL_EVERY: Duration = Duration::from_secs(300);
 /// How soon a full one is tried again, unless it proved something.
 const FULL_RETRY: Duration = Duration::from_secs(45);
+/// How long a ledger has to show its keys. One that is down keeps those that it last showed.
+const KEYS_WAIT: Duration = Duration::from_secs(1);
 
 /// A statement that has verified.
 pub struct Statement {
@@ -36,7 +41,11 @@ pub(crate) struct Statements {
     /// With connections of its own, since pages are large.
     client: Client,
     short: Recent<(), Made>,
-    full: Recent<(), Made>,
+    /// By the number of changes of keys, since a caller that has seen new keys refuses the old.
+    full: Recent<u64, Made>,
+    key_changes: Recent<(), u64>,
+    /// The keys that each ledger last signed with, and how often any have changed.
+    keys: Mutex<(BTreeMap<LedgerId, KeySet>, u64)>,
     of_accounts: Batched<Key, Made>,
     turns: Turns,
 }
@@ -47,6 +56,8 @@ impl Statements {
             client,
             short: Recent::new(SHORT_STATEMENT_KEPT),
             full: Recent::new(FULL_STATEMENT_KEPT),
+            key_changes: Recent::new(SHORT_STATEMENT_KEPT),
+            keys: Mutex::default(),
             of_accounts: Batched::new(),
             turns: Turns::new(STATEMENTS_MAX),
         }
@@ -78,9 +89,28 @@ impl Gateway {
         };
         match records {
             Selection::None => statements.short.get((), make).await,
-            Selection::All => statements.full.get((), make).await,
+            Selection::All => {
+                let changes = statements.key_changes.get((), self.clone().count_key_changes());
+                statements.full.get(changes.await, make).await
+            }
             Selection::Owner(owner) => statements.of_accounts.get(owner, make).await,
         }
+    }
+
+    async fn count_key_changes(self) -> u64 {
+        let Statements { client, keys, .. } = &self.0.statements;
+        let ask = async |ledger: &client::Ledger| {
+            let proof = timeout(KEYS_WAIT, ledger.state_proof(Stamp(0), Selection::None));
+            let certified = proof.await.ok()?.ok()?.certified;
+            Some(certified.verify(client.deployment(), ledger.id()).ok()?.signers())
+        };
+        let answers = join_all(Vec::from_iter(client.ledgers().iter().map(ask))).await;
+        let (known, changes) = &mut *keys.lock();
+        for signers in answers.into_iter().flatten() {
+            let earlier = known.insert(signers.ledger, signers.keys);
+            *changes += u64::from(earlier != Some(signers.keys));
+        }
+        *changes
     }
 
     async fn make_statement(&self, records: Selection) -> Made {

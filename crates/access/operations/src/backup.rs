@@ -416,7 +416,7 @@ impl Source {
         let is_snapshot = |name: &str| FileKind::of(name) == Some(FileKind::Snapshot);
         let is_kept = |name: &str| {
             FileKind::of(name).is_some()
-                || [consensus::ROSTER_FILE, consensus::REHEARSAL].contains(&name)
+                || [consensus::ROSTER_FILE, consensus::REHEARSAL, consensus::DRILL].contains(&name)
         };
         let mut source = Self(vec![]);
         for (name, mut file) in open_all(folder, |name| is_kept(name) && !is_snapshot(name))? {

@@ -20,6 +20,9 @@ const PRICE_POLL: Duration = Duration::from_millis(100);
 /// A repair of another link may rotate this one before the venue runs its half. That must not use up
 /// this repair's epoch, or the peer would take the old lanes for the new.
 const EPOCHS_AHEAD: u32 = 100;
+/// After restores, epochs count the seconds since 2026, up to half of those that a repair may name.
+const EPOCHS_DATED_FROM: Stamp = Stamp(1_767_225_600_000_000);
+const DATED_EPOCH_MAX: u64 = 1 << 30;
 /// The field of a half's file that names its ledger. Every collateral ledger's half has the same peer.
 const LEDGER: &str = "ledger";
 
@@ -82,6 +85,23 @@ impl End {
             && self.link.lane_epoch > peer.last_epoch()
     }
 
+    /// Its last half, if repairs of other links have since handed this one over, and nothing else has.
+    /// The peer can still run the other half, and then follows those handovers.
+    async fn overtaken_half(&self) -> Option<Repair> {
+        let handovers = (self.link.own_epoch - self.link.lane_epoch) as usize;
+        (handovers > 0 && self.link.lane_epoch > 0 && self.link.frozen.is_none()).then_some(())?;
+        let mandates = tokio::time::timeout(KEYS_WAIT, self.ledger.mandates()).await.ok()?.ok()?;
+        let repairs =
+            mandates.value.iter().filter_map(|it| match it.command.action.operation()? {
+                Operation::RepairLink { repair } => Some(**repair),
+                _ => None,
+            });
+        let own = (self.link.peer, self.link.lane_epoch);
+        let mut since = Vec::from_iter(repairs.skip_while(|it| (it.peer, it.epoch) != own));
+        since.dedup_by_key(|it| it.own_keys);
+        (since.len() == 1 + handovers).then(|| since[0])
+    }
+
     /// Refuses own `keys` that either end would refuse, because it has them in force already.
     fn require_new(&self, peer: &Self, keys: &KeySet) -> Result<()> {
         let used = |(end, in_force): (&Self, KeySet)| {
@@ -103,14 +123,18 @@ pub async fn plan(ends: &[End; 2], cards: &[Card], cash_max: Usd) -> Result<[Rep
     let [venue, home] = ends;
     Refusal::unless(cash_max >= Usd::ZERO, "the limit on cash cannot be negative")?;
     let (venue_keys, home_keys) = (venue.keys_with(cards)?, home.keys_with(cards)?);
-    let epoch = if venue.awaits(home, venue_keys, home_keys) {
+    let is_overtaken = venue.overtaken_half().await.is_some_and(|it| {
+        (it.own_keys, it.peer_keys) == (venue_keys, home_keys) && it.epoch > home.last_epoch()
+    });
+    let epoch = if is_overtaken || venue.awaits(home, venue_keys, home_keys) {
         venue.link.lane_epoch
     } else if home.awaits(venue, home_keys, venue_keys) {
         home.link.lane_epoch
     } else {
         venue.require_new(home, &venue_keys)?;
         home.require_new(venue, &home_keys)?;
-        venue.last_epoch().max(home.last_epoch()).saturating_add(EPOCHS_AHEAD)
+        let forgotten = epoch_of_restores([&venue.view.restores, &home.view.restores]);
+        venue.last_epoch().max(home.last_epoch()).max(forgotten).saturating_add(EPOCHS_AHEAD)
     };
     let half = |end: &End, own_keys, peer_keys| Repair {
         peer: end.link.peer,
@@ -123,6 +147,14 @@ pub async fn plan(ends: &[End; 2], cards: &[Card], cash_max: Usd) -> Result<[Rep
     require_unretired([&venue.ledger, &home.ledger], &halves[0]).await.map(|()| halves)
 }
 
+/// If both ends were restored, both may have forgotten a repair. Its epoch still names the lanes in
+/// receipts, so the next one counts on from the time of the later restore.
+fn epoch_of_restores(restores: [&[Restore]; 2]) -> u32 {
+    let [Some(one), Some(other)] = restores.map(<[_]>::last) else { return 0 };
+    let elapsed = Duration::from(one.stamp.max(other.stamp).since(EPOCHS_DATED_FROM));
+    elapsed.as_secs().min(DATED_EPOCH_MAX) as u32
+}
+
 /// Refuses a half that names a key which either end has retired. Each ledger checks its own keys, but
 /// cannot know which of its peer's were retired on another link.
 pub async fn require_unretired(ends: [&Ledger; 2], half: &Repair) -> Result<()> {
@@ -132,12 +164,19 @@ pub async fn require_unretired(ends: [&Ledger; 2], half: &Repair) -> Result<()> 
         [keys.retired, keys.retired_by_peers].concat()
     };
     let retired = futures::future::join_all(ends.map(ask)).await.concat();
+    let is_under_way = async || {
+        let [venue, home] = if half.peer == LedgerId::VENUE { [ends[1], ends[0]] } else { ends };
+        let end = tokio::time::timeout(KEYS_WAIT, End::read(venue, home.id())).await.ok()?.ok()?;
+        let (ran, named) = (end.overtaken_half().await?, [half.own_keys, half.peer_keys]);
+        let has_its_keys = named.contains(&ran.own_keys) && named.contains(&ran.peer_keys);
+        Some(ran.epoch == half.epoch && has_its_keys)
+    };
     let mut keys = half.own_keys.0.iter().chain(&half.peer_keys.0);
     match keys.find(|key| retired.contains(key)) {
-        Some(key) => Err(Error::invalid(format!(
+        Some(key) if is_under_way().await != Some(true) => Err(Error::invalid(format!(
             "the link key {key} is retired; make a new one with `tidewater operator new-link-key`"
         ))),
-        None => Ok(()),
+        _ => Ok(()),
     }
 }
 

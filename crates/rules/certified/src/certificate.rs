@@ -43,6 +43,7 @@ pub struct Authentic<'a> {
     signers: Vec<Signers>,
     /// Whether those begin with the founding keys, and not with a repair's or an added link's.
     is_from_founding: bool,
+    stale_after: Span,
 }
 
 impl CertifiedState {
@@ -57,7 +58,8 @@ impl CertifiedState {
         }
         let signers = lineage.follow(deployment, ledger).ok_or(Fault::BrokenLineage(ledger))?;
         let is_from_founding = signers[0] == Signers::founding(deployment, ledger);
-        let authentic = Authentic { state, lineage, signers, is_from_founding };
+        let stale_after = deployment.protocol.stale_after;
+        let authentic = Authentic { state, lineage, signers, is_from_founding, stale_after };
         let bytes = State::signing_bytes(state.hash());
         match link::is_quorum(&bytes, attestations, &authentic.signers().keys) {
             true => Ok(authentic),
@@ -96,6 +98,13 @@ impl<'a> Authentic<'a> {
         self.is_from_founding
     }
 
+    /// Whether the ledger was restored after `time`, and its operators signed the repair that its
+    /// lineage begins with for a deadline after it.
+    pub fn is_repaired_after_restore(&self, time: Stamp) -> bool {
+        let deadline = self.lineage.repair.last().map(|it| it.command.deadline);
+        self.state.restored.min(deadline) > Some(time)
+    }
+
     /// The keys that handed over to those that signed, oldest first.
     pub fn predecessors(&self) -> impl Iterator<Item = KeySet> {
         self.signers[..self.signers.len() - 1].iter().map(|it| it.keys)
@@ -111,10 +120,12 @@ impl<'a> Authentic<'a> {
     ///
     /// A frozen link's end says nothing either way, since it may have been frozen for their theft. Nor
     /// do the other keys of a witness that this ledger has cut off, or while only one of them has made
-    /// a repair. A forger gains no more from saying so than from leaving that witness out.
+    /// a repair. A witness whose link is dark may have keys from before another link's lineage begins.
+    /// A forger gains no more from saying so than from leaving that witness out.
     pub fn confirmed_at(&self, witness: &Authentic, lag_max: Span) -> Result<Option<Stamp>, Fault> {
         let (ledger, witness) = (self.state.ledger, witness.state);
         let own = self.state.link(witness.ledger);
+        let is_lineage_whole = self.is_from_founding || self.peer() == witness.ledger;
         match witness.link(ledger).filter(|link| !link.frozen) {
             None => Ok(None),
             Some(link) if self.descends_from(&link.peer_keys) => {
@@ -122,6 +133,9 @@ impl<'a> Authentic<'a> {
                 Ok(lag.map(|lag| Stamp(witness.time().0.saturating_sub(lag.0))))
             }
             Some(link) if own.is_some_and(|it| it.frozen || it.lane_epoch != link.lane_epoch) => {
+                Ok(None)
+            }
+            Some(link) if !is_lineage_whole && link.lag.is_none_or(|it| it > self.stale_after) => {
                 Ok(None)
             }
             Some(_) => Err(Fault::RetiredKeys { ledger, witness: witness.ledger }),

@@ -1,5 +1,7 @@
 //! What a cut has for three link keys to sign, from version 4.
 
+use std::cmp::Reverse;
+
 use certified::{Lineage, LinkEnd, State, Tree};
 use link::Link;
 use wire::{Hash, KeySet, Operation, Refusal, Signed};
@@ -46,13 +48,28 @@ impl<R: Rules> Ledger<R> {
         }
     }
 
-    /// The latest keys sign. Of the links that have them, the one repaired longest ago leads through
-    /// the most earlier keys, which a peer that lags may still have.
+    /// The latest keys sign, with the lineage of one link that has them. In order of importance, it:
+    ///
+    /// 1. leads through the last repair's keys, which a reader may remember and a frozen link skips;
+    /// 2. starts from what the founding file has, as an added link's does only once it is repaired;
+    /// 3. leads through the most earlier keys, which a peer that lags may still have.
     fn signers(&self) -> Result<(KeySet, Lineage), Refusal> {
         let keys = self.latest_keys_of(|link| !link.is_silent()).ok_or(Refusal::AwaitingRepair)?;
         let links = self.links.iter().filter(|it| !it.is_silent() && *it.outbox().keys() == keys);
-        let lineages = links.filter_map(|link| Some((link.lane_epoch(), self.lineage_of(link)?)));
-        let (_, lineage) = lineages.min_by_key(|(repaired, _)| *repaired).ok_or_else(|| {
+        let repaired = self.mandates().to_vec().iter().rev().find_map(keys_of_repair);
+        let founding_links = self.links.len() - self.added.len();
+        let rank = |lineage: &Lineage| {
+            let first = lineage.repair.last().and_then(keys_of_repair);
+            let mut later = lineage.handovers.iter().map(|it| it.checkpoint.next_keys);
+            (
+                first == repaired || later.any(|keys| keys == repaired),
+                first.is_some() || lineage.peer.index() <= founding_links,
+                lineage.handovers.len(),
+                Reverse(lineage.peer),
+            )
+        };
+        let lineages = links.filter_map(|link| self.lineage_of(link));
+        let lineage = lineages.max_by_key(rank).ok_or_else(|| {
             Refusal::unavailable(
                 "nothing signed leads to this ledger's link keys: a handover awaits its \
                  signatures, or the link was last repaired before version 3",
@@ -86,5 +103,12 @@ impl<R: Rules> Ledger<R> {
             }
         }
         None
+    }
+}
+
+fn keys_of_repair(signed: &Signed) -> Option<KeySet> {
+    match signed.command.action.operation()? {
+        Operation::RepairLink { repair } => Some(repair.own_keys),
+        _ => None,
     }
 }

@@ -2,7 +2,7 @@
 //! keeps them until its repair.
 
 use link::Link;
-use wire::{KeySet, LinkKeys, Refusal, Setting};
+use wire::{Change, KeySet, LinkKeys, Refusal, Setting};
 
 use crate::ledger::UNSIGNED_HANDOVERS_MAX;
 use crate::{Ledger, Rules};
@@ -28,14 +28,18 @@ impl<R: Rules> Ledger<R> {
         links.max_by_key(rank).map(|it| *it.outbox().keys())
     }
 
-    /// Hands every open link that still uses a retired key over to `keys`, which a repair has just
-    /// put in force on another. A frozen link signs nothing more that matters until its own repair.
-    pub(crate) fn replace_retired_keys(&mut self, keys: KeySet) {
+    /// Hands every open link over to `keys`, which a repair has just put in force on one, since readers
+    /// follow one set of keys. A frozen link signs nothing more that matters until its own repair.
+    pub(crate) fn hand_open_links_over(&mut self, keys: KeySet) {
         let (now, version) = (*self.last(), self.version);
+        let is_outdated = |own: &KeySet| {
+            self.require_unretired(own).is_err()
+                || *own != keys && version.has(Change::KeysStayProvable)
+        };
         let is_due = |link: &Link| {
             !link.is_frozen()
                 && link.outbox().unsigned_handovers().len() < UNSIGNED_HANDOVERS_MAX
-                && self.require_unretired(link.outbox().keys()).is_err()
+                && is_outdated(link.outbox().keys())
         };
         let due = Vec::from_iter(self.links.iter().map(is_due));
         let links = self.links.iter_mut().zip(due).filter(|(_, is_due)| *is_due);

@@ -66,7 +66,7 @@ impl<R: Rules> Ledger<R> {
             self.changes.note(Setting::Shortfalls, self.last.number);
         }
         if self.version.has(Change::KeysRetireEverywhere) {
-            self.replace_retired_keys(repair.own_keys);
+            self.hand_open_links_over(repair.own_keys);
         }
         if repair.peer == LedgerId::VENUE {
             let unacknowledged = old_lanes.iter().flat_map(link::Lane::messages);

@@ -56,6 +56,7 @@ fn start(folder: &Path, arrivals: &Sender<(usize, Duration)>) -> Vec<(Runtime, C
         let config = Config {
             group: "bench".into(),
             is_rehearsal: false,
+            is_drill: false,
             seat: seat as u8,
             identity: identity(seat),
             members: members.clone(),

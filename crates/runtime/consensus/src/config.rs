@@ -32,6 +32,8 @@ pub struct Config {
     pub group: String,
     /// Whether this is a practice copy of that group, which must never meet the real one.
     pub is_rehearsal: bool,
+    /// Whether its replicas may take faults. They must never meet a real group or use its folders.
+    pub is_drill: bool,
     pub seat: Seat,
     pub identity: Identity,
     /// The holders as last configured, by seat. Later replacements are learnt from the log.
@@ -46,10 +48,9 @@ pub struct Config {
 impl Config {
     /// The group that it names to its peers and its witness.
     pub(crate) fn running_group(&self) -> String {
-        match self.is_rehearsal {
-            true => format!("a rehearsal of {}", self.group),
-            false => self.group.clone(),
-        }
+        let rehearsal = if self.is_rehearsal { "a rehearsal of " } else { "" };
+        let drill = if self.is_drill { "the drill " } else { "" };
+        format!("{rehearsal}{drill}{}", self.group)
     }
 
     pub(crate) fn check(&self) -> Result<(), StartError> {

@@ -33,6 +33,12 @@ pub enum StartError {
     )]
     RealFolder(PathBuf),
     #[error(
+        "the data folder {} was not founded for a drill, and was left as it is; remove \
+         `drill = true` from the deployment file",
+        .0.display()
+    )]
+    NotDrillFolder(PathBuf),
+    #[error(
         "{} is a replica's folder or a backup, and was left as it is; give the standby its own \
          folder, or an empty one",
         .0.display()
@@ -58,6 +64,7 @@ impl StartError {
             Self::ForeignFolder(_)
             | Self::RehearsalFolder(_)
             | Self::RealFolder(_)
+            | Self::NotDrillFolder(_)
             | Self::NotStandbyFolder(_) => "foreign_folder",
             Self::Store(error) => error.code(),
             Self::Io(error) if error.kind() == io::ErrorKind::AddrInUse => "port_in_use",

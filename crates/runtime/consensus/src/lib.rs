@@ -46,7 +46,7 @@ mod supervisor;
 pub use config::{Config, Member, SEATS, Seat, Tuning};
 pub use disk::folder::{Contents, found, mark_backup, override_doubt, read_folder, skip_terms};
 pub use disk::memo::{FILE as ROSTER_FILE, RETIRED};
-pub use disk::ownership::{REHEARSAL, mark_rehearsal, require_own_folder};
+pub use disk::ownership::{DRILL, REHEARSAL, mark_rehearsal, require_own_folder};
 pub use error::{Refusal, StartError};
 pub use format::skip::{TERMS_SKIPPED, has_skipped};
 pub use handle::Consensus;

@@ -109,6 +109,7 @@ impl Config {
         Ok(consensus::Config {
             group: self.group(),
             is_rehearsal: self.deployment.is_rehearsal(),
+            is_drill: self.deployment.drill,
             seat: self.replica.0,
             identity: self.tls_identity(),
             members: std::array::from_fn(|seat| member(&replicas[seat])),

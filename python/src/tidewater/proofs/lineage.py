@@ -6,13 +6,13 @@ from typing import Self
 from nacl.exceptions import CryptoError
 from nacl.signing import VerifyKey
 
-from ..checkpoints import QUORUM
 from ..deployment import Deployment
 from .reader import Reader, require
 
 Keys = tuple[bytes, ...]
 Attestations = list[tuple[int, bytes]]
 
+QUORUM = 3
 OPERATE, PROPOSE = 12, 13
 SET_OPERATORS, REPAIR_LINK = 5, 10
 
@@ -71,13 +71,15 @@ class Mandate:
     repaired: tuple[int, int] | None
     """The link's peer, and its new epoch."""
     keys: Keys
+    deadline: int
     message: bytes
     signatures: list[tuple[bytes, bytes]]
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
         start, subject, signer = reader.at, (reader.take(16), reader.unsigned(2)), reader.take(32)
-        reader.take(16 + 8)
+        reader.take(16)
+        deadline = reader.unsigned(8)
         action, operation = reader.take(2)
         is_known = action in (OPERATE, PROPOSE) and operation in (SET_OPERATORS, REPAIR_LINK)
         require(is_known, "a repair has a command of another kind")
@@ -88,7 +90,7 @@ class Mandate:
             reader.take(size * reader.flag())
         message, first = b"tidewater/command/1\0" + reader.since(start), (signer, reader.take(64))
         others = reader.each(lambda: (reader.take(32), reader.take(64)))
-        return cls(subject, repaired, keys, message, [first, *others])
+        return cls(subject, repaired, keys, deadline, message, [first, *others])
 
     def is_signed_by(self, operators: Keys) -> bool:
         signers = {key for key, _ in self.signatures}

@@ -25,6 +25,9 @@ SILENCE_SECONDS = 30.0
 """A gateway waits for a cut, and for several to make a statement."""
 STATEMENT_DELAYS = {"short": 30 * 10**6, "account": 30 * 10**6, "full": 180 * 10**6}
 """How much older than a proof a statement may be, since a gateway makes it and then shares it."""
+SHARED_SECONDS = 1.0
+"""How long a gateway may go on sharing a statement after a change of keys."""
+NOBODY = "00" * 32
 BYTES_MAX = 2 << 30
 TRIES = 3
 """Keys may be rotated, or a link come back, just after a state. A later pair then agrees."""
@@ -38,7 +41,9 @@ class _Seen(NamedTuple):
     peer: int
     epoch: int
     keys: Keys
-    retired: list[Keys]
+    retired: set[Keys]
+    since: int
+    """The time of the first state that `keys` were seen to sign."""
     at: int
     """A time when `keys` were in force."""
 
@@ -85,7 +90,19 @@ class ProvenReads:
         )
         return Proven(at=state.block, time=state.time, value=value)
 
+    async def stamp(self, ledger: int) -> int:
+        """A stamp that the ledger's clock has reached."""
+        state, _ = await self._read(ledger, NOBODY, 0)
+        return state.block.stamp
+
     async def backing(self, full: bool, account: str | None) -> Report:
+        for _ in range(TRIES):
+            with suppress(RetiredKeys):
+                return await self._backing(full, account)
+            await asyncio.sleep(SHARED_SECONDS)
+        return await self._backing(full, account)
+
+    async def _backing(self, full: bool, account: str | None) -> Report:
         form = "full" if full else "account" if account else "short"
         query = f"form={form}" + (f"&account={account}" if account else "")
         deployment, asked = await self._deployment(), _now()
@@ -137,7 +154,11 @@ class ProvenReads:
         """What is remembered, if the state's keys come from it, as a new link's need not."""
         if (seen := self._seen.get(state.ledger)) is None or seen.keys in state.keys:
             return seen
-        is_later = state.lineage.peer != seen.peer or state.epoch > seen.epoch
+        is_later = (
+            state.lineage.peer != seen.peer
+            or state.epoch > seen.epoch
+            or state.is_repaired_after_restore(seen.since)
+        )
         if is_later and not state.is_from_founding and set(state.keys).isdisjoint(seen.retired):
             return None
         raise RetiredKeys(f"ledger {state.ledger} has been seen to sign with later keys")
@@ -151,8 +172,11 @@ class ProvenReads:
             why = f"no linked ledger with recent news of ledger {state.ledger} confirms its keys"
             raise _Unconfirmed(why)
         self._recall(state)  # Another read may have seen later keys meanwhile.
-        *retired, keys = state.keys
-        self._seen[state.ledger] = _Seen(state.lineage.peer, state.epoch, keys, retired, at)
+        peer, keys, used, since = state.lineage.peer, state.keys[-1], set(state.keys), state.time
+        if last := self._seen.get(state.ledger):
+            since = last.since if last.keys == keys else since
+            used |= {last.keys, *last.retired} if last.peer == peer else set()
+        self._seen[state.ledger] = _Seen(peer, state.epoch, keys, used - {keys}, since, at)
 
     async def _ask_witnesses(self, state: State, earliest: int) -> int | None:
         """When the state's keys were in force, by the first linked ledger with news that recent."""

@@ -107,7 +107,7 @@ class State:
         self._hash = sha256(reader.since(start)).digest()
         self._attestations: Attestations = read_attestations(reader)
         self.lineage = Lineage.read(reader)
-        self.epoch = 0
+        self.epoch = self._stale_after = 0
         self.keys: list[Keys] = []
         """Each set that leads to the last, which signed."""
         self.is_from_founding = False
@@ -129,6 +129,7 @@ class State:
         self.epoch, self.keys = self.lineage.follow(deployment, ledger)
         founding = tuple(map(bytes.fromhex, deployment.ledger[ledger]["link_keys"]))
         self.is_from_founding = self.keys[0] == founding
+        self._stale_after = stale_after(deployment)
         signed = is_quorum(b"tidewater/state/1\0" + self._hash, self._attestations, self.keys[-1])
         require(signed, f"three link keys of ledger {ledger} did not sign its state")
 
@@ -149,7 +150,16 @@ class State:
         # A witness that has been cut off, or is in the middle of a repair, cannot know.
         if (own := self.link(witness.ledger)) and (own.frozen or own.lane_epoch != link.lane_epoch):
             return None
+        # One whose link is dark may have keys from before another link's lineage begins.
+        is_lineage_whole = self.is_from_founding or self.lineage.peer == witness.ledger
+        if not is_lineage_whole and (link.lag is None or link.lag > self._stale_after):
+            return None
         raise RetiredKeys(f"ledger {witness.ledger} has other keys for ledger {self.ledger}")
+
+    def is_repaired_after_restore(self, time: int) -> bool:
+        """Whether a restore, and the deadline of its lineage's repair, both came after `time`."""
+        repair = self.lineage.repair
+        return bool(repair) and min(self.restored or 0, repair[-1].deadline) > time
 
 
 def stale_after(deployment: Deployment) -> int:

@@ -86,6 +86,9 @@ class Check:
             return "far_apart"
         if before not in self.confirmed or after not in self.confirmed:
             return "keys_unconfirmed"
+        # The venue cannot vouch for a ledger that has other keys for it.
+        if early.peer_keys not in self.venue.keys or late.peer_keys not in self.venue.keys:
+            return "keys_unconfirmed"
         liens.catch_up((early, near, late), lanes, self.form == "short")
         self.homes[ledger] = liens
         return None

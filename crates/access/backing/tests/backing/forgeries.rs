@@ -137,6 +137,20 @@ fn a_ledger_that_has_been_cut_off_since_a_rotation_does_not_confirm_the_retired_
     assert_ne!(verdict, Ok(Verdict::Backed), "a forgery was accepted");
 }
 
+/// A known limit: the file is the same, byte for byte, as an honest one from a ledger that never rotated.
+#[test]
+#[should_panic = "a forgery was accepted"]
+fn retired_keys_prove_nothing_although_their_thief_feeds_the_linked_ledger() {
+    let mut world: World = World::traded();
+    let thiefs_copy = world.homes[0].solo.clone();
+    world.homes[0].rotate("second");
+    world.homes[0].solo = thiefs_copy;
+    world.pass(Span::seconds(5));
+    world.settle();
+    let verdict = world.statement_now(Selection::All).verify(&deployment()).map(|it| it.verdict);
+    assert_ne!(verdict, Ok(Verdict::Backed), "a forgery was accepted");
+}
+
 fn sign_with_founding_keys(certified: &mut CertifiedState) {
     let ledger = certified.state.ledger;
     certified.lineage.handovers.clear();

@@ -3,5 +3,6 @@
 mod forgeries;
 mod honest;
 mod planted;
+mod sequences;
 mod vectors;
 mod world;

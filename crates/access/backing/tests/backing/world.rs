@@ -1,7 +1,9 @@
 //! A venue and two collateral ledgers, which can be certified after any block.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
+use audit::{Moment, Observation};
 use certified::{CertifiedState, State, StateProof, Tree};
 use collateral::Collateral;
 use fixtures::{Solo, key};
@@ -53,24 +55,37 @@ pub fn attest(state: &State, keys: impl Fn(usize) -> SecretKey) -> Vec<Attestati
     (0..QUORUM).map(attest).collect()
 }
 
+thread_local! {
+    /// Orders the blocks of different ledgers that have one stamp.
+    static COMMITS: Cell<u64> = const { Cell::new(0) };
+}
+
 pub struct Side<R> {
     pub solo: Solo<R>,
+    /// For an audit, with when each committed.
+    pub records: Vec<(Moment, Observation)>,
     recorder: Recorder,
     /// By peer, lane epoch, lane and position.
     sent: BTreeMap<(LedgerId, u32, u8, u64), Payload>,
 }
 
 impl<R: Rules> Side<R> {
-    fn found(id: LedgerId) -> Self {
+    pub fn found(deployment: &Deployment, id: LedgerId) -> Self {
         Self {
-            solo: Solo::found(&deployment(), id),
+            solo: Solo::found(deployment, id),
+            records: vec![],
             recorder: Recorder::default(),
             sent: BTreeMap::new(),
         }
     }
 
     pub fn commit(&mut self, proofs: Vec<Proof>, commands: Vec<Signed>) -> Effects {
-        let effects = self.solo.commit(proofs, commands);
+        let block = self.solo.block(proofs, commands);
+        let effects = self.solo.commit_block(block.clone());
+        let BlockInfo { number, term, stamp, .. } = self.solo.now;
+        let at = Moment(stamp.0 + COMMITS.replace(COMMITS.get() + 1));
+        let record = Record { number, term, block, effects: effects.clone() };
+        self.records.push((at, Observation::record(self.solo.id(), at, &record)));
         for Sent { destination, position, message } in &effects.sent {
             let epoch = self.solo.link(*destination).lane_epoch();
             self.sent
@@ -127,20 +142,13 @@ impl<R: Rules> Side<R> {
     }
 }
 
-pub struct World<V = venue::Versioned> {
+pub struct World<V = venue::Versioned, const HOMES: usize = 2> {
     pub venue: Side<V>,
-    pub homes: [Side<Collateral>; 2],
+    pub homes: [Side<Collateral>; HOMES],
     pub mark: Price,
 }
 
-impl<V: Rules> World<V> {
-    pub fn new() -> Self {
-        let homes = [1, 2].map(|id| Side::found(LedgerId(id)));
-        let mut world = Self { venue: Side::found(VENUE), homes, mark: Price::whole(100) };
-        world.settle();
-        world
-    }
-
+impl<V: Rules, const HOMES: usize> World<V, HOMES> {
     /// Lets time pass, with a block on each ledger.
     pub fn pass(&mut self, span: Span) {
         self.venue.solo.now.stamp = self.venue.solo.now.stamp.after(span);
@@ -169,7 +177,7 @@ impl<V: Rules> World<V> {
     pub fn settle(&mut self) {
         for _ in 0..3 {
             self.pass(Span::millis(100));
-            for home in 0..2 {
+            for home in 0..HOMES {
                 [URGENT_LANE, ORDINARY_LANE].into_iter().for_each(|lane| self.relay_to(home, lane));
                 self.relay_from(home);
             }
@@ -208,7 +216,7 @@ impl<V: Rules> World<V> {
         self.homes[home].operate(half);
     }
 
-    pub fn certify_homes(&mut self) -> [Snapshot; 2] {
+    pub fn certify_homes(&mut self) -> [Snapshot; HOMES] {
         self.homes.each_mut().map(Side::certify)
     }
 
@@ -221,9 +229,9 @@ impl<V: Rules> World<V> {
     pub fn statement(
         &self,
         records: Selection,
-        before: &[Snapshot; 2],
+        before: &[Snapshot; HOMES],
         venue: &Snapshot,
-        after: &[Snapshot; 2],
+        after: &[Snapshot; HOMES],
     ) -> Statement {
         let home = |home: usize| {
             let (id, near) = (LedgerId(home as u16 + 1), &venue.certified.state.links[home]);
@@ -249,7 +257,18 @@ impl<V: Rules> World<V> {
                 messages: [inbound, outbound(0), outbound(1)],
             })
         };
-        Statement { records, venue: venue.proof(records), homes: vec![home(0), home(1)] }
+        let homes = (0..venue.certified.state.links.len()).map(home).collect();
+        Statement { records, venue: venue.proof(records), homes }
+    }
+}
+
+impl<V: Rules> World<V> {
+    pub fn new() -> Self {
+        let homes = [1, 2].map(|id| Side::found(&deployment(), LedgerId(id)));
+        let mut world =
+            Self { venue: Side::found(&deployment(), VENUE), homes, mark: Price::whole(100) };
+        world.settle();
+        world
     }
 
     /// Two traders with a position and two liens each, after a fall that leaves one in debt.

@@ -152,6 +152,9 @@ pub(crate) async fn open_own(host: &Host, config: &Config) -> Result<Opened, sto
     if config.is_rehearsal {
         crate::mark_rehearsal(host, &config.folder).await?;
     }
+    if config.is_drill {
+        super::ownership::mark(host, &config.folder, crate::DRILL).await?;
+    }
     let (disk, path, is_marked) = (host.disk.clone(), config.folder.clone(), opened.is_restored);
     let noted = host.compute(move || {
         let folder = disk.folder(&path)?;

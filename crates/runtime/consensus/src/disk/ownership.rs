@@ -15,6 +15,8 @@ use crate::{Config, Member, StartError};
 
 /// Present in a rehearsal's folder, and in any backup of one.
 pub const REHEARSAL: &str = "rehearsal";
+/// The same for a deployment that was founded for a drill.
+pub const DRILL: &str = "drill";
 
 /// Refuses if the folder's files show that it is another group's. It changes nothing.
 pub async fn require_own_folder(host: &Host, config: &Config) -> Result<(), StartError> {
@@ -24,8 +26,12 @@ pub async fn require_own_folder(host: &Host, config: &Config) -> Result<(), Star
 
 /// Marks a folder as a rehearsal's, for good.
 pub async fn mark_rehearsal(host: &Host, path: &Path) -> io::Result<()> {
+    mark(host, path, REHEARSAL).await
+}
+
+pub(super) async fn mark(host: &Host, path: &Path, name: &'static str) -> io::Result<()> {
     let (disk, path) = (host.disk.clone(), path.to_owned());
-    host.compute(move || disk.folder(&path)?.replace(REHEARSAL, b"")).await
+    host.compute(move || disk.folder(&path)?.replace(name, b"")).await
 }
 
 fn check(folder: &dyn Folder, config: &Config) -> Result<(), StartError> {
@@ -38,7 +44,11 @@ fn check(folder: &dyn Folder, config: &Config) -> Result<(), StartError> {
     if is_foreign {
         return Err(StartError::ForeignFolder(path));
     }
-    let is_marked = folder.list()?.iter().any(|name| name == REHEARSAL);
+    let names = folder.list()?;
+    let [is_marked, is_drill] = [REHEARSAL, DRILL].map(|mark| names.iter().any(|it| it == mark));
+    if config.is_drill && !is_drill && memo.is_some() {
+        return Err(StartError::NotDrillFolder(path));
+    }
     // An earlier release noted neither a rehearsal nor an owner.
     let has_owner = memo.as_ref().is_some_and(|it| it.owner.is_some());
     let was_rehearsed =

@@ -64,6 +64,39 @@ async fn a_rehearsals_folder_and_a_real_one_are_each_refused_by_the_other() {
     copy.settle(&["first", "rehearsed"]).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_real_replica_cannot_be_turned_into_a_drills() {
+    let mut real = Group::new(1).await;
+    let own = real.machine(2).disk_image();
+    real.configs[2].is_drill = true;
+    assert_refused(&mut real, 2, &own).await;
+    assert_refused(&mut real, 2, &as_released(own)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drills_replica_with_an_empty_folder_joins_no_real_group() {
+    let mut real = Group::new(1).await;
+    real.configs[2].is_drill = true;
+    real.wipe(2).await;
+    sleep(ms(10_000)).await;
+    assert!(!real.holds(2, "first"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_that_is_a_drills_from_its_first_start_restarts_and_rejoins() {
+    let mut drill = Group::unfounded(1, Default::default());
+    for seat in ALL {
+        drill.found(seat).await.unwrap();
+        drill.configs[usize::from(seat)].is_drill = true;
+        drill.start(seat).await;
+    }
+    drill.commit("first").await;
+    drill.settle(&["first"]).await;
+    drill.restart_with(1, &drill.machine(1).disk_image()).await;
+    drill.wipe(2).await;
+    drill.settle(&["first"]).await;
+}
+
 /// The folder of a newcomer that has waited for `seat` in vain.
 async fn unseated_spare(group: &Group, seat: Seat) -> DiskImage {
     let (machine, (identity, member)) = (group.world.machine("spare"), holder(seat, 1));

@@ -51,6 +51,7 @@ impl Group {
         let config = |seat| Config {
             group: "test".into(),
             is_rehearsal: false,
+            is_drill: false,
             seat,
             identity: holder(seat, 0).0,
             members: members.clone(),

@@ -1,4 +1,4 @@
-//! The five schedules that break simpler rejoin rules. Replicas are `a` to `e`, and `a` leads.
+//! The schedules that break simpler rejoin rules, or any. Replicas are `a` to `e`, and `a` leads.
 
 use std::time::Duration;
 
@@ -6,7 +6,7 @@ use host::simulated::DiskImage;
 use tidewater_consensus::{Position, Readiness, Seat, Tuning};
 use tokio::time::sleep;
 
-use crate::group::{ALL, Group, ms};
+use crate::group::{ALL, FOLDER, Group, ms};
 
 /// A group so patient that no election starts before the script is ready for it.
 async fn patient_group() -> (Group, [Seat; 5]) {
@@ -141,4 +141,42 @@ async fn cold_start(group: &mut Group) {
     group
         .until("all have floors", |group| ALL.iter().all(|&seat| has_left_doubt(group, seat)))
         .await;
+}
+
+/// A known limit: b, d and e see what they would if a and c had crashed before the block was proposed.
+#[tokio::test(start_paused = true)]
+#[should_panic = "elected without an acknowledged block"]
+async fn a_machine_that_is_restored_with_its_memory_does_not_pass_for_sound() {
+    let (mut group, [a, b, c, d, e]) = patient_group().await;
+    group.kill(b);
+    let (host, disk) = (group.start(b).await, group.machine(b).disk_image());
+    let witnesses = host.disk.witness_folder(FOLDER.as_ref()).unwrap();
+    let name = witnesses.list().unwrap().remove(0);
+    let witness = witnesses.read(&name).unwrap().unwrap();
+    group.cut(a, &[d, e]);
+    group.commit("saved").await;
+
+    group.isolate(&[a, c]);
+    group.kill(b);
+    group.machine(b).restore_disk(&disk);
+    let host = group.machine(b).start();
+    host.disk.witness_folder(FOLDER.as_ref()).unwrap().replace(&name, &witness).unwrap();
+    group.start_on(b, host).await;
+    group.assert_leaderless(&[b, d, e]).await;
+}
+
+/// A known limit: every machine is as it would be had the power failed before the block was proposed.
+#[tokio::test(start_paused = true)]
+#[should_panic = "elected without an acknowledged block"]
+async fn three_machines_that_reboot_with_old_folders_do_not_pass_for_sound() {
+    let (mut group, [a, b, c, d, e]) = patient_group().await;
+    let old = [a, b, c].map(|seat| (seat, group.machine(seat).disk_image()));
+    group.isolate(&[d, e]);
+    group.commit("saved").await;
+    [a, b, c].into_iter().for_each(|seat| group.power_off(seat));
+    for (seat, disk) in &old {
+        group.restart_with(*seat, disk).await;
+    }
+    group.heal();
+    group.assert_leaderless(&ALL).await;
 }

@@ -26,6 +26,8 @@ const ASK_EVERY: Duration = Duration::from_millis(500);
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(2);
 /// Enough to try several linked ledgers, since each ask picks one.
 const ASKS_MAX: u64 = 8;
+/// How many listed replicas must bear out the operators' signatures. One may be a replaced machine.
+const CORROBORATORS_MIN: usize = 2;
 /// The file that holds a data folder's state. The store renames one that is damaged.
 const SNAPSHOT_FILE: &str = "snapshot";
 
@@ -88,7 +90,8 @@ pub async fn find_signers(node: Arc<Node>, answers: watch::Sender<BTreeMap<Seat,
 /// With no state, it starts from the latest that `operator refresh` has recorded.
 ///
 /// Those may have been replaced since, and their keys can sign anything. So each other replica in the
-/// file that answers must name the holder too, or have operators from whom the mandate follows.
+/// file that answers must name the holder too, or have operators from whom the mandate follows, and two
+/// must answer.
 async fn trust_mandates(node: &Node, answers: BTreeMap<Seat, Mandates>) {
     let own = node.head.borrow().as_ref().map(|head| head.gate);
     let gate = match own {
@@ -103,6 +106,9 @@ async fn trust_mandates(node: &Node, answers: BTreeMap<Seat, Mandates>) {
         None => return,
     };
     let views = views_of_listed_peers(node).await;
+    if views.len() < CORROBORATORS_MIN {
+        return;
+    }
     let proven = move |mandates: &Mandates| {
         let mut holders = mandates.holders(gate);
         for view in &views {

@@ -74,7 +74,7 @@ impl Notary {
     pub fn new(node: Arc<Node>, lead: UnboundedSender<lead::News>) -> Self {
         let peers = node.config.deployment.peers_of(node.config.ledger);
         let mut notary = Self {
-            keys: Keys::new(&node),
+            keys: Keys::new(&node.host, node.config.link_keys.clone(), node.metrics.clone()),
             audience: Audience::new(node.protocol().pace),
             links: BTreeMap::new(),
             finals: Finals::default(),
@@ -184,7 +184,7 @@ impl Notary {
 
     async fn signing(&mut self, unsigned: &Unsigned, name: Name) -> Option<Signing> {
         let (checkpoint, own) = (&unsigned.checkpoint, self.node.config.replica);
-        let key = self.keys.find(&self.node, unsigned.keys.0[own.index()]).await?;
+        let key = self.keys.find(self.node.now(), unsigned.keys.0[own.index()]).await?;
         Some(Signing::new(checkpoint, name, link::attest(checkpoint, own, key).signature))
     }
 }

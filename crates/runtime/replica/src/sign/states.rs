@@ -65,7 +65,7 @@ impl States {
         }
         let (own, block, hash) = (node.config.replica, state.block.number, state.hash());
         let mut attestations = vec![];
-        if let Some(key) = ring.find(&node, keys.0[own.index()]).await {
+        if let Some(key) = ring.find(node.now(), keys.0[own.index()]).await {
             let signature = key.sign(&State::signing_bytes(hash));
             Note::SignedState { block, signature }.broadcast(&node);
             attestations.push(Attestation { replica: own, signature });

@@ -185,7 +185,7 @@ async fn the_last_founder_finds_its_new_peers_after_losing_its_disk() {
 
 #[tokio::test(start_paused = true)]
 async fn an_empty_replica_that_knows_one_signer_rejoins_though_no_linked_ledger_answers() {
-    let home = wipe_a_founder_after_three_replacements(deployment(1)).await;
+    let (home, _second) = wipe_a_founder_that_two_listed_replicas_answer(deployment(1)).await;
     home.serving(0).await;
     assert_eq!(home.read(0, alice().public(), Consistency::Linearizable).await, Ok(counter(3)));
 }
@@ -195,7 +195,7 @@ async fn an_empty_replica_takes_no_peers_word_for_who_signed_a_snapshot() {
     // To a replica that knows other operators, true replacements look as made-up ones would.
     let mut file = deployment(1);
     file.ledgers[HOME.index()].operators = key_set("other", HOME);
-    let home = wipe_a_founder_after_three_replacements(file).await;
+    let (home, _second) = wipe_a_founder_that_two_listed_replicas_answer(file).await;
     pass(30_000).await;
     assert_eq!(home.status(0).await.unwrap().executed.number, 0);
 }
@@ -206,7 +206,7 @@ async fn an_empty_replica_takes_no_peers_word_for_who_signed_a_snapshot() {
 async fn an_empty_replica_rejoins_alone_although_version_2_replaced_the_operators() {
     let mut file = deployment(1);
     file.ledgers[HOME.index()].operators = key_set("replaced under version 2", HOME);
-    let home = wipe_a_founder_after_three_replacements(file).await;
+    let (home, _second) = wipe_a_founder_that_two_listed_replicas_answer(file).await;
     pass(30_000).await;
     assert!(home.status(0).await.unwrap().executed.number > 0, "it waits for a newer file");
 }
@@ -222,6 +222,23 @@ impl Net for Bridged {
     fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
         self.0.listen(address)
     }
+}
+
+/// Restarts the first replica of `group`, which then finds `address` in the world of `other`.
+fn bridge_founder(group: &mut Group, address: &'static str, other: &Group) {
+    let founder = &mut group.seats[0];
+    founder.kill();
+    let host = founder.machine.start();
+    let net = Arc::new(Bridged(host.net, address, other.host.net.clone()));
+    founder.start_on(Host { net, ..host });
+}
+
+/// The second to answer is a founder that has not heard of the replacements.
+async fn wipe_a_founder_that_two_listed_replicas_answer(file: Deployment) -> (Group, Group) {
+    let unaware = Group::home().await;
+    let mut home = wipe_a_founder_after_three_replacements(file).await;
+    bridge_founder(&mut home, "ledger1-2:2", &unaware);
+    (home, unaware)
 }
 
 fn secrets(name: &str) -> [SecretKey; KEYS] {
@@ -245,11 +262,7 @@ async fn assert_retired_operators_seat_nobody(true_address: &'static str, file: 
     set_operators(&truth, &secrets("operator"), &secrets("heirs")).await;
 
     let mut made_up = wipe_a_founder_after_three_replacements(file).await;
-    let founder = &mut made_up.seats[0];
-    founder.kill();
-    let host = founder.machine.start();
-    let net = Arc::new(Bridged(host.net, true_address, truth.host.net.clone()));
-    founder.start_on(Host { net, ..host });
+    bridge_founder(&mut made_up, true_address, &truth);
     pass(30_000).await;
     assert_eq!(made_up.status(0).await.unwrap().executed.number, 0, "it took the made-up state");
 }
@@ -260,10 +273,28 @@ async fn one_true_replica_keeps_retired_operators_from_misleading_an_empty_one()
 }
 
 #[tokio::test(start_paused = true)]
+async fn retired_operators_mislead_no_empty_replica_that_only_a_liar_answers() {
+    assert_retired_operators_seat_nobody("nowhere:2", deployment(1)).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn retired_operators_mislead_no_empty_replica_whose_file_was_refreshed() {
     let mut file = deployment(1);
     file.later_operators.insert(file.ledgers[HOME.index()].name.clone(), key_set("heirs", HOME));
-    assert_retired_operators_seat_nobody("nowhere:2", file).await;
+    let (made_up, _second) = wipe_a_founder_that_two_listed_replicas_answer(file).await;
+    pass(30_000).await;
+    assert_eq!(made_up.status(0).await.unwrap().executed.number, 0, "it took the made-up state");
+}
+
+/// A known limit: nothing that it hears differs from what follows three true replacements.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it took the made-up state")]
+async fn retired_operators_mislead_no_empty_replica_that_two_outdated_replicas_answer() {
+    let truth = Group::home().await;
+    set_operators(&truth, &secrets("operator"), &secrets("heirs")).await;
+    let (made_up, _second) = wipe_a_founder_that_two_listed_replicas_answer(deployment(1)).await;
+    pass(30_000).await;
+    assert_eq!(made_up.status(0).await.unwrap().executed.number, 0, "it took the made-up state");
 }
 
 #[tokio::test(start_paused = true)]
@@ -272,7 +303,7 @@ async fn an_empty_replica_follows_the_operators_that_a_refresh_recorded() {
     let home = &mut file.ledgers[HOME.index()];
     let present = std::mem::replace(&mut home.operators, key_set("retired", HOME));
     file.later_operators.insert(home.name.clone(), present);
-    let home = wipe_a_founder_after_three_replacements(file).await;
+    let (home, _second) = wipe_a_founder_that_two_listed_replicas_answer(file).await;
     home.serving(0).await;
     assert_eq!(home.read(0, alice().public(), Consistency::Linearizable).await, Ok(counter(3)));
 }

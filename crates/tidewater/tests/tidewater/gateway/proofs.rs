@@ -31,6 +31,28 @@ async fn rotate(rig: &Rig, ledger: LedgerId) -> Vec<SecretKey> {
 }
 
 #[tokio::test]
+async fn a_full_statement_is_not_shared_once_a_ledger_has_new_keys() {
+    let (rig, web) = open().await;
+    let handovers = async || {
+        let path = "/v1/backing/statement?form=full";
+        let (_, file) = Web::open(&web.address).await.send("GET", path, "").await;
+        Some(backing::Statement::from_bytes(&file).ok()?.venue.certified.lineage.handovers.len())
+    };
+    becomes(Some(0), handovers).await;
+    rotate(&rig, VENUE).await;
+    let state = async || rig.ledger(VENUE).state_proof(NOW, Selection::None).await;
+    becomes(Ok(1), async || state().await.map(|it| it.certified.lineage.handovers.len())).await;
+    // If the gateway's every check of the keys times out, these outlast the statement's 20 s.
+    for _ in 0..12 {
+        if handovers().await != Some(0) {
+            return;
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(1_200)).await;
+    }
+    panic!("it still shares the statement that the retired keys signed");
+}
+
+#[tokio::test]
 async fn a_statement_is_made_saved_and_verified_with_no_cluster() {
     let (rig, mut web) = open().await;
     let ((alice, _), (bob, _)) =

@@ -150,6 +150,53 @@ async fn a_repair_does_not_use_up_the_epoch_of_another_whose_first_half_has_run(
 }
 
 #[tokio::test]
+async fn a_restored_venue_runs_every_half_with_separate_cards_before_any_peer_runs_its_own() {
+    let rig = Rig::with(|plan| plan.collateral_ledgers = 2).await;
+    let (shell, homes) = (&rig.shell, [(SALTMARSH, "saltmarsh"), (LedgerId(2), "ferrow")]);
+    rig.margined("ann", 10).await;
+    back_up(&rig, VENUE).await;
+    restore(&rig, VENUE).await;
+    for (home, name) in homes {
+        let cards = new_cards(&rig, VENUE).await + &new_cards(&rig, home).await;
+        shell.text(&format!("operator plan-repair {name} {cards}--out {name}")).await;
+        change(&rig, VENUE, &format!("repair-link {name}/tidewater.json")).await;
+        run(shell, &format!("mv {cards}{name}"), &[]).await;
+    }
+    for (home, name) in homes {
+        let card = |seat| format!("{name}/{VENUE}-{seat}.card {name}/{home}-{seat}.card ");
+        let cards = String::from_iter((0..KEYS).map(card));
+        shell.text(&format!("operator plan-repair {name} {cards}--out own-{name}")).await;
+        change(&rig, home, &format!("repair-link own-{name}/{name}.json")).await;
+    }
+    becomes(true, async || shell.run("backing").await.status.success()).await;
+}
+
+#[tokio::test]
+async fn a_repair_takes_no_epoch_that_both_ends_have_forgotten() {
+    let rig = Rig::start().await;
+    let backup = rig.shell.path().join("backup");
+    let aside = |ledger| rig.shell.path().join(format!("backup-{ledger}"));
+    let planned_epoch = async || {
+        run(&rig.shell, "rm -rf *.card repair", &[]).await;
+        let cards = new_cards(&rig, VENUE).await + &new_cards(&rig, SALTMARSH).await;
+        rig.shell.text(&format!("operator plan-repair saltmarsh {cards}--out repair")).await;
+        change(&rig, VENUE, "repair-link repair/tidewater.json").await;
+        rig.link().await.lane_epoch
+    };
+    for ledger in [VENUE, SALTMARSH] {
+        back_up(&rig, ledger).await;
+        fs::rename(&backup, aside(ledger)).unwrap();
+    }
+    let forgotten = planned_epoch().await;
+    for ledger in [VENUE, SALTMARSH] {
+        fs::rename(aside(ledger), &backup).unwrap();
+        restore(&rig, ledger).await;
+        fs::remove_dir_all(&backup).unwrap();
+    }
+    assert!(planned_epoch().await > forgotten);
+}
+
+#[tokio::test]
 async fn a_running_client_does_not_find_an_asset_by_a_number_that_has_gone_to_another() {
     let rig = Rig::start().await;
     let issuer = SecretKey::from_phrase("issuer").public();
