@@ -82,6 +82,14 @@ impl Lanes {
         let (peer, epoch) = (link.peer, link.lane_epoch);
         let silent = link.frozen.is_some() || link.restating;
         self.ends.insert((ledger, peer), End { epoch, silent });
+        // A restore may have lost a repair, whose epoch a later one can take again.
+        for (&(from, to, ..), lane) in self.lanes.iter_mut().filter(|(id, _)| id.2 > epoch) {
+            if (from, to) == (ledger, peer) {
+                (lane.sent, lane.waiting) = (0, VecDeque::new());
+            } else if (from, to) == (peer, ledger) {
+                lane.applied = 0;
+            }
+        }
         for (number, view) in (0..=u8::MAX).zip(&link.outbound) {
             let lane = self.lanes.entry((ledger, peer, epoch, number)).or_default();
             (lane.sent, lane.waiting) = (view.sent, VecDeque::new());

@@ -144,9 +144,15 @@ impl Run {
         for _ in 0..5 {
             self.world.pass(Span::millis(100));
             for home in (0..self.links()).filter(|home| !self.is_dark[*home]) {
-                self.world.relay_to(home, URGENT_LANE);
-                self.world.relay_to(home, ORDINARY_LANE);
-                self.world.relay_from(home);
+                // A leader admits no proof to a frozen end.
+                let [near, far] = self.ends(home);
+                if far.frozen.is_none() {
+                    self.world.relay_to(home, URGENT_LANE);
+                    self.world.relay_to(home, ORDINARY_LANE);
+                }
+                if near.frozen.is_none() {
+                    self.world.relay_from(home);
+                }
             }
         }
     }
@@ -244,6 +250,7 @@ impl Run {
     fn take(&mut self, step: Step) {
         println!("{step:?}");
         self.steps += 1;
+        self.world.pass(Span::millis(100));
         self.apply(step);
         self.relay();
         self.check();
