@@ -22,7 +22,6 @@ Replicas:
 - After a restart in a crash, the leader's first commit can wait about 0.8 s, probably for the cuts that five replicas write to one disk.
 - `lagging-relays` may be slower since seizures ceased to put cuts off: 2.5 to 3.2 s against 2.0 to 2.9, on different machines.
 - One of 136 random topologies committed blocks and made no certificate. It did not repeat.
-- Looking up a key on a hung disk blocks the signer.
 - A draft of flow control once gave 37 background steps where limits.md allows 33. A flood of payouts from unfunded keys got a quiet maker's orders refused.
 - A standby's list of replicas that are too old can go stale.
 - Three slow standbys of one replica may keep cutting off each other's seeds. A standby asks only once whether the ledger has its old copy's blocks, and missed a damaged `last-block.json` once.
@@ -42,7 +41,6 @@ Clients and tools:
 - A gateway's false `lien_life_max` puts a keeper's renewals off with no warning. `backing` allows a fixed 5 s of clock skew.
 - A gateway reached 1.3 GB under reduce-only orders on 1,500 connections. One with a slow clock may reuse history ids.
 - Sealing a converted history once ran out of the documented fifth of spare disk.
-- `drill = true` in a real deployment's file is believed if a replica also has `--drill`. The fingerprint shows the edit.
 
 ## Checks that are looser than the rule
 

@@ -98,7 +98,7 @@ def test_later_keys_outdate_a_statement_and_a_read_that_was_under_way(monkeypatc
 
 
 def test_a_statement_from_before_a_change_of_keys_is_asked_for_again(monkeypatch) -> None:
-    reader, answers = replaying(6, 1, monkeypatch), [6, 0]
+    reader, answers = replaying(6, 1, monkeypatch), [6, 2]
 
     async def confirm(_, earliest: int) -> int:
         return earliest
@@ -114,7 +114,7 @@ def test_a_statement_from_before_a_change_of_keys_is_asked_for_again(monkeypatch
 
 
 def test_only_a_repair_after_a_restore_may_use_an_epoch_again(monkeypatch) -> None:
-    reader, lost, new = replaying(6, 1, monkeypatch), venue_of(6), venue_of(6)
+    reader, lost, new = replaying(11, 1, monkeypatch), venue_of(11), venue_of(11)
 
     async def confirm(_, earliest: int) -> int:
         return earliest
@@ -136,9 +136,9 @@ def test_only_a_repair_after_a_restore_may_use_an_epoch_again(monkeypatch) -> No
 
 
 def test_a_dark_ledger_may_have_keys_from_before_another_links_repair() -> None:
-    check = Check(Reader(bytes.fromhex(VECTORS["statements"][6]["bytes"])), DEPLOYMENT)
-    witness = check.latest[3 - check.venue.lineage.peer]
-    witness.links[0].peer_keys = venue_of(0).keys[0]
+    check = Check(Reader(bytes.fromhex(VECTORS["statements"][11]["bytes"])), DEPLOYMENT)
+    witness = check.latest[2]
+    check.venue.links[1].frozen, witness.links[0].frozen, witness.links[0].lag = False, False, 0
     with pytest.raises(FalseAnswer, match="other keys"):
         check.venue.confirmed_at(witness)
     witness.links[0].lag += 60 * 10**6

@@ -171,6 +171,15 @@ fn a_repair_hands_the_other_links_over_to_its_keys() {
 }
 
 #[test]
+fn a_repair_hands_over_a_link_whose_keys_it_does_not_retire() {
+    let (mut venue, home) = pair();
+    venue.operate(Operation::SuspendLink { peer: OTHER }).unwrap();
+    repair(&mut venue, home.id(), 1);
+    let keys = repair(&mut venue, OTHER, 2);
+    assert_eq!(venue.link(home.id()).outbox().keys(), &keys);
+}
+
+#[test]
 fn a_replacement_proves_itself_across_a_change_of_operators_and_cannot_be_altered() {
     let (mut venue, _) = pair();
     let founding = *venue.ledger.gate();
