@@ -109,7 +109,7 @@ def test_a_statement_from_before_a_change_of_keys_is_asked_for_again(monkeypatch
     monkeypatch.setattr(reader, "_ask_witnesses", confirm)
     monkeypatch.setattr(reader, "_get", get)
     asyncio.run(reader._confirm_keys(venue_of(6)))
-    assert asyncio.run(reader.backing(False, None)).verdict == "backed"
+    assert asyncio.run(reader.backing(True, None)).verdict == "backed"
     assert answers == []
 
 
