@@ -8,8 +8,9 @@ No feed need die: with $40 reported at the lapse and $5 after it, $3,552 was bad
 
 **Cause.** Units are held only as a seizure is planned, in `seizure_during_fall`. When a lower report comes, nothing adds to the provisional record from the sealed rest of the claim.
 
-**Fix.** None yet. Each lower report would have to revisit the asset's provisional records, within a block's budget, and hold what more they need.
+**Fix.** An account's review holds more from its sealed claims when the reported price leaves its confirmed provisional seizures short. Its records then share the paid units and cash
+by what each holds, so no stored layout changes. Splitting each record for each report was rejected, since their number would double every time.
 
-**Test.** `a_fall_that_is_reported_after_a_provisional_seizure_holds_units` in the venue's `overlapping_doubts.rs` is expected to fail.
+**Cost.** Up to twice the units that the report needs are held. Each further hold skips one seizure id, and waits for earlier results, so it has less than a window to land.
 
-**Still open.** All of it. It takes a fall that is not accepted before the lien expires, so operators should confirm a true one promptly.
+**Test.** `a_fall_that_is_reported_after_a_provisional_seizure_holds_units` and the two after it in the venue's `overlapping_doubts.rs`, and the search's `falls_that_are_reported_late_stay_within_the_bounds`.

@@ -13,6 +13,7 @@
 
 **Cost.** Liquidation can start up to 30 s later, so an account may go bankrupt meanwhile.
 
-**Limit.** Liquidation comes before stops in a block. A trader who is still in breach when the dispute ends is liquidated then, as after any gap in prices, although her stop would have filled in the meantime.
+**Later.** A trader who was in breach when the dispute ended was liquidated before her stop fired. In that block stops now go first, as `a_stop_that_waited_for_the_clocks_fires_before_its_owner_is_liquidated` shows.
+Those beyond one block's budget can still lose the race.
 
 **Test.** `liquidation_waits_as_a_stop_does_while_the_clocks_disagree`, `liquidation_fills_no_order_whose_switch_ran_out_in_a_disputed_outage`, `a_disagreement_puts_off_liquidation_for_no_more_than_30_seconds`, and the audit's `a_liquidation_may_wait_only_while_the_reporters_disagree`.

@@ -13,5 +13,5 @@ A trader who had joined meanwhile, and won nothing, gave $2,888.
 
 **Test.** `a_suspect_mark_that_nobody_holds_delays_no_write_down` in the venue's `overlapping_doubts.rs`.
 
-**Still open.** If anyone holds the market, however little, a mark that is over ten times off delays write-downs until it is corrected, confirmed or halted. Newcomers can then share
-the old deficit. A time limit would bring back the write-down of a loser. `a_suspect_mark_that_could_change_little_delays_no_write_down` is expected to fail.
+**Later.** One contract in that market still delayed write-downs without end. The wait is now at most 80 s, and [no loser is charged](write-down-goes-by-a-dead-mark.md) after it.
+`a_suspect_mark_that_could_change_little_delays_no_write_down` shows that.

@@ -7,8 +7,10 @@ On its return the BTC leg was closed as bankrupt, and the BTC short got $99,775 
 
 **Cause.** `OldPrices::must_wait` stops waiting for a price once it is heard. ETH's had moved by over a factor of two, so it was suspect and kept its old value, while BTC's came into force.
 
-**Fix.** None yet. Waiting for a suspect price would keep every other price old for a minute, or until operators act.
+**Fix.** The other prices wait until it is accepted, for at most 80 s. They do not wait for a jump from before the outage, for one that nobody holds, or for a fall in collateral, which saves nobody.
 
-**Test.** `a_price_that_returns_suspect_closes_no_leg_of_a_hedge` in the venue's `overlapping_doubts.rs` is expected to fail.
+**Cost.** Such an outage lasts about a minute longer in every market that has moved.
 
-**Still open.** All of it.
+**Test.** `a_price_that_returns_suspect_closes_no_leg_of_a_hedge` and the two after it in the venue's `overlapping_doubts.rs`.
+
+**Limit.** A leg that is still suspect after the wait, or is halted while suspect, keeps its old value.

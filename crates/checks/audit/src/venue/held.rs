@@ -267,7 +267,7 @@ impl Venue {
             out,
             value == Usd::ZERO
                 && lowest < self.world.scene.price(asset)
-                && self.is_ending(claim, Lean::Maybe)
+                && self.is_sealed(claim, Lean::Maybe)
                 && lacking > ZERO
                 && wide(amount) <= lacking.max(taken),
             SeizedTooMuch,

@@ -74,10 +74,12 @@ impl Venue {
         }
     }
 
-    /// Whether the venue may have accepted `price` in an earlier block, and kept it out of force.
+    /// Whether the venue may have accepted `price`, or a step toward it, and kept it out of force.
     pub(super) fn may_have_waited(&self, of: Priced, price: Price) -> bool {
-        let was_median =
-            |it: &OldPrice| it.medians.is_some_and(|it| (it.0..=it.1).contains(&price));
+        let is_median = || self.reports.supports(of, price, &self.world.terms);
+        let was_median = |it: &OldPrice| {
+            it.medians.is_some_and(|it| (it.0..=it.1).contains(&price) || is_median())
+        };
         matches!(self.doubts.of(of), Some(Doubt::Old | Doubt::Halted))
             && self.old_prices.0.get(&of).is_none_or(was_median)
             && self.version.has(Change::LossesAwaitPrices)

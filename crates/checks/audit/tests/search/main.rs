@@ -136,8 +136,14 @@ fn clocks_that_go_back_hide_no_expiry_and_end_no_long_lien() {
 
 #[test]
 fn the_histories_that_once_failed_pass() {
-    for seed in [1778, 2098] {
-        let result = run(&POWER_CUTS, seed, &Vec::from_iter(0..STEPS), false);
+    for (mix, seed) in [
+        (&POWER_CUTS, 1778),
+        (&POWER_CUTS, 2098),
+        (&COLLAPSES, 124),
+        (&history::UNSURE, 160),
+        (&history::LATE_FALLS, 75),
+    ] {
+        let result = run(mix, seed, &Vec::from_iter(0..STEPS), false);
         assert_eq!(result.err(), None, "seed {seed}");
     }
 }

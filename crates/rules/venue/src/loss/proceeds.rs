@@ -13,6 +13,8 @@ pub(crate) struct Proceeds {
     by_account: Sorted<AccountId, Usd>,
     /// Whether the write-down that is under way has taken all gains, and so takes proceeds.
     pub(super) are_taken: bool,
+    /// Whether it has left gains that are in doubt, and so takes no proceeds.
+    pub(super) gains_remain: bool,
     /// The owners whose cash this block has changed.
     #[borsh(skip)]
     changed: Vec<AccountId>,
@@ -26,7 +28,9 @@ impl Proceeds {
 
     /// Returns whether any were being spared.
     pub(super) fn begin_taking(&mut self) -> bool {
-        !self.by_account.is_empty() && !std::mem::replace(&mut self.are_taken, true)
+        !self.by_account.is_empty()
+            && !self.gains_remain
+            && !std::mem::replace(&mut self.are_taken, true)
     }
 
     pub fn note_cash_change(&mut self, id: AccountId) {

@@ -184,6 +184,7 @@ impl Custody<'_> {
             && self.shared.now.since(self.treasury.write_downs.began.after(wait)) >= SPACING
         {
             self.traders.queues.proceeds.are_taken = false;
+            self.traders.queues.proceeds.gains_remain = false;
             let write_downs = &mut self.treasury.write_downs;
             (write_downs.began, write_downs.round) = (self.shared.now, Some(Round::FIRST));
             write_downs.repayment = None;
@@ -238,6 +239,7 @@ impl Custody<'_> {
                 None => round.gains += gain,
                 Some(loss) if gain > Usd::ZERO => {
                     let sure = (gain - self.account(id).unseen_loss()).max(Usd::ZERO);
+                    self.traders.queues.proceeds.gains_remain |= sure < gain;
                     let part = sure.min(Usd(mul_div_ceil(gain.0, loss.0, round.gains.0)));
                     self.change_written_down(context, id, part, CashReason::WriteDown);
                     budget.spend(1);

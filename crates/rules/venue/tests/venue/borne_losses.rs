@@ -66,6 +66,61 @@ fn a_lock_on_a_dead_feed_backs_new_risk_only_if_no_report_was_overdue() {
 }
 
 #[test]
+#[should_panic = "a lock that no report followed backed an order"]
+fn a_lock_just_after_a_feed_dies_backs_no_new_risk() {
+    let mut desk = usual();
+    desk.dead_feeds = true;
+    desk.lock('A', ETH, "500");
+    let outcome = desk.place('A', limit(Side::Buy, "100", "100"));
+    assert!(outcome.is_err(), "a lock that no report followed backed an order");
+}
+
+#[test]
+#[should_panic = "two short outages left bad debt"]
+fn an_outage_of_the_venue_and_then_of_a_link_free_no_debtor() {
+    let mut desk = Desk::new();
+    desk.lock_for('A', USD, "10000", minutes(50));
+    let expiry = desk.account('A').claims[0].expiry;
+    desk.lose('A', 1_000);
+    desk.wait(minutes(19));
+    desk.set_link(USD, false);
+    desk.block_after(minutes(16), vec![]);
+    desk.wait(minutes(16));
+    desk.set_link(USD, true);
+    desk.confirm('A', desk.height_in(PACE) < expiry);
+    assert_eq!(desk.margin('A').balance, n("0"), "two short outages left bad debt");
+}
+
+#[test]
+#[should_panic = "the top-up saved nothing"]
+fn a_top_up_on_a_dead_feed_prevents_a_bankruptcy() {
+    let mut desk = usual().with_long(USD, "10300", "1000", DAY);
+    desk.dead_feeds = true;
+    desk.wait(Span::seconds(12));
+    desk.lock('A', ETH, "500");
+    desk.report_marks(&["80"]);
+    assert_eq!(desk.position('A'), n("1000"), "the top-up saved nothing");
+}
+
+#[test]
+#[should_panic = "a wrong report held units"]
+fn a_wrong_report_holds_no_units() {
+    let (mut desk, _) = crate::falls::debt_on_a_lapsing_top_up();
+    desk.pass(minutes(2));
+    desk.report_price(ETH, "2000");
+    assert_eq!(crate::held::returned(&desk), n("0"), "a wrong report held units");
+}
+
+#[test]
+#[should_panic = "the newcomer was shut out"]
+fn idle_locks_shut_no_newcomer_out() {
+    let mut desk = Desk::new();
+    desk.set_cap(USD, "1000000");
+    desk.join(&[('X', USD, "500000"), ('N', USD, "1000")]);
+    assert_eq!(desk.claimed('N'), n("1000"), "the newcomer was shut out");
+}
+
+#[test]
 fn a_bankruptcy_beyond_the_fund_costs_a_winner_only_the_gain_that_nothing_backs() {
     let mut desk = Desk::long(USD, "6000", "1000");
     desk.mark("80");

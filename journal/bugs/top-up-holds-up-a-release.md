@@ -1,0 +1,13 @@
+# A top-up between timely reports held up a release
+
+**Found by.** An independent test of lagging links.
+
+**How it showed.** With reports every 8 s, a release of older collateral and an order on a top-up were refused for 5 s.
+
+**Cause.** Any seizure for a release was refused in an asset with unreported units, even if older ones covered it.
+
+**Fix.** A release of a stated amount goes ahead if the older units cover its seizure and the margin. The order still waits, since a late report looks like a dead feed.
+
+**Cost.** None.
+
+**Test.** `a_release_may_rest_on_the_vouched_units_that_its_seizure_leaves`.
