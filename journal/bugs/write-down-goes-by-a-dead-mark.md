@@ -7,6 +7,7 @@
 **Cause.** Gains were taken at the last accepted marks.
 
 **Fix.** Shares still are, but nobody gives more than its balance at the worse values, or at the reported price in a halt. An old mark is first waited for, up to 80 s.
+A write-down that leaves such gains takes no proceeds of last seizures. The search found that the first version did.
 Waiting without end leaves the deficit to newcomers. Sharing by sure gains alone would put a whole deficit on the few who hold nothing in doubt.
 
 **Cost.** What cannot be taken falls on later write-downs, so in a long doubt other winners and newcomers bear more.

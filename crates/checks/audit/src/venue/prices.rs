@@ -108,7 +108,7 @@ impl Reports {
 
     /// Whether `price` is in the middle of the reports, and within 1% of what a majority of all the
     /// reporters allow on either side. No minority can then have chosen it.
-    fn supports(&self, priced: Priced, price: Price, terms: &VenueTerms) -> bool {
+    pub fn supports(&self, priced: Priced, price: Price, terms: &VenueTerms) -> bool {
         let majority = terms.reporters.len() / 2 + 1;
         let count = |wanted: &dyn Fn(Price, Price) -> bool| {
             self.recent(priced, terms).filter(|(low, high)| wanted(*low, *high)).count()
