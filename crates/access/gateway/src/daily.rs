@@ -3,13 +3,13 @@
 //! A day's statement is the first that proves anything after that day's end, in UTC. It is one file,
 //! which `tidewater backing verify` reads as it is.
 
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use backing::Verdict;
-use history::daily::{EXTENSION, FOLDER};
+use history::daily::{EXTENSION, FOLDER, save};
 use jiff::civil::Date;
 use tokio::time::sleep;
 use wire::Stamp;
@@ -80,15 +80,6 @@ impl DailyStatements {
         }
         Ok(())
     }
-}
-
-fn save(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let (folder, draft) = (path.parent().expect("it is in a folder"), path.with_extension("draft"));
-    host::create_durably(folder, 0o777)?;
-    let mut file = std::fs::File::create(&draft)?;
-    file.write_all(bytes).and_then(|()| file.sync_all())?;
-    std::fs::rename(draft, path)?;
-    std::fs::File::open(folder)?.sync_all()
 }
 
 #[test]

@@ -205,8 +205,12 @@ impl Cash {
         if let Some(gap) = self.gap_before(at) {
             let missing =
                 cash - self.total - self.new_fees(|it| Accrued::in_block(it, at).map(fees))?;
-            if missing != Usd::ZERO {
+            // Movements that cancel leave nothing missing, and the cash between them unknown.
+            let mut bounds = [self.period.from, self.period.to].into_iter().flatten();
+            if missing != Usd::ZERO || bounds.any(|it| gap.holds(it)) {
                 self.cross(gap)?;
+            }
+            if missing != Usd::ZERO {
                 self.write(gap.next, Line::of_kind("not_recorded"), Some(missing));
             }
         }
@@ -242,7 +246,7 @@ impl Cash {
         Some(Gap { start: gap.start.max(self.checked.1), next: gap.next.min(at), ..gap })
     }
 
-    /// Passes a gap in which the cash moved. A range that starts within it opens where the gap
+    /// Passes a gap in which the cash may have moved. A range that starts within it opens where the gap
     /// starts, which is the last time that the cash is known for. One cannot end within it.
     fn cross(&mut self, gap: Gap) -> Result<(), Error> {
         self.pass_to(gap.start)?;
@@ -253,7 +257,11 @@ impl Cash {
             return Err(gap.not_recorded());
         }
         if !self.period.starts_after(gap.next.1) {
-            self.receive_fees_before(gap.start)?;
+            match self.receive_fees_before(gap.start) {
+                // Only an opening needs them. Otherwise they are among the fees after the gap.
+                Err(Error::Absent(_)) if self.period.from.is_none() => {}
+                received => received?,
+            }
             self.open(gap.start);
         }
         Ok(())

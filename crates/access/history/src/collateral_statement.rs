@@ -115,6 +115,10 @@ impl History {
 }
 
 impl Book for Collateral {
+    fn prepare(&mut self) -> Result<bool, Error> {
+        self.homes.values().try_for_each(|it| it.require_known_ends(self.period)).map(|()| false)
+    }
+
     fn add(&mut self, row: &Row) -> Result<(), Error> {
         let Label { ledger, block, stamp, .. } = row.label;
         let Some(home) = self.homes.get(&ledger) else { return Ok(()) };
@@ -265,7 +269,9 @@ impl Collateral {
 
     /// Writes what came before the period as one line, dated no later than `latest`.
     fn open(&mut self, asset: AssetId, latest: Stamp) {
-        let (from, totals) = (self.period.from, self.totals_of(asset));
+        let gaps = &self.homes[&self.totals[&asset].ledger].progress.gaps;
+        let known_at = |time| gaps.iter().find(|it| it.holds(time)).map_or(time, |it| it.start);
+        let (from, totals) = (self.period.from.map(known_at), self.totals_of(asset));
         if let (false, Some(from)) = (std::mem::replace(&mut totals.is_open, true), from) {
             totals.now.1 = from.min(latest);
             let brought_forward =
@@ -336,6 +342,17 @@ impl Collateral {
 }
 
 impl Home {
+    /// Nothing shows a lien that was both locked and released in gaps. So the totals are unknown from
+    /// the start of the first to the end of the last. A range that starts in the first opens before it.
+    fn require_known_ends(&self, Period { from, to }: Period) -> Result<(), Error> {
+        let Some(all) = self.progress.gaps_between(0, self.end.0) else { return Ok(()) };
+        let from = from.filter(|it| !self.progress.gaps[0].holds(*it));
+        match [from, to].into_iter().flatten().any(|it| all.holds(it)) {
+            true => Err(all.not_recorded()),
+            false => Ok(()),
+        }
+    }
+
     /// Only the holdings show what moved in a gap, so without them no range starts or ends after one.
     fn require_checked(&self, Period { from, to }: Period) -> Result<(), Error> {
         let last_bound = from.max(to.filter(|to| *to <= self.end.1));

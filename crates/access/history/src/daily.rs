@@ -1,34 +1,122 @@
 //! The daily statements of backing, which a gateway keeps in its history's folder, and backups include.
+//!
+//! A statement never changes once it is made, and its SHA-256 is in a file beside it. One that 0.3.0
+//! made gets that once it has two copies that agree.
 
 use std::fs::{self, File};
-use std::io;
-use std::path::Path;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
 
-use crate::durable;
+use sha2::{Digest, Sha256};
+
+use crate::{Error, durable};
 
 pub const FOLDER: &str = "backing";
 pub const EXTENSION: &str = "backing";
 
-/// Copies the statements that the history or backup `to` lacks. A statement never changes once it is made.
-pub(crate) fn copy_missing(from: &Path, to: &Path) -> io::Result<()> {
-    let (originals, copies) = (from.join(FOLDER), to.join(FOLDER));
-    if !originals.try_exists()? {
-        return Ok(());
-    }
-    fs::create_dir_all(&copies)?;
-    for entry in fs::read_dir(originals)? {
-        let entry = entry?;
-        let copy = copies.join(entry.file_name());
-        if copy.extension().is_some_and(|it| it == EXTENSION) && !copy.try_exists()? {
-            let draft = copy.with_extension("copying");
-            fs::copy(entry.path(), &draft)?;
-            durable::sync_and_evict(&File::open(&draft)?)?;
-            if fs::read(&draft)? != fs::read(entry.path())? {
-                return Err(durable::misread(&copy));
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Missing,
+    /// It has no checksum.
+    Unchecked,
+    Sound,
+    Damaged,
+}
+
+/// Writes a statement and its checksum. Each is synced and read back before it takes its name.
+pub fn save(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    // The checksum of an earlier statement of that day must be gone from the disk first.
+    durable::remove_if_there(&checksum_path(path))?;
+    durable::create_folder(folder_of(path))?;
+    write(path, bytes)?;
+    write(&checksum_path(path), &checksum(bytes))
+}
+
+/// Copies the statements that the history or backup `to` lacks, and counts them in `copied`. With
+/// `mend`, it also reads those that it has, and replaces any that is damaged.
+pub(crate) fn copy(from: &Path, to: &Path, mend: bool, copied: &mut usize) -> Result<(), Error> {
+    let mut result = Ok(());
+    for name in names(from)? {
+        let [original, copy] = [from, to].map(|it| it.join(FOLDER).join(&name));
+        if !mend && copy.try_exists()? && checksum_path(&copy).try_exists()? {
+            continue;
+        }
+        match (state(&original)?, state(&copy)?) {
+            (State::Damaged | State::Missing, State::Damaged | State::Missing) => {
+                result = Err(Error::StatementDamaged(original));
+                continue;
             }
-            fs::rename(draft, copy)?;
+            (_, State::Damaged | State::Missing) => {
+                save(&copy, &fs::read(&original)?)?;
+                *copied += 1;
+            }
+            _ => {}
+        }
+        // Either folder may be read-only or full, and then this waits for the next time.
+        _ = add_checksum(&copy, &original).and_then(|()| add_checksum(&original, &copy));
+    }
+    result
+}
+
+pub(crate) fn verify(history: &Path) -> Result<(), Error> {
+    for name in names(history)? {
+        let path = history.join(FOLDER).join(name);
+        if state(&path)? == State::Damaged {
+            return Err(Error::StatementDamaged(path));
         }
     }
-    durable::sync(&copies)?;
-    durable::sync(to)
+    Ok(())
+}
+
+fn names(history: &Path) -> io::Result<Vec<String>> {
+    let mut names = durable::names_in(&history.join(FOLDER))?;
+    names.retain(|it| Path::new(it).extension().is_some_and(|it| it == EXTENSION));
+    Ok(names)
+}
+
+/// A statement that the disk cannot read is damaged too.
+fn state(path: &Path) -> io::Result<State> {
+    if !path.try_exists()? {
+        return Ok(State::Missing);
+    }
+    if !checksum_path(path).try_exists()? {
+        return Ok(State::Unchecked);
+    }
+    let sum = fs::read(checksum_path(path))?;
+    durable::evict(&File::open(path)?)?;
+    let is_sound = fs::read(path).is_ok_and(|it| checksum(&it) == sum);
+    Ok(if is_sound { State::Sound } else { State::Damaged })
+}
+
+fn add_checksum(path: &Path, other_copy: &Path) -> io::Result<()> {
+    if !checksum_path(path).try_exists()? {
+        let bytes = fs::read(path)?;
+        if bytes == fs::read(other_copy)? {
+            write(&checksum_path(path), &checksum(&bytes))?;
+        }
+    }
+    Ok(())
+}
+
+fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let draft = path.with_added_extension("draft");
+    let mut file = File::create(&draft)?;
+    file.write_all(bytes).and_then(|()| durable::sync_and_evict(&file))?;
+    if fs::read(&draft)? != bytes {
+        return Err(durable::misread(path));
+    }
+    fs::rename(draft, path)?;
+    durable::sync(folder_of(path))
+}
+
+fn checksum(bytes: &[u8]) -> Vec<u8> {
+    hex::encode(Sha256::digest(bytes)).into_bytes()
+}
+
+fn checksum_path(statement: &Path) -> PathBuf {
+    statement.with_extension("sha256")
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().expect("it is in a folder")
 }

@@ -40,6 +40,16 @@ pub(crate) fn replace(folder: &Path, name: &str, text: &str) -> io::Result<()> {
     sync(folder)
 }
 
+/// The names in a folder, if there is one. It leaves out drafts, whose names start with a dot.
+pub(crate) fn names_in(folder: &Path) -> io::Result<Vec<String>> {
+    let files = match fs::read_dir(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => vec![],
+        files => files?.collect::<io::Result<_>>()?,
+    };
+    let names = files.into_iter().filter_map(|it| it.file_name().into_string().ok());
+    Ok(names.filter(|it| !it.starts_with('.')).collect())
+}
+
 pub(crate) fn remove_if_there(path: &Path) -> io::Result<()> {
     if path.try_exists()? { fs::remove_file(path) } else { Ok(()) }
 }

@@ -42,11 +42,17 @@ pub enum Error {
     )]
     OtherBackup(PathBuf),
     #[error(
-        "{0} held no backup when this history was first backed up after its upgrade; mount the \
-         backup's disk, or if this backup is meant to be new, run `tidewater history backup` with \
-         --replace-lost"
+        "{0} may only stand in for a backup whose disk is not mounted; mount that disk, or if this \
+         is the backup to rely on, run `tidewater history backup` with --replace-lost"
     )]
     UnconfirmedBackup(PathBuf),
+    #[error(
+        "{0} differs from its SHA-256; put it back with `tidewater history restore`, or delete it \
+         if no sound copy is left"
+    )]
+    StatementDamaged(PathBuf),
+    #[error("done in part: {0}")]
+    InPart(Box<Error>),
     #[error("this history no longer has {0}")]
     Absent(AbsentSegments),
     #[error("{0}")]
@@ -70,11 +76,15 @@ pub enum Error {
 impl Error {
     /// Whether something that is stored is wrong.
     pub fn is_damage(&self) -> bool {
+        if let Self::InPart(cause) = self {
+            return cause.is_damage();
+        }
         matches!(
             self,
             Self::Damaged(_)
                 | Self::SegmentDamaged { .. }
                 | Self::LiveFileDamaged { .. }
+                | Self::StatementDamaged(_)
                 | Self::Unbalanced { .. }
         )
     }

@@ -73,8 +73,8 @@ impl Fees {
         self.0.iter().try_for_each(|it| FEES.put(batch, &block_key(it.at), it))
     }
 
-    /// Forgets the blocks after `kept`.
-    pub fn cut_back(batch: &Store, kept: u64) -> Result<(), Error> {
-        Series::Fees.cut_back(batch, kept, &Accrued::default())
+    /// Forgets the blocks after `kept`. Returns the block after which fees are now unknown, if any are.
+    pub fn cut_back(batch: &Store, kept: u64) -> Result<Option<At>, Error> {
+        Series::Fees.cut_back(batch, kept, |at| Accrued { at, ..Accrued::default() })
     }
 }

@@ -43,9 +43,12 @@ struct Cursor {
 }
 
 impl MarksRow {
-    /// The last row before block `at`. Before the first, no mark is known.
+    /// The last row before block `at`. No mark is known before the first, or in an absent segment.
     fn before(store: &Store, at: At) -> Result<Self, Error> {
-        let row = Series::Marks.before(store, at)?;
+        let row = match Series::Marks.before(store, at) {
+            Err(Error::Absent(_)) => None,
+            row => row?,
+        };
         Ok(row.unwrap_or_else(|| Self::unknown_from(At::default())))
     }
 
@@ -136,22 +139,23 @@ fn moved_in(record: &Record) -> Marks {
     moves.map(|it| (it.market, it.price)).collect()
 }
 
-/// Removes the blocks that restores of the `venue` have undone since the last call.
-pub(crate) fn cut_back(batch: &Store, venue: &Progress) -> Result<(), Error> {
-    let mut cursor = Cursor::read(batch)?;
+/// Removes the blocks that restores of the `venue` have undone since the last call. Returns the block
+/// after which that has left the marks unknown, if it has.
+pub(crate) fn cut_back(batch: &Store, venue: &Progress) -> Result<Option<At>, Error> {
+    let (mut cursor, mut unknown) = (Cursor::read(batch)?, None);
     let new = venue.undone.iter().skip(cursor.undone as usize);
-    let Some(kept) = new.map(|it| it.blocks.after).min() else { return Ok(()) };
+    let Some(kept) = new.map(|it| it.blocks.after).min() else { return Ok(None) };
     cursor.undone = venue.undone.len() as u64;
     if kept < cursor.through.0 {
-        Series::Marks.cut_back(batch, kept, &MarksRow::unknown_from(At::default()))?;
+        unknown = Series::Marks.cut_back(batch, kept, MarksRow::unknown_from)?;
         cursor.through = (kept, MarksRow::newest(batch)?.at.1);
         remake_candles(batch, minute_of(cursor.through.1))?;
     }
     // The last blocks that were kept are a gap if they too may have been lost.
-    if venue.gaps_between(kept.saturating_sub(1), kept).is_some() {
+    if unknown.is_some() || venue.gaps_between(kept.saturating_sub(1), kept).is_some() {
         cursor.forget_marks(batch)?;
     }
-    cursor.store(batch)
+    cursor.store(batch).map(|()| unknown)
 }
 
 /// Replaces the candles from `minute` on by those of the rows that are left.

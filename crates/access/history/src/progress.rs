@@ -100,6 +100,11 @@ pub(crate) struct Gap {
 }
 
 impl Gap {
+    /// Whether it may have blocks both before `time` and from then on.
+    pub fn holds(self, time: Stamp) -> bool {
+        self.start < time && time <= self.next.1
+    }
+
     /// The error for a statement that would close with a figure from within it.
     pub fn not_recorded(self) -> Error {
         Error::NotRecorded { start: self.start, end: self.next.1 }

@@ -114,8 +114,7 @@ impl History {
 
     /// Notices the segments that have left the folder, or come back.
     pub fn rescan(&self) -> Result<(), Error> {
-        let ledgers = self.shared.index.read().ledgers.clone();
-        Ok(self.segments().rescan(&ledgers)?)
+        Ok(self.segments().rescan(|| self.shared.index.read().ledgers.clone())?)
     }
 
     pub fn usage(&self) -> Usage {

@@ -123,11 +123,12 @@ impl Store<'_> {
         Ok(found.filter(|it| it.has_key_of(place)).map(|it| it.id))
     }
 
+    pub fn is_absent(&self, segment: &Segment) -> bool {
+        self.absent.around(segment.last).is_some()
+    }
+
     pub fn require_present(&self, segment: &Segment) -> Result<(), Error> {
-        match self.absent.around(segment.last) {
-            Some(_) => Err(Error::Absent(segment.into())),
-            None => Ok(()),
-        }
+        if self.is_absent(segment) { Err(Error::Absent(segment.into())) } else { Ok(()) }
     }
 
     /// A row of an absent segment may not have been deleted yet, and does not count.

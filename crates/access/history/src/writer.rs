@@ -84,19 +84,16 @@ impl Writer {
     pub fn open(folder: &Path, deployment: &Deployment) -> Result<Self, Error> {
         durable::create_folder(folder)?;
         let (lock, path) = (Lock::take(folder)?, folder.join(LIVE_FILE));
-        if !path.exists() && folder.join(FOLDER).read_dir().is_ok_and(|mut it| it.next().is_some())
-        {
-            return Err(Error::Refused(format!(
-                "{} has segments and no {LIVE_FILE}; put that back with `tidewater history restore`, \
-                 or move them away to start a new history",
-                folder.display()
-            )));
+        // SQLite would make the file, and delete the log of an empty one.
+        if !has_live_file(folder)? {
+            require_no_segments(folder)?;
         }
         let mut database = connect(&path)?;
         match database.pragma_query_value(None, "user_version", |row| row.get(0))? {
             0 => {
-                mark_backups_noted(folder)?;
+                require_no_segments(folder)?;
                 create(&mut database, deployment)?;
+                mark_backups_noted(folder)?;
             }
             1 => {
                 require_deployment(&database, deployment)?;
@@ -256,9 +253,6 @@ impl Writer {
         let (batch, index) = (self.database.transaction()?, self.history.index().read());
         let (before, store) = (&index.ledgers[ledger.index()], self.history.store(&batch));
         let Fork { kept, sure } = fork::find(&store, &index, ledger, restores, outlines)?;
-        if let Some(lost) = store.absent.after_block(ledger, kept) {
-            return Err(Error::Absent(lost.clone()));
-        }
         let mut after = Progress { restores: restores.to_vec(), ..before.clone() };
         after.rewind(kept, index.heads.last);
         match sure {
@@ -266,15 +260,15 @@ impl Writer {
             Some(sure) => after.add_gap(sure, kept, (u64::MAX, before.stamp)),
             None => {}
         }
-        after.save(&batch, ledger)?;
         let (mut extent, mut replaced) = (index.extent.clone(), None);
         if ledger == LedgerId::VENUE && after.through < before.through {
-            let (log, orders) = Log::replace(&batch, undo(&store, &index, &after)?)?;
+            let (log, orders) = Log::replace(&batch, undo(&store, &index, &mut after)?)?;
             extent.order_log_end = log.next();
             extent.save(&batch)?;
             replaced = Some((log, orders));
             self.traded_ids = TradedIds::recover(&store, &index)?;
         }
+        after.save(&batch, ledger)?;
         drop(index);
         batch.commit()?;
         let mut index = self.history.index().write();
@@ -282,7 +276,9 @@ impl Writer {
         if let Some(replaced) = replaced {
             (self.log, index.orders) = replaced;
         }
-        Ok(())
+        drop(index);
+        // New blocks will take the numbers that absent segments had.
+        self.history.rescan()
     }
 
     /// Does a little of the sealing that is due under `rule`. Call it between batches.
@@ -334,6 +330,23 @@ impl Writer {
         }
         Ok(())
     }
+}
+
+/// An empty file counts as none.
+pub(crate) fn has_live_file(folder: &Path) -> std::io::Result<bool> {
+    let path = folder.join(LIVE_FILE);
+    Ok(path.try_exists()? && path.metadata()?.len() > 0)
+}
+
+fn require_no_segments(folder: &Path) -> Result<(), Error> {
+    if durable::names_in(&folder.join(FOLDER))?.is_empty() {
+        return Ok(());
+    }
+    Err(Error::Refused(format!(
+        "{} has segments, and its {LIVE_FILE} is missing or empty; put that back with \
+         `tidewater history restore`, or move them away to start a new history",
+        folder.display()
+    )))
 }
 
 /// Starts to follow the ledgers that are new in `deployment`.

@@ -162,6 +162,9 @@ fn needs_tls(address: &str, options: &str) -> Failure {
 
 impl From<history::Error> for Failure {
     fn from(error: history::Error) -> Self {
-        Self::new("history", error)
+        match error {
+            history::Error::InPart(_) => Self::unknown("history", error),
+            _ => Self::new("history", error),
+        }
     }
 }

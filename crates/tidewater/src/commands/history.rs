@@ -111,7 +111,7 @@ impl History {
                     ));
                 }
                 warn_of_lacking(outcome.elsewhere.iter());
-                ("Copied the live file and", backup, outcome)
+                ("Copied", backup, outcome)
             }
             Step::Restore { segments: it, backup } => {
                 let range = it.from.or(it.to).map(|_| it.period()).transpose()?;
@@ -129,8 +129,16 @@ impl History {
         };
         let (count, bytes) =
             (outcome.done.len(), megabytes(outcome.done.iter().map(|it| it.bytes).sum()));
-        output.show(&outcome, format_args!("{verb} {count} segment(s), of {bytes} MB."))?;
-        require_sound(&outcome.failed, &place)
+        let live_file = if outcome.live_file { " the live file and" } else { "" };
+        let statements = match outcome.statements {
+            0 => String::new(),
+            count => format!(", and {count} daily statement(s)"),
+        };
+        let summary = format!("{verb}{live_file} {count} segment(s), of {bytes} MB{statements}.");
+        let shown = output.show(&outcome, summary);
+        shown
+            .and(require_sound(&outcome.failed, &place))
+            .map_err(|it| it.after(outcome.has_changed()))
     }
 }
 

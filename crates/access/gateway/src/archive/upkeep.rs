@@ -111,7 +111,7 @@ impl Keeper {
 
     /// Says whether all of the task was done.
     fn note(&self, task: &'static str, outcome: Result<Outcome, history::Error>) -> bool {
-        let Outcome { done, failed, elsewhere } = match outcome {
+        let Outcome { done, failed, elsewhere, .. } = match outcome {
             Ok(outcome) => outcome,
             Err(error) => {
                 self.gateway.0.metrics.history_damaged.inc_by(error.is_damage().into());

@@ -152,6 +152,12 @@ impl OrderReport {
         self.fee += Usd(fill.fee.0 * i128::from(sign));
     }
 
+    /// Empties totals that may count fills which a restore undid, and which cannot be read.
+    pub(crate) fn forget_fills(&mut self) {
+        self.partial |= self.has_traded();
+        (self.filled, self.notional, self.fee) = (Size::ZERO, Usd::ZERO, Usd::ZERO);
+    }
+
     /// The block in which it was first seen.
     pub(crate) fn first_block_mut(&mut self) -> &mut u64 {
         &mut self.origin.block

@@ -46,8 +46,7 @@ impl History {
             // is absent, or have been forgotten by an earlier format.
             let may_be_older = |order: &OrderReport| {
                 let forgotten = venue.converted.filter(|_| recent.is_none());
-                let absent =
-                    store.absent.named().map(|it| it.end).max().filter(|_| recent.is_none());
+                let absent = store.absent.named().map(|it| it.end).max().filter(|_| !is_sure);
                 name != OrderRef::Id(order.id)
                     && Some(order.updated) <= venue.orders_missed.max(forgotten).max(absent)
             };
@@ -122,7 +121,7 @@ impl History {
             let items = items.into_iter().map(|it| self.with_strays(store, &venue, account, it));
             let mut items: Vec<_> = items.collect::<Result<_, _>>()?;
             items.retain(|order| !only_traded || order.has_traded());
-            let coverage = vec![venue.coverage_of(LedgerId::VENUE, period)];
+            let coverage = vec![store.absent.coverage_of_orders(venue, period)];
             Ok(Page { items, next: next.map(|stamp| stamp.0), coverage })
         })
     }

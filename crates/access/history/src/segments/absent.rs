@@ -12,7 +12,7 @@ use wire::{LedgerId, Stamp};
 
 use super::{Segment, Segments};
 use crate::progress::{Gap, Progress};
-use crate::{Blocks, Period};
+use crate::{Blocks, Coverage, Period};
 
 /// A folder's time of change is coarse, so one that is newer than this may hide a second change.
 const SETTLED_AFTER: Duration = Duration::from_secs(1);
@@ -46,6 +46,9 @@ struct Run {
     after: u64,
     last: u64,
     gaps: BTreeMap<LedgerId, Gap>,
+    /// The venue's blocks in which its orders may have ended. Their reports are filed at the end of
+    /// a batch, so they can be in a later segment than the other entries of those blocks.
+    orders: Blocks,
 }
 
 impl From<&Segment> for AbsentSegments {
@@ -91,11 +94,20 @@ impl Absences {
         self.runs.iter().map(|run| &run.named)
     }
 
-    /// Those with entries of the blocks of `ledger` that follow `block`.
-    pub fn after_block(&self, ledger: LedgerId, block: u64) -> Option<&AbsentSegments> {
-        let is_later =
-            |run: &&Run| run.gaps.get(&ledger).is_some_and(|it| it.blocks.through > block);
-        self.runs.iter().find(is_later).map(|run| &run.named)
+    /// The coverage of a list of orders, given the `venue` that this has been [applied to](Self::applied_to).
+    pub fn coverage_of_orders(&self, venue: Progress, period: Period) -> Coverage {
+        let mut coverage = venue.coverage_of(LedgerId::VENUE, period);
+        let runs = self.runs.iter().filter(|run| run.named.overlaps(period));
+        coverage.gaps.extend(runs.map(|run| run.orders).filter(|it| it.after < it.through));
+        coverage.gaps.sort_by_key(|it| it.after);
+        coverage.gaps.dedup_by(|next, first| {
+            let overlaps = next.after < first.through;
+            if overlaps {
+                first.through = first.through.max(next.through);
+            }
+            overlaps
+        });
+        coverage
     }
 
     /// A ledger's position as a reader finds it, with the blocks of absent segments among its gaps.
@@ -109,24 +121,46 @@ impl Absences {
         Progress { absent: self.named().cloned().collect(), ..progress }
     }
 
-    fn add(&mut self, segment: &Segment, ledgers: &[Progress]) {
+    /// Adds the last segment of `catalog`.
+    fn add(&mut self, catalog: &[Arc<Segment>], ledgers: &[Progress]) {
+        let segment = &**catalog.last().expect("it has that segment");
         let (named, after, last) = (AbsentSegments::from(segment), segment.after, segment.last);
+        let venue = &ledgers[LedgerId::VENUE.index()];
+        let mut standing = catalog.iter().filter_map(|it| it.as_gap(LedgerId::VENUE, venue));
+        let orders = Blocks {
+            through: standing.clone().next_back().map_or(0, |it| it.blocks.through),
+            after: standing.rfind(|it| it.start <= named.start).map_or(0, |it| it.blocks.after),
+        };
         if self.runs.last().is_none_or(|run| run.last != after) {
-            self.runs.push(Run { named: named.clone(), after, last, gaps: BTreeMap::new() });
+            self.runs.push(Run {
+                named: named.clone(),
+                after,
+                last,
+                gaps: BTreeMap::new(),
+                orders,
+            });
         }
         let run = self.runs.last_mut().expect("there is one by now");
         (run.last, run.named.last) = (last, named.last);
         run.named.start = run.named.start.min(named.start);
         run.named.end = run.named.end.max(named.end);
-        for (&ledger, &((first, start), (through, end))) in &segment.blocks {
-            let undone = ledgers[ledger.index()].kept_of(last);
-            let blocks = Blocks { after: first.saturating_sub(1), through: through.min(undone) };
-            if blocks.after < blocks.through {
-                let gap = Gap { blocks, start, next: (blocks.through, end) };
+        run.orders = Blocks { after: run.orders.after.min(orders.after), ..orders };
+        for &ledger in segment.blocks.keys() {
+            if let Some(gap) = segment.as_gap(ledger, &ledgers[ledger.index()]) {
                 let whole = run.gaps.entry(ledger).or_insert(gap);
-                (whole.blocks.through, whole.next) = (blocks.through, gap.next);
+                (whole.blocks.through, whole.next) = (gap.blocks.through, gap.next);
             }
         }
+    }
+}
+
+impl Segment {
+    /// Its blocks of `ledger` that no restore has undone, if there are any.
+    pub fn as_gap(&self, ledger: LedgerId, progress: &Progress) -> Option<Gap> {
+        let &((first, start), (last, end)) = self.blocks.get(&ledger)?;
+        let through = last.min(progress.kept_of(self.last));
+        let blocks = Blocks { after: first.saturating_sub(1), through };
+        (blocks.after < through).then_some(Gap { blocks, start, next: (through, end) })
     }
 }
 
@@ -135,11 +169,13 @@ impl Segments {
         self.absent.read().clone()
     }
 
-    /// Finds which segments are in the folder, unless that has not changed.
-    pub fn rescan(&self, ledgers: &[Progress]) -> io::Result<()> {
+    /// Finds which segments are in the folder, unless neither that nor what is undone has changed.
+    pub fn rescan(&self, ledgers: impl FnOnce() -> Vec<Progress>) -> io::Result<()> {
         let mut scanned = self.scanned.lock();
+        let ledgers = &ledgers();
         let changed = fs::metadata(&self.folder).and_then(|it| it.modified()).ok();
-        if changed.is_some() && *scanned == changed {
+        let state = changed.map(|it| (it, ledgers.iter().map(|it| it.undone.len()).sum()));
+        if state.is_some() && *scanned == state {
             return Ok(());
         }
         let is_settled = changed.is_some_and(|it| it.elapsed().is_ok_and(|it| it > SETTLED_AFTER));
@@ -149,15 +185,15 @@ impl Segments {
             files => files?.map(|file| Ok(file?.file_name())).collect::<io::Result<_>>()?,
         };
         let mut absent = Absences::default();
-        for segment in &catalog {
+        for (at, segment) in catalog.iter().enumerate() {
             if !files.contains(segment.path("".as_ref()).as_os_str()) {
                 let is_dropped = files.contains(segment.tombstone("".as_ref()).as_os_str());
                 *(if is_dropped { &mut absent.dropped } else { &mut absent.missing }) += 1;
                 absent.bytes += segment.bytes;
-                absent.add(segment, ledgers);
+                absent.add(&catalog[..=at], ledgers);
             }
         }
-        (*self.absent.write(), *scanned) = (Arc::new(absent), changed.filter(|_| is_settled));
+        (*self.absent.write(), *scanned) = (Arc::new(absent), state.filter(|_| is_settled));
         Ok(())
     }
 }

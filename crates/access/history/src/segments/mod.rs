@@ -18,6 +18,7 @@ mod lift;
 pub(crate) mod sealing;
 pub(crate) mod series;
 mod sort;
+mod unlisted;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -75,8 +76,8 @@ pub(crate) struct Segments {
     pub catalog: RwLock<Vec<Arc<Segment>>>,
     pub cache: Cache,
     absent: RwLock<Arc<Absences>>,
-    /// When the folder had last changed, as of the last scan.
-    scanned: Mutex<Option<SystemTime>>,
+    /// When the folder had last changed, and how many times blocks had been undone, at the last scan.
+    scanned: Mutex<Option<(SystemTime, usize)>>,
 }
 
 impl Segment {

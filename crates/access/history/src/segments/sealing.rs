@@ -19,7 +19,7 @@ use wire::{LedgerId, Stamp, encode};
 use super::build::{Built, DRAFT, Plan, Sealing, build};
 use super::folder::is_sound;
 use super::series::Series;
-use super::{CATALOG, Segment, Segments};
+use super::{CATALOG, Segment, Segments, unlisted};
 use crate::entry::Subject;
 use crate::orders::index::OrderNames;
 use crate::row::Row;
@@ -69,6 +69,7 @@ impl Sealer {
         durable::create_folder(&segments.folder)?;
         durable::remove_if_there(&segments.folder.join(DRAFT))?;
         name_pending(segments)?;
+        unlisted::set_aside(&segments.folder, segments.catalog.read().iter().map(Arc::as_ref))?;
         let (cancelled, deleted_through, verified, proofs_kept, is_name_owed) = Default::default();
         Ok(Self {
             stage: Stage::Idle,

@@ -55,8 +55,9 @@ impl Series {
                     key <= block_key((0, it.until)) && it.undone == catalog[number].undone
                 })
             };
+            let is_passed_over = |it: usize| store.is_absent(&catalog[it]) && repeats(it);
             let found =
-                (0..catalog.len()).rfind(|it| starts_before(&catalog[*it]) && !repeats(*it));
+                (0..catalog.len()).rfind(|it| starts_before(&catalog[*it]) && !is_passed_over(*it));
             found.map(|number| catalog[number].clone())
         };
         let Some(segment) = segment else { return Ok(None) };
@@ -72,37 +73,62 @@ impl Series {
     }
 
     /// Forgets the blocks after `kept`. If some are sealed, the rows before them come back to the
-    /// live file, where they hide the lost ones. `nothing` is a row that stands for no row.
-    pub fn cut_back(
+    /// live file, where they hide the lost ones. `nothing` makes a row that stands for no row.
+    /// If rows that it needs are in an absent segment, it returns the block after which it lacks them.
+    pub fn cut_back<T: BorshSerialize>(
         self,
         batch: &Store,
         kept: u64,
-        nothing: &impl BorshSerialize,
-    ) -> Result<(), Error> {
+        nothing: impl Fn(At) -> T,
+    ) -> Result<Option<At>, Error> {
         let (table, catalog) = (self.table(), batch.segments.catalog.read().clone());
         table.remove_blocks_after(batch, kept)?;
         if catalog.is_empty() || !table.before(batch, &AFTER_ALL_BLOCKS)?.key.is_empty() {
-            return Ok(());
+            return Ok(None);
         }
-        let source = catalog.iter().rfind(|it| self.first_in(it).is_some_and(|at| at.0 <= kept));
-        let Some(source) = source else {
-            return table.put(batch, &block_key(At::default()), nothing);
+        let hide_from = |at| table.put(batch, &block_key(at), &nothing(at));
+        let mut firsts =
+            catalog.iter().enumerate().filter_map(|(n, it)| Some((n, self.first_in(it)?)));
+        let Some((number, first)) = firsts.rfind(|(_, at)| at.0 <= kept) else {
+            return hide_from(At::default()).map(|()| None);
         };
+        let source = &catalog[number];
+        if !batch.is_absent(source) {
+            return self.unseal(batch, source, kept).map(|_| None);
+        }
+        let repeats = |it: &Segment| it.undone == source.undone && self.first_in(it).is_some();
+        match catalog[..number].last().filter(|it| !batch.is_absent(it) && repeats(it)) {
+            Some(older) => {
+                let last = self.unseal(batch, older, kept)?;
+                Ok((last < kept).then_some((last, older.until)))
+            }
+            None => {
+                hide_from(first).map(|()| Some((first.0.saturating_sub(1), minute_of(first.1))))
+            }
+        }
+    }
+
+    /// Copies a segment's rows up to block `kept` into the live file. Returns the block of its last row.
+    fn unseal(self, batch: &Store, source: &Segment, kept: u64) -> Result<u64, Error> {
         let (path, section) =
             (source.path(&batch.segments.folder), Place::point(self, At::default()).section);
+        let mut last = 0;
         scan(
             source,
             &path,
             |it| it == section,
             |group| {
-                (0..group.places.len()).try_for_each(|row| match group.item(row) {
-                    Item::Point { at, body, .. } if at.0 <= kept => {
-                        table.put_bytes(batch, &block_key(at), body)
+                for row in 0..group.places.len() {
+                    let Item::Point { at, body, .. } = group.item(row) else { continue };
+                    last = at.0;
+                    if at.0 <= kept {
+                        self.table().put_bytes(batch, &block_key(at), body)?;
                     }
-                    _ => Ok(()),
-                })
+                }
+                Ok(())
             },
-        )
+        )?;
+        Ok(last)
     }
 
     fn first_in(self, segment: &Segment) -> Option<At> {

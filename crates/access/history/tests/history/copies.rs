@@ -197,6 +197,31 @@ fn a_backup_that_goes_back_to_an_old_disk_still_owes_what_was_dropped_against_it
 }
 
 #[test]
+fn a_restored_history_knows_what_was_dropped_against_its_backup() {
+    let (data, mut writer, mut traffic) = sealed();
+    let (backup, new) = (backup_of(&data), tempdir().unwrap());
+    let old = copy_of(backup.path());
+    traffic.run(10, &mut [&mut writer]);
+    writer.seal(every(10)).unwrap();
+    folder(&data).back_up(backup.path()).unwrap();
+    drop_all(&data, Some(&backup)).unwrap();
+    folder(&data).back_up(backup.path()).unwrap();
+    folder(&backup).restore(new.path(), None).unwrap();
+    fs::remove_dir_all(backup.path()).unwrap();
+    fs::rename(old.path(), backup.path()).unwrap();
+    assert_eq!(counts(folder(&new).keep_backup(backup.path(), 1)), [0, 1]);
+}
+
+#[test]
+fn a_segment_that_a_backup_gave_up_and_got_again_is_part_of_a_whole_restore() {
+    let (data, _writer, _) = sealed();
+    let (backup, new) = (backup_of(&data), tempdir().unwrap());
+    drop_all(&backup, None).unwrap();
+    assert_eq!(counts(folder(&data).back_up(backup.path())), [4, 0]);
+    assert_eq!(counts(folder(&backup).restore(new.path(), None)), [4, 0]);
+}
+
+#[test]
 fn a_backups_damaged_live_file_is_replaced_only_by_the_history_that_made_it() {
     let (data, mut writer, mut traffic) = sealed();
     let backup = backup_of(&data);

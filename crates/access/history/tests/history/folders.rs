@@ -8,7 +8,7 @@ use tidewater_history::{Error, Folder, Outcome, Period, SegmentState, Writer};
 use wire::Stamp;
 
 use crate::fixture::deployment;
-use crate::segments::{files, sealed};
+use crate::segments::{copy_of, files, sealed};
 use crate::traffic::*;
 
 pub fn folder(it: &TempDir) -> Folder {
@@ -144,4 +144,85 @@ fn the_daily_statements_of_backing_are_backed_up_and_restored() {
     folder(&data).back_up(backup.path()).unwrap();
     folder(&backup).restore(new.path(), None).unwrap();
     assert_eq!(fs::read_to_string(day(&new)).unwrap(), "at midnight");
+}
+
+#[test]
+fn a_damaged_daily_statement_is_mended_from_its_other_copy_or_reported() {
+    let (data, _writer, _) = sealed();
+    let day = |folder: &TempDir| folder.path().join("backing/2027-01-07.backing");
+    fs::create_dir(data.path().join("backing")).unwrap();
+    fs::write(day(&data), "at midnight").unwrap();
+    let backup = backup_of(&data);
+    let mend =
+        || [folder(&data).back_up(backup.path()), folder(&backup).restore(data.path(), None)];
+    for damaged in [&data, &backup] {
+        fs::write(day(damaged), "at mid").unwrap();
+        assert!(folder(damaged).verify(Period::default()).unwrap_err().is_damage());
+        assert_eq!(mend().map(counts), [[0, 0]; 2]);
+        assert_eq!([&data, &backup].map(|it| fs::read(day(it)).unwrap()), [b"at midnight"; 2]);
+    }
+    [&data, &backup].into_iter().for_each(|it| fs::write(day(it), "at mid").unwrap());
+    assert_eq!(mend().map(|it| it.unwrap_err().is_damage()), [true; 2]);
+}
+
+#[test]
+fn a_restore_fails_if_the_folder_has_a_new_or_an_earlier_live_file() {
+    let (data, mut writer, mut traffic) = sealed();
+    let (earlier, (new, _)) = (copy_of(data.path()), crate::open());
+    traffic.run(10, &mut [&mut writer]);
+    writer.seal(every(10)).unwrap();
+    let backup = backup_of(&data);
+    for period in [None, Some(blocks(0, 99))] {
+        for it in [&earlier, &new] {
+            let error = folder(&backup).restore(it.path(), period).unwrap_err();
+            assert!(error.to_string().contains("move history.sqlite away"), "{error}");
+        }
+    }
+    fs::remove_file(&files(&earlier)[0]).unwrap();
+    assert_eq!(counts(folder(&backup).restore(earlier.path(), Some(blocks(0, 20)))), [1, 0]);
+}
+
+#[test]
+fn an_empty_live_file_counts_as_none() {
+    let (data, writer, _) = sealed();
+    let backup = backup_of(&data);
+    drop(writer);
+    fs::write(data.path().join("history.sqlite"), "").unwrap();
+    assert!(matches!(Writer::open(data.path(), &deployment(1)), Err(Error::Refused(_))));
+    folder(&backup).restore(data.path(), None).unwrap();
+    assert_eq!(states(&data), [Present; 4]);
+}
+
+#[test]
+fn segments_that_a_restored_live_file_lacks_are_set_aside_until_one_has_them() {
+    let (data, mut writer, mut traffic) = sealed();
+    let backup = backup_of(&data);
+    traffic.run(10, &mut [&mut writer]);
+    writer.seal(every(10)).unwrap();
+    let (later, fifth) = (backup_of(&data), files(&data).remove(4));
+    drop(writer);
+    fs::remove_file(data.path().join("history.sqlite")).unwrap();
+    folder(&backup).restore(data.path(), None).unwrap();
+    assert!(!fifth.exists());
+
+    fs::copy(later.path().join("history.sqlite"), data.path().join("history.sqlite")).unwrap();
+    let _writer = Writer::open(data.path(), &deployment(1)).unwrap();
+    assert_eq!(states(&data), [Present; 5]);
+}
+
+#[test]
+fn a_drop_or_a_restore_that_fails_after_a_change_says_so() {
+    let (data, _writer, _) = sealed();
+    let (backup, segments) = (backup_of(&data), data.path().join("segments"));
+    let is_in_part = |it: Result<Outcome, Error>| it.unwrap_err().to_string().contains("in part");
+    let drop = || folder(&data).drop_segments(Period::default(), Some(&folder(&backup)), |_| true);
+    fs::create_dir(segments.join(".tombstone")).unwrap();
+    assert_eq!([drop(), drop()].map(is_in_part), [true, false]);
+    fs::remove_dir(segments.join(".tombstone")).unwrap();
+    assert_eq!(counts(drop()), [3, 0]);
+
+    let oldest = folder(&data).list(Period::default()).remove(0).name;
+    fs::create_dir(segments.join(format!(".{oldest}.copying"))).unwrap();
+    let restore = || folder(&backup).restore(data.path(), Some(Period::default()));
+    assert_eq!([restore(), restore()].map(is_in_part), [true, false]);
 }

@@ -1,5 +1,6 @@
 //! The history, fed with made-up records.
 
+mod absent;
 mod collateral;
 mod copies;
 mod damage;
@@ -7,6 +8,7 @@ mod fixture;
 mod folders;
 mod lists;
 mod markets;
+mod mishaps;
 mod old_backups;
 mod orders;
 mod receipts;

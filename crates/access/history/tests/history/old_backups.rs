@@ -4,17 +4,20 @@ use std::fs;
 
 use tempfile::{TempDir, tempdir};
 use tidewater_history::SegmentState::*;
+use tidewater_history::{Error, Writer};
 
 use crate::copies::drop_all;
+use crate::fixture::deployment;
 use crate::folders::{backup_of, counts, folder, states};
 use crate::segments::{copy_of, files, sealed};
-use crate::traffic::blocks;
+use crate::traffic::{blocks, every};
 
 /// Removes the files that 0.3.0 did not write.
 fn make_old(it: &TempDir) {
     let entries = ["", "segments"].map(|name| it.path().join(name).read_dir().unwrap());
     for path in entries.into_iter().flatten().map(|it| it.unwrap().path()) {
-        if path.extension().is_some_and(|it| it == "id" || it == "noted" || it == "discarded") {
+        let kind = path.extension().unwrap_or_default().to_str().unwrap();
+        if ["id", "noted", "discarded"].contains(&kind) || kind.starts_with("in-") {
             fs::remove_file(path).unwrap();
         }
     }
@@ -81,18 +84,71 @@ fn an_upgraded_gateway_drops_nothing_against_a_new_backup_until_that_is_confirme
             folder(&data).accept_backup(backup.path()).unwrap();
         }
         assert_eq!(counts(upkeep()), [0, 0]);
-        assert_eq!(counts(folder(&data).keep_backup(tempdir().unwrap().path(), 1)), [4, 0]);
+        let second = folder(&data).keep_backup(tempdir().unwrap().path(), 1);
+        assert!(matches!(second, Err(Error::UnconfirmedBackup(_))));
         assert_eq!(counts(drop_all(&data, Some(&backup))), [4, 0]);
     }
 }
 
 #[test]
-fn an_old_history_is_backed_up_and_dropped_by_hand_with_no_further_step() {
+fn an_old_history_drops_nothing_by_hand_against_a_new_backup_until_that_is_confirmed() {
     let (data, _writer, _) = sealed();
     make_old(&data);
     let backup = backup_of(&data);
+    assert!(matches!(drop_all(&data, Some(&backup)), Err(Error::UnconfirmedBackup(_))));
+    folder(&data).accept_backup(backup.path()).unwrap();
     assert_eq!(counts(drop_all(&data, Some(&backup))), [4, 0]);
     assert_eq!(counts(folder(&data).keep_backup(backup.path(), 1)), [0, 0]);
+}
+
+#[test]
+fn no_history_that_comes_from_a_backup_relies_on_its_bare_mount_point() {
+    for is_old in [true, false] {
+        let (data, _writer, _) = sealed();
+        let backup = backup_of(&data);
+        if is_old {
+            make_old(&backup);
+        }
+        // A gateway was started too soon in `used`, and its live file has been moved away.
+        let (new, (used, early), copied) =
+            (tempdir().unwrap(), crate::open(), copy_of(backup.path()));
+        drop(early);
+        fs::remove_file(used.path().join("history.sqlite")).unwrap();
+        for it in [&new, &used] {
+            folder(&backup).restore(it.path(), None).unwrap();
+        }
+        for it in [new, used, copied] {
+            let _writer = Writer::open(it.path(), &deployment(1)).unwrap();
+            fs::remove_dir_all(backup.path()).unwrap();
+            folder(&it).keep_backup(backup.path(), 1).unwrap_err();
+            folder(&it).back_up(backup.path()).unwrap();
+            drop_all(&it, Some(&backup)).unwrap_err();
+            let elsewhere = folder(&it).keep_backup(tempdir().unwrap().path(), 1);
+            assert_eq!(elsewhere.is_err(), is_old);
+        }
+    }
+}
+
+#[test]
+fn a_gateway_that_is_started_on_a_backup_drops_against_a_new_one() {
+    let data = backup_of(&sealed().0);
+    let (_writer, backup) =
+        (Writer::open(data.path(), &deployment(1)).unwrap(), tempdir().unwrap());
+    assert_eq!(counts(folder(&data).keep_backup(backup.path(), 1)), [4, 0]);
+    assert_eq!(counts(drop_all(&data, Some(&backup))), [4, 0]);
+}
+
+#[test]
+fn an_old_leftover_under_the_mount_point_is_not_taken_for_the_backup() {
+    let (data, mut writer, mut traffic) = sealed();
+    let leftover = backup_of(&data);
+    traffic.run(20, &mut [&mut writer]);
+    writer.seal(every(10)).unwrap();
+    let backup = backup_of(&data);
+    folder(&data).drop_segments(blocks(0, 50), Some(&folder(&backup)), |_| true).unwrap();
+    [&data, &leftover].into_iter().for_each(make_old);
+    let round = folder(&data).keep_backup(leftover.path(), 1);
+    assert!(matches!(round, Err(Error::UnconfirmedBackup(_))), "{round:?}");
 }
 
 /// A known limit: these are the same files as if the backup had lost the segment.

@@ -272,7 +272,8 @@ fn what_moved_in_a_gap_is_in_the_range_that_holds_the_gap() {
     (6..=9).for_each(|at| writer.store(&[block(at, vec![])]).unwrap());
     let stated = |writer: &Writer, from, to, cash| outline(writer, ADA, seconds(from, to), cash);
     assert!(matches!(stated(&writer, 1, 7, None), Err(Error::NotRecorded { .. })));
-    assert_eq!(stated(&writer, 3, 4, Some("-1")).unwrap(), "1,opening,-1,-1 1,cash,,-1");
+    assert!(matches!(stated(&writer, 3, 4, Some("-1")), Err(Error::NotRecorded { .. })));
+    assert_eq!(stated(&writer, 3, 7, Some("-1")).unwrap(), "1,opening,-1,-1 1,cash,,-1");
 
     // First the venue shows what moved, and then the next entry does.
     for cash in ["-400", "-402"] {

@@ -41,16 +41,42 @@ pub struct Traffic {
     /// Ada's free units.
     free: u64,
     seconds: u64,
-    orders: Vec<TestOrder>,
+    pub orders: Vec<TestOrder>,
     restores: Vec<Restore>,
     proof: Proof,
+    /// All that the histories have been given.
+    pub inputs: Vec<Input>,
+}
+
+pub enum Input {
+    Records(Vec<(LedgerId, Record)>),
+    Restores(Vec<Restore>),
+}
+
+impl Input {
+    pub fn give_to(&self, writer: &mut Writer) -> Result<(), Error> {
+        match self {
+            Self::Records(records) => writer.store(records),
+            Self::Restores(restores) => writer.rewind(LedgerId::VENUE, restores, &[]),
+        }
+    }
 }
 
 impl Traffic {
     pub fn new(seed: u64) -> Self {
         let (random, books) = (ChaCha8Rng::seed_from_u64(seed), vec![Books::default()]);
-        let (home_block, free, seconds, orders, restores) = Default::default();
-        Self { random, books, home_block, free, seconds, orders, restores, proof: any_proof() }
+        let (home_block, free, seconds, orders, restores, inputs) = Default::default();
+        Self {
+            random,
+            books,
+            home_block,
+            free,
+            seconds,
+            orders,
+            restores,
+            proof: any_proof(),
+            inputs,
+        }
     }
 
     pub fn venue_block(&self) -> u64 {
@@ -66,6 +92,7 @@ impl Traffic {
             both
         }));
         writers.iter_mut().for_each(|writer| writer.store(&records).unwrap());
+        self.inputs.push(Input::Records(records));
     }
 
     /// Restores the venue from a backup of block `kept`.
@@ -73,11 +100,12 @@ impl Traffic {
         let restores = [&self.restores[..], &[Restore { kept, stamp: self.now() }]].concat();
         writers.iter_mut().try_for_each(|it| it.rewind(LedgerId::VENUE, &restores, &[]))?;
         self.books.truncate(kept as usize + 1);
+        self.inputs.push(Input::Restores(restores.clone()));
         self.restores = restores;
         Ok(())
     }
 
-    fn now(&self) -> Stamp {
+    pub fn now(&self) -> Stamp {
         Stamp(self.seconds * 1_000_000)
     }
 

@@ -6,9 +6,8 @@ use std::ops::Range;
 use std::path::Path;
 use std::{fs, io};
 
-use super::identity::{is_marked_new, mark_backups_noted, mark_unconfirmed};
 use super::{Folder, Outcome, SegmentState, clear_excuses, create_if_missing, report};
-use crate::segments::{FOLDER, Segment};
+use crate::segments::{FOLDER, Segment, unlisted};
 use crate::writer::{LIVE_FILE, Lock};
 use crate::{Error, daily, durable};
 
@@ -20,27 +19,25 @@ impl Folder {
     /// Gives the backup in `target` the segments that it lacks or has damaged, and then a snapshot
     /// of the live file in place of its own. It reads all that the backup has.
     pub fn back_up(&self, target: &Path) -> Result<Outcome, Error> {
-        self.back_up_reading(target, None)
+        Outcome::of(|outcome| self.back_up_reading(target, None, outcome))
     }
 
     /// The same for a gateway's upkeep. Of the older copies it reads about `scrub_bytes`, from where
     /// the last round stopped. It never begins again a backup that has gone.
     pub fn keep_backup(&self, target: &Path, scrub_bytes: u64) -> Result<Outcome, Error> {
         self.require_no_other_backup(target)?;
-        let outcome = self.back_up_reading(target, Some(scrub_bytes))?;
-        if is_marked_new(target)? {
-            mark_unconfirmed(target)?;
-        }
+        let outcome = Outcome::of(|it| self.back_up_reading(target, Some(scrub_bytes), it))?;
         self.require_same_backup(target)?;
         self.accept_first_backup(target)?;
-        if self.knows_backup(target)? {
-            // On a full disk this waits, so that segments can still be dropped.
-            _ = mark_backups_noted(&self.path);
-        }
         Ok(outcome)
     }
 
-    fn back_up_reading(&self, target: &Path, scrub_bytes: Option<u64>) -> Result<Outcome, Error> {
+    fn back_up_reading(
+        &self,
+        target: &Path,
+        scrub_bytes: Option<u64>,
+        outcome: &mut Outcome,
+    ) -> Result<(), Error> {
         let copies = target.join(FOLDER);
         // `segments` may be a link to another disk.
         [&copies, target].into_iter().try_for_each(durable::create_folder)?;
@@ -49,7 +46,6 @@ impl Folder {
         if is_own || target.join(format!("{LIVE_FILE}-wal")).exists() {
             return Err(Error::Refused(format!("{} is a gateway's folder", target.display())));
         }
-        self.doubt_new_backup(target)?;
         let has_live_file = target.join(LIVE_FILE).try_exists()?;
         let earlier = match has_live_file.then(|| Self::open(target)).transpose() {
             Err(error) if error.is_damage() && self.accounts_for(target)? => None,
@@ -63,11 +59,12 @@ impl Folder {
                 target.display()
             )));
         }
+        snapshot.doubt_backup(target, earlier.as_ref())?;
         if let Some(old) = earlier.as_ref().filter(|it| it.backup_id.is_none()) {
             snapshot.mark_unexplained(old)?;
         }
         snapshot.mark_backup(target)?;
-        let (backup, mut outcome) = (Self::read(target, &draft, |_| Ok(()))?, Outcome::default());
+        let backup = Self::read(target, &draft, |_| Ok(()))?;
         let older = earlier.map_or(vec![], |it| it.catalog);
         let scrubbed = scrub_bytes.map_or(0..older.len(), |it| next_to_scrub(target, &older, it));
         let mut sound_until = scrubbed.end;
@@ -82,23 +79,25 @@ impl Folder {
                 && !segment.tombstone(&copies).exists()
                 && !self.note_of_drop(segment, &backup).is_some_and(|it| it.exists());
             // Scrubbing stays at damage that cannot be mended, so that every round reports it.
-            if snapshot.update_copy(segment, copy, is_new, &copies, &mut outcome)?
+            if snapshot.update_copy(segment, copy, is_new, &copies, outcome)?
                 == SegmentState::Damaged
             {
                 sound_until = sound_until.min(at);
             }
         }
         durable::sync(&copies)?;
-        daily::copy_missing(&self.path, target)?;
+        self.copy_notes(target)?;
         fs::rename(draft, target.join(LIVE_FILE))?;
+        outcome.live_file = true;
         durable::sync(target)?;
+        unlisted::set_aside(&copies, &snapshot.catalog)?;
         if scrub_bytes.is_some() || sound_until < scrubbed.end {
             durable::replace(target, SCRUBBED, &sound_until.to_string())?;
         }
-        if outcome.failed.is_empty() && outcome.elsewhere.is_empty() && !is_marked_new(target)? {
+        if outcome.failed.is_empty() && outcome.elsewhere.is_empty() {
             self.accept_first_backup(target)?;
         }
-        Ok(outcome)
+        daily::copy(&self.path, target, scrub_bytes.is_none(), &mut outcome.statements)
     }
 
     /// Mends a segment's copy, whose state is `copy`, and notes beside it whether the original has
@@ -138,6 +137,8 @@ impl Folder {
         }
         if segment.tombstone(&own).exists() {
             create_if_missing(&segment.tombstone(copies))?;
+        } else if self.state(segment) == Present {
+            durable::remove_if_there(&segment.tombstone(copies))?;
         }
         Ok(copy)
     }
@@ -169,7 +170,7 @@ impl Folder {
     }
 
     /// Whether this history has all that `earlier` had. No two give out the same ids.
-    fn continues(&self, earlier: &Self) -> bool {
+    pub(super) fn continues(&self, earlier: &Self) -> bool {
         self.deployment == earlier.deployment
             && self.catalog.starts_with(&earlier.catalog)
             && earlier.extent.ids_after(0).next_back().is_none_or(|id| self.extent.has(id))

@@ -1,7 +1,10 @@
 //! Tells a backup from another folder at the same path, such as the bare mount point of its disk.
 //!
 //! A backup has a random id. For each path that it is backed up to, a history notes the id that it
-//! first found there. A history from 0.3.0 has no notes, so an empty path proves nothing to it.
+//! first found there. The notes go with it into its backups, and come back with a restore.
+//!
+//! An empty path may be a bare mount point. So a backup that begins there is relied on only once an
+//! operator has confirmed it, unless the history's notes go back to its creation and lack that path.
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -10,19 +13,18 @@ use std::path::{Path, PathBuf};
 
 use sha2::{Digest, Sha256};
 
-use super::Folder;
+use super::{Folder, SegmentState, create_if_missing};
 use crate::segments::{FOLDER, Segment};
-use crate::writer::LIVE_FILE;
 use crate::{Error, durable};
 
 /// The file that makes a folder a backup.
 pub(crate) const BACKUP_ID: &str = "backup.id";
-/// In a history's folder, says that its gateway has no backup but those that it has notes of.
-pub(super) const BACKUPS_NOTED: &str = "backups.noted";
+/// Says that a history has had no backup but those that it has notes of. Only its creation shows that.
+const BACKUPS_NOTED: &str = "backups.noted";
 /// In a backup, says that it may only stand in for one whose disk was away.
-const NEW: &str = "backup.new";
-/// The same once a gateway has met it. Until then, a drop by hand confirms it.
 const UNCONFIRMED: &str = "backup.unconfirmed";
+const NOTE_OF_PATH: &str = "backup-at-";
+const NOTE_OF_DROP: &str = ".in-";
 
 impl Folder {
     /// Fails if what is at `path` may not be the backup that this history has been relying on.
@@ -34,16 +36,36 @@ impl Folder {
         }
     }
 
-    /// Marks the backup that is about to begin at `path`, if this history may have had one there.
-    pub(super) fn doubt_new_backup(&self, path: &Path) -> io::Result<()> {
-        for sign in
-            [self.path.join(BACKUPS_NOTED), self.path.join(note_of(path)?), path.join(LIVE_FILE)]
-        {
-            if sign.try_exists()? {
-                return Ok(());
-            }
+    /// Marks what is at `path` as unconfirmed, if this history may have had another backup there.
+    /// A backup that is `found` there speaks for itself, unless segments were dropped behind its back.
+    pub(super) fn doubt_backup(&self, path: &Path, found: Option<&Self>) -> io::Result<()> {
+        let is_noted = self.path.join(BACKUPS_NOTED).try_exists()?
+            || self.path.join(note_of(path)?).try_exists()?;
+        let is_current = |backup: &Self| {
+            self.catalog.iter().all(|it| backup.has(it) || self.state(it) != SegmentState::Dropped)
+        };
+        match is_noted || found.is_some_and(is_current) {
+            true => Ok(()),
+            false => durable::replace(path, UNCONFIRMED, ""),
         }
-        durable::replace(path, NEW, "")
+    }
+
+    /// Gives `target`, which is about to get this folder's live file, its notes too, and syncs its names.
+    pub(super) fn copy_notes(&self, target: &Path) -> io::Result<()> {
+        for name in names_with(NOTE_OF_PATH, &self.path)? {
+            copy_id(&self.path.join(&name), target, &name)?;
+        }
+        let copies = target.join(FOLDER);
+        for name in names_with(NOTE_OF_DROP, &self.path.join(FOLDER))? {
+            create_if_missing(&copies.join(name))?;
+        }
+        durable::sync(&copies)?;
+        let own = note_of(target)?;
+        if !self.path.join(&own).try_exists()? {
+            copy_id(&target.join(BACKUP_ID), target, &own)?;
+        }
+        copy_id(&self.path.join(BACKUPS_NOTED), target, BACKUPS_NOTED)?;
+        durable::sync(target)
     }
 
     /// Whether this history has a note of the very backup that is at `path`.
@@ -66,7 +88,8 @@ impl Folder {
     pub fn accept_backup(&self, path: &Path) -> Result<(), Error> {
         let Some(id) = read_id(&path.join(BACKUP_ID))? else { return Ok(()) };
         durable::replace(&self.path, &note_of(path)?, &id)?;
-        [NEW, UNCONFIRMED].iter().try_for_each(|it| durable::remove_if_there(&path.join(it)))?;
+        copy_id(&path.join(BACKUP_ID), path, &note_of(path)?)?;
+        durable::remove_if_there(&path.join(UNCONFIRMED))?;
         Ok(durable::sync(path)?)
     }
 
@@ -82,7 +105,7 @@ impl Folder {
     /// An empty file beside a tombstone, which says that the segment was dropped against `backup`.
     pub(super) fn note_of_drop(&self, segment: &Segment, backup: &Self) -> Option<PathBuf> {
         let id = hex::encode(&Sha256::digest(backup.backup_id.as_ref()?)[..8]);
-        Some(self.path.join(FOLDER).join(format!("{}.in-{id}", segment.name())))
+        Some(self.path.join(FOLDER).join(format!("{}{NOTE_OF_DROP}{id}", segment.name())))
     }
 
     /// Marks `target` as a backup of this history, unless it is one.
@@ -100,19 +123,21 @@ impl Folder {
     }
 }
 
-pub(super) fn is_marked_new(backup: &Path) -> io::Result<bool> {
-    backup.join(NEW).try_exists()
-}
-
-pub(super) fn mark_unconfirmed(backup: &Path) -> io::Result<()> {
-    fs::rename(backup.join(NEW), backup.join(UNCONFIRMED))?;
-    durable::sync(backup)
-}
-
+/// Call this only for a history that has just been created.
 pub(crate) fn mark_backups_noted(history: &Path) -> io::Result<()> {
-    match history.join(BACKUPS_NOTED).try_exists()? {
-        true => Ok(()),
-        false => durable::replace(history, BACKUPS_NOTED, ""),
+    durable::replace(history, BACKUPS_NOTED, "")
+}
+
+fn names_with(part: &str, folder: &Path) -> io::Result<impl Iterator<Item = String>> {
+    Ok(durable::names_in(folder)?.into_iter().filter(move |it| it.contains(part)))
+}
+
+/// Makes the file `name` in `folder` the same as `original`, or removes it if there is no original.
+fn copy_id(original: &Path, folder: &Path, name: &str) -> io::Result<()> {
+    match read_id(original)? {
+        id if id == read_id(&folder.join(name))? => Ok(()),
+        Some(id) => durable::replace(folder, name, &id),
+        None => fs::remove_file(folder.join(name)),
     }
 }
 
@@ -126,5 +151,8 @@ pub(super) fn read_id(file: &Path) -> io::Result<Option<String>> {
 /// The name of a history's note about `path`. Links are not followed: with a disk away, they lead nowhere.
 fn note_of(path: &Path) -> io::Result<String> {
     let path = PathBuf::from_iter(std::path::absolute(path)?.components());
-    Ok(format!("backup-at-{}.id", hex::encode(&Sha256::digest(path.as_os_str().as_bytes())[..8])))
+    Ok(format!(
+        "{NOTE_OF_PATH}{}.id",
+        hex::encode(&Sha256::digest(path.as_os_str().as_bytes())[..8])
+    ))
 }

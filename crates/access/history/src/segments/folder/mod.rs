@@ -5,6 +5,7 @@
 
 mod backup;
 pub(crate) mod identity;
+mod restore;
 
 use std::fs::{self, File};
 use std::io::{self, BufReader};
@@ -15,12 +16,13 @@ use serde::Serialize;
 use sha2::Digest;
 use wire::Stamp;
 
-use self::identity::{BACKUP_ID, BACKUPS_NOTED, mark_backups_noted, read_id};
+use self::identity::{BACKUP_ID, read_id};
+use self::restore::RESTORED;
 use super::file::Summing;
 use super::{FOLDER, Segment, read_catalog};
 use crate::durable::sync_and_evict;
 use crate::extent::Extent;
-use crate::writer::{FORMAT, LIVE_FILE, Lock};
+use crate::writer::{FORMAT, LIVE_FILE};
 use crate::{Error, Period, daily, durable, integrity};
 
 const COPY_BYTES: usize = 1 << 20;
@@ -71,6 +73,10 @@ pub struct Outcome {
     /// Dropped ones that a backup lacks, and is not known ever to have had.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub elsewhere: Vec<SegmentReport>,
+    /// Whether it copied the live file.
+    pub live_file: bool,
+    /// How many daily statements it copied.
+    pub statements: usize,
 }
 
 impl Folder {
@@ -113,7 +119,7 @@ impl Folder {
         let backup_id = read_id(&path.join(BACKUP_ID))?;
         // A live file has a write-ahead log from when a gateway first opens it.
         let mode: String = snapshot.pragma_query_value(None, "journal_mode", |row| row.get(0))?;
-        let is_history = mode == "wal" || path.join(BACKUPS_NOTED).try_exists()?;
+        let is_history = mode == "wal" || path.join(RESTORED).try_exists()?;
         let is_backup = backup_id.is_some() || !is_history;
         Ok(Self { path: path.to_owned(), deployment, extent, catalog, is_backup, backup_id })
     }
@@ -124,9 +130,10 @@ impl Folder {
     }
 
     /// The same, once each file that is there has been read and compared with its checksum. It fails
-    /// if any row of the live file is damaged or missing.
+    /// if any row of the live file is damaged or missing, or a daily statement is damaged.
     pub fn verify(&self, period: Period) -> Result<Vec<SegmentReport>, Error> {
         self.verify_live_file()?;
+        daily::verify(&self.path)?;
         self.overlapping(period).map(|it| Ok(report(it, self.verified_state(it)?))).collect()
     }
 
@@ -134,35 +141,6 @@ impl Folder {
     fn verify_live_file(&self) -> Result<Self, Error> {
         let live_file = self.path.join(LIVE_FILE);
         Self::read_whole(&self.path, &live_file).map_err(|error| blame(&live_file, error))
-    }
-
-    /// Copies from this backup what the history in `target` lacks. With no `period`, that is each
-    /// segment that is missing or damaged. With one, it is those within it, dropped ones included.
-    /// A folder with no history first gets the backup's live file.
-    pub fn restore(&self, target: &Path, period: Option<Period>) -> Result<Outcome, Error> {
-        let folder = target.join(FOLDER);
-        [&folder, target].into_iter().try_for_each(durable::create_folder)?;
-        if !target.join(LIVE_FILE).try_exists()? {
-            self.restore_live_file(target)?;
-        }
-        let (own, mut outcome) = (Self::open(target)?, Outcome::default());
-        if own.deployment == self.deployment {
-            daily::copy_missing(&self.path, target)?;
-            own.accept_first_backup(&self.path)?;
-        }
-        // The newest come first, since a gateway can serve while the rest are on their way.
-        for segment in own.overlapping(period.unwrap_or_default()).rev() {
-            let is_wanted = match own.synced_state(segment)? {
-                SegmentState::Present | SegmentState::Restored => false,
-                SegmentState::Dropped => period.is_some(),
-                SegmentState::Elsewhere | SegmentState::Missing | SegmentState::Damaged => true,
-            };
-            if is_wanted {
-                outcome.add(segment, self.copy(segment, &folder)?);
-                durable::sync(&folder)?;
-            }
-        }
-        Ok(outcome)
     }
 
     /// Deletes the segments that lie wholly within `period`, and whose state is `wanted`. If there is
@@ -174,7 +152,17 @@ impl Folder {
         backup: Option<&Self>,
         wanted: impl Fn(SegmentState) -> bool,
     ) -> Result<Outcome, Error> {
-        let (folder, mut outcome) = (self.path.join(FOLDER), Outcome::default());
+        Outcome::of(|outcome| self.drop_each(period, backup, wanted, outcome))
+    }
+
+    fn drop_each(
+        &self,
+        period: Period,
+        backup: Option<&Self>,
+        wanted: impl Fn(SegmentState) -> bool,
+        outcome: &mut Outcome,
+    ) -> Result<(), Error> {
+        let folder = self.path.join(FOLDER);
         let within = || {
             self.catalog.iter().filter(|it| period.contains(it.start) && period.contains(it.end))
         };
@@ -207,8 +195,8 @@ impl Folder {
                     }
                     _ => fs::rename(self.source(segment), &tombstone)?,
                 }
-                durable::sync(&folder)?;
                 outcome.done.push(report(segment, SegmentState::Dropped));
+                durable::sync(&folder)?;
             }
             if tombstone.metadata().is_ok_and(|it| it.len() > 0) {
                 // A new file takes its place, since a reader or a hard link may share the old one.
@@ -221,7 +209,7 @@ impl Folder {
                 durable::sync(&folder)?;
             }
         }
-        Ok(outcome)
+        Ok(())
     }
 
     /// Makes sure that all of `backup` but its segments' bytes would serve for a restore after a
@@ -343,31 +331,22 @@ impl Folder {
             false => Err(error),
         }
     }
-
-    fn restore_live_file(&self, target: &Path) -> Result<(), Error> {
-        let _lock = Lock::take(target)?;
-        let (draft, snapshot) = self.snapshot(target)?;
-        let (theirs, own) = (self.path.join(FOLDER), target.join(FOLDER));
-        for mark in [Segment::tombstone, Segment::discarded] {
-            let mut marked = snapshot.catalog.iter().filter(|it| mark(it, &theirs).exists());
-            marked.try_for_each(|it| create_if_missing(&mark(it, &own)))?;
-        }
-        // The log of the file that was there has its newest rows, and must never be applied to this one.
-        let log = target.join(format!("{LIVE_FILE}-wal"));
-        if log.try_exists()? {
-            let mut names = (1..).map(|it| target.join(format!("replaced-{it}.sqlite-wal")));
-            fs::rename(log, names.find(|it| !it.exists()).expect("there is no last number"))?;
-        }
-        durable::remove_if_there(&target.join(format!("{LIVE_FILE}-shm")))?;
-        mark_backups_noted(target)?;
-        durable::sync(&own)?;
-        durable::sync(target)?;
-        fs::rename(draft, target.join(LIVE_FILE))?;
-        Ok(durable::sync(target)?)
-    }
 }
 
 impl Outcome {
+    /// Runs an operation. If that fails once it has copied or dropped anything, the error says so.
+    fn of(operation: impl FnOnce(&mut Self) -> Result<(), Error>) -> Result<Self, Error> {
+        let mut outcome = Self::default();
+        match operation(&mut outcome) {
+            Err(error) if outcome.has_changed() => Err(Error::InPart(Box::new(error))),
+            result => result.map(|()| outcome),
+        }
+    }
+
+    pub fn has_changed(&self) -> bool {
+        !self.done.is_empty() || self.live_file || self.statements > 0
+    }
+
     fn add(&mut self, segment: &Segment, original: SegmentState) {
         let list =
             if original == SegmentState::Present { &mut self.done } else { &mut self.failed };
