@@ -13,3 +13,4 @@ Histories, standbys and backups each trusted a copy for its name, its length or 
 | What if the ledger has replaced them? | Refuse the folder | Cutting them off: a ledger that went back to old disks replaces confirmed blocks too. Asking about the snapshot's block as well: the old disks may be newer than the snapshot |
 | Did a backup ever have a segment that it lacks? | Yes if its catalog or tombstones name it, or the history dropped it against that backup's id | The catalog alone: it goes back with an old disk. Assuming so: a new backup then stops retention |
 | And a backup from 0.3.0? | Nobody can tell, so `verify` fails and retention goes on | Excusing it, which hides a loss. Comparing the files' times, which a copy changes |
+| Is an empty path a first backup, or a bare mount point? | A first backup only if the history's notes go back to its creation and lack the path. The notes travel with its backups | Inferring whole notes from a restore or a good round, and letting a drop by hand confirm: each was beaten. Confirming every new backup: it stops every documented first use. Keeping a hard link to each copy: the mount point is often on another disk than the history |

@@ -242,7 +242,9 @@ impl Cash {
 
     /// The gaps between the last check and block `at`.
     fn gap_before(&self, at: At) -> Option<Gap> {
-        let gap = self.venue.gaps_between(self.checked.0, at.0)?;
+        // If the fund has an entry in a gap's last block, the fees that followed it there are unknown.
+        let checked = self.checked.0.saturating_sub((self.account == Key::FUND).into());
+        let gap = self.venue.gaps_between(checked, at.0)?;
         Some(Gap { start: gap.start.max(self.checked.1), next: gap.next.min(at), ..gap })
     }
 

@@ -8,6 +8,7 @@
 //!
 //! New entries go into one SQLite file, the live file. Older ones are sealed into `segments`.
 
+mod branches;
 mod candles;
 mod cash_statement;
 mod chain;

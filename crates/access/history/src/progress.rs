@@ -1,6 +1,6 @@
 //! How far the history has followed one ledger, what it missed, and what restores have undone.
 
-use std::io;
+use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Connection, params};
@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use wire::{BlockInfo, Height, LedgerId, Record, Restore, Stamp};
 
+use crate::branches::{Branches, last_shared};
+use crate::entry::Subject;
 use crate::row::Row;
 use crate::seal::{seal, unseal};
 use crate::{AbsentSegments, Error, Period};
@@ -75,6 +77,8 @@ pub(crate) struct Progress {
     /// That of the last block stored, if it is known.
     #[borsh(deserialize_with = "unless_at_end")]
     pub height: Option<Height>,
+    #[borsh(serialize_with = "Branches::write_if_any", deserialize_with = "unless_at_end")]
+    pub branches: Branches,
     /// If the ledger is gone and had blocks after the last one stored: the time by which they ended.
     #[borsh(skip)]
     pub missed_until: Option<Stamp>,
@@ -83,10 +87,12 @@ pub(crate) struct Progress {
     pub absent: Vec<AbsentSegments>,
 }
 
-fn unless_at_end(reader: &mut impl io::Read) -> io::Result<Option<Height>> {
-    let mut rest = vec![];
-    reader.read_to_end(&mut rest)?;
-    if rest.is_empty() { Ok(None) } else { borsh::from_slice(&rest) }
+fn unless_at_end<T: BorshDeserialize + Default>(reader: &mut impl Read) -> io::Result<T> {
+    let mut first = [0];
+    match reader.read(&mut first)? {
+        0 => Ok(T::default()),
+        _ => T::deserialize_reader(&mut first.chain(reader)),
+    }
 }
 
 /// Blocks that are missing, and when they were.
@@ -115,7 +121,7 @@ impl Gap {
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Undone {
     pub blocks: Blocks,
-    last_entry: u64,
+    pub last_entry: u64,
 }
 
 impl Coverage {
@@ -158,6 +164,8 @@ impl Progress {
             let sure = uncompared.filter(|it| it.0 < self.through);
             self.add_gap(sure.unwrap_or((self.through, start)), previous, next);
             self.enter_term(None);
+            let missed = Blocks { after: self.through, through: previous };
+            self.branches.revive(missed, &self.restores, &self.undone);
             (self.through, self.orders_missed) =
                 (previous, self.orders_missed.max(Some(self.stamp)));
         }
@@ -206,14 +214,14 @@ impl Progress {
     /// A restore that only the history knows of counts too: the ledger then came from a backup
     /// that was taken before it, and so has none of the blocks that followed it.
     pub fn least_kept(&self, restores: &[Restore]) -> Option<u64> {
-        let shared = self.restores.iter().zip(restores).take_while(|(own, its)| own == its).count();
-        let differing = self.restores[shared..].iter().chain(&restores[shared..]);
-        differing.map(|restore| restore.kept).min()
+        last_shared(&self.restores, restores)
     }
 
-    /// Moves back to block `kept`.
-    pub fn rewind(&mut self, kept: u64, last_entry: u64) {
+    /// Takes in the ledger's `restores`, and moves back to block `kept`.
+    pub fn rewind(&mut self, restores: &[Restore], kept: u64, last_entry: u64) {
+        let earlier = std::mem::replace(&mut self.restores, restores.to_vec());
         if kept < self.through {
+            self.branches.leave(self.undone.len(), earlier, restores);
             let blocks = Blocks { after: kept, through: self.through };
             self.undone.push(Undone { blocks, last_entry });
             let cut = |blocks: &mut Blocks| {
@@ -230,13 +238,23 @@ impl Progress {
 
     /// Whether a restore undid `row`, which must be of this ledger.
     pub fn is_undone(&self, row: &Row) -> bool {
-        row.label.block > self.kept_of(row.id)
+        // Orders in memory went back with the first restore, so their later reports stay undone.
+        let is_order = matches!(row.label.subject, Subject::Orders(_) | Subject::StrayFills(_));
+        row.label.block > self.least_kept_of(row.id, !is_order)
     }
 
     /// Restores have undone the entries up to `last_entry` whose blocks come after this one.
     pub fn kept_of(&self, last_entry: u64) -> u64 {
-        let later = self.undone.iter().filter(|it| last_entry <= it.last_entry);
-        later.map(|it| it.blocks.after).fold(u64::MAX, u64::min)
+        self.least_kept_of(last_entry, true)
+    }
+
+    fn least_kept_of(&self, entry: u64, may_revive: bool) -> u64 {
+        let later = self.undone.iter().enumerate().filter(|(_, it)| entry <= it.last_entry);
+        let kept = later.map(|(number, it)| {
+            let revived = self.branches.revived_through(number, entry).filter(|_| may_revive);
+            it.blocks.after.max(revived.unwrap_or(0))
+        });
+        kept.fold(u64::MAX, u64::min)
     }
 
     /// The block that ends a statement, and its stamp: `at`, or else the last one stored.

@@ -66,7 +66,11 @@ fn undo_fills(
                 if let Some((_, order)) = fill.order.and_then(|id| orders.get_mut(&id))
                     && order.has_traded()
                 {
-                    order.count(&fill, -1);
+                    match before.branches.has_revived(row.id, row.label.block) {
+                        // An earlier restore may have taken it out already.
+                        true => order.forget_fills(),
+                        false => order.count(&fill, -1),
+                    }
                 }
             }
             (Subject::Account(_), false) if lost_since.is_none_or(|it| row.label.stamp < it) => {

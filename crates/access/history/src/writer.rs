@@ -253,8 +253,8 @@ impl Writer {
         let (batch, index) = (self.database.transaction()?, self.history.index().read());
         let (before, store) = (&index.ledgers[ledger.index()], self.history.store(&batch));
         let Fork { kept, sure } = fork::find(&store, &index, ledger, restores, outlines)?;
-        let mut after = Progress { restores: restores.to_vec(), ..before.clone() };
-        after.rewind(kept, index.heads.last);
+        let mut after = before.clone();
+        after.rewind(restores, kept, index.heads.last);
         match sure {
             Some(sure) if outlines.is_empty() => after.uncompared = after.uncompared.or(Some(sure)),
             Some(sure) => after.add_gap(sure, kept, (u64::MAX, before.stamp)),

@@ -152,7 +152,7 @@ impl OrderReport {
         self.fee += Usd(fill.fee.0 * i128::from(sign));
     }
 
-    /// Empties totals that may count fills which a restore undid, and which cannot be read.
+    /// Empties totals from which the fills that a restore undid cannot be taken exactly.
     pub(crate) fn forget_fills(&mut self) {
         self.partial |= self.has_traded();
         (self.filled, self.notional, self.fee) = (Size::ZERO, Usd::ZERO, Usd::ZERO);

@@ -56,9 +56,7 @@ fn a_later_backup_of_the_first_chain_undoes_all_that_followed_the_first_restore(
     assert_eq!(entries(&writer), [(1, false), (2, true), (2, true), (2, false)]);
 }
 
-/// An open bug: `journal/bugs/history-calls-a-restored-fill-undone.md`.
 #[test]
-#[should_panic(expected = "it is still undone")]
 fn an_entry_stands_again_once_a_later_backup_has_brought_its_block_back() {
     let (_folder, mut writer) = open();
     writer.store(&[filled(1, 1, "-1"), filled(2, 2, "-2")]).unwrap();
@@ -67,6 +65,26 @@ fn an_entry_stands_again_once_a_later_backup_has_brought_its_block_back() {
     writer.rewind(LedgerId::VENUE, &[restore(2, 90)], &[]).unwrap();
     writer.store(&[filled(3, 90, "-3")]).unwrap();
     assert!(entries(&writer).contains(&(2, false)), "it is still undone");
+}
+
+#[test]
+fn only_the_entries_of_the_branch_that_came_back_stand_and_a_later_restore_undoes_them_again() {
+    let (folder, mut writer) = open();
+    writer.store(&[filled(1, 1, "-1"), filled(2, 2, "-2"), filled(3, 3, "-3")]).unwrap();
+    writer.rewind(LedgerId::VENUE, &[restore(1, 50)], &[]).unwrap();
+    writer.store(&[filled(2, 50, "-2")]).unwrap();
+    writer.rewind(LedgerId::VENUE, &[restore(2, 90)], &[]).unwrap();
+    writer.store(&[filled(3, 90, "-3")]).unwrap();
+    drop(writer);
+    let mut writer = Writer::open(folder.path(), &deployment(1)).unwrap();
+    assert_eq!(entries(&writer), [(1, false), (2, false), (3, true), (2, true), (3, false)]);
+    let statement = text(writer.history().statement(ADA, Period::default(), None)).unwrap();
+    assert!(!statement.contains("not_recorded"), "{statement}");
+
+    writer.rewind(LedgerId::VENUE, &[restore(1, 120)], &[]).unwrap();
+    writer.store(&[filled(9, 130, "-2")]).unwrap();
+    let standing = Vec::from_iter(entries(&writer).into_iter().filter(|(_, undone)| !undone));
+    assert_eq!(standing, [(1, false), (9, false)]);
 }
 
 #[test]

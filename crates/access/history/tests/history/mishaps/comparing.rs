@@ -110,7 +110,9 @@ impl Pair<'_> {
                     .iter()
                     .any(|kind| it[1].contains(kind))
             };
-            text.lines().map(cells).partition::<Vec<_>, _>(is_value)
+            // An asset that moved in a later gap is listed, though it has nothing yet.
+            let is_empty = |it: &Vec<&str>| matches!(it[1..], ["opening" | "closing", _, "0"]);
+            text.lines().map(cells).filter(|it| !is_empty(it)).partition::<Vec<_>, _>(is_value)
         });
         match self.lacks(ledger, period) {
             true => assert_eq!(own.last(), right.last(), "{period:?}"),
