@@ -52,6 +52,12 @@ impl RiskDesk {
         self.queues.as_deref().ok_or(Fault::RiskOff)
     }
 
+    /// Callers wait for a copy together before they queue, so that all hear of an outage at once.
+    async fn take_turn(&self, turns: &Turns, permit: &Permit) -> Result<Turn, Refusal> {
+        self.monitor.clone().copy().await.map_err(refusal_of)?;
+        turns.take(permit).await
+    }
+
     /// Works an answer out and encodes it, away from the threads that serve connections. `work` can
     /// ask whether its caller still waits, and keeps the `turn` until it ends.
     async fn ask_copy<T: Serialize>(
@@ -113,7 +119,7 @@ async fn nearest(
     Extension(permit): Extension<Permit>,
     Params(Limit { limit }): Params<Limit>,
 ) -> Result<Response, Problem> {
-    let turn = desk.queues()?.lists.take(&permit).await?;
+    let turn = desk.take_turn(&desk.queues()?.lists, &permit).await?;
     desk.ask_copy(turn, move |copy, _| copy.nearest(limit.unwrap_or(ACCOUNTS_USUAL))).await
 }
 
@@ -132,7 +138,7 @@ async fn what_if(
         scenario.check()?;
         let turn = {
             let _room_while_waiting = permit.room_to_receive(bytes).await;
-            turns.take(&permit).await?
+            desk.take_turn(turns, &permit).await?
         };
         desk.ask_copy(turn, move |copy, is_wanted| copy.what_if_while(&scenario, is_wanted)).await
     };

@@ -28,7 +28,14 @@ const FETCH_BYTES_PER_SECOND_MIN: f64 = 40e6;
 pub struct Monitor {
     client: Client,
     samples: parking_lot::Mutex<VecDeque<Sample>>,
-    copy: Mutex<Option<Arc<VenueCopy>>>,
+    fetched: Arc<Mutex<Fetched>>,
+}
+
+#[derive(Default)]
+struct Fetched {
+    copy: Option<Arc<VenueCopy>>,
+    /// When a fetch last failed, and why.
+    failure: Option<(Instant, String)>,
 }
 
 /// The venue's totals at one moment.
@@ -47,8 +54,8 @@ pub struct Sample {
 impl Monitor {
     /// Starts sampling, for as long as the runtime lasts.
     pub fn start(client: Client) -> Arc<Self> {
-        let (samples, copy) = Default::default();
-        let monitor = Arc::new(Self { client, samples, copy });
+        let (samples, fetched) = Default::default();
+        let monitor = Arc::new(Self { client, samples, fetched });
         let sampler = monitor.clone();
         tokio::spawn(async move {
             loop {
@@ -69,19 +76,25 @@ impl Monitor {
     }
 
     /// The recent copy, or else a new one. It is fetched even if its caller hangs up.
+    /// Those who wait for a fetch share its failure.
     pub async fn copy(self: Arc<Self>) -> client::Result<Arc<VenueCopy>> {
-        let fetch = async move {
-            let mut kept = self.copy.lock().await;
-            if let Some(copy) = &*kept {
-                return Ok(copy.clone());
+        let (asked, mut fetched) = (Instant::now(), self.fetched.clone().lock_owned().await);
+        match &*fetched {
+            Fetched { copy: Some(copy), .. } => return Ok(copy.clone()),
+            Fetched { failure: Some((at, why)), .. } if *at > asked => {
+                return Err(Refusal::unavailable(why).into());
             }
-            let (began, monitor) = (Instant::now(), self.clone());
-            let copy = kept.insert(VenueCopy::fetch(&self.client).await?.into()).clone();
+            _ => {}
+        }
+        let fetch = async move {
+            let (began, loaded) = (Instant::now(), VenueCopy::fetch(&self.client).await);
+            fetched.failure = loaded.as_ref().err().map(|it| (Instant::now(), it.to_string()));
+            let copy = fetched.copy.insert(loaded?.into()).clone();
             let transfer = Duration::from_secs_f64(copy.bytes as f64 / FETCH_BYTES_PER_SECOND_MIN);
             let cost = began.elapsed().min(FETCH_START_MAX + transfer);
             tokio::spawn(async move {
                 sleep(REUSE_FACTOR * cost).await;
-                let expired = monitor.copy.lock().await.take();
+                let expired = self.fetched.lock().await.copy.take();
                 spawn_blocking(|| drop(expired));
             });
             Ok(copy)

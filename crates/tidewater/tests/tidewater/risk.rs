@@ -274,6 +274,18 @@ async fn what_ifs_that_come_together_wait_their_turns() {
 }
 
 #[tokio::test]
+async fn what_ifs_that_come_together_in_an_outage_are_all_told_of_it() {
+    let rig = Rig::start().await;
+    let address = start_gateway(&rig).await.address;
+    rig.site().replicas().for_each(|it| rig.cluster.kill(it));
+    let ask = async || {
+        let mut web = Web::open(&address).await;
+        web.json("POST", "/v1/risk/what-if", json!({})).await.1["error"]["code"].take()
+    };
+    assert_eq!(futures::future::join_all([(); 8].map(|()| ask())).await, ["unavailable"; 8]);
+}
+
+#[tokio::test]
 async fn a_what_if_stops_as_soon_as_nobody_waits_for_it() {
     let rig = Rig::start().await;
     let copy = risk::VenueCopy::fetch(&rig.client).await.unwrap();

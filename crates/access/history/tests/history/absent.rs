@@ -115,3 +115,14 @@ fn a_history_follows_a_restore_that_undoes_absent_segments() {
         assert_eq!(own, right, "{absent:?}");
     }
 }
+
+#[test]
+fn an_open_order_does_not_count_a_lost_fill_that_is_in_an_absent_segment() {
+    let ((folder, mut writer), order) = (open(), TestOrder::new(ADA, 1, 5));
+    writer.store(&[order.rests().in_block(1), order.fills(2).in_block(2)]).unwrap();
+    writer.seal(Sealing { entries: 1, ..Sealing::default() }).unwrap();
+    remove(&folder, &writer, &[0]);
+    writer.rewind(LedgerId::VENUE, &[Restore { kept: 1, stamp: Stamp(9_000_000) }], &[]).unwrap();
+    let report = writer.history().order(ADA, order.client_id()).unwrap().unwrap();
+    assert_eq!((report.filled, report.partial), (Size::ZERO, true));
+}
