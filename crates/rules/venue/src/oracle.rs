@@ -3,7 +3,8 @@
 
 use ledger::Context;
 use wire::{
-    AssetPrice, Change, Doubt, Event, MarketPrice, MarketStatus, Price, Priced, Rate, Refusal, Span,
+    Amount, AssetPrice, Change, Doubt, Event, MarketPrice, MarketStatus, Price, Priced, Rate,
+    Refusal, Size, Span,
 };
 
 use crate::Venue;
@@ -21,6 +22,7 @@ impl Shared {
         self.awaited_prices.age(passed);
         self.old_prices.age(&self.listings, passed);
         if was_down {
+            self.old_prices.skip_outage(elapsed);
             self.forget_prices();
         }
     }
@@ -101,10 +103,19 @@ impl Venue {
     fn move_prices(&mut self, context: &mut Context) {
         let (mut markets, mut assets, mut moves) = (vec![], vec![], Moves::default());
         let Shared { now, terms, listings, old_prices, .. } = &self.shared;
-        let must_wait = old_prices.must_wait(listings, *now, terms.price_age_max);
+        let could_save = |of| match of {
+            Priced::Market { market } => self.books[market].open_interest > Size::ZERO,
+            Priced::Asset { asset } => {
+                self.treasury[asset].claimed > Amount::ZERO
+                    && listings[asset].pricing.has_suspect_rise()
+            }
+        };
+        let must_wait = old_prices.must_wait(listings, *now, terms.price_age_max, could_save);
         let waits = |of| must_wait && self.shared.old_prices.contains(of);
         for market in &mut self.shared.listings.markets {
-            if market.takes_reports() && waits(Priced::Market { market: market.terms.id }) {
+            if market.status != MarketStatus::Delisted
+                && waits(Priced::Market { market: market.terms.id })
+            {
                 continue;
             }
             let Some(old) = market.pricing.advance() else { continue };
@@ -178,7 +189,7 @@ impl Venue {
         }
         self.shared.listings.epoch += u64::from(changed);
         if self.shared.old_prices.any() || changed && self.shared.has(Change::LossesAwaitPrices) {
-            self.shared.old_prices.follow(&self.shared.listings, now);
+            self.shared.old_prices.follow(&self.shared.listings, now, age_max);
         }
         if self.shared.awaited_prices.any() {
             let heard =
