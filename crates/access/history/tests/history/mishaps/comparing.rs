@@ -100,7 +100,12 @@ impl Pair<'_> {
         columns: &[usize],
         read: impl Fn(&History) -> Result<String, Error>,
     ) {
-        let Some(texts) = self.answers(read) else { return };
+        let Some(texts) = self.answers(read) else {
+            return assert!(
+                self.is_damaged || period.from.or(period.to).is_some(),
+                "only a range may be refused"
+            );
+        };
         let [(own_values, own), (right_values, right)] = texts.each_ref().map(|text| {
             let cells = |line| {
                 Vec::from_iter(columns.iter().map(|at| str::split(line, ',').nth(*at).unwrap()))
