@@ -46,6 +46,15 @@ pub fn assert_right_or_lacking(
                 assert!(own.iter().all(|own| right.iter().any(|it| end(it) == end(own))));
             }
             Some([(own, false), (right, _)]) => assert_eq!(own, right, "{period:?}"),
+            // A gap may hide trades, and never excuses one that was undone.
+            Some([(own, true), (right, _)]) if !of_marks => {
+                for own in own {
+                    assert!(
+                        right.iter().any(|it| it.start == own.start && it.trades >= own.trades),
+                        "{own:?}"
+                    );
+                }
+            }
             _ => {}
         }
     }
