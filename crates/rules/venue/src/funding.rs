@@ -3,10 +3,11 @@
 
 use std::collections::BTreeSet;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
 use wire::{
-    CashReason, Event, FinePrice, LedgerId, MICRO, MarketId, MarketStatus, Message, Rate, Side,
-    Span, Usd,
+    CashReason, Change, Event, FinePrice, Key, LedgerId, MICRO, MarketId, MarketStatus, Message,
+    Rate, Side, Span, Usd,
 };
 
 use crate::Venue;
@@ -16,9 +17,26 @@ use crate::parts::Shared;
 use crate::scopes::AccountMut;
 use crate::state::account::FUND;
 use crate::state::funding::{Funding, RATE_PERIOD};
+use crate::trading::impact::Obstructed;
 
-/// The premium goes by the average price of an order this large.
-pub(crate) const IMPACT_NOTIONAL: Usd = Usd::whole(6_000);
+/// What the current round of samples does.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Sampling {
+    /// Whether it cancels the orders that it finds could not fill.
+    pub cancels: bool,
+    /// Whether it counts in a market that has a sample already.
+    pub counts: bool,
+    /// Once the next market's sample has been obstructed, the last arrival before that. Anyone can
+    /// tell that another try is coming, so later orders do not count in it.
+    pub arrived_by: Option<u64>,
+}
+
+/// Every round of version 4.
+impl Default for Sampling {
+    fn default() -> Self {
+        Self { cancels: true, counts: true, arrived_by: None }
+    }
+}
 
 impl Venue {
     /// Continues the round of samples of each market's premium.
@@ -40,17 +58,36 @@ impl Venue {
         // A link may have come back in this block, and with it what cash counts for.
         self.custody().reckon();
         while unsampled > 0 && !budget.is_spent() {
-            unsampled -= 1;
-            let market = MarketId(unsampled);
-            if self.shared.listings[market].is_open() {
-                let [bid, ask] = self.exchange().in_market(context, market, |matcher| {
-                    [Side::Buy, Side::Sell]
-                        .map(|side| matcher.impact_price(side, &topping_up, budget))
-                });
-                self.shared.listings[market].sample_premium(bid, ask);
+            let sampled = self.take_sample(context, MarketId(unsampled - 1), &topping_up, budget);
+            let arrived_by = &mut self.treasury.settlement.sampling.arrived_by;
+            match sampled {
+                Ok(()) => (unsampled, *arrived_by) = (unsampled - 1, None),
+                Err(Obstructed) => _ = arrived_by.get_or_insert(self.traders.orders.arrivals),
             }
         }
         self.treasury.settlement.unsampled = unsampled;
+    }
+
+    fn take_sample(
+        &mut self,
+        context: &mut Context,
+        market: MarketId,
+        topping_up: &BTreeSet<Key>,
+        budget: &mut Budget,
+    ) -> Result<(), Obstructed> {
+        if !self.shared.listings[market].is_open() {
+            return Ok(());
+        }
+        let sampling = self.treasury.settlement.sampling;
+        let (bid, ask) = self.exchange().in_market(context, market, |matcher| {
+            let mut price = |side| matcher.impact_price(side, sampling, topping_up, budget);
+            Ok((price(Side::Buy)?, price(Side::Sell)?))
+        })?;
+        let market = &mut self.shared.listings[market];
+        if sampling.counts || !market.funding.has_samples() {
+            market.sample_premium(bid, ask);
+        }
+        Ok(())
     }
 
     /// Counts `elapsed` in each market that is open, and charges the funding that has fallen due.
@@ -89,10 +126,16 @@ impl Venue {
     /// Raises the index, and the anchor with it, so that the sweep treats the payment as a move in
     /// price. Returns the share of the mark that it comes to.
     fn charge_funding(&mut self, context: &mut Context, id: MarketId) -> Rate {
+        let is_on_mark = self.shared.has(Change::FundingAtPresentPrice);
         let market = &mut self.shared.listings[id];
         let (rate, Funding { index, open, .. }) = (market.funding.rate(), market.funding.clone());
         let share = (rate.wide().abs() * i128::from(open.0), MICRO * i128::from(RATE_PERIOD.0));
-        let each = FinePrice(mul_div_floor(market.anchor.0, share.0, share.1));
+        let owed_on = |price: FinePrice| mul_div_floor(price.0, share.0, share.1);
+        let each = FinePrice(match is_on_mark {
+            // The anchor is the mark from before this block, and must stay positive after any rise.
+            true => owed_on(fine(market.mark())).min(market.anchor.0 / 2),
+            false => owed_on(market.anchor),
+        });
         let signed = |number: i128| number * rate.wide().signum();
         let (per_contract, per_lot) =
             (signed(each.0), signed(fine_value_floor(market.terms.lot, each).0));

@@ -32,6 +32,7 @@ impl BorshSerialize for Venue {
         if shared.version >= Version::V5 {
             (&treasury.shortfalls, &shared.unreported_since_restore).serialize(writer)?;
             (&shared.old_prices, &traders.queues.proceeds).serialize(writer)?;
+            treasury.settlement.sampling.serialize(writer)?;
         }
         Ok(())
     }
@@ -50,6 +51,7 @@ impl BorshDeserialize for Venue {
                 BorshDeserialize::deserialize_reader(reader)?;
             (venue.shared.old_prices, venue.traders.queues.proceeds) =
                 BorshDeserialize::deserialize_reader(reader)?;
+            venue.treasury.settlement.sampling = BorshDeserialize::deserialize_reader(reader)?;
         }
         Ok(venue)
     }

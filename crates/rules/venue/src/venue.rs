@@ -86,7 +86,7 @@ impl Rules for Venue {
         self.custody().set_default_caps(context);
         self.treasury.lower_minimums(context, &self.shared);
         self.treasury.refill_outflows(context, &self.shared, elapsed);
-        self.settle(context);
+        self.settle(context, elapsed);
         self.run_task(Task::Samples, |it, budget| it.take_samples(context, inbox, budget));
         self.accrue_funding(
             context,

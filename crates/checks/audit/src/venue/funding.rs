@@ -101,7 +101,15 @@ impl Venue {
                 seen.open
             );
         }
-        let due = owed_on(self.anchor_start(market), rate, open);
+        let start = self.anchor_start(market);
+        let due = match self.version >= Version::V5 {
+            true => {
+                let (mark, most) =
+                    (FinePrice::from(self.world.scene.mark(market)), start / Wide(2));
+                owed_on(Wide(mark.0), rate, open).clamp(-most, most)
+            }
+            false => owed_on(start, rate, open),
+        };
         require!(
             out,
             Wide(per_contract.0).is_near(due, 1),

@@ -37,6 +37,10 @@ impl Funding {
         self.due = true;
     }
 
+    pub fn has_samples(&self) -> bool {
+        self.samples > 0
+    }
+
     /// The rate that the samples so far would give.
     pub fn rate(&self) -> Rate {
         let Some(premium) = self.premium_sum.checked_div(self.samples.into()) else {

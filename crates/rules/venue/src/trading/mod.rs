@@ -24,6 +24,7 @@ mod fillable;
 pub(crate) mod fills;
 mod form;
 mod groups;
+pub(crate) mod impact;
 mod incoming;
 pub(crate) mod lookahead;
 pub(crate) mod matcher;

@@ -107,12 +107,18 @@ impl Matcher<'_> {
             })
     }
 
+    /// Adds `deal` to the tally of its maker's group, and returns whether that trips the group.
+    pub(super) fn tally_fill(&mut self, deal: &Deal, group: GroupId) -> bool {
+        let Some((limits, before, here)) = self.tally_with(deal, group) else { return false };
+        let trips = before.plus(here).reaches(&limits);
+        self.sheet.tallies.insert((deal.market, deal.maker.id, group), (here, trips));
+        trips
+    }
+
     pub(super) fn count_fill(&mut self, deal: &Deal, group: GroupId) {
-        let Some((limits, before, here)) = self.tally_with(deal, group) else { return };
-        let (id, trips) = (deal.maker.id, before.plus(here).reaches(&limits));
-        self.sheet.tallies.insert((deal.market, id, group), (here, trips));
-        if trips {
-            let (account, change) = (self.traders.accounts[id].key, OrderChange::Protection);
+        if self.tally_fill(deal, group) {
+            let (account, change) =
+                (self.traders.accounts[deal.maker.id].key, OrderChange::Protection);
             self.sheet.events.push(Event::GroupCancelled { account, group, change });
         }
     }

@@ -38,6 +38,7 @@ mod payouts;
 mod phantoms;
 mod phases;
 mod preferences;
+mod premiums;
 mod prices;
 mod releases;
 mod reports;
