@@ -6,4 +6,8 @@
 
 **Cause, by reading:** The times of samples can be predicted.
 
-**Fix:** None yet, and it has no test.
+**Fix:** From version 5 samples come [at random times](../funding-samples.md).
+
+**Cost:** Six times as many rounds of samples.
+
+**Test:** `a_bid_counts_for_as_long_as_it_rests`.

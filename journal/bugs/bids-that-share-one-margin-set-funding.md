@@ -6,4 +6,8 @@
 
 **Cause, by reading:** `impact_price` checks each order alone, and keeps no tally of the margin that earlier ones would use.
 
-**Fix:** None yet, and it has no test.
+**Fix:** From version 5 a sample [fills each order on trial](../funding-samples.md), so the next is judged by what is left.
+
+**Cost:** A little more work for each order in a sample.
+
+**Test:** `bids_that_share_one_margin_set_no_premium`.

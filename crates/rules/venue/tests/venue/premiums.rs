@@ -136,7 +136,7 @@ fn funding_that_waited_for_a_price_is_paid_on_that_price() {
         let mut desk = traders();
         desk.mark(old);
         start_afresh(&mut desk);
-        desk.wait(Span(minutes(30).0 - PACE.0));
+        desk.wait(Span(minutes(30).0 - 2 * PACE.0));
         desk.set_status(BTC, MarketStatus::Halted);
         desk.marks[0] = n(new);
         desk.wait(minutes(31));

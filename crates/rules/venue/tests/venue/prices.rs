@@ -292,7 +292,11 @@ fn a_delisting_closes_nothing_in_other_markets_for_margin_that_it_ends() {
         desk.tick();
         desk.finish_work();
         assert_eq!((desk.position('A'), desk.account('A').orders.len()), (n("500"), 1));
-        assert_eq!((desk.account('A').positions.len(), desk.margin('A').cash), (1, n("-18000")));
+        // The delisting also pays the funding so far.
+        assert_eq!(
+            (desk.account('A').positions.len(), desk.margin('A').cash),
+            (1, n("-18000.000957"))
+        );
     }
 }
 

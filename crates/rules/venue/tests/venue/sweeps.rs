@@ -430,10 +430,10 @@ fn a_debt_that_only_the_rest_of_the_move_would_clear_still_lowers_the_funds_cap(
     desk.price(FERRO, "0.1");
     assert_eq!(desk.risk().fund_value, n("5975"));
 
-    // `H` would be solvent at 150, but `S` runs out at 111.
+    // `H` would be solvent at 150, but `S` runs out at 111, give or take its funding.
     desk.operate(Operation::Delist { market: BTC, price: n("150") }).unwrap();
     desk.tick();
-    assert_eq!(desk.trades()[0], (Takeover, n("5.382"), n("111")));
+    assert_eq!(desk.trades()[0], (Takeover, n("5.382"), n("110.999655")));
 }
 
 #[test]
