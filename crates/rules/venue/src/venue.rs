@@ -226,6 +226,7 @@ impl Venue {
         });
         self.review_touched(context);
         self.custody().reckon();
+        self.update_shortfalls(context);
 
         // Then losses, before any order can fill.
         self.run_task(Task::Switches, |it, budget| {
@@ -259,7 +260,6 @@ impl Venue {
             it.exchange().move_trailing_stops(context, budget);
         });
         self.review_touched(context);
-        self.custody().update_shortfalls(context);
         self.custody().drop_lost_proceeds();
         self.custody().close_empty_accounts();
         self.custody().reckon();

@@ -41,7 +41,7 @@ pub struct Scene {
 /// An account's cash and positions, valued.
 pub struct Standing {
     cash: Wide,
-    unrealised: Wide,
+    pub unrealised: Wide,
     funding: Wide,
     pub maintenance: Wide,
     /// Initial margin on positions alone, and on the worse of all bids or all asks filling.

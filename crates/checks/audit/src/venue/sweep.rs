@@ -226,9 +226,11 @@ impl Venue {
         let began_solvent = self.sweep.pause.is_none()
             && self.solvency_at_start(account) >= ZERO
             && !self.block.began_short.contains(&account);
+        // A repair's debtor is closed at no better than the marks.
+        let may_keep_its_debt = self.may_follow_a_repair() && at_anchors <= rounding;
         require!(
             out,
-            !began_solvent || most + at_anchors >= -rounding,
+            !began_solvent || may_keep_its_debt || most + at_anchors >= -rounding,
             WrongLoss,
             "{account} is closed ${} after its solvency ran out",
             -(most + at_anchors)

@@ -158,6 +158,12 @@ impl Repairs {
         Ok(StatementPage { statement: Some(*statement), differences: page.copied().collect() })
     }
 
+    /// Those of each link's last statement, if it was applied.
+    pub fn applied_differences(&self) -> impl Iterator<Item = &Difference> {
+        let last = self.0.iter().filter_map(|books| books.last.as_deref());
+        last.filter(|(statement, _)| statement.applied).flat_map(|(_, differences)| differences)
+    }
+
     pub(super) fn of(&mut self, ledger: LedgerId) -> &mut LinkBooks {
         &mut self.0[ledger.index() - 1]
     }

@@ -24,6 +24,7 @@ use crate::math::{
 };
 use crate::parts::Shared;
 use crate::scopes::{AccountMut, AccountRef};
+use crate::shortfalls::Shortfalls;
 use crate::standing::Standing;
 use crate::state::account::{AccountId, FUND};
 use crate::state::collections::Sorted;
@@ -91,12 +92,13 @@ struct Fraction {
 
 impl Fraction {
     const NONE: Self = Self { part: 0, whole: 1 };
+    const ALL: Self = Self { part: 1, whole: 1 };
 
     /// Where something that goes from `start` to a negative `end` passes zero.
     fn to_zero(start: i128, end: i128) -> Self {
         match start > end {
             true => Self { part: start.max(0), whole: start - end },
-            false => Self { part: 1, whole: 1 },
+            false => Self::ALL,
         }
     }
 
@@ -171,7 +173,16 @@ impl AccountRef<'_> {
     }
 
     /// Announces its bankruptcy, and returns what to close. Losing positions go `further` than the anchors.
-    fn closings(&self, context: &mut Context, solvency: Usd, further: Fraction) -> Vec<Closing> {
+    /// With a repair's shortfall they go to the marks, since the operators decide who bears that.
+    fn closings(
+        &self,
+        context: &mut Context,
+        shortfalls: &Shortfalls,
+        solvency: Usd,
+        further: Fraction,
+    ) -> Vec<Closing> {
+        let further =
+            if shortfalls.of(self.account.key) > Usd::ZERO { Fraction::ALL } else { further };
         let closing = |position: NetPosition| {
             let market = &self.shared.listings[position.market];
             let mut closing = Closing::whole(self.shared, self.id, position, Cause::Loss);
@@ -394,7 +405,12 @@ impl Venue {
             return;
         };
         self.shared.move_anchors(fraction);
-        let mut closings = self.account(first).closings(context, solvency, Fraction::NONE);
+        let mut closings = self.account(first).closings(
+            context,
+            &self.treasury.shortfalls,
+            solvency,
+            Fraction::NONE,
+        );
 
         let last = self.shared.end_of_round().min(last.unwrap_or(WHOLE_WAY));
         let (mut positions, mut others) = (closings.len(), vec![]);
@@ -411,8 +427,12 @@ impl Venue {
         others.sort_unstable_by_key(|(id, _)| *id);
         self.traders.each_account(context, &self.shared, &mut others, |owner, context, own| {
             if let Some((_, solvency)) = owner.confirm_bankruptcy() {
-                own[0].1 =
-                    owner.read().closings(context, solvency, owner.read().losses_borne(solvency));
+                own[0].1 = owner.read().closings(
+                    context,
+                    &self.treasury.shortfalls,
+                    solvency,
+                    owner.read().losses_borne(solvency),
+                );
             }
         });
         closings.extend(others.into_iter().flat_map(|(_, own)| own));

@@ -1,5 +1,6 @@
 //! A repair that leaves bad debt stops all withdrawals, until the operators decide who bears it.
 
+use fixtures::Solo;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wire::*;
@@ -208,9 +209,7 @@ fn move_mark(world: &mut World, mark: u64) {
     world.relay();
 }
 
-/// A known issue: unsure value counts as cover.
 #[test]
-#[should_panic = "the shortfall was ended"]
 fn a_lock_of_a_collapsed_asset_ends_no_shortfall() {
     let mut world = short_by_390();
     collapse(&mut world);
@@ -220,9 +219,7 @@ fn a_lock_of_a_collapsed_asset_ends_no_shortfall() {
     charge(&mut world, &[(SUB, BOB, 390)]).unwrap();
 }
 
-/// A known issue: unsure value counts as cover.
 #[test]
-#[should_panic = "the shortfall was hidden"]
 fn a_gain_at_the_backups_mark_hides_no_shortfall() {
     let mut world = with_a_sub_account(World::new());
     world.order(ANN, Side::Sell, 1, 100).unwrap();
@@ -237,11 +234,11 @@ fn a_gain_at_the_backups_mark_hides_no_shortfall() {
     world.mark = 100;
     world.repair(NO_LIMIT);
     assert_eq!(code(world.payout(BOB, 380)), "awaiting_repair", "the shortfall was hidden");
+    assert_eq!(world.shortfalls(), [(public(SUB), usd(2))]);
+    assert_eq!(world.account(ANN).margin.balance, usd(-400), "the sweep made a stranger pay");
 }
 
-/// A known issue: unsure value counts as cover.
 #[test]
-#[should_panic = "the shortfall was hidden"]
 fn a_suspect_price_hides_no_shortfall() {
     let mut world = with_a_sub_account(World::new());
     move_to_sub(&mut world, 1_000).unwrap();
@@ -283,6 +280,120 @@ fn nothing_leaves_while_a_suspended_link_may_hide_a_forgotten_payout() {
     assert_eq!(code(world.payout(BOB, 400)), "awaiting_repair");
     accept(&mut world, usd(0)).unwrap();
     world.payout(BOB, 400).unwrap();
+}
+
+#[test]
+fn a_charge_that_only_collapsed_units_cover_passes_the_shortfall_to_the_payer() {
+    let mut world = after_a_forgotten_move();
+    collapse(&mut world);
+    charge(&mut world, &[(SUB, BOB, 3_200)]).unwrap();
+    assert_eq!(world.shortfalls(), [(public(BOB), usd(3_200 - 250))]);
+}
+
+#[test]
+fn an_activation_in_the_middle_of_the_repairs_holds_withdrawals() {
+    let (mut venue, mut home) = (Solo::found(&terms(2), VENUE), Solo::found(&terms(2), HOME));
+    (venue.version, home.version) = (Version::V4, Version::V4);
+    let mut world = forgetting(World::funded(venue, home), by_transfer);
+    world.repair(NO_LIMIT);
+    world.operate_venue(Operation::SuspendLink { peer: LedgerId(2) }).unwrap();
+    world.venue.version = Version::V5;
+    world.relay();
+    assert_eq!(world.shortfalls(), [(public(SUB), usd(390))]);
+    charge(&mut world, &[(SUB, BOB, 390)]).unwrap();
+    assert_eq!(code(world.payout(BOB, 10)), "awaiting_repair");
+    accept(&mut world, usd(0)).unwrap();
+    world.payout(BOB, 10).unwrap();
+}
+
+fn add_and_suspend_a_ledger(world: &mut World) {
+    let (ledger, info) = (LedgerId(2), terms(2).ledger(LedgerId(2)).unwrap().clone());
+    world.operate_venue(Operation::AddLedger { ledger, info: info.into() }).unwrap();
+    world.operate_venue(Operation::SuspendLink { peer: ledger }).unwrap();
+}
+
+#[test]
+fn nothing_leaves_while_a_ledger_that_was_added_again_is_suspended() {
+    for is_held in [true, false] {
+        let mut world = World::new();
+        world.ann_loses();
+        world.restore_venue(&world.clone());
+        world.begin_repair(0);
+        if !is_held {
+            world.relay();
+        }
+        add_and_suspend_a_ledger(&mut world);
+        world.relay();
+        assert_eq!(code(world.payout(BOB, 400)), "awaiting_repair");
+        accept(&mut world, usd(0)).unwrap();
+        world.payout(BOB, 400).unwrap();
+    }
+}
+
+/// A known issue: the venue cannot know of a ledger that its backup lacks.
+#[test]
+#[should_panic = "paid before the ledger was added again"]
+fn nothing_leaves_before_a_forgotten_ledger_is_added_again() {
+    let mut world = World::new();
+    world.ann_loses();
+    let backup = world.clone();
+    add_and_suspend_a_ledger(&mut world);
+    world.restore_venue(&backup);
+    world.repair(0);
+    assert!(world.payout(BOB, 400).is_err(), "paid before the ledger was added again");
+}
+
+/// A known issue: a claim that the operators may yet charge is returned as it lapses.
+#[test]
+#[should_panic = "went home before its expiry"]
+fn a_lapsed_claim_stays_during_a_shortfall() {
+    let mut world = short_by_390();
+    world.lock("donor", 100, Span::hours(2)).unwrap();
+    for _ in 0..22 {
+        world.pass(Span::seconds(300));
+        world.relay();
+    }
+    assert!(world.locked("donor") == salt(100), "it went home before its expiry");
+}
+
+/// When withdrawals first resume, the sub-account can pay its whole debt at true prices.
+#[test]
+fn no_history_of_prices_lets_cash_leave_twice() {
+    let (start, mut resumed) = (with_a_sub_account(World::new()), 0);
+    for seed in 0..60 {
+        let (mut world, mut random) = (start.clone(), ChaCha8Rng::seed_from_u64(seed));
+        send_cash(&mut world, BOB, SUB, 20).unwrap();
+        world.order(ANN, Side::Sell, 1, 100).unwrap();
+        world.order(SUB, Side::Buy, 1, 100).unwrap();
+        move_mark(&mut world, random.random_range(100..105));
+        let backup = world.clone();
+        send_cash(&mut world, BOB, SUB, 380).unwrap();
+        world.payout(SUB, [32, 50, 300][random.random_range(0..3)]).unwrap();
+        world.relay();
+        world.restore_venue(&backup);
+        world.mark = random.random_range(100..102);
+        world.repair(NO_LIMIT);
+        for _ in 0..12 {
+            if code(world.payout(BOB, 380)) != "awaiting_repair" {
+                let units = Usd(world.claimed(SUB).wide() * world.salt_price.wide() / MICRO);
+                assert!(world.cash(SUB) + units >= usd(0), "seed {seed}");
+                assert!(
+                    world.cash(ANN) + Usd(world.claimed(ANN).wide()) >= usd(4_599),
+                    "seed {seed}"
+                );
+                resumed += 1;
+                break;
+            }
+            match random.random_range(0..4) {
+                0 => collapse(&mut world),
+                1 => world.salt_price = Price(random.random_range(980_000..=1_000_000)),
+                2 => world.mark = random.random_range(100..105),
+                _ => _ = world.lock(SUB, random.random_range(1..300), DAY),
+            }
+            world.relay();
+        }
+    }
+    assert!((10..55).contains(&resumed), "withdrawals resumed in {resumed}");
 }
 
 /// A known issue: the loser has left with its collateral, so there is nobody to charge.

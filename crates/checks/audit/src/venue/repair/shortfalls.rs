@@ -7,6 +7,8 @@ use wire::*;
 
 use crate::report::{Findings, require};
 use crate::venue::Venue;
+use crate::venue::links::Lean;
+use crate::venue::margin::Counting;
 use crate::wide::{Wide, ZERO, wide};
 
 /// The venue passes over a shortfall of less than this.
@@ -46,11 +48,33 @@ impl Venue {
         (least, most)
     }
 
+    /// The most that an account may owe beyond what is sure. With a price in doubt, that has no bound here.
+    fn shortfall_max(&self, account: Key) -> Wide {
+        let (book, valuer) = (self.book(account), self.world.now());
+        if book.prices().any(|it| self.is_in_doubt(it, Lean::Maybe)) {
+            return Wide(i128::MAX);
+        }
+        let mut most = self.bad_debt_range(account).1 + valuer.standing(book).unrealised.max(ZERO);
+        for claim in book.claims.iter() {
+            if valuer.credit(claim, Counting::Credit) == ZERO
+                || self.may_be_unreported(book, claim.asset)
+            {
+                most += self.world.fetches(claim.asset, claim.amount);
+            }
+        }
+        most + self.provisional_cash(account)
+            + valuer.doubtful_cash(book, Counting::Backing)
+            + self.unreliable(account, Lean::Maybe)
+    }
+
+    /// Whether a repair may have run since the operators last accepted the shortfalls.
+    pub(in crate::venue) fn may_follow_a_repair(&self) -> bool {
+        self.version >= Change::RepairNamesLosses.since() && !self.repairs.shortfalls.are_ruled_out
+    }
+
     pub(in crate::venue) fn may_have_shortfalls(&self) -> bool {
         let mut traders = self.accounts.keys().filter(|it| **it != Key::FUND);
-        self.version >= Change::RepairNamesLosses.since()
-            && !self.repairs.shortfalls.are_ruled_out
-            && traders.any(|it| self.bad_debt_range(*it).1 >= CENT)
+        self.may_follow_a_repair() && traders.any(|it| self.shortfall_max(*it) >= CENT)
     }
 
     /// Notes the accounts that a statement is about to change.
@@ -135,7 +159,7 @@ impl Venue {
         if crate::venue::take_first(&mut self.repairs.charges, is_it).is_none() {
             return false;
         }
-        let (owed, spare) = (self.bad_debt_range(debtor).1, -self.bad_debt_range(payer).0);
+        let (owed, spare) = (self.shortfall_max(debtor), -self.bad_debt_range(payer).0);
         let shortfalls = &mut self.repairs.shortfalls;
         require!(
             out,
