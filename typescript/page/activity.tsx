@@ -128,7 +128,8 @@ function Orders() {
     account.value?.fired.includes(id) && "fired",
     ...(optionsOf.get(id) ?? []),
   ];
-  const open = account.value?.orders.toSorted((a, b) => b.id - a.id);
+  // Oldest first, so that the quotes of a program move no order that was there before them.
+  const open = account.value?.orders.toSorted((a, b) => a.id - b.id);
   return (
     <>
       {/* Above the rows, it stays still while orders come and go. */}

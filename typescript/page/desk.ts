@@ -43,7 +43,7 @@ export function useDesk(): Desk {
 
 export function useNewDesk(session: Session): Desk {
   const { client, account: owner, agent } = session;
-  const sender = useSender(client);
+  const sender = useSender(session);
   const listings = usePolled("listings", () => client.listings(), 3_000);
   const prices = useFeed<Prices>(
     client,

@@ -3,8 +3,10 @@
 import { render } from "preact";
 import { messageOf } from "../src/errors.js";
 import { App } from "./app.js";
+import { ignoreRepeatedClicks } from "./double-clicks.js";
 import { openSession } from "./session.js";
 
+ignoreRepeatedClicks();
 render(<p class="splash">Connecting…</p>, document.body);
 try {
   const session = await openSession();

@@ -1,5 +1,6 @@
 /** The account's margin, and what needs the trader's attention now. */
 
+import type { Claim, ListedAsset } from "../src/index.js";
 import { useDesk } from "./desk.js";
 import * as format from "./format.js";
 import { Figures, Panel } from "./parts.js";
@@ -38,18 +39,38 @@ export function Margin() {
   );
 }
 
+/** The credit that the venue counts against liquidation but does not show, after its own power cut. */
+function withheldCredit(
+  { asset, amount, stage, credit }: Claim,
+  assets: ListedAsset[] = [],
+): number {
+  const listed = assets.find((it) => it.asset.id === asset);
+  if (stage !== "expiring" || +credit || !listed?.price || listed.doubt) return 0;
+  return +amount * +listed.price * (1 - +listed.asset.haircut);
+}
+
 export function Alerts() {
-  const account = useDesk().account.value;
+  const desk = useDesk();
+  const [account, assets] = [desk.account.value, desk.listings.value?.assets];
   if (!account) return null;
-  const expiring = account.claims.find((it) => it.stage === "expiring");
-  const isWithheld = account.claims.some((it) => it.stage === "expiring" && +it.credit === 0);
+  const expiring = account.claims.find(
+    (it) => it.stage === "expiring" && !withheldCredit(it, assets),
+  );
+  const unheard = account.claims.find((it) => withheldCredit(it, assets));
+  const withheld = account.claims.reduce((sum, it) => sum + withheldCredit(it, assets), 0);
+  const short = +account.margin.maintenance - +account.margin.equity;
   return (
     <>
-      {+account.margin.equity < +account.margin.maintenance && (
+      {short > 0 && (
         <p role="alert" class="banner sell">
-          {isWithheld
+          {withheld >= short
             ? "Equity is shown below maintenance margin. After a power cut of the venue, a lien shows no credit until its ledger answers, but still holds off liquidation."
             : "Your equity is below maintenance margin. Add collateral, or the account is liquidated."}
+        </p>
+      )}
+      {unheard && (
+        <p role="alert" class="banner warn">
+          Lien {unheard.lien} backs no new risk until the venue hears from its ledger.
         </p>
       )}
       {expiring && (

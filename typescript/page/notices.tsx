@@ -1,22 +1,27 @@
 /** Sends the trader's commands, and says what became of each. */
 
-import { useRef, useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import { messageOf } from "../src/errors.js";
-import { type Client, type Done, OutcomeUnknown, Refused } from "../src/index.js";
-import type { InstructionResult, Market } from "../src/index.js";
+import { type Done, OutcomeUnknown, Refused } from "../src/index.js";
+import type { Action, Deployment, InstructionResult, Market, Signed } from "../src/index.js";
+import { sleep } from "../src/time.js";
 import * as format from "./format.js";
+import type { Session } from "./session.js";
 
 const SHOWN_MS = 8_000;
 /** Older notices make way, except those of unknown outcomes. */
 const SHOWN_MAX = 3;
+/** The page asks by itself for this long after a call. By then the ledger has forgotten the result. */
+const ASKS_FOR_MS = 35_000;
+const ASKS_EVERY_MS = 1_000;
 
 interface Notice {
   id: number;
   tone: "buy" | "sell" | "warn";
   title: string;
   text: string;
-  /** Resends a command whose outcome is unknown. */
-  findOut?: () => void;
+  /** Its command, while the outcome is unknown. */
+  unknown?: Signed;
 }
 
 export interface Sender {
@@ -26,52 +31,103 @@ export interface Sender {
   /** Grows whenever a command has ended. */
   revision: number;
   notices: Notice[];
-  dismiss: (id: number) => void;
+  dismiss: (notice: Notice) => void;
+  /** Resends the command of a notice whose outcome is unknown. */
+  findOut: (notice: Notice) => Promise<void>;
 }
 
-export function useSender(client: Client): Sender {
-  const [notices, setNotices] = useState<Notice[]>([]);
+export function useSender({ client, unsettled }: Session): Sender {
   const [revision, setRevision] = useState(0);
   const [, redraw] = useState<object>();
   const [busy, lastId] = [useRef(new Set<string>()).current, useRef(0)];
-  const dismiss = (id: number) => setNotices((all) => all.filter((it) => it.id !== id));
+  const notices = useRef(new Map<number, Notice>()).current;
 
-  async function run(title: string, command: () => Promise<string>) {
-    const notice: Notice = { id: ++lastId.current, tone: "buy", title, text: "" };
-    try {
-      notice.text = await command();
-    } catch (error) {
-      [notice.tone, notice.text] = ["sell", `Not done: ${messageOf(error)}`];
-      if (error instanceof OutcomeUnknown) {
-        [notice.tone, notice.text] = ["warn", `Do not repeat it yet: ${error.message}`];
-        notice.findOut = () => {
-          if (busy.has(title)) return;
-          dismiss(notice.id);
-          send(title, async () => describeDone(await client.resend(error.signed)));
-        };
-      }
-    }
-    busy.delete(title);
+  function dismiss({ id, unknown }: Notice) {
+    if (unknown) unsettled.forget(unknown);
+    notices.delete(id);
+    redraw({});
+  }
+
+  function show(notice: Notice) {
+    const others = [...notices.values()].filter((it) => it.id !== notice.id);
+    for (const old of others.slice(0, 1 - SHOWN_MAX)) if (!old.unknown) notices.delete(old.id);
+    // One who was told to wait may have looked away, so that result stays.
+    if (notice.tone === "buy" && !notices.has(notice.id))
+      setTimeout(() => dismiss(notice), SHOWN_MS);
+    notices.set(notice.id, notice);
     setRevision((it) => it + 1);
-    setNotices((all) => [
-      ...all.filter((it, at) => it.findOut || at > all.length - SHOWN_MAX),
-      notice,
-    ]);
-    if (notice.tone === "buy") setTimeout(() => dismiss(notice.id), SHOWN_MS);
+  }
+
+  async function findOut({ id, title }: Notice) {
+    const signed = notices.get(id)?.unknown;
+    if (!signed) return;
+    const outcome = await outcomeOf(async () =>
+      describeDone(await client.resend(signed), signed.command.action, client.deployment),
+    );
+    if (notices.get(id)?.unknown) show({ id, title, ...outcome });
+  }
+
+  async function run(title: string, outcome: Promise<Outcome>) {
+    const asksUntil = Date.now() + ASKS_FOR_MS;
+    const notice = { id: ++lastId.current, title, ...(await outcome) };
+    show(notice);
+    while (notices.get(notice.id)?.unknown && Date.now() < asksUntil) {
+      await findOut(notice);
+      await sleep(ASKS_EVERY_MS);
+    }
   }
 
   function send(title: string, command: () => Promise<string>) {
     if (busy.has(title)) return;
     busy.add(title);
     redraw({});
-    void run(title, command);
+    void run(
+      title,
+      outcomeOf(command).finally(() => busy.delete(title)),
+    );
   }
 
-  return { send, isBusy: (title) => busy.has(title), revision, notices, dismiss };
+  useEffect(() => {
+    for (const signed of unsettled.all()) {
+      const lost = () => Promise.reject(new OutcomeUnknown(signed, "the page was reloaded"));
+      void run(titleOf(signed.command.action, client.deployment), outcomeOf(lost));
+    }
+  }, []);
+
+  const isBusy = (title: string) => busy.has(title);
+  return { send, isBusy, revision, notices: [...notices.values()], dismiss, findOut };
 }
 
-function describeDone(done: Done): string {
-  return done.type === "traded" ? describe(done.results[0]!) : "It was done.";
+type Outcome = Omit<Notice, "id" | "title">;
+
+async function outcomeOf(command: () => Promise<string>): Promise<Outcome> {
+  try {
+    return { tone: "buy", text: await command() };
+  } catch (error) {
+    return error instanceof OutcomeUnknown
+      ? { tone: "warn", text: `Do not repeat it yet: ${error.message}`, unknown: error.signed }
+      : { tone: "sell", text: `Not done: ${messageOf(error)}` };
+  }
+}
+
+function orderIn(action: Action) {
+  const [first] = action.type === "trade" ? action.instructions : [];
+  return first?.type === "place" || first?.type === "place_with" ? first.order : undefined;
+}
+
+/** Names a command from before a reload. */
+function titleOf(action: Action, { market = [], later }: Deployment): string {
+  if (action.type !== "trade") return "Renew a lien";
+  const order = orderIn(action);
+  if (!order) return action.instructions[0]?.type === "modify" ? "Amend an order" : "Cancel";
+  const listed = [...market, ...(later?.market ?? [])].find((it) => it.id === order.market);
+  return `${order.side === "buy" ? "Buy" : "Sell"} ${listed?.name ?? `market ${order.market}`}`;
+}
+
+function describeDone(done: Done, action: Action, { market }: Deployment): string {
+  if (done.type !== "traded") return "It was done.";
+  const order = orderIn(action);
+  return describe(done.results[0]!, order && market?.[order.market], order?.size);
 }
 
 /** With the size that was `asked` for, it says if some of that was cancelled. */
@@ -92,13 +148,13 @@ export function describe(result: InstructionResult, market?: Market, asked?: str
 export function Notices({ sender }: { sender: Sender }) {
   return (
     <div class="notices" role="log" aria-label="Results">
-      {sender.notices.map(({ id, tone, title, text, findOut }) => (
-        <div key={id} class={`notice ${tone}`}>
+      {sender.notices.map((notice) => (
+        <div key={notice.id} class={`notice ${notice.tone}`}>
           <p>
-            <strong>{title}</strong> {text}
+            <strong>{notice.title}</strong> {notice.text}
           </p>
-          {findOut && <button onClick={findOut}>Find out</button>}
-          <button aria-label="Dismiss" onClick={() => sender.dismiss(id)}>
+          {notice.unknown && <button onClick={() => void sender.findOut(notice)}>Find out</button>}
+          <button aria-label="Dismiss" onClick={() => sender.dismiss(notice)}>
             ×
           </button>
         </div>

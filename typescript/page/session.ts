@@ -3,6 +3,7 @@
 import { del, get, update } from "idb-keyval";
 import { Client, SecretKey, publicKey } from "../src/index.js";
 import type { Key } from "../src/index.js";
+import { Unsettled } from "./unsettled.js";
 
 interface Config {
   gateways: string[];
@@ -17,6 +18,7 @@ export interface Session {
   /** The public half of this browser's key. */
   agent: Key;
   account?: Key;
+  unsettled: Unsettled;
   /** Shows the account with this key or address. */
   open(name: string): Promise<void>;
   /** Deletes this browser's key. */
@@ -41,8 +43,11 @@ export async function openSession(): Promise<Session> {
     tabs.postMessage(null);
     location.reload();
   };
+  const unsettled = new Unsettled(`tidewater/${id}/unsettled/${key.publicKey}/${account}`);
+  const beforeSending = unsettled.keep.bind(unsettled);
   return {
-    client: await Client.connect(urls, { ...options, key, account }),
+    client: await Client.connect(urls, { ...options, key, account, beforeSending }),
+    unsettled,
     agent: key.publicKey,
     account,
     async open(name) {

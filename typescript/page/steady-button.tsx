@@ -1,9 +1,7 @@
 /** A button that takes no click just after it appears or moves, since that was meant for another. */
 
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
-
-/** Longer than a double click, and than a person takes to see that a row has moved. */
-const STEADY_MS = 700;
+import { REACTION_MS } from "./double-clicks.js";
 
 interface Props {
   label: string;
@@ -16,25 +14,44 @@ function topOf(element: Element | null): number {
   return element instanceof HTMLElement ? element.offsetTop + topOf(element.offsetParent) : 0;
 }
 
+/** Changes when anything around an element grows or shrinks, which can scroll it. */
+function heightAround({ parentElement: parent }: Element): number {
+  return parent ? parent.scrollHeight + heightAround(parent) : 0;
+}
+
+function placeOf(element: Element) {
+  const onScreen = element.getBoundingClientRect().top;
+  return { onPage: topOf(element), onScreen, around: heightAround(element) };
+}
+
+type Place = ReturnType<typeof placeOf>;
+
+/** The trader's own scrolling does not count. */
+function hasMoved(from: Place, to: Place): boolean {
+  return from.onPage !== to.onPage || (from.onScreen !== to.onScreen && from.around !== to.around);
+}
+
 export function SteadyButton({ label, disabled, onClick }: Props) {
   const button = useRef<HTMLButtonElement>(null);
-  const place = useRef({ top: NaN, isSteady: false });
+  const state = useRef<{ place?: Place; timer?: number; isSteady?: boolean }>({}).current;
   const [, redraw] = useState<object>();
-  useLayoutEffect(() => {
-    const moved = { top: topOf(button.current), isSteady: false };
-    if (moved.top === place.current.top) return;
-    place.current = moved;
+  const setSteady = (isSteady: boolean) => {
+    state.isSteady = isSteady;
     redraw({});
-    setTimeout(() => {
-      moved.isSteady = true;
-      redraw({});
-    }, STEADY_MS);
+  };
+  useLayoutEffect(() => {
+    const last = state.place;
+    state.place = placeOf(button.current!);
+    if (last && !hasMoved(last, state.place)) return;
+    setSteady(false);
+    clearTimeout(state.timer);
+    state.timer = window.setTimeout(() => setSteady(true), REACTION_MS);
   });
   return (
     <button
       ref={button}
-      disabled={disabled || !place.current.isSteady}
-      onClick={() => place.current.isSteady && onClick()}
+      disabled={disabled || !state.isSteady}
+      onClick={() => state.isSteady && onClick()}
     >
       {label}
     </button>

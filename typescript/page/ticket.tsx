@@ -136,14 +136,14 @@ export function Ticket({ market, picked }: { market: Market; picked?: { price: P
       {label}
     </label>
   );
-  const head = (
-    <Choice
-      label="Type"
-      options={TYPES}
-      value={type}
-      onChange={(type) => edit({ type, reduceOnly: typed.reduceOnly || undefined })}
-    />
-  );
+  const choose = (next: Draft["type"]) => {
+    const becomesHeld = isHeld(next) && !isHeld(type);
+    edit({
+      type: next,
+      reduceOnly: becomesHeld ? typed.reduceOnly || undefined : typed.reduceOnly,
+    });
+  };
+  const head = <Choice label="Type" options={TYPES} value={type} onChange={choose} />;
   return (
     <Panel title="New order" area="ticket" head={head}>
       <form onSubmit={submit}>

@@ -1,4 +1,4 @@
-import { Commands, type Timing } from "./commands.js";
+import { type CommandOptions, Commands } from "./commands.js";
 import { Directory, VENUE } from "./directory.js";
 import { lienParts } from "./encoding.js";
 import { Refused } from "./errors.js";
@@ -11,7 +11,7 @@ import { isParent, onBehalfOf } from "./sub-accounts.js";
 import { milliseconds } from "./time.js";
 import { fromHex } from "./values.js";
 
-export interface Options extends Timing {
+export interface Options extends CommandOptions {
   /** Signs commands. A reader needs none. */
   key?: SecretKey;
   /** The key or address that an agent's or a keeper's `key` acts for, or a `subAccountKey`. */

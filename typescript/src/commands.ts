@@ -17,18 +17,21 @@ const INSTRUCTIONS_MAX = 100;
 /** A price report that has waited longer would replace a newer one. */
 const REPORT_LIFE_MS = 2_000;
 
-export interface Timing {
+export interface CommandOptions {
   /** How long after its call a command may run. The default is `"10s"`. */
   deadline?: Span;
   /** The same, if it is less, for an order that may add to a position. The default is `"3s"`. */
   orderDeadline?: Span;
   /** How far a gateway's clock may be ahead of this one, or of a signed time. The default is `"5s"`. */
   clockSkewMax?: Span;
+  /** Sees each command before it leaves, so that it can be saved for `resend` until its `result`. */
+  beforeSending?: (signed: Signed, result: Promise<Done>) => void;
 }
 
 export class Commands {
   readonly #outcomes: Outcomes;
   readonly #clocks: Clocks;
+  readonly #beforeSending: CommandOptions["beforeSending"];
   readonly #deadlineMs: number;
   readonly #orderDeadlineMs: number;
   /** `queued` settles once the ledger's latest call has reached the outbox, or failed to. */
@@ -39,8 +42,9 @@ export class Commands {
     private readonly sockets: Sockets,
     private readonly directory: Directory,
     private readonly key: SecretKey | undefined,
-    { deadline = "10s", orderDeadline = "3s", clockSkewMax = "5s" }: Timing,
+    { deadline = "10s", orderDeadline = "3s", clockSkewMax = "5s", beforeSending }: CommandOptions,
   ) {
+    this.#beforeSending = beforeSending;
     this.#outcomes = new Outcomes(gateways, directory);
     this.#clocks = new Clocks(gateways, this.#outcomes, milliseconds(clockSkewMax));
     this.#deadlineMs = milliseconds(deadline);
@@ -65,11 +69,20 @@ export class Commands {
 
   execute(ledger: LedgerId, action: Action): Promise<Done> {
     const expires = this.#expiry(action);
-    return this.#settle(ledger, this.sign(ledger, action, expires), expires);
+    return this.#start(ledger, this.sign(ledger, action, expires), expires);
   }
 
   resend(signed: Signed): Promise<Done> {
-    return this.#settle(signed.command.ledger, Promise.resolve(signed));
+    return this.#start(signed.command.ledger, Promise.resolve(signed));
+  }
+
+  #start(ledger: LedgerId, signing: Promise<Signed>, expires?: number): Promise<Done> {
+    const announced = signing.then((signed) => {
+      this.#beforeSending?.(signed, result);
+      return signed;
+    });
+    const result: Promise<Done> = this.#settle(ledger, announced, expires);
+    return result;
   }
 
   async #settle(ledger: LedgerId, signing: Promise<Signed>, expires?: number): Promise<Done> {

@@ -11,7 +11,14 @@ import { type TestContext, after, test } from "node:test";
 import { type Locator, type Page, chromium } from "playwright-core";
 import { parseTyped } from "../page/format.js";
 import { PAGE_FOLDER, buildPage } from "../scripts/page.js";
-import { type Listings, SecretKey, addressOf, orders, subAccountKey } from "../src/index.js";
+import {
+  type Account,
+  type Listings,
+  SecretKey,
+  addressOf,
+  orders,
+  subAccountKey,
+} from "../src/index.js";
 import { Cluster, eventually, patiently } from "./cluster.js";
 
 const executablePath = process.env.CHROMIUM ?? execSync("command -v chromium").toString().trim();
@@ -223,6 +230,98 @@ test("a second click does not reach the row that has moved under it", async (con
   assert.equal((await placeStop("700000")).orders.length, 2);
 });
 
+/** A held order, which is taken even while a link or a price is stale. */
+const stopAt = (mark: number) =>
+  orders.market(0, "buy", "0.1", {
+    reduce_only: true,
+    trigger: { type: "stop", mark: String(mark) },
+  });
+
+async function withStops(context: TestContext, count: number) {
+  const page = await visit(context);
+  const { client } = await signIn(page);
+  await client.trade(Array.from({ length: count }, (_, it) => stopAt(900_000 + it)));
+  await button(page, `Open orders (${count})`).click();
+  return { page, client };
+}
+
+test("a double click acts once, however slow it is and whatever has moved", async (context) => {
+  const { page, client } = await withStops(context, 3);
+  const first = button(page, "Cancel").first();
+  await first.click();
+  await button(page, "Open orders (2)").waitFor();
+  await first.click({ trial: true });
+  await page.mouse.down({ clickCount: 2 });
+  await page.mouse.up({ clickCount: 2 });
+  await eventually(() => button(page, "Cancel all").isEnabled());
+  await button(page, "Cancel all").press("Enter");
+  const last = page.getByRole("log").locator("p", { hasText: "Cancel all" });
+  assert.match(await last.innerText(), /Cancelled 2 orders/);
+  assert.deepEqual((await client.account()).orders, []);
+});
+
+test("a row that a shrinking list scrolls under the pointer takes no click", async (context) => {
+  const { page } = await withStops(context, 14);
+  const row = panel(page, "Activity").locator("tr").last();
+  const hasText = await row.locator('[data-label="Trigger"]').innerText();
+  await row.evaluate((it) => it.scrollIntoView());
+  await clickTwice(page, button(page.locator("tr", { hasText }), "Cancel"));
+  await button(page, "Cancel all").click();
+  const last = page.getByRole("log").locator("p", { hasText: "Cancel all" });
+  assert.match(await last.innerText(), /Cancelled 13 orders/);
+});
+
+test("a new order moves no older one's row", async (context) => {
+  const { page, client } = await withStops(context, 1);
+  await client.order(stopAt(800_000));
+  await button(page, "Open orders (2)").waitFor();
+  assert.match(await panel(page, "Activity").locator("tbody tr").first().innerText(), /900,000/);
+});
+
+test("an outcome that a reload interrupts is found out unasked, with what did not fill", async (context) => {
+  const page = await visit(context);
+  let losesResults = true;
+  await page.routeWebSocket(/feeds/, (socket) => {
+    socket.connectToServer().onMessage((message) => {
+      const text = message.toString();
+      if (!text.includes('"result"')) socket.send(message);
+      else if (!losesResults)
+        socket.send(
+          text.replace('"filled":"0"', '"filled":"0.04"').replace('"open":"0.1"', '"open":"0"'),
+        );
+    });
+  });
+  const { client } = await signIn(page);
+  await button(page, "Stop").click();
+  await field(page, "Trigger").fill("900000");
+  await buy(page, "0.1");
+  await eventually(async () => (await client.account()).orders.length);
+  await page.reload();
+  await see(page, "Do not repeat it yet");
+  losesResults = false;
+  await see(page.getByRole("log"), /Buy BTC Filled 0.04 .* The rest was cancelled/);
+  assert.equal((await client.account()).orders.length, 1);
+  await page.reload();
+  await button(page, "Buy BTC").waitFor();
+  assert.equal(await button(page, "Dismiss").count(), 0);
+});
+
+test("withheld credit is said to hold off liquidation only if it is enough", async (context) => {
+  const page = await visit(context);
+  await signIn(page);
+  let amount = "10000";
+  await page.route(/v1\/accounts\/\w+$/, async (route) => {
+    const json = (await (await route.fetch()).json()) as { value: Account };
+    Object.assign(json.value.margin, { equity: "500", maintenance: "700" });
+    Object.assign(json.value.claims[0]!, { amount, stage: "expiring", credit: "0" });
+    await route.fulfill({ json });
+  });
+  await see(page, "still holds off liquidation");
+  amount = "10";
+  await see(page, "Add collateral, or the account is liquidated");
+  assert.equal(await page.getByText("Renew it").count(), 0);
+});
+
 test("the commands for a sub-account approve the browser for it alone", async (context) => {
   const { key, file, client } = await cluster.trader();
   for (const [name, account] of [
@@ -263,6 +362,15 @@ test("a ticked Reduce only outlasts a change of type, and a stop's default does 
   await button(page, "Market").click();
   await box.check();
   assert.ok(await isTickedAfter(button(page, "Limit"), "Price"));
+});
+
+test("a stop that may open a position stays so as a take-profit", async (context) => {
+  const page = await visit(context);
+  await button(page, "Stop").click();
+  await page.getByRole("checkbox", { name: "Reduce only" }).uncheck();
+  await button(page, "Take profit").click();
+  await page.getByRole("button", { name: "Take profit", pressed: true }).waitFor();
+  assert.equal(await field(page, "Stop-loss").count(), 1);
 });
 
 test("a number is read as people type it, or refused", () => {
@@ -381,7 +489,8 @@ test("it trades from the trader's own host, and settles an unknown outcome once"
   await field(page, "Trigger").fill("900000");
   await buy(page, "0.1");
   await eventually(async () => (await client.account()).orders.length);
-  await page.clock.fastForward(13_000);
+  // Past the time for which the page asks by itself.
+  await page.clock.fastForward(36_000);
   await see(page, "Do not repeat it yet");
   losesResults = false;
   await button(page, "Find out").click();
