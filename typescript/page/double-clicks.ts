@@ -28,4 +28,5 @@ export function ignoreRepeatedClicks(): void {
     last = click;
   };
   addEventListener("click", filter, { capture: true });
+  addEventListener("beforeinput", () => (last = undefined));
 }

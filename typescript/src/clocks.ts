@@ -4,7 +4,7 @@ import { FalseAnswer } from "./errors.js";
 import { type Gateways, body } from "./gateways.js";
 import type { Outcomes } from "./outcomes.js";
 import type { LedgerId, Stamp } from "./schema.js";
-import { SharedReads } from "./time.js";
+import { SharedReads, now, sleep, slept } from "./time.js";
 
 const KEPT_MS = 5_000;
 const NO_COMMAND = {
@@ -14,9 +14,15 @@ const NO_COMMAND = {
   digest: "0".repeat(64),
 };
 
+interface Reading {
+  /** The ledger's clock in milliseconds, less `now()`. */
+  offsetMs: number;
+  /** `slept()` when it was asked for. After a sleep the offset is not known. */
+  sleptMs: number;
+}
+
 export class Clocks {
-  /** Each ledger's clock in milliseconds, less `performance.now()`. */
-  readonly #offsets = new SharedReads(KEPT_MS, (ledger: LedgerId) => this.#read(ledger));
+  readonly #readings = new SharedReads(KEPT_MS, (ledger: LedgerId) => this.#read(ledger));
 
   constructor(
     private readonly gateways: Gateways,
@@ -25,21 +31,28 @@ export class Clocks {
   ) {}
 
   async stampAt(ledger: LedgerId, moment: number): Promise<Stamp> {
-    return Math.round(((await this.#offsets.get(ledger)) + moment) * 1_000);
+    const { offsetMs, sleptMs } = await this.#readings.get(ledger);
+    if (sleptMs === slept()) return Math.round((offsetMs + moment) * 1_000);
+    this.forget(ledger);
+    // The other calls that have this reading forget it first, so that all share the next.
+    await sleep(0);
+    return this.stampAt(ledger, moment);
   }
 
   forget(ledger: LedgerId): void {
-    this.#offsets.forget(ledger);
+    this.#readings.forget(ledger);
   }
 
   /** With a late deadline, a gateway could hold a command until a time that suits it. */
-  async #read(ledger: LedgerId): Promise<number> {
+  async #read(ledger: LedgerId): Promise<Reading> {
     const params = { path: { ledger: String(ledger) } };
-    const { now } = await body(this.gateways.api.GET("/v1/ledgers/{ledger}/clock", { params }));
-    const [offsetMs, aheadMs] = [now / 1_000 - performance.now(), now / 1_000 - Date.now()];
-    if (aheadMs <= this.skewMaxMs) return offsetMs;
+    const sleptMs = slept();
+    const clock = await body(this.gateways.api.GET("/v1/ledgers/{ledger}/clock", { params }));
+    const reading = { offsetMs: clock.now / 1_000 - now(), sleptMs };
+    const aheadMs = clock.now / 1_000 - Date.now();
+    if (aheadMs <= this.skewMaxMs) return reading;
     for await (const { stamp } of this.outcomes.signed(ledger, NO_COMMAND)) {
-      if ((now - stamp) / 1_000 <= this.skewMaxMs) return offsetMs;
+      if ((clock.now - stamp) / 1_000 <= this.skewMaxMs) return reading;
     }
     throw new FalseAnswer(
       `the gateway says that the clock of ledger ${ledger} is ${Math.round(aheadMs / 1_000)} s ` +

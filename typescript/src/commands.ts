@@ -10,7 +10,7 @@ import { Outbox, type Report } from "./outbox.js";
 import { Outcomes } from "./outcomes.js";
 import type { Action, Done, LedgerId, Signed, Span } from "./schema.js";
 import type { Sockets } from "./sockets.js";
-import { milliseconds } from "./time.js";
+import { milliseconds, now } from "./time.js";
 import { toHex } from "./values.js";
 
 const INSTRUCTIONS_MAX = 100;
@@ -86,7 +86,11 @@ export class Commands {
   }
 
   async #settle(ledger: LedgerId, signing: Promise<Signed>, expires?: number): Promise<Done> {
+    const url = this.gateways.current;
     const report = await this.#sendInTurn(ledger, signing, expires);
+    // A gateway can answer every request in time, and still be too slow for a deadline.
+    if (expires && "reason" in report && report.reason.code === "deadline_passed")
+      this.gateways.leave(url);
     try {
       return await this.#outcomes.decide(await signing, report, expires);
     } catch (error) {
@@ -116,7 +120,7 @@ export class Commands {
       : opensRisk(action)
         ? this.#orderDeadlineMs
         : Infinity;
-    return performance.now() + Math.min(this.#deadlineMs, limitMs);
+    return now() + Math.min(this.#deadlineMs, limitMs);
   }
 }
 

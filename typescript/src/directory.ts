@@ -43,16 +43,17 @@ export class Directory {
     const matches = async (copy: Deployment) =>
       fingerprint === undefined ||
       (await sha256(deploymentBytes(copy))) === fingerprint.trim().toLowerCase();
-    for (let left = gateways.urls.length; left; left--) {
-      const copy = await body(gateways.api.GET("/v1/deployment"));
+    const read = async (url: string) => {
+      const copy = await body(gateways.only(url).GET("/v1/deployment"));
       if (await matches(copy).catch(() => false))
         return new Directory(gateways, copy, trustsGateway);
-      gateways.leave(gateways.current);
-    }
-    throw new FalseAnswer(
-      `no gateway has a deployment file with the fingerprint ${fingerprint}; ` +
-        "if the file has been refreshed, ask its operators for the new one",
-    );
+      gateways.leave(url);
+      throw new FalseAnswer(
+        `no gateway has a deployment file with the fingerprint ${fingerprint}; ` +
+          "if the file has been refreshed, ask its operators for the new one",
+      );
+    };
+    return gateways.ask(read, (error) => error instanceof FalseAnswer);
   }
 
   find(kind: Kind, wanted: string | number): AssetName {

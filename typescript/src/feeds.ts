@@ -19,9 +19,18 @@ export interface FeedListener {
   resumed?(): void;
 }
 
+/** A restore also takes the numbers back, but in a later term. */
+function isBefore(block: BlockInfo, other: BlockInfo): boolean {
+  return block.number < other.number && block.stamp <= other.stamp && block.term <= other.term;
+}
+
 export class Feed {
   #url: string;
   #resume: Resume | null = null;
+  /** The block of the last snapshot or update that the listener was given. */
+  #shown?: BlockInfo;
+  /** The gateways that have refused it for a lack of their own, since it was last live. */
+  readonly #lacking = new Set<string>();
   #failures = 0;
   #isClosed = false;
   /** Ends the subscription, or the wait for the next one. */
@@ -65,6 +74,8 @@ export class Feed {
     }
     if (message.type === "snapshot" || message.type === "update") {
       const { sequence, at } = message;
+      if (this.#shown && isBefore(at, this.#shown)) return this.#retry("the gateway is behind");
+      this.#shown = at;
       this.#resume = { sequence, block: at.number, stamp: at.stamp };
       if (message.type === "snapshot") this.listener.snapshot(message.view, at);
       else this.listener.update?.(message.events, at);
@@ -75,14 +86,14 @@ export class Feed {
     }
     if (this.#failures) this.listener.resumed?.();
     this.#failures = 0;
+    this.#lacking.clear();
   }
 
   #refuse(reason: Reason): void {
-    const hasUntried = this.#failures + 1 < this.gateways.urls.length;
-    if (
-      PASSING_TROUBLE.includes(reason.code) ||
-      (OF_ONE_GATEWAY.includes(reason.code) && hasUntried)
-    ) {
+    const mayBeElsewhere =
+      OF_ONE_GATEWAY.includes(reason.code) &&
+      this.#lacking.add(this.#url).size < this.gateways.urls.length;
+    if (mayBeElsewhere || PASSING_TROUBLE.includes(reason.code)) {
       return this.#retry(reason.message ?? reason.code);
     }
     this.close();
@@ -96,6 +107,7 @@ export class Feed {
     this.#url = this.gateways.after(this.#url);
     const timer = setTimeout(() => void this.#subscribe(), backoffMs(this.#failures++));
     this.#cancel = () => clearTimeout(timer);
-    this.listener.error(new Unreachable(cause));
+    // A listener that throws must not keep a socket's other users from hearing that it has ended.
+    queueMicrotask(() => this.#isClosed || this.listener.error(new Unreachable(cause)));
   }
 }

@@ -1,13 +1,24 @@
 /** The list of gateways, and HTTP requests that move on to the next until one answers. */
 
 import createClient, { type Client } from "openapi-fetch";
-import { type Reason, Refused, Unreachable, messageOf } from "./errors.js";
-import type { paths } from "./schema.js";
-import { ATTEMPT_MS, backoffMs, sleep } from "./time.js";
+import { Refused, Unreachable, messageOf } from "./errors.js";
+import { attempt } from "./http.js";
+import type { Reading, paths } from "./schema.js";
+import { backoffMs, now, sleep } from "./time.js";
 
 /** Refusals that say only how one gateway was started, or what is wrong with its own files. */
 export const OF_ONE_GATEWAY = ["history_off", "risk_off", "history_damaged", "unknown_ledger"];
 export const CLOSED = "the client is closed";
+
+/** An answer that lacks what a silent ledger knows. Another gateway may have a whole one. */
+class Incomplete<T> extends Error {
+  constructor(
+    readonly answer: T,
+    readonly ledgersMissing: number,
+  ) {
+    super("it cannot hear a ledger");
+  }
+}
 
 export class Gateways {
   readonly urls: string[];
@@ -44,20 +55,39 @@ export class Gateways {
 
   /** One gateway's routes, with no second attempt. */
   only(baseUrl: string): Client<paths> {
-    return createClient({ baseUrl, fetch: (request) => attempt(request.url, request) });
+    const fetch = async (request: Request) => (await attempt(request.url, request)).response;
+    return createClient({ baseUrl, fetch });
   }
 
-  async #fetch(path: string, request: Request): Promise<Response> {
-    const givesUp = performance.now() + this.patienceMs;
+  /**
+   * Tries `call` at each gateway in turn. An error that `isOfOneGateway` is thrown once all have given
+   * one, and the best incomplete answer is taken once all have been tried.
+   */
+  async ask<T>(
+    call: (url: string) => Promise<T>,
+    isOfOneGateway: (error: unknown) => boolean,
+  ): Promise<T> {
+    const givesUp = now() + this.patienceMs;
     const lacking = new Set<string>();
+    let best: Incomplete<T> | undefined;
     for (let failures = 0, url = this.current; !this.isClosed; url = this.after(url)) {
       try {
-        return await attempt(url + path, request.clone());
+        const answer = await call(url);
+        if (best) this.#current = url;
+        return answer;
       } catch (error) {
-        if (!(error instanceof Refused)) this.leave(url);
-        else if (!OF_ONE_GATEWAY.includes(error.code)) throw error;
-        else if (lacking.add(url).size === this.urls.length) throw error;
-        if (++failures >= this.urls.length && performance.now() >= givesUp) {
+        if (error instanceof Incomplete) {
+          if (!best || error.ledgersMissing < best.ledgersMissing) best = error as Incomplete<T>;
+        } else if (isOfOneGateway(error)) {
+          if (lacking.add(url).size === this.urls.length) throw error;
+        } else if (error instanceof Refused) {
+          throw error;
+        } else {
+          this.leave(url);
+        }
+        const hasTriedAll = ++failures >= this.urls.length;
+        if (hasTriedAll && best) return best.answer;
+        if (hasTriedAll && now() >= givesUp) {
           throw new Unreachable(`${url}: ${messageOf(error)}`, { cause: error });
         }
       }
@@ -65,34 +95,23 @@ export class Gateways {
     }
     throw new Unreachable(CLOSED);
   }
+
+  #fetch(path: string, request: Request): Promise<Response> {
+    const call = async (url: string) => {
+      const { response, json } = await attempt(url + path, request.clone());
+      const readings = path.endsWith("/collateral") ? (json as { ledgers: Reading[] }).ledgers : [];
+      const missing = readings.filter((it) => it.error).length;
+      if (missing || response.headers.has("tidewater-history-only"))
+        throw new Incomplete(response, missing);
+      return response;
+    };
+    return this.ask(call, (it) => it instanceof Refused && OF_ONE_GATEWAY.includes(it.code));
+  }
 }
 
 /** The body of an answer. Any status but 200 has already been thrown. */
 export async function body<T>(call: Promise<{ data?: T }>): Promise<T> {
   return (await call).data!;
-}
-
-async function attempt(url: string, request: Request): Promise<Response> {
-  // Only the wait for the head is timed, since a long statement may take minutes to arrive.
-  const silence = new AbortController();
-  const timer = setTimeout(() => silence.abort(new Error("it did not answer")), ATTEMPT_MS);
-  try {
-    const { method, headers } = request;
-    const body = method === "GET" ? null : await request.text();
-    const response = await fetch(url, {
-      method,
-      headers,
-      body,
-      redirect: "error",
-      signal: silence.signal,
-    });
-    if (response.ok) return response;
-    const problem = (await response.json().catch(() => ({}))) as { error?: Reason; retry?: string };
-    if (problem.error?.code && problem.retry === "no") throw new Refused(problem.error);
-    throw new Error(problem.error?.message ?? `HTTP ${response.status}`);
-  } finally {
-    clearTimeout(timer);
-  }
 }
 
 /** Without TLS, anyone on the way could forge an answer. */

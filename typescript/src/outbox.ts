@@ -6,19 +6,26 @@
  * answered. The next round starts with the commands that failed, still in order. One that a later
  * command has overtaken is left out, since another copy would run behind that one. So is an order
  * that was shed, since resending it would only move the queue here.
+ *
+ * A command that is given up may still be on its way, so until it expires it is resent ahead of any
+ * later one.
  */
 
 import { fits, opensRisk } from "./actions.js";
 import { type Reason, messageOf } from "./errors.js";
-import { CLOSED, type Gateways } from "./gateways.js";
+import { CLOSED, type Gateways, OF_ONE_GATEWAY } from "./gateways.js";
 import type { Done, FeedMessage, Retry, Signed } from "./schema.js";
 import type { Socket, Sockets } from "./sockets.js";
-import { ATTEMPT_MS, backoffMs, sleep } from "./time.js";
+import { ATTEMPT_MS, backoffMs, now, sleep } from "./time.js";
 
 /** Half of what a gateway takes from one connection, so that a burst waits here and is not shed. */
 const IN_FLIGHT_BYTES_MAX = 512 << 10;
 /** The largest message that a gateway takes, less room for its other fields. */
 const COMMAND_BYTES_MAX = (64 << 10) - 64;
+/** A ledger takes no deadline that is further ahead. */
+const DEADLINE_MAX_MS = 60_000;
+/** Refusals that another gateway need not repeat. */
+const ELSEWHERE = [...OF_ONE_GATEWAY, "other_site", "wrong_deployment"];
 
 /** What gateways say became of a command. Only `unsent` is this process's own knowledge. */
 export type Report =
@@ -46,6 +53,8 @@ interface Entry {
   isUnsent: boolean;
   /** Whether an earlier copy may have entered the log. */
   isInDoubt: boolean;
+  /** The gateways that have given a refusal in `ELSEWHERE`, and the last of those. */
+  refusedBy?: { urls: Set<string>; reason: Reason };
 }
 
 interface Answer {
@@ -56,7 +65,12 @@ interface Answer {
 }
 
 /** A copy's fate, and its command's report unless it needs another copy. */
-function judge(entry: Entry, message: FeedMessage): [Fate, Report?] {
+function judge(
+  entry: Entry,
+  message: FeedMessage,
+  url: string,
+  gatewayCount: number,
+): [Fate, Report?] {
   if (message.type !== "result") return [Fate.GivenUp];
   const { action } = entry.signed.command;
   const { done, error: reason, retry, block } = { ...(message.body as Answer) };
@@ -72,6 +86,10 @@ function judge(entry: Entry, message: FeedMessage): [Fate, Report?] {
     const isDropped = opensRisk(action) && !entry.isInDoubt;
     return [Fate.TurnedAway, isDropped ? { type: "dropped", wasOnlyShed: true } : undefined];
   }
+  if (ELSEWHERE.includes(reason.code)) {
+    entry.refusedBy = { urls: new Set(entry.refusedBy?.urls).add(url), reason };
+    if (entry.refusedBy.urls.size < gatewayCount) return [Fate.TurnedAway];
+  }
   if (retry === "resend" && reason.code !== "not_activated") return [Fate.GivenUp];
   return [Fate.TurnedAway, entry.isInDoubt ? unknown : { type: "refused", reason }];
 }
@@ -86,6 +104,7 @@ class Round {
 
   constructor(
     private readonly socket: Socket,
+    private readonly gatewayCount: number,
     private readonly take: () => Entry | undefined,
     /** The gateway had the only copy of an order, and has revoked it unasked. */
     private readonly onRevoked: () => void,
@@ -113,7 +132,8 @@ class Round {
     const id: number = this.socket.command(entry.text, {
       hear: (message) => {
         const said = message.type === "result" && (message.body as Answer | null)?.error?.message;
-        this.#end(id, entry, said || "its answer cannot be read", ...judge(entry, message));
+        const verdict = judge(entry, message, this.socket.url, this.gatewayCount);
+        this.#end(id, entry, said || "its answer cannot be read", ...verdict);
       },
       lose: (cause) => this.#end(id, entry, cause, Fate.Unanswered),
     });
@@ -152,6 +172,8 @@ export class Outbox {
   /** The queue is `#due` backwards and then `#new`, since `shift` is slow on a long array. */
   #due: Entry[] = [];
   #new: Entry[] = [];
+  /** Reported as unknown, oldest first. They wait for a later command. */
+  #givenUp: Entry[] = [];
   #round?: Round;
   #isSending = false;
 
@@ -174,12 +196,12 @@ export class Outbox {
         };
         return report(isNew ? { type: "unsent", reason } : { type: "unknown", cause: message });
       }
-      const givesUp = performance.now() + this.gateways.patienceMs;
+      const givesUp = now() + this.gateways.patienceMs;
       this.#new.push({
         signed,
         text,
         givesUp,
-        expires: expires ?? 0,
+        expires: expires ?? now() + DEADLINE_MAX_MS,
         report,
         isUnsent: isNew,
         isInDoubt: !isNew,
@@ -200,7 +222,7 @@ export class Outbox {
         this.#giveUp(Infinity, CLOSED);
       } else {
         this.gateways.leave(url);
-        if (++failures >= this.gateways.urls.length) this.#giveUp(performance.now(), cause);
+        if (++failures >= this.gateways.urls.length) this.#giveUp(now(), cause);
         if (this.#first()) await sleep(backoffMs(failures));
       }
     }
@@ -210,14 +232,13 @@ export class Outbox {
   /** Returns the cause of the first failure, if there was one. */
   async #sendRound(url: string): Promise<string | undefined> {
     const socket = await this.sockets.open(url);
+    const live = this.#givenUp.splice(0).filter((it) => now() <= it.expires);
+    this.#due = this.#due.concat(live.reverse());
     const round = await new Promise<Round>((resolve) => {
-      let hasLeft = false;
-      const take = () => (hasLeft ? undefined : this.#first() && this.#due.pop());
-      const leave = () => {
-        hasLeft = true;
-        this.gateways.leave(url);
-      };
-      const round: Round = new Round(socket, take, leave, () => {
+      const take = () =>
+        this.gateways.current === url ? this.#first() && this.#due.pop() : undefined;
+      const leave = () => this.gateways.leave(url);
+      const round: Round = new Round(socket, this.gateways.urls.length, take, leave, () => {
         this.#round = undefined;
         resolve(round);
       });
@@ -237,7 +258,7 @@ export class Outbox {
     for (;;) {
       if (!this.#due.length) [this.#due, this.#new] = [this.#new.reverse(), []];
       const first = this.#due.at(-1);
-      if (!first?.isUnsent || performance.now() <= first.expires) return first;
+      if (!first?.isUnsent || now() <= first.expires) return first;
       // The ledger might no longer be able to say whether a command that is this late had run.
       const message = "it was not sent, since no gateway could take it before its deadline";
       first.report({
@@ -248,13 +269,15 @@ export class Outbox {
     }
   }
 
-  #giveUp(now: number, cause: string): void {
-    for (let late; (late = this.#first()) && late.givesUp <= now; this.#due.pop()) {
+  #giveUp(moment: number, cause: string): void {
+    for (let late; (late = this.#first()) && late.givesUp <= moment; this.#due.pop()) {
       const message = `it was not sent: ${cause}`;
       const reason: Reason = { code: "unavailable", cause, message, retryable: true };
       if (late.isUnsent) late.report({ type: "unsent", reason });
       else if (late.isInDoubt) late.report({ type: "unknown", cause });
+      else if (late.refusedBy) late.report({ type: "refused", reason: late.refusedBy.reason });
       else late.report({ type: "dropped", wasOnlyShed: true });
+      if (late.isInDoubt) this.#givenUp.push(late);
     }
   }
 }

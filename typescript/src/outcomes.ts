@@ -14,7 +14,7 @@ import { sha256, verify } from "./keys.js";
 import type { Report } from "./outbox.js";
 import { Revocations } from "./revocations.js";
 import type { Command, CommandId, Done, LedgerId, Signed, SignedOutcome } from "./schema.js";
-import { ATTEMPT_MS, backoffMs, sleep } from "./time.js";
+import { ATTEMPT_MS, backoffMs, now, sleep } from "./time.js";
 
 type Receipt = { done: Done } | { error: Reason };
 
@@ -113,15 +113,11 @@ export class Outcomes {
     const ask = async () =>
       wasShed && (await this.#revoke(command)) ? { error: SHED } : this.#receipt(command);
     let receipt = await ask();
-    const waitMs = expires - performance.now();
+    const waitMs = expires - now();
     if (receipt || waitMs > this.gateways.patienceMs) return receipt;
     await sleep(waitMs);
-    const givesUp = performance.now() + Math.min(ATTEMPT_MS, this.gateways.patienceMs);
-    for (
-      let asked = 0;
-      !receipt && performance.now() < givesUp && !this.gateways.isClosed;
-      asked++
-    ) {
+    const givesUp = now() + Math.min(ATTEMPT_MS, this.gateways.patienceMs);
+    for (let asked = 0; !receipt && now() < givesUp && !this.gateways.isClosed; asked++) {
       await sleep(backoffMs(asked));
       receipt = await ask();
     }

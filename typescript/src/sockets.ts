@@ -8,6 +8,8 @@ import { ATTEMPT_MS } from "./time.js";
 
 /** How often feeds ask how far they have come, so that a quiet one can resume from there. */
 const MARK_MS = 1_000;
+/** A socket is given up once a mark has waited this long behind other messages. */
+const BACKLOG_MAX_MS = 3_000;
 
 /** A gateway adds these two to each snapshot and update, which its readers share. */
 export type Message = FeedMessage & { id?: number; sequence: number };
@@ -34,8 +36,10 @@ export class Socket {
   #lastMarkedLedger = Infinity;
   /** Counted and not timed, since a hidden tab's timers may fire once a minute. */
   #silentBeats = 0;
+  /** For how many beats other messages have come ahead of the mark that is awaited, if one is. */
+  #lateBeats?: number;
 
-  constructor(private readonly url: string) {
+  constructor(readonly url: string) {
     this.#socket = new WebSocket(`${url.replace("http", "ws")}/v1/feeds`, "tidewater.commands");
     this.opened = new Promise((resolve, reject) => {
       this.#socket.onopen = () => resolve();
@@ -96,6 +100,8 @@ export class Socket {
     } catch {
       return this.end("it sent something that is not JSON");
     }
+    // A request gets no mark if the gateway has just ended the only feed.
+    if (message.type === "mark" || message.type === "error") this.#lateBeats = undefined;
     if (message.type !== "mark") return this.#listeners.get(message.id ?? 0)?.hear(message);
     // A request gets a mark for each ledger in rising order, so this never counts too many.
     if (message.ledger <= this.#lastMarkedLedger) this.#marksAnswered++;
@@ -111,9 +117,13 @@ export class Socket {
     const isOpen = this.#socket.readyState === WebSocket.OPEN;
     if (isOpen && !this.#feeds.size) return;
     if (++this.#silentBeats * MARK_MS > ATTEMPT_MS) return this.end("it did not answer");
-    if (isOpen) {
+    if (!isOpen) return;
+    if (this.#lateBeats === undefined) {
+      this.#lateBeats = 0;
       this.#marksAsked++;
       this.#send('{"type":"mark"}');
+    } else if (this.#silentBeats === 1 && ++this.#lateBeats * MARK_MS >= BACKLOG_MAX_MS) {
+      this.end("its feeds run late");
     }
   }
 }

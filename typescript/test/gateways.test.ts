@@ -125,6 +125,25 @@ test("a market that is listed after the listings were read can be traded", async
   assert.equal((await client.order(orders.limit(2, "buy", "1", "100"))).type, "placed");
 });
 
+test("a gateway with an old file is no false answer while another restarts", async (context) => {
+  const [old, restarting] = [new StandIn(), new StandIn()];
+  let asked = 0;
+  old.file = (whole) => ({ ...whole, later: {} });
+  restarting.file = (whole) => (++asked > 2 ? whole : null);
+  const client = await old.client(context, {}, [await restarting.start(context)]);
+  assert.equal(client.market("GOLD"), 1);
+});
+
+test("a wall clock that is set ahead makes no deadline later", async (context) => {
+  const [gateway, wallClock] = [new StandIn(), Date.now];
+  const client = await gateway.client(context);
+  await client.order(EXIT);
+  context.mock.method(Date, "now", () => wallClock() + 4_000);
+  gateway.aheadSeconds = -4;
+  await client.order(EXIT);
+  assert.ok(gateway.commands[1]!.deadline <= (wallClock() + 10_001) * 1e3);
+});
+
 test("a client that signs must say whom it trusts", async (context) => {
   await assert.rejects(new StandIn().client(context, { fingerprint: undefined }), /fingerprint/);
   await assert.rejects(

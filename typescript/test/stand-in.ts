@@ -2,7 +2,7 @@
 
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
-import { createServer } from "node:http";
+import { type ServerResponse, createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import type { TestContext } from "node:test";
@@ -88,6 +88,9 @@ export class StandIn {
   readonly commands: api.Command[] = [];
   /** Names an answer from the table, or `lost`. Without one, the command stays unanswered. */
   answer: (copy: number) => string | undefined = () => "placed";
+  answers = TABLE.answers;
+  /** What it serves of the deployment file. With `null` it is unavailable. */
+  file = (whole: api.Deployment): api.Deployment | null => whole;
   signed?: Case["signed"];
   revoked?: Case["revoked"];
   signedStamp = 1;
@@ -100,13 +103,13 @@ export class StandIn {
   /** Serves until the test ends, and returns its address. */
   async start(context: TestContext): Promise<string> {
     const server = createServer((request, response) => {
-      void text(request)
-        .then((body) => this.#route(request.url!, body))
-        .then((body) => response.writeHead(body ? 200 : 503).end(JSON.stringify(body)));
+      void text(request).then((body) => this.serve(request.url!, body, response));
     });
     context.after(() => server.close().closeAllConnections());
     new WebSocketServer({ server }).on("connection", (socket) => {
-      this.socket = socket.on("message", (data: Buffer) => this.#hear(socket, data.toString()));
+      this.socket = socket.on("message", (data: Buffer) =>
+        this.hear(socket, JSON.parse(data.toString()) as api.FeedRequest),
+      );
     });
     await once(server.listen(0, "127.0.0.1"), "listening");
     return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
@@ -129,18 +132,23 @@ export class StandIn {
     return client;
   }
 
-  #hear(socket: WebSocket, text: string): void {
-    const request = JSON.parse(text) as api.FeedRequest;
+  protected async serve(path: string, body: string, response: ServerResponse): Promise<void> {
+    const answer = await this.#route(path, body);
+    response.writeHead(answer ? 200 : 503, { "content-type": "application/json" });
+    response.end(JSON.stringify(answer));
+  }
+
+  protected hear(socket: WebSocket, request: api.FeedRequest): void {
     this.requests.push(request);
     if (request.type !== "command") return;
     const name = this.answer(this.commands.push(request.signed.command) - 1);
     if (name === "lost") socket.terminate();
     else if (name)
-      socket.send(JSON.stringify({ type: "result", id: request.id, ...TABLE.answers[name] }));
+      socket.send(JSON.stringify({ type: "result", id: request.id, ...this.answers[name] }));
   }
 
   async #route(path: string, body: string): Promise<object | null> {
-    if (path === "/v1/deployment") return DEPLOYMENT;
+    if (path === "/v1/deployment") return this.file(DEPLOYMENT);
     const at = { term: this.term };
     if (path === "/v1/listings") {
       this.listingsRead++;
