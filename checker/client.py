@@ -11,7 +11,7 @@ from collections.abc import Coroutine
 import aiohttp
 
 from checker.record import Command, Exchange, Feed, Read, Record, is_final
-from checker.signing import Key, Owner, SubAccount, command_id, id_hash
+from checker.signing import Key, Owner, SubAccount, command_id, id_hash, revocable_request
 from checker.units import SECOND, VENUE, Json, now
 
 PATIENCE_S = 4.0
@@ -121,8 +121,9 @@ class Client:
 
     async def submit_and_revoke(self, key: Owner, order: Json) -> None:
         """Races an order that opens risk against its revocation, as a lying gateway could."""
-        entry, body = await self._sign(key, VENUE, order, 3)
-        wanted = {"orders": [command_id(entry.command)], "replicas": []}
+        secret = os.urandom(8)
+        entry, body = await self._sign(key, VENUE, order, 3, secret)
+        wanted = {"orders": [command_id(entry.command)], "secrets": [secret.hex()], "replicas": []}
 
         async def send() -> None:
             await asyncio.sleep(self._random.choice([0, 0.002, 0.005, 0.5]))
@@ -165,19 +166,20 @@ class Client:
             await asyncio.sleep(0.02)
 
     async def _sign(
-        self, key: Owner, ledger: int, action: Json, life_s: float
+        self, key: Owner, ledger: int, action: Json, life_s: float, secret: bytes | None = None
     ) -> tuple[Command, Json]:
         if isinstance(key, SubAccount):
             action, key = key.parents_action(action), key.parent
         if ledger not in self._clock_offsets:
             clock = await self.get(f"/v1/ledgers/{ledger}/clock")
             self._clock_offsets[ledger] = clock.body["now"] - clock.sent
+        deadline = self.stamp_in(ledger, life_s)
         command = {
             "deployment": self.record.deployment["id"],
             "ledger": ledger,
             "signer": key.public,
-            "request": os.urandom(16).hex(),
-            "deadline": self.stamp_in(ledger, life_s),
+            "request": revocable_request(deadline, secret) if secret else os.urandom(16).hex(),
+            "deadline": deadline,
             "action": action,
         }
         entry = Command(command)

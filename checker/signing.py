@@ -199,3 +199,8 @@ class SubAccount:
 
 
 Owner = Key | SubAccount
+
+
+def revocable_request(deadline: int, secret: bytes) -> str:
+    hashed = hashlib.sha256(b"tidewater/secret/1\0" + deadline.to_bytes(8, "little") + secret)
+    return (os.urandom(8) + hashed.digest()[:8]).hex()

@@ -8,10 +8,10 @@ import type { Gateways } from "./gateways.js";
 import type { SecretKey } from "./keys.js";
 import { Outbox, type Report } from "./outbox.js";
 import { Outcomes } from "./outcomes.js";
+import { newRequest } from "./revocations.js";
 import type { Action, Done, LedgerId, Signed, Span } from "./schema.js";
 import type { Sockets } from "./sockets.js";
 import { milliseconds } from "./time.js";
-import { toHex } from "./values.js";
 
 const INSTRUCTIONS_MAX = 100;
 /** A price report that has waited longer would replace a newer one. */
@@ -53,12 +53,13 @@ export class Commands {
     // The caller may change its own object while this call waits.
     const action = structuredClone(given);
     await this.directory.check(ledger, action);
+    const deadline = await this.#clocks.stampAt(ledger, expires);
     return this.key.sign({
       deployment: this.directory.deployment.id,
       ledger,
       signer: this.key.publicKey,
-      request: toHex(crypto.getRandomValues(new Uint8Array(16))),
-      deadline: await this.#clocks.stampAt(ledger, expires),
+      request: await newRequest(deadline),
+      deadline,
       action,
     });
   }

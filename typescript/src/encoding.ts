@@ -117,6 +117,8 @@ const prices = {
   assets: list(record<api.AssetPrice>({ asset: u16, price })),
 };
 
+const revocation = record<api.Revocation>({ deadline: u64, digest: hex(8) });
+
 /** Operators sign with the `tidewater` command, so theirs are refused like any unknown action. */
 const action: Encoder<api.Action> = choice<Exclude<api.Action, { type: "operate" | "propose" }>>({
   mint: [0, { asset: u16, grants: list(record<api.Grant>({ to: key, amount })) }],
@@ -147,7 +149,7 @@ const action: Encoder<api.Action> = choice<Exclude<api.Action, { type: "operate"
   ],
   transfer_cash: [22, { from: key, to: key, value: usd }],
   prefer: [23, { account: optional(key), preference }],
-  revoke: [24, { orders: list(record<api.Revocation>({ deadline: u64, digest: hex(8) })) }],
+  revoke: [24, { orders: list(revocation) }],
 }) as Encoder<api.Action>;
 
 const command = record<api.Command>({
@@ -201,6 +203,10 @@ interface Revoked {
 }
 
 const revoked = record<Revoked>({ deployment: id, orders: list(hex(32)) });
+
+export function secretBytes(value: api.Revocation): Bytes {
+  return encode("tidewater/secret/1", revocation, value);
+}
 
 export function revokedBytes(value: Revoked): Bytes {
   return encode("tidewater/revoked/1", revoked, value);

@@ -2,18 +2,38 @@
  * Makes the shedding of orders final, many at a time.
  *
  * The venue revokes them, so that no copy that a gateway has kept can run, and a replica signs for that.
+ * That takes each order's secret, which this process derives from the start of its request id.
  */
 
 import { type Directory, VENUE } from "./directory.js";
-import { commandIdBytes, revokedBytes } from "./encoding.js";
+import { commandIdBytes, revokedBytes, secretBytes } from "./encoding.js";
 import { type Gateways, body } from "./gateways.js";
 import { sha256, verify } from "./keys.js";
 import type { CommandId, Hash } from "./schema.js";
 import { sleep } from "./time.js";
+import { fromHex, toHex } from "./values.js";
 
 const ORDERS_MAX = 256;
 /** A leader sheds every 2 ms, so this puts a burst's orders in a few requests. */
 const GATHER_MS = 5;
+
+let seed: string | undefined;
+
+function randomHex(bytes: number): string {
+  return toHex(crypto.getRandomValues(new Uint8Array(bytes)));
+}
+
+async function secretOf(request: string): Promise<string> {
+  seed ??= randomHex(32);
+  return (await sha256(fromHex(seed + request.slice(0, 16), 40))).slice(0, 16);
+}
+
+/** A request id that only this process can revoke. */
+export async function newRequest(deadline: number): Promise<string> {
+  const start = randomHex(8);
+  const hash = await sha256(secretBytes({ deadline, digest: await secretOf(start) }));
+  return start + hash.slice(0, 16);
+}
 
 export class Revocations {
   #gathering?: { orders: CommandId[]; revoked: Promise<Set<Hash>> };
@@ -42,7 +62,8 @@ export class Revocations {
     const { id: deployment, ledger: ledgers } = this.directory.deployment;
     const replicas = ledgers[VENUE]?.replica.map((it) => it.identity) ?? [];
     const gateway = this.gateways.only(this.gateways.current);
-    const { lists } = await body(gateway.POST("/v1/revoke", { body: { orders, replicas } }));
+    const secrets = await Promise.all(orders.map((it) => secretOf(it.request)));
+    const { lists } = await body(gateway.POST("/v1/revoke", { body: { orders, secrets, replicas } }));
     const revoked = new Set<Hash>();
     for (const { orders: listed, replica, signature } of lists.slice(0, ORDERS_MAX)) {
       const bytes = revokedBytes({ deployment, orders: listed });

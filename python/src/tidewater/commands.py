@@ -4,7 +4,6 @@ A command's deadline counts from the start of the user's call, so whatever that 
 first cannot make the command run late.
 """
 
-import secrets
 import time
 from collections import defaultdict
 from contextlib import suppress
@@ -22,6 +21,7 @@ from .outbox import Answer, NotResent, Outbox
 from .outcomes import Outcomes, agree, is_harmful_twice, is_inadmissible, leaves_undone, opens_risk
 from .reports import REPORT_TYPES, Reports, warn_of_skipped
 from .results import require_readable
+from .revocations import new_request
 from .sockets import Sockets
 from .sub_accounts import is_parent, on_behalf_of
 from .transport import ATTEMPT_SECONDS, NO_ANSWER, Transport, Unsettled, read_json
@@ -73,12 +73,13 @@ class Commands:
             action = await self.reports.checked(ledger, action)
         await self._directory.check_action(ledger, action)
         deployment, clock = await self._directory.deployment_id(), await self._clocks.of(ledger)
+        deadline = clock.stamp_at(called) + self._life_of(action)
         command = {
             "deployment": deployment,
             "ledger": ledger,
             "signer": self._key.public,
-            "request": secrets.token_hex(16),
-            "deadline": clock.stamp_at(called) + self._life_of(action),
+            "request": new_request(deadline),
+            "deadline": deadline,
             "action": action,
         }
         if is_plain_report:

@@ -215,6 +215,10 @@ def outcome_bytes(deployment: str, ledger: int, command: Json, stamp: int, recei
     return b"tidewater/outcome/1\0" + subject + _u64(stamp) + _integer(4)(len(text)) + text
 
 
+def secret_bytes(deadline: int, secret: bytes) -> bytes:
+    return b"tidewater/secret/1\0" + _integer(8)(deadline) + secret
+
+
 def revoked_bytes(deployment: str, orders: list[str]) -> bytes:
     return b"tidewater/revoked/1\0" + _id(deployment) + _list(_hex(32))(orders)
 

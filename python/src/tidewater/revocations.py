@@ -1,10 +1,12 @@
 """Makes the shedding of orders final, many at a time.
 
-The venue revokes them, so that no copy can run, and a replica signs for that.
+The venue revokes them, so that no copy can run, and a replica signs for that. That takes each
+order's secret, which this process derives from the start of its request id.
 """
 
 import asyncio
 import hashlib
+import secrets
 from contextlib import suppress
 from dataclasses import dataclass, field
 
@@ -13,7 +15,7 @@ from nacl.signing import VerifyKey
 
 from .calls import VENUE
 from .directory import Directory
-from .encoding import command_id_bytes, revoked_bytes
+from .encoding import command_id_bytes, revoked_bytes, secret_bytes
 from .errors import Refused
 from .loops import PerLoop
 from .transport import NO_ANSWER, Transport, read_json
@@ -22,6 +24,17 @@ from .values import Json
 ORDERS_MAX = 256
 GATHER_SECONDS = 0.005
 """A leader sheds every 2 ms, so this puts a burst's orders in a few requests."""
+_SEED = secrets.token_bytes(32)
+
+
+def _secret_of(request: str) -> bytes:
+    return hashlib.sha256(_SEED + bytes.fromhex(request[:16])).digest()[:8]
+
+
+def new_request(deadline: int) -> str:
+    """A request id that only this process can revoke."""
+    start = secrets.token_hex(8)
+    return start + hashlib.sha256(secret_bytes(deadline, _secret_of(start))).hexdigest()[:16]
 
 
 @dataclass(eq=False)
@@ -58,11 +71,12 @@ class Revocations:
             deployment = await self._directory.deployment_id()
             if not (known := self._directory.identities(VENUE)):
                 return revoked
+            own = [_secret_of(it["request"]).hex() for it in batch.orders]
             answer = await self._transport.once(
                 self._transport.url,
                 "/v1/revoke",
                 lambda _, response: read_json(response, "lists"),
-                {"orders": batch.orders, "replicas": known},
+                {"orders": batch.orders, "secrets": own, "replicas": known},
             )
             for signed in answer["lists"][:ORDERS_MAX]:
                 if signed["replica"] not in known:

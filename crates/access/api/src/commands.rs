@@ -44,6 +44,9 @@ struct OutcomeWanted {
 struct RevocationWanted {
     #[schema(max_items = 256)]
     orders: Vec<CommandId>,
+    /// One for each order. Without them, version 5 of the rules lists an order only once it has expired.
+    #[serde(default)]
+    secrets: Vec<OrderSecret>,
     /// The identities that you can check, as for an outcome.
     replicas: Vec<Key>,
 }
@@ -122,9 +125,9 @@ async fn outcome(
 #[utoipa::path(post, path = "/v1/revoke", request_body = RevocationWanted, responses((status = OK, body = Revoked)))]
 async fn revoke(
     State(gateway): State<Gateway>,
-    Body(RevocationWanted { orders, replicas }, _): Body<RevocationWanted>,
+    Body(RevocationWanted { orders, secrets, replicas }, _): Body<RevocationWanted>,
 ) -> Answer<Revoked> {
-    Ok(Json(Revoked { lists: gateway.venue().revoke(&orders, &replicas).await? }))
+    Ok(Json(Revoked { lists: gateway.venue().revoke(&orders, &secrets, &replicas).await? }))
 }
 
 /// The bytes to sign for a command

@@ -13,13 +13,14 @@ use futures::stream::FuturesUnordered;
 use host::Host;
 use host::frame::{self, FrameReader, FrameWriter};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::DropGuard;
 use wire::stream::{
     self, ANSWER_BYTES_MAX, Answer, CALL_BYTES_MAX, Call, Dialect, Request, Response,
 };
 use wire::{DeploymentId, Key, LedgerId, Refusal, ReplicaInfo, Stamp, decode, encode};
 
+use crate::congestion::Trade;
 use crate::driver::{Activity, Delivery, Driver, Mark, OWN_CALL, Outgoing, Shared, Subscriber};
 
 /// How long connecting, TLS and the greeting may take together.
@@ -117,6 +118,8 @@ struct Handle {
     shared: Arc<Shared>,
     welcomed_at: Stamp,
     greeting_time: Duration,
+    /// The follower that passes it on to the leader, if one does.
+    through: Option<Endpoint>,
     next_id: AtomicU64,
     _close: DropGuard,
 }
@@ -149,7 +152,7 @@ impl Connection {
             }
             greeted.map_err(|why| io::Error::other(format!("{}: {why}", endpoint.address)))
         };
-        let began = tokio::time::Instant::now();
+        let began = Instant::now();
         let greeted = timeout(OPENING_MAX, greeting).await;
         let (reader, writer, welcomed_at) = greeted.map_err(|_| {
             io::Error::new(io::ErrorKind::TimedOut, format!("{} is silent", endpoint.address))
@@ -158,7 +161,16 @@ impl Connection {
         let _close = shared.closed.clone().drop_guard();
         let next_id = AtomicU64::new(OWN_CALL + 1);
         let greeting_time = began.elapsed();
-        Ok(Self(Arc::new(Handle { outgoing, shared, welcomed_at, greeting_time, next_id, _close })))
+        let through = leader.map(|_| endpoint.clone());
+        Ok(Self(Arc::new(Handle {
+            outgoing,
+            shared,
+            welcomed_at,
+            greeting_time,
+            through,
+            next_id,
+            _close,
+        })))
     }
 
     /// Sends `request` at once. The answer is `None` if the connection ends first.
@@ -168,17 +180,24 @@ impl Connection {
     }
 
     pub(crate) fn call_encoded(&self, request: Bytes) -> oneshot::Receiver<Response> {
+        self.submit_encoded(request, None)
+    }
+
+    /// The same for a command, which may be a `trade` for a leader.
+    pub(crate) fn submit_encoded(
+        &self,
+        request: Bytes,
+        trade: Option<Trade>,
+    ) -> oneshot::Receiver<Response> {
         let (sender, answer) = oneshot::channel();
         match Refusal::unless_within("bytes", request.len() + size_of::<u64>(), CALL_BYTES_MAX) {
-            Ok(()) => self.send(Outgoing::Call(self.new_id(), request, sender)),
+            Ok(()) => self.send(match trade {
+                Some(it) => Outgoing::Trade(self.new_id(), request, sender, it, Instant::now()),
+                None => Outgoing::Call(self.new_id(), request, sender),
+            }),
             Err(refusal) => drop(sender.send(Response::Refused(refusal))),
         }
         answer
-    }
-
-    /// Sends a request that has no answer.
-    pub(crate) fn tell(&self, request: Bytes) {
-        self.send(Outgoing::Tell(request));
     }
 
     /// Sends a request that has many responses. They carry `tag`.
@@ -231,6 +250,10 @@ impl Connection {
         self.send(Outgoing::Probe(
             PROBE_TIME_SPARE + fresh.0.greeting_time.min(GREETING_COUNTED_MAX),
         ));
+    }
+
+    pub(crate) fn through(&self) -> Option<&Endpoint> {
+        self.0.through.as_ref()
     }
 
     pub(crate) fn activity(&self) -> Activity {

@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 use wire::stream::{Answer, FeedMark, Request, Response};
 use wire::{Stamp, decode, encode};
 
+use crate::congestion::{Congestion, Trade};
 use crate::{Map, Overflow};
 
 /// A server that says nothing for this long is asked for its status.
@@ -83,7 +84,8 @@ impl Mark {
 
 pub(crate) enum Outgoing {
     Call(u64, Bytes, oneshot::Sender<Response>),
-    Tell(Bytes),
+    /// A call to a leader that submits a trade, and when it was made.
+    Trade(u64, Bytes, oneshot::Sender<Response>, Trade, Instant),
     Subscribe(u64, Bytes, Subscriber),
     Unsubscribe(u64),
     Mark(u64),
@@ -114,6 +116,7 @@ pub(crate) struct Driver {
     shared: Arc<Shared>,
     calls: Map<u64, oneshot::Sender<Response>>,
     subscribers: Map<u64, Subscriber>,
+    congestion: Congestion,
     progress: u64,
     feeds: usize,
     mark: Mark,
@@ -142,6 +145,7 @@ impl Driver {
             progress,
             feeds,
             mark,
+            congestion: Congestion::default(),
             newest: Stamp(0),
             idle_periods: 0,
             probe: None,
@@ -242,7 +246,15 @@ impl Driver {
                 self.feeds += usize::from(subscriber.is_feed);
                 self.subscribers.insert(id, subscriber);
             }
-            Outgoing::Tell(request) => self.write(OWN_CALL, &request),
+            Outgoing::Trade(id, request, answer, trade, queued_at) => {
+                match self.congestion.admit(id, trade, queued_at) {
+                    Ok(notice) => {
+                        notice.inspect(|it| self.write(OWN_CALL, &encode(it)));
+                        self.send(Outgoing::Call(id, request, answer));
+                    }
+                    Err(refusal) => drop(answer.send(Response::Refused(refusal))),
+                }
+            }
             Outgoing::Unsubscribe(id) => self.unsubscribe(id),
             Outgoing::Mark(id) => self.write(id, &encode(&Request::Mark)),
             Outgoing::Probe(within) => {

@@ -195,6 +195,14 @@ impl Finder {
         self.known.connections.lock()[seat].clone().filter(|it| !it.is_closed())
     }
 
+    /// Whether the replica at `endpoint` has left a survey unanswered for too long.
+    pub fn is_silent(&self, endpoint: &Endpoint) -> bool {
+        self.endpoints()
+            .iter()
+            .position(|it| it == endpoint)
+            .is_some_and(|it| self.known.is_silent(it))
+    }
+
     /// Passes over a follower until it has answered another survey.
     pub fn doubt(&self, seat: usize) {
         self.known.statuses.lock()[seat] = None;
@@ -299,9 +307,13 @@ impl Known {
 
     /// Whether someone here needs the leader that this follower names, and that does not answer.
     fn misses_leader_of(&self, follower: &ReplicaStatus) -> bool {
-        let since = follower.leader.and_then(|it| *self.unanswered.lock().get(it.index())?);
-        let is_silent = since.is_some_and(|it| it.elapsed() >= UNANSWERED_MAX);
+        let is_silent = follower.leader.is_some_and(|it| self.is_silent(it.index()));
         self.leader.receiver_count() > 0 && (is_silent || self.is_blocked(follower.term))
+    }
+
+    fn is_silent(&self, seat: usize) -> bool {
+        let since = self.unanswered.lock().get(seat).copied().flatten();
+        since.is_some_and(|it| it.elapsed() >= UNANSWERED_MAX)
     }
 
     fn is_blocked(&self, term: u64) -> bool {

@@ -21,6 +21,7 @@ mod account;
 mod backoff;
 mod bulk;
 mod clock;
+mod congestion;
 mod connection;
 mod directory;
 mod driver;

@@ -14,10 +14,11 @@ use foldhash::HashMap;
 use host::shed_orders::ShedOrders;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use wire::stream::{Request, Response};
-use wire::{Action, Command, Key, OVERTAKEN_MAX, ShedOrder, encode};
+use wire::stream::Response;
+use wire::{Action, Command, CommandKind, Key, OVERTAKEN_MAX, ShedOrder};
 
 use crate::Connection;
+use crate::congestion::Trade;
 
 #[derive(Default)]
 pub(crate) struct Outbox(Mutex<Queue>);
@@ -37,8 +38,7 @@ struct Queue {
 
 struct Queued {
     request: Bytes,
-    /// If it takes orders back: its signer, and the shed orders that it has overtaken.
-    overtakes: Option<(Key, Vec<ShedOrder>)>,
+    trade: Option<Trade>,
     /// The answer to the latest copy, until its own call takes it.
     answer: Option<oneshot::Receiver<Response>>,
     /// The copies that were sent and may have entered the log.
@@ -62,28 +62,28 @@ pub(crate) struct Place<'a> {
     is_cancel: bool,
 }
 
-/// Whether it reduces risk and places no order, so that it may run late.
-fn is_cancel(action: &Action) -> bool {
-    action.reduces_risk() && !action.has_orders()
-}
-
 impl Outbox {
     /// Notes an order that was shed before it could join.
     pub fn note_shed(&self, signer: &Key, order: ShedOrder) {
-        let queue = &mut *self.0.lock();
-        queue.last_number += 1;
-        queue.shed.add(&signer.0, queue.last_number, order);
+        self.0.lock().note_shed(signer, order);
     }
 
     /// Queues `request`, which submits `command`.
-    pub fn join(&self, command: &Command, request: Bytes) -> Place<'_> {
+    pub fn join(&self, command: &Command, request: Bytes, is_for_leader: bool) -> Place<'_> {
         let queue = &mut *self.0.lock();
         queue.last_number += 1;
-        let (number, is_cancel) = (queue.last_number, is_cancel(&command.action));
-        let overtakes = command.action.takes_orders_back().then_some((command.signer, vec![]));
-        let queued = Queued { request, overtakes, answer: None, copies: 0, is_shed: false };
-        queue.commands.insert(number, queued);
+        let (number, is_cancel) =
+            (queue.last_number, CommandKind::of(&command.action) == CommandKind::Cancel);
         let signer = queue.signers.entry(command.signer).or_default();
+        let trade =
+            (is_for_leader && matches!(command.action, Action::Trade { .. })).then(|| Trade {
+                signer: command.signer,
+                order: ShedOrder::of(command),
+                overtaken: command.action.takes_orders_back().then(Vec::new),
+                is_alone: signer.queued == 0,
+            });
+        let queued = Queued { request, trade, answer: None, copies: 0, is_shed: false };
+        queue.commands.insert(number, queued);
         (signer.queued, signer.last_command) = (signer.queued + 1, number);
         if is_cancel {
             signer.last_cancel = number;
@@ -93,6 +93,11 @@ impl Outbox {
 }
 
 impl Queue {
+    fn note_shed(&mut self, signer: &Key, order: ShedOrder) {
+        self.last_number += 1;
+        self.shed.add(&signer.0, self.last_number, order);
+    }
+
     fn queued(&mut self, place: &Place) -> &mut Queued {
         self.commands.get_mut(&place.number).expect("it stays until its place is dropped")
     }
@@ -100,14 +105,10 @@ impl Queue {
 
 impl Queued {
     fn send(&mut self, number: u64, shed: &mut ShedOrders<ShedOrder>, connection: &Connection) {
-        if let Some((signer, orders)) = &mut self.overtakes {
+        if let Some(Trade { signer, overtaken: Some(orders), .. }) = &mut self.trade {
             orders.extend(shed.take_before(&signer.0, number, OVERTAKEN_MAX - orders.len()));
-            if !orders.is_empty() {
-                let notice = Request::Shed { signer: *signer, orders: orders.clone() };
-                connection.tell(encode(&notice).into());
-            }
         }
-        self.answer = Some(connection.call_encoded(self.request.clone()));
+        self.answer = Some(connection.submit_encoded(self.request.clone(), self.trade.clone()));
         self.copies += 1;
     }
 }
@@ -144,9 +145,12 @@ impl Place<'_> {
         (own.copies, own.is_shed) = (own.copies - 1, true);
     }
 
-    /// The leader shed it, and it is this `order`.
-    pub fn note_shed(&self, order: ShedOrder) {
-        self.outbox.0.lock().shed.add(&self.signer.0, self.number, order);
+    /// It was shed. So its signer's next cancel must bar it, and whatever it was to bar itself.
+    pub fn note_shed(&self) {
+        let queue = &mut *self.outbox.0.lock();
+        let Some(Trade { order, overtaken, .. }) = queue.queued(self).trade.clone() else { return };
+        order.inspect(|it| queue.shed.add(&self.signer.0, self.number, *it));
+        overtaken.into_iter().flatten().rev().for_each(|it| queue.note_shed(&self.signer, it));
     }
 
     /// The ledger says that no copy has run, or can.

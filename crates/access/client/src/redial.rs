@@ -305,11 +305,17 @@ async fn survey_meanwhile<T>(finder: &Finder) -> T {
 }
 
 /// A survey that had to dial its replica again shows that the network was cut. TCP may then not try
-/// `connection` again for seconds, so it must show life or make way for a new one.
+/// `connection` again for seconds, so it must show life or make way for a new one. So must one
+/// that goes through a follower which has fallen silent.
 async fn probe_after_cuts<T>(finder: &Finder, replica: &Endpoint, connection: &Connection) -> T {
     let seat = finder.endpoints().iter().position(|it| it == replica);
-    let mut surveyed_on: Option<Connection> = None;
+    let (mut surveyed_on, mut was_silent) = (None::<Connection>, false);
     loop {
+        let is_silent = connection.through().is_some_and(|it| finder.is_silent(it));
+        if is_silent && !was_silent {
+            connection.probe(connection);
+        }
+        was_silent = is_silent;
         if let Some(fresh) = seat.and_then(|seat| finder.connection(seat))
             && surveyed_on.replace(fresh.clone()).is_some_and(|last| !last.is(&fresh))
         {

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use tokio::time::Instant;
+use wire::CommandKind::{self, Cancel, Close, Order};
 use wire::Refusal;
 
 use crate::limits::{
@@ -29,9 +30,14 @@ impl Backlog {
         self.sheds_from.filter(|from| self.is_full() && *from > Instant::now())
     }
 
-    /// Counts a command that has been read. Cancels have as much room again.
-    pub fn admit(&mut self, bytes: usize, is_cancel: bool) -> Result<(), Refusal> {
-        if self.bytes >= CONNECTION_COMMAND_BYTES_MAX * if is_cancel { 2 } else { 1 } {
+    /// Counts a command that has been read. Closes have as much room again, and cancels more still.
+    pub fn admit(&mut self, bytes: usize, kind: CommandKind) -> Result<(), Refusal> {
+        let times = match kind {
+            Order => 1,
+            Close => 2,
+            Cancel => 3,
+        };
+        if self.bytes >= CONNECTION_COMMAND_BYTES_MAX * times {
             return Err(Refusal::Overloaded);
         }
         let was_full = self.is_full();
@@ -66,7 +72,7 @@ impl Backlog {
 #[tokio::test(start_paused = true)]
 async fn a_burst_waits_and_lasting_overload_is_shed_but_for_cancels() {
     let (mut backlog, quarter) = (Backlog::default(), CONNECTION_COMMAND_BYTES_MAX / 4);
-    let fill = |it: &mut Backlog, count| (0..count).for_each(|_| it.admit(quarter, false).unwrap());
+    let fill = |it: &mut Backlog, count| (0..count).for_each(|_| it.admit(quarter, Order).unwrap());
     fill(&mut backlog, 4);
     assert!(backlog.waits_until().is_some());
     tokio::time::advance(CONNECTION_FULL_TIME_MAX).await;
@@ -74,7 +80,7 @@ async fn a_burst_waits_and_lasting_overload_is_shed_but_for_cancels() {
     fill(&mut backlog, 1);
     assert_eq!(backlog.waits_until(), None);
     assert_eq!(
-        [false, true].map(|it| backlog.admit(quarter, it)),
+        [Order, Cancel].map(|it| backlog.admit(quarter, it)),
         [Err(Refusal::Overloaded), Ok(())]
     );
 

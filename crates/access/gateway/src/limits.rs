@@ -43,8 +43,8 @@ pub const CONNECTION_FULL_TIME_MAX: Duration = Duration::from_micros(host::shedd
 /// A relay's calls that wait for the one before: its widest window, and a frame's worth of proofs.
 pub const CONNECTION_RELAY_CALLS_MAX: usize = 256;
 pub const CONNECTION_PROOF_BYTES_MAX: usize = 1 << 20;
-/// Unanswered orders and cancels for one ledger, over all connections. Both are well below what a
-/// leader takes from one connection. Further ones are `overloaded`.
+/// Unanswered orders and cancels for one ledger, over all connections. Closes have as much as cancels.
+/// Each is well below what a leader takes from one connection. Further ones are `overloaded`.
 pub const ORDER_BYTES_MAX: usize = 8 << 20;
 pub const CANCEL_BYTES_MAX: usize = 4 << 20;
 /// What a connection may have of each even then: a full batch of cancels.
@@ -112,6 +112,8 @@ pub const SURVEY_KEPT: Duration = Duration::from_millis(500);
 /// How long a short statement of backing serves further callers, and a full one.
 pub const SHORT_STATEMENT_KEPT: Duration = Duration::from_secs(1);
 pub const FULL_STATEMENT_KEPT: Duration = Duration::from_secs(20);
+/// The same for a failure to make one.
+pub const FAILURE_KEPT: Duration = Duration::from_secs(1);
 /// Statements of single accounts that are made at once. Further ones wait their turn.
 pub const STATEMENTS_MAX: usize = 16;
 

@@ -11,18 +11,22 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
 
+use crate::limits::FAILURE_KEPT;
+
 /// An answer that is on its way, or has arrived.
 pub(crate) type Answer<V> = Shared<BoxFuture<'static, V>>;
 
 /// Answers that are shared while they are awaited, and for a moment afterwards.
 pub(crate) struct Recent<K, V> {
     kept: Duration,
+    /// A shorter time, for some answers.
+    kept_max: fn(&V) -> Duration,
     answers: Arc<Mutex<HashMap<K, Answer<V>>>>,
 }
 
 impl<K: Clone + Eq + Hash + Send + 'static, V: Clone + Send + Sync + 'static> Recent<K, V> {
     pub fn new(kept: Duration) -> Self {
-        Self { kept, answers: Arc::default() }
+        Self { kept, kept_max: |_| Duration::MAX, answers: Arc::default() }
     }
 
     pub fn find(&self, key: &K) -> Option<Answer<V>> {
@@ -36,14 +40,21 @@ impl<K: Clone + Eq + Hash + Send + 'static, V: Clone + Send + Sync + 'static> Re
         let answer = answers.entry(key.clone()).or_insert_with(|| {
             let answer = ask.boxed().shared();
             let (driven, answers, kept) = (answer.clone(), self.answers.clone(), self.kept);
+            let kept_max = self.kept_max;
             tokio::spawn(async move {
-                driven.await;
+                let kept = kept.min(kept_max(&driven.await));
                 tokio::time::sleep(kept).await;
                 answers.lock().remove(&key);
             });
             answer
         });
         answer.clone()
+    }
+}
+
+impl<K, T, E> Recent<K, Result<T, E>> {
+    pub fn with_brief_failures(self) -> Self {
+        Self { kept_max: |it| if it.is_ok() { Duration::MAX } else { FAILURE_KEPT }, ..self }
     }
 }
 
@@ -176,6 +187,15 @@ mod tests {
         assert_eq!((first.await, second.await, recent.get("other", async { 3 }).await), (1, 1, 3));
         tokio::time::sleep(Duration::from_millis(101)).await;
         assert_eq!(recent.get("key", async { 4 }).await, 4);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_failure_is_not_shared_for_as_long_as_an_answer() {
+        let recent = Recent::new(10 * FAILURE_KEPT).with_brief_failures();
+        for (made, told) in [(Err(()), Err(())), (Ok(1), Ok(1)), (Ok(2), Ok(1))] {
+            assert_eq!(recent.get((), async move { made }).await, told);
+            tokio::time::sleep(2 * FAILURE_KEPT).await;
+        }
     }
 
     #[tokio::test(start_paused = true)]

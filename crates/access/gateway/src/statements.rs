@@ -46,7 +46,7 @@ impl Statements {
         Self {
             client,
             short: Recent::new(SHORT_STATEMENT_KEPT),
-            full: Recent::new(FULL_STATEMENT_KEPT),
+            full: Recent::new(FULL_STATEMENT_KEPT).with_brief_failures(),
             of_accounts: Batched::new(),
             turns: Turns::new(STATEMENTS_MAX),
         }

@@ -12,7 +12,7 @@ use futures::{FutureExt, StreamExt};
 use host::Host;
 use host::shed_orders::ShedOrders;
 use tokio::time::Instant;
-use wire::{Key, OVERTAKEN_MAX, Receipt, Refusal, ShedOrder, Signed};
+use wire::{CommandKind, Key, OVERTAKEN_MAX, Receipt, Refusal, ShedOrder, Signed};
 
 use crate::Upstream;
 use crate::backlog::Backlog;
@@ -77,7 +77,7 @@ impl Submissions {
             signer: signed.command.signer,
             order: ShedOrder::of(&signed.command),
         };
-        let admitted = self.backlog.admit(bytes, signed.command.action.reduces_risk());
+        let admitted = self.backlog.admit(bytes, CommandKind::of(&signed.command.action));
         admitted.inspect_err(|_| self.note_shed(&arrival))?;
         self.checks.add(arrival, signed, may_shed);
         Ok(())

@@ -118,7 +118,7 @@ impl Upstream {
         quota: &Quota,
     ) -> Result<Receipt, Refusal> {
         let _room =
-            quota.take(command.command().action.reduces_risk(), bytes).inspect_err(|_| {
+            quota.take(CommandKind::of(&command.command().action), bytes).inspect_err(|_| {
                 if let Some(order) = ShedOrder::of(command.command()) {
                     self.leader.note_shed(&command.command().signer, order);
                 }
@@ -224,12 +224,13 @@ impl Upstream {
     pub async fn revoke(
         &self,
         orders: &[CommandId],
+        secrets: &[OrderSecret],
         replicas: &[Key],
     ) -> Result<Vec<SignedRevocations>, Refusal> {
         if self.leader.id() != LedgerId::VENUE {
             return Err(Refusal::WrongLedger);
         }
-        self.revoker.revoke(orders, replicas).await.map_err(client::Error::into_refusal)
+        self.revoker.revoke(orders, secrets, replicas).await.map_err(client::Error::into_refusal)
     }
 
     /// A linearizable read that is not waited for long.

@@ -60,7 +60,7 @@ impl Commands {
                 && let Ok(done) = &receipt.outcome
             {
                 match &signed.command.action {
-                    Action::Revoke { orders } => self.revoke(orders, record.block.stamp),
+                    Action::Revoke { orders } => self.revoke(orders, &record.block),
                     _ => accepted.push((signed, done)),
                 }
             }
@@ -70,19 +70,22 @@ impl Commands {
         accepted
     }
 
-    fn revoke(&mut self, orders: &[Revocation], now: Stamp) {
-        for order in orders.iter().filter(|it| it.deadline >= now) {
-            self.groups.entry(order.deadline.0 / GROUP.0).or_default().revoked.insert(*order);
+    fn revoke(&mut self, orders: &[Revocation], block: &Block) {
+        for order in orders.iter().filter(|it| it.deadline >= block.stamp) {
+            let name = if block.version >= Version::V5 { order.hashed() } else { *order };
+            self.groups.entry(order.deadline.0 / GROUP.0).or_default().revoked.insert(name);
         }
     }
 
-    fn is_revoked(&self, command: &Command) -> bool {
+    fn is_revoked(&self, command: &Command, version: Version) -> bool {
         let deadline = command.deadline;
         // Most commands are later than every revocation, and need not be hashed.
         self.groups.get(&(deadline.0 / GROUP.0)).is_some_and(|Group { revoked, .. }| {
             revoked.last().is_some_and(|last| deadline <= last.deadline)
                 && command.action.opens_risk()
-                && revoked.contains(&Revocation::of(deadline, command.id().digest))
+                && (revoked.contains(&Revocation::of(deadline, command.id().digest))
+                    || version >= Version::V5
+                        && revoked.contains(&Revocation::by_request(deadline, command.request)))
         })
     }
 
@@ -136,7 +139,8 @@ impl Commands {
         if here {
             let in_time = late == Span(0) || receipt.outcome.is_err();
             require!(out, in_time, RanLate, "request {request} of {signer} ran {late} too late");
-            let may_run = receipt.outcome.is_err() || !self.is_revoked(command);
+            let may_run =
+                receipt.outcome.is_err() || !self.is_revoked(command, record.block.version);
             require!(out, may_run, RanLate, "request {request} of {signer} ran once revoked");
         } else {
             let out_of_sight =

@@ -71,7 +71,7 @@ fn play<R: Rules>(solo: &mut Solo<R>, step: Move) -> Vec<Receipt> {
 
 /// Checks that an order does not run once it is listed as revoked. Returns the revocation's receipt.
 fn revoke_and_send<R: Rules>(solo: &mut Solo<R>, by: u8, action: Action) -> Vec<Receipt> {
-    let signed = sign(solo, by, action);
+    let signed = fixtures::revocable(solo.sign(signer(by), action), signer(by));
     let (id, opens_risk) = (signed.command.id(), signed.command.action.opens_risk());
     let receipts = play(solo, Move::Act(ISSUER, revocation(id)));
     let listed = solo.ledger.query(&Query::Revoked { orders: vec![id] });

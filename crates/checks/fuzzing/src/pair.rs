@@ -125,7 +125,7 @@ pub(crate) fn unsent_order() -> CommandId {
 }
 
 pub(crate) fn revocation(order: CommandId) -> Action {
-    Action::Revoke { orders: vec![Revocation::of(order.deadline, order.digest)] }
+    Action::Revoke { orders: vec![fixtures::secret_of(&order)] }
 }
 
 pub(crate) fn report(dollars: u64) -> Action {

@@ -524,7 +524,7 @@ impl<R: Rules> Ledger<R> {
                 self.allow_for_lost_blocks(Refusal::DeadlinePassed, order.deadline)
                     == Refusal::DeadlinePassed
             }
-            false => self.revoked.contains(Revocation::of(order.deadline, order.digest)),
+            false => self.revoked.names(order, self.version),
         };
         is_barred && self.receipts.has_not_run(order)
     }
@@ -642,7 +642,7 @@ impl<R: Rules> Ledger<R> {
             self.gate.check_new_operators(command.signed())?;
         }
         self.receipts.reserve(request, command, place, &self.last);
-        if self.revoked.bars(command) || self.overtaken.bars(command) {
+        if self.revoked.bars(command, self.version) || self.overtaken.bars(command) {
             return Ok(Verdict::Operated(Err(Refusal::Overloaded)));
         }
         let (signed, command) = (command.signed(), command.command());
@@ -681,9 +681,13 @@ impl<R: Rules> Ledger<R> {
             return Err(Refusal::WrongLedger);
         }
         let is_replica = self.replicas.iter().any(|it| it.identity == signer);
-        match is_replica && self.version.has(Change::CancelsBarEarlierOrders) {
-            true => self.overtaken.add(orders, self.last.stamp),
-            false => self.revoked.add(orders, self.last.stamp)?,
+        if is_replica && self.version.has(Change::CancelsBarEarlierOrders) {
+            self.overtaken.add(orders, self.last.stamp);
+        } else if self.version.has(Change::OnlySignersRevoke) {
+            self.revoked
+                .add(&Vec::from_iter(orders.iter().map(|it| it.hashed())), self.last.stamp)?;
+        } else {
+            self.revoked.add(orders, self.last.stamp)?;
         }
         Ok(Done::Accepted)
     }

@@ -4,7 +4,10 @@
 //! its rows would change between two cuts.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{REVOCATION_LIFE_MAX, REVOCATION_LIFE_SHORT, Refusal, Revocation, Stamp, Verified};
+use wire::{
+    Command, CommandId, REVOCATION_LIFE_MAX, REVOCATION_LIFE_SHORT, Refusal, Revocation, Stamp,
+    Verified, Version,
+};
 
 use crate::stored::{read_map, write_map};
 
@@ -43,15 +46,23 @@ impl Revoked {
         self.forget(FORGET_PER_BLOCK, now);
     }
 
-    pub fn contains(&self, order: Revocation) -> bool {
+    fn contains(&self, order: Revocation) -> bool {
         // A new order's deadline is nearly always past all of these.
         self.0.get_max().is_some_and(|(last, ())| order <= *last) && self.0.contains_key(&order)
     }
 
+    /// One that version 4 revoked by its digest stays so.
+    pub fn names(&self, order: &CommandId, version: Version) -> bool {
+        self.contains(Revocation::of(order.deadline, order.digest))
+            || version >= Version::V5
+                && self.contains(Revocation::by_request(order.deadline, order.request))
+    }
+
     /// Only a command that opens risk is ever barred, so nobody can revoke a cancel or a payment.
-    pub fn bars(&self, command: &Verified) -> bool {
-        let order = Revocation::of(command.command().deadline, command.digest());
-        self.contains(order) && command.command().action.opens_risk()
+    pub fn bars(&self, command: &Verified, version: Version) -> bool {
+        let Command { signer, request, deadline, ref action, .. } = *command.command();
+        self.names(&CommandId { signer, request, deadline, digest: command.digest() }, version)
+            && action.opens_risk()
     }
 
     fn forget(&mut self, most: usize, now: Stamp) {

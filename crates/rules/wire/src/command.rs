@@ -107,7 +107,7 @@ pub enum Action {
     /// acts for, and may choose only initial margins.
     Prefer { account: Option<Key>, preference: Preference },
     /// At the venue from version 4, signed by anyone: refuse these commands from now on, if they open
-    /// risk and have not run.
+    /// risk and have not run. From version 5 that takes their secrets.
     Revoke { orders: Vec<Revocation> },
 }
 

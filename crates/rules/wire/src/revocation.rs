@@ -24,11 +24,17 @@ pub const REVOCATIONS_PER_STEP: usize = 16;
 const ORDERS_PER_SIGNATURE: usize = 32;
 
 hex_bytes! {
-    /// The first eight bytes of a command's digest.
+    /// The first eight bytes of a hash.
     DigestPrefix, 8, "16"
 }
 
-/// Names an order, which only those who have seen it can do. A collision would only refuse another.
+hex_bytes! {
+    /// What revokes one order. The order's request id ends with a hash of it, so only its signer knows it.
+    OrderSecret, 8, "16"
+}
+
+/// Names an order: by its digest in version 4, and from version 5 by its secret. A collision would only
+/// refuse another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -59,7 +65,28 @@ impl ShedOrder {
     }
 }
 
+impl OrderSecret {
+    /// The request id that begins with `start`, for an order that this secret revokes.
+    pub fn request(self, start: [u8; 8], deadline: Stamp) -> RequestId {
+        let halves = [start, self.revocation(deadline).hashed().digest.0];
+        RequestId(halves.as_flattened().try_into().expect("twice eight bytes"))
+    }
+
+    pub fn revocation(self, deadline: Stamp) -> Revocation {
+        Revocation { deadline, digest: DigestPrefix(self.0) }
+    }
+}
+
 impl Revocation {
+    /// If it holds a secret: the order that it revokes, as [`by_request`](Self::by_request) names it.
+    pub fn hashed(self) -> Self {
+        Self::of(self.deadline, Hash::of(&[&encode_tagged(b"tidewater/secret/1\0", &self)]))
+    }
+
+    pub fn by_request(deadline: Stamp, request: RequestId) -> Self {
+        Self { deadline, digest: DigestPrefix(*request.0.last_chunk().expect("an id is longer")) }
+    }
+
     pub fn of(deadline: Stamp, digest: Hash) -> Self {
         Self { deadline, digest: DigestPrefix(*digest.0.first_chunk().expect("a hash is longer")) }
     }

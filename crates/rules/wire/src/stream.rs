@@ -149,6 +149,8 @@ pub enum Request {
     /// To the leader of the venue. It gets no answer. These orders were shed, and must not run once the
     /// `signer`'s next cancel on this connection has.
     Shed { signer: Key, orders: Vec<ShedOrder> },
+    /// `Revoke`, with the secret of each order. From version 5 of the rules, none is revoked without it.
+    RevokeOwn { orders: Vec<CommandId>, secrets: Vec<OrderSecret>, replicas: Vec<Key> },
 }
 
 /// What can be asked of a ledger's certified state. `docs/state-format.md` has the answers' bytes.

@@ -306,7 +306,8 @@ impl Ledger {
         request: Vec<u8>,
         holder: Holder,
     ) -> Result<Response, Failure> {
-        let (place, mut refusal) = (self.0.outbox.join(command, request.into()), None);
+        let (place, mut refusal) =
+            (self.0.outbox.join(command, request.into(), !self.uses_gateway()), None);
         let sending = self.keep_sending(command, &place, holder, &mut refusal);
         let answer = timeout(self.0.options.patience, sending).await.ok().flatten();
         answer.ok_or_else(|| Failure { refusal, in_doubt: place.leave() })
@@ -347,11 +348,8 @@ impl Ledger {
             }
             place.refused();
             is_shed = *refusal == Refusal::Overloaded;
-            if is_shed
-                && !self.uses_gateway()
-                && let Some(order) = ShedOrder::of(command)
-            {
-                place.note_shed(order);
+            if is_shed {
+                place.note_shed();
             }
             if !is_shed || !(insists || place.may_have_run()) {
                 return None;

@@ -52,6 +52,7 @@ struct Inner {
     /// Turns at asking what became of a command.
     inquiries: tokio::sync::Semaphore,
     revocations: revocations::Batches,
+    seed: Arc<revocations::Seed>,
     unsent: Arc<Unsent>,
 }
 
@@ -82,6 +83,7 @@ impl Ledger {
                 outbox: Outbox::default(),
                 inquiries: tokio::sync::Semaphore::new(outcomes::INQUIRIES_MAX),
                 revocations: Default::default(),
+                seed: Arc::default(),
                 unsent: Arc::default(),
             }),
             None,
@@ -108,6 +110,7 @@ impl Ledger {
                 outbox: Outbox::default(),
                 inquiries: tokio::sync::Semaphore::new(outcomes::INQUIRIES_MAX),
                 revocations: Default::default(),
+                seed: self.0.seed.clone(),
                 unsent: self.0.unsent.clone(),
             }),
             self.1.clone(),
@@ -192,9 +195,9 @@ impl Ledger {
     }
 
     fn draft(&self, signer: Key, action: Action, now: Stamp) -> Command {
-        let Dialer { host, deployment, ledger } = self.redialer().dialer();
-        let (request, deadline) =
-            (RequestId(host.random.bytes()), now.after(self.life_of(&action)));
+        let Dialer { deployment, ledger, .. } = self.redialer().dialer();
+        let deadline = now.after(self.life_of(&action));
+        let request = self.new_request(&action, deadline);
         Command { deployment: *deployment, ledger: *ledger, signer, request, deadline, action }
     }
 

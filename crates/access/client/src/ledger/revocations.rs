@@ -2,8 +2,11 @@
 //!
 //! Orders that are shed together share one request to a gateway. A gateway, or a client without one,
 //! has the venue revoke all that it has gathered with one command, and a replica then signs for them.
+//!
+//! That takes each order's secret, which a client derives from the start of its request id.
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -11,7 +14,7 @@ use futures::future::{BoxFuture, Shared, join_all};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until, timeout};
-use wire::stream::{Request, Response};
+use wire::stream::{Consistency, Request, Response};
 use wire::*;
 
 use super::Ledger;
@@ -35,37 +38,69 @@ const OLD_SERVER_PAUSE: Duration = Duration::from_secs(5);
 /// Lists whose signatures are good.
 type Lists = Result<Arc<[SignedRevocations]>>;
 
+/// An order, and its secret if the caller gave that.
+type Wanted = (CommandId, Option<OrderSecret>);
+
+/// What the secrets of a client's orders are derived from.
+#[derive(Default)]
+pub(super) struct Seed(OnceLock<[u8; 16]>);
+
 pub(super) struct Batches {
     newest: Mutex<Option<Batch>>,
     room: Arc<Semaphore>,
     misunderstood_at: Mutex<Option<Instant>>,
+    /// Whether the venue is known to have activated version 5.
+    takes_secrets: AtomicBool,
 }
 
 struct Batch {
     /// They are taken when it `starts`.
-    orders: Arc<Mutex<Option<Vec<CommandId>>>>,
+    orders: Arc<Mutex<Option<Vec<Wanted>>>>,
     starts: Instant,
     lists: Shared<BoxFuture<'static, Lists>>,
 }
 
 impl Default for Batches {
     fn default() -> Self {
-        let (newest, misunderstood_at) = Default::default();
-        Self { newest, room: Arc::new(Semaphore::new(BATCHES_MAX)), misunderstood_at }
+        let (newest, misunderstood_at, takes_secrets) = Default::default();
+        Self {
+            newest,
+            room: Arc::new(Semaphore::new(BATCHES_MAX)),
+            misunderstood_at,
+            takes_secrets,
+        }
     }
 }
 
 impl Ledger {
-    /// Has the venue revoke `orders`, and gives the signed lists that name any of them. An order that
+    /// The secret of an order whose request id this client made.
+    pub fn secret_of(&self, request: RequestId) -> OrderSecret {
+        let seed = self.0.seed.0.get_or_init(|| self.host().random.bytes());
+        let hash = Hash::of(&[seed, &request.0[..8]]);
+        OrderSecret(*hash.0.first_chunk().expect("a hash is longer"))
+    }
+
+    pub(super) fn new_request(&self, action: &Action, deadline: Stamp) -> RequestId {
+        let random = RequestId(self.host().random.bytes());
+        let start = *random.0.first_chunk().expect("an id is longer");
+        if action.opens_risk() { self.secret_of(random).request(start, deadline) } else { random }
+    }
+
+    /// Has the venue revoke `orders` by their `secrets`, and gives the signed lists that name any of them. An order that
     /// is in none has run, or could not be revoked in time. One of `replicas` signs, if any still serves.
     pub async fn revoke(
         &self,
         orders: &[CommandId],
+        secrets: &[OrderSecret],
         replicas: &[Key],
     ) -> Result<Vec<SignedRevocations>> {
         Refusal::unless_within("orders", orders.len(), REVOCATIONS_MAX)?;
         Refusal::unless_within("replicas", replicas.len(), KEYS)?;
-        let all = self.join_batch(orders)?.await?;
+        let cause = "give one secret for each order, or none";
+        Refusal::unless(secrets.is_empty() || secrets.len() == orders.len(), cause)?;
+        let wanted =
+            orders.iter().enumerate().map(|(place, it)| (*it, secrets.get(place).copied()));
+        let all = self.join_batch(&Vec::from_iter(wanted))?.await?;
         let mut hashes = Vec::from_iter(orders.iter().map(CommandId::hash));
         hashes.sort_unstable();
         let names_any = |list: &&SignedRevocations| {
@@ -87,12 +122,14 @@ impl Ledger {
             return false;
         }
         let id = order.id();
-        let Ok(lists) = self.join_batch(&[id]) else { return false };
+        let Ok(lists) = self.join_batch(&[(id, Some(self.secret_of(id.request)))]) else {
+            return false;
+        };
         let hash = id.hash();
         lists.await.is_ok_and(|lists| lists.iter().any(|it| it.orders.contains(&hash)))
     }
 
-    fn join_batch(&self, orders: &[CommandId]) -> Result<Shared<BoxFuture<'static, Lists>>> {
+    fn join_batch(&self, orders: &[Wanted]) -> Result<Shared<BoxFuture<'static, Lists>>> {
         let misunderstood_at = *self.0.revocations.misunderstood_at.lock();
         if misunderstood_at.is_some_and(|it| it.elapsed() < OLD_SERVER_PAUSE) {
             return Err(self.unreachable(Some("it is too old to revoke orders".into())));
@@ -137,13 +174,16 @@ impl Ledger {
     }
 
     /// It is boxed because sending a command can lead back here.
-    fn settle_batch(&self, orders: Vec<CommandId>) -> BoxFuture<'_, Lists> {
+    fn settle_batch(&self, wanted: Vec<Wanted>) -> BoxFuture<'_, Lists> {
         Box::pin(async move {
+            let orders = Vec::from_iter(wanted.iter().map(|it| it.0));
             let answer = if self.uses_gateway() {
-                let request = Request::Revoke { orders, replicas: self.identities().to_vec() };
+                let secrets = wanted.iter().map(|it| it.1.unwrap_or(OrderSecret([0; 8]))).collect();
+                let request =
+                    Request::RevokeOwn { orders, secrets, replicas: self.identities().to_vec() };
                 self.connection().await.call(&request).await
             } else {
-                _ = timeout(COMMAND_TIME_MAX, self.send_revocations(&orders)).await;
+                _ = timeout(COMMAND_TIME_MAX, self.send_revocations(&wanted)).await;
                 Some(self.ask(&Request::Revoked { orders }).await?)
             };
             let mut lists = match answer {
@@ -160,14 +200,31 @@ impl Ledger {
         })
     }
 
+    async fn takes_secrets(&self) -> Result<bool> {
+        let known = &self.0.revocations.takes_secrets;
+        let request =
+            Request::Query { query: Query::Versions, consistency: Consistency::Committed };
+        if !known.load(Relaxed)
+            && let Response::View { view: View::Versions(it), .. } = self.ask(&request).await?
+        {
+            known.fetch_or(it.active >= Version::V5.number(), Relaxed);
+        }
+        Ok(known.load(Relaxed))
+    }
+
     /// The results do not matter, since only a replica's list says which orders were stopped. Orders
     /// with distant deadlines go apart, as the venue has less room for them.
-    async fn send_revocations(&self, orders: &[CommandId]) {
-        let Ok(now) = self.now().await else { return };
+    async fn send_revocations(&self, orders: &[Wanted]) {
+        let (Ok(takes_secrets), Ok(now)) = (self.takes_secrets().await, self.now().await) else {
+            return;
+        };
         let is_within = |it: &Revocation, life| it.deadline.after(CLOCK_ERROR) <= now.after(life);
         let (near, far): (Vec<_>, Vec<_>) = orders
             .iter()
-            .map(|it| Revocation::of(it.deadline, it.digest))
+            .filter_map(|(order, secret)| match takes_secrets {
+                true => secret.map(|it| it.revocation(order.deadline)),
+                false => Some(Revocation::of(order.deadline, order.digest)),
+            })
             .filter(|it| it.deadline >= now && is_within(it, REVOCATION_LIFE_MAX))
             .partition(|it| is_within(it, REVOCATION_LIFE_SHORT));
         let commands = [near, far].into_iter().filter(|it| !it.is_empty()).map(|orders| {

@@ -219,12 +219,19 @@ impl Session {
                 self.calls
                     .push(answer.map(move |it| Answered::Outcome(id, it.map(Box::new))).boxed());
             }
-            Request::Revoke { .. } if self.revocations == CONNECTION_QUERIES_MAX => {
+            Request::Revoke { orders, replicas } => {
+                return self.start(
+                    id,
+                    bytes,
+                    Request::RevokeOwn { orders, secrets: vec![], replicas },
+                );
+            }
+            Request::RevokeOwn { .. } if self.revocations == CONNECTION_QUERIES_MAX => {
                 return Err(Refusal::Overloaded);
             }
-            Request::Revoke { orders, replicas } => {
+            Request::RevokeOwn { orders, secrets, replicas } => {
                 self.revocations += 1;
-                let answer = async move { upstream.revoke(&orders, &replicas).await };
+                let answer = async move { upstream.revoke(&orders, &secrets, &replicas).await };
                 self.calls.push(answer.map(move |it| Answered::Revoked(id, it)).boxed());
             }
             Request::Evidence(asked) => {

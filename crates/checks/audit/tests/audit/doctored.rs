@@ -124,8 +124,8 @@ fn an_order_that_ran_after_it_was_revoked() {
     let kind = OrderKind::Limit { price: Price::whole(100) };
     let order = NewOrder::new(MARKET, Side::Buy, Size::whole(1), kind);
     let trade = Action::Trade { account: None, instructions: vec![Instruction::Place { order }] };
-    let order = world.sign(VENUE, &owner, trade);
-    let orders = vec![Revocation::of(order.command.deadline, order.command.id().digest)];
+    let order = fixtures::revocable(world.sign(VENUE, &owner, trade), &owner);
+    let orders = vec![fixtures::secret_of(&order.command.id())];
     world.run(VENUE, &trader("gateway"), Action::Revoke { orders }).unwrap();
     assert_eq!(world.submit(vec![order]), Err(Refusal::Overloaded));
     assert!(world.tape.audit().violations.is_empty());

@@ -90,7 +90,10 @@ impl User {
     pub(super) async fn revoke(&self, order: &Command) {
         let (venue, id) = (self.ledger(LedgerId::VENUE), order.id());
         let asked = self.stage.logbook.now();
-        let lists = venue.revoke(&[id], &venue.identities()).await.unwrap_or_default();
+        let lists = venue
+            .revoke(&[id], &[venue.secret_of(id.request)], &venue.identities())
+            .await
+            .unwrap_or_default();
         // A restore loses revocations with the receipts of the same blocks.
         if self.stage.logbook.will_survive(venue.id(), asked)
             && order.action.opens_risk()

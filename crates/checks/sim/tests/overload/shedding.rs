@@ -208,3 +208,26 @@ fn an_order_that_a_gateway_shed_is_barred_only_by_its_own_signers_later_cancel()
         assert_eq!(refusals, [Some(Refusal::Overloaded), None, None]);
     });
 }
+
+#[test]
+fn cancels_of_shed_quotes_keep_up_beside_a_flood_of_orders() {
+    simulate(async |rig, traders| {
+        let makers = keys("maker", 4);
+        rig.fund(&makers, 250).await;
+        let flood = rig.sign(batches(traders, 4_000, taking(Sell, 1, false))).await;
+        for half in flood.chunks(2_000) {
+            send(rig.connect().await, half.to_vec(), millis(1));
+        }
+        // The cancels need a third of the thread.
+        let unknown = Instruction::Cancel { order: OrderRef::ClientId(ClientOrderId([1; 16])) };
+        let requotes =
+            batches(&makers, 660, taking(Sell, 1, false)).zip(batches(&makers, 660, unknown));
+        let connection = rig.connect().await;
+        for (quotes, cancels) in requotes {
+            send(connection.clone(), rig.sign([quotes, cancels]).await, Duration::ZERO);
+            sleep(millis(3)).await;
+        }
+        let wait = wait_for(rig, &connection, &makers[0], trade(1, CANCEL_ALL)).await;
+        assert!(wait <= millis(600), "{wait:?}");
+    });
+}

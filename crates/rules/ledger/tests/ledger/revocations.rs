@@ -7,11 +7,12 @@ fn order(venue: &mut Solo<Puppet>, reduce_only: bool) -> Signed {
     let order =
         NewOrder { reduce_only, ..NewOrder::new(MarketId(0), Side::Buy, Size::whole(1), kind) };
     let trade = Action::Trade { account: None, instructions: vec![Instruction::Place { order }] };
-    venue.sign(&SecretKey::from_phrase("alice"), trade)
+    let alice = SecretKey::from_phrase("alice");
+    fixtures::revocable(venue.sign(&alice, trade), &alice)
 }
 
 fn revocation(ledger: &mut Solo<Puppet>, orders: &[CommandId]) -> Signed {
-    let orders = orders.iter().map(|it| Revocation::of(it.deadline, it.digest)).collect();
+    let orders = orders.iter().map(fixtures::secret_of).collect();
     ledger.sign(&SecretKey::from_phrase("stranger"), Action::Revoke { orders })
 }
 
@@ -107,12 +108,12 @@ fn a_revocation_is_refused_whole_if_it_reaches_too_far_or_is_not_at_the_venue() 
 }
 
 #[test]
-#[should_panic = "a stranger stopped the order"]
 fn only_its_signer_can_revoke_an_order() {
     let (mut venue, _) = pair();
     let order = order(&mut venue, false);
-    let by_stranger = revocation(&mut venue, &[order.command.id()]);
-    _ = venue.submit(by_stranger);
+    let CommandId { request, deadline, digest, .. } = order.command.id();
+    let orders = vec![Revocation::of(deadline, digest), Revocation::by_request(deadline, request)];
+    venue.run(&SecretKey::from_phrase("stranger"), Action::Revoke { orders }).unwrap();
     assert!(venue.submit(order).is_ok(), "a stranger stopped the order");
 }
 
@@ -133,4 +134,19 @@ fn a_leader_bars_the_orders_and_exits_that_a_cancel_overtook_and_nothing_else() 
     restart(&mut venue);
     let refusals = [entry, exit, cancel, later].map(|it| venue.submit(it).err());
     assert_eq!(refusals, [Some(Refusal::Overloaded), Some(Refusal::Overloaded), None, None]);
+}
+
+/// An open bug: `journal/bugs/stranger-fills-the-room-for-revocations.md`.
+#[test]
+#[should_panic = "the stranger left no room"]
+fn a_strangers_revocations_leave_room_for_a_traders() {
+    let (mut venue, _) = pair();
+    let id = order(&mut venue, false).command.id();
+    let made_up = |it: u64| OrderSecret(it.to_le_bytes()).revocation(id.deadline.after(Span(1)));
+    for orders in Vec::from_iter((0..1 << 17).map(made_up)).chunks(REVOCATIONS_MAX) {
+        _ = venue
+            .run(&SecretKey::from_phrase("stranger"), Action::Revoke { orders: orders.into() });
+    }
+    let own = Action::Revoke { orders: vec![fixtures::secret_of(&id)] };
+    assert!(venue.run(&SecretKey::from_phrase("alice"), own).is_ok(), "the stranger left no room");
 }

@@ -13,12 +13,12 @@ use wire::{Action, Command, Done, LedgerId, Receipt, Stamp};
 
 use super::Submission;
 use super::governor::Class;
-use super::logged::{Logged, Names};
+use super::logged::{Logged, Names, copies_of};
 pub use super::pipeline::Ready;
 use super::pipeline::{COMMAND_BYTES_PER_STEP, Pipeline, Unchecked};
 use super::senders::{Kind, Ticket};
-use super::traders::{COPIES, Traders};
-use super::voids::{VOID_COST, Voids};
+use super::traders::Traders;
+use super::voids::{SHED_COST, VOID_COST, Voids};
 use crate::connection::Reply;
 use crate::execute::{Head, Reader};
 use crate::limits::{PRIVILEGED_WAITING_BYTES_MAX, WAITING_BYTES_MAX};
@@ -106,6 +106,7 @@ impl Intake {
             bytes: call.bytes,
             steps: action.steps().max(call.bytes.div_ceil(COMMAND_BYTES_PER_STEP)),
             waits_since: None,
+            follows_shed: false,
         }
     }
 
@@ -124,10 +125,11 @@ impl Intake {
             return call.reply.refuse(refusal);
         }
         let accounts = &mut self.accounts;
-        // Anyone can replay commands from the records. They cannot run again, so they wait together,
-        // and never ahead of what their signers send now.
+        // Anyone can replay commands from the records. They cannot run again, so they use no account's
+        // turns, and never wait ahead of what their signers send now.
         if command.deadline < stamp || is_copy {
-            (ticket.sender.1, ticket.kind, ticket.served_as) = (COPIES, Kind::Order, Kind::Order);
+            (ticket.sender.1, ticket.kind, ticket.served_as) =
+                (copies_of(ticket.sender.1), Kind::Order, Kind::Order);
             // Their share is small, so in overload orders that came too late would wait longest of all.
             let is_late_order = command.deadline < stamp && command.action.opens_risk();
             ticket.waits_since = is_late_order.then_some(call.arrived_at);
@@ -323,14 +325,16 @@ impl Intake {
         if is_crowded && self.node.config.ledger == LedgerId::VENUE {
             let cancels = tickets.iter().zip(receipts).filter(|it| it.0.kind == Kind::Cancel);
             for (ticket, receipt) in cancels {
-                if let void @ 1.. = self.voids.note(ticket.steps, &receipt.outcome) {
-                    let trader = self.accounts.get(&ticket.sender);
+                let trader = self.accounts.get(&ticket.sender);
+                let cost =
+                    if ticket.follows_shed && trader.is_some() { SHED_COST } else { VOID_COST };
+                if let void @ 1.. = self.voids.note(ticket.steps, &receipt.outcome, cost) {
                     // Nothing shows whether a revocation was needed. If a gateway's connection paid for
                     // its own, it would wait behind every new connection, which owes nothing yet.
                     if trader.is_none() && matches!(receipt.outcome, Ok(Done::Accepted)) {
                         continue;
                     }
-                    let further = void * (VOID_COST - 1) as usize;
+                    let further = void * (cost - 1) as usize;
                     unchecked.senders.charge(ticket, trader, further);
                     ready.senders.charge(ticket, trader, further);
                 }

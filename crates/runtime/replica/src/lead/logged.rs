@@ -10,6 +10,15 @@ use wire::{Key, RequestId};
 /// At 40,000 commands a second, a request stays for 26 s on average.
 const PLACES: usize = 1 << 20;
 
+/// The name under which a signer's copies wait, apart from its new commands.
+pub fn copies_of(signer: u64) -> u64 {
+    signer | 1
+}
+
+pub fn is_of_copies(name: u64) -> bool {
+    name == copies_of(name)
+}
+
 pub struct Names(FixedState);
 
 impl Names {
@@ -19,7 +28,7 @@ impl Names {
     }
 
     pub fn of_signer(&self, signer: &Key) -> u64 {
-        self.0.hash_one(signer)
+        self.0.hash_one(signer) & !1
     }
 
     pub fn of_request(&self, signer: &Key, request: &RequestId) -> u64 {

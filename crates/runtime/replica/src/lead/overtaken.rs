@@ -12,16 +12,18 @@ use crate::node::Node;
 pub struct Overtaken(Vec<Revocation>);
 
 impl Overtaken {
-    /// Adds the orders that a command has overtaken and that could still run `now`, and counts them.
-    pub fn add(&mut self, Ready { command, number, reply, .. }: &Ready, now: Stamp) -> usize {
+    /// If a command has overtaken any orders, adds and counts those that could still run `now`.
+    pub fn add(
+        &mut self,
+        Ready { command, number, reply, .. }: &Ready,
+        now: Stamp,
+    ) -> Option<usize> {
         let (Command { signer, action, deadline, .. }, before) = (command.command(), self.0.len());
         // Anyone can replay an old cancel.
-        if action.takes_orders_back() && *deadline >= now {
-            let shed = reply.connection.shed.lock().take_before(&signer.0, *number, OVERTAKEN_MAX);
-            let live = shed.into_iter().filter(|it| it.deadline >= now);
-            self.0.extend(live.map(|it| it.revocation(*signer)));
-        }
-        self.0.len() - before
+        (action.takes_orders_back() && *deadline >= now).then_some(())?;
+        let shed = reply.connection.shed.lock().take_before(&signer.0, *number, OVERTAKEN_MAX);
+        self.0.extend(shed.iter().filter(|it| it.deadline >= now).map(|it| it.revocation(*signer)));
+        (!shed.is_empty()).then_some(self.0.len() - before)
     }
 
     /// The commands that revoke them, in a block with this `stamp`.

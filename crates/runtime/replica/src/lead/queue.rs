@@ -188,7 +188,16 @@ mod tests {
     /// A name is a connection and a number.
     fn ticket(name: &str, now: u64) -> Ticket {
         let (sender, kind, waits_since) = ((name.as_bytes()[0].into(), 1), Kind::Order, Some(now));
-        Ticket { sender, request: 0, kind, served_as: kind, bytes: 10, steps: 100, waits_since }
+        Ticket {
+            sender,
+            request: 0,
+            kind,
+            served_as: kind,
+            bytes: 10,
+            steps: 100,
+            waits_since,
+            follows_shed: false,
+        }
     }
 
     fn push(queue: &mut Queue<&str>, names: &[&'static str], now: u64) {

@@ -22,11 +22,11 @@ use super::activation::Activation;
 use super::governor::{Class, Demand, Governor, Size};
 use super::inboxes::Inboxes;
 use super::intake::Intake;
+use super::logged::is_of_copies;
 use super::overtaken::Overtaken;
 use super::pacing::Pacing;
 use super::proof_checks::ProofChecks;
 use super::senders::{Kind, Ticket};
-use super::traders::COPIES;
 use super::{Inputs, News, RelayCall, Submission};
 use crate::connection::Reply;
 use crate::execute::{Executed, Head, Rechecks};
@@ -275,12 +275,14 @@ impl Term {
                     Some(Size { steps: waiting.steps, bytes: waiting.bytes, markup: 1.0 })
                 }
                 _ => {
-                    let (ticket, ready) = self.intake.take(class, is_holding)?;
+                    let (mut ticket, ready) = self.intake.take(class, is_holding)?;
                     oldest = oldest.min(ready.checked_at);
-                    let revoked = match may_revoke && ticket.sender.1 != COPIES {
+                    let revoked = match may_revoke && !is_of_copies(ticket.sender.1) {
                         true => overtaken.add(&ready, self.head.block.stamp),
-                        false => 0,
+                        false => None,
                     };
+                    ticket.follows_shed = revoked.is_some();
+                    let revoked = revoked.unwrap_or(0);
                     let further = revoked / REVOCATIONS_PER_STEP;
                     if further > 0 {
                         self.intake.charge(ticket, further);

@@ -12,6 +12,7 @@ use futures::{FutureExt, StreamExt};
 use ledger::Trader;
 use wire::{Action, Command, Key};
 
+use super::logged::is_of_copies;
 use super::queue::Identify;
 use super::senders::{Sender, Ticket};
 use crate::execute::{LiveState, Reader};
@@ -19,9 +20,6 @@ use crate::execute::{LiveState, Reader};
 /// A sender's account is read again after this many microseconds, or once this many others' have been.
 const KEPT: u64 = 1_000_000;
 const SENDERS_MAX: usize = 1 << 16;
-
-/// The signer's name under which copies wait.
-pub const COPIES: u64 = 0;
 
 type Answers = Vec<(Sender, Option<Trader>)>;
 
@@ -80,7 +78,7 @@ impl Traders {
 impl<T: AsRef<Command>> Identify<T> for Traders {
     /// Also has the next [`poll`](Self::poll) read the account, unless that was done lately.
     fn identify(&mut self, &Ticket { sender, .. }: &Ticket, command: &T) -> Option<Trader> {
-        self.reader.as_ref().filter(|_| sender.1 != COPIES)?;
+        self.reader.as_ref().filter(|_| !is_of_copies(sender.1))?;
         *self.recent.entry(sender).or_insert_with(|| {
             let account = match command.as_ref().action {
                 Action::Trade { account, .. } | Action::DeadMansSwitch { account, .. } => account,

@@ -10,6 +10,9 @@ use super::senders::Kind;
 
 /// What a void step costs in turns. A flood of them gets a quarter of the steps that orders get.
 pub const VOID_COST: u64 = 4 * Kind::Order.cost();
+/// The same if the account's orders were shed, which is no fault of its own. It is what they would have
+/// cost, so that getting orders shed buys no more turns than sending them.
+pub const SHED_COST: u64 = Kind::Order.cost();
 /// About this many steps of cancels are remembered: a few of the largest batches.
 const MEMORY_STEPS: f64 = 512.0;
 
@@ -21,7 +24,8 @@ pub struct Voids {
 
 impl Voids {
     /// Notes the `outcome` of a cancel of so many `steps`, and returns how many of them were void.
-    pub fn note(&mut self, steps: usize, outcome: &Outcome) -> usize {
+    /// If all were like those, a step of any cancel would have this `cost`.
+    pub fn note(&mut self, steps: usize, outcome: &Outcome, cost: u64) -> usize {
         let is_real = |it: &&_| matches!(it, InstructionResult::Cancelled { orders: 1.. });
         let void = match outcome {
             Ok(Done::Traded { results }) => {
@@ -29,7 +33,9 @@ impl Voids {
             }
             _ => steps,
         };
-        self.part += (void as f64 - self.part * steps as f64) / MEMORY_STEPS.max(steps as f64);
+        let weight = (1.0 + cost as f64 / VOID_COST as f64) / 2.0;
+        self.part +=
+            (weight * void as f64 - self.part * steps as f64) / MEMORY_STEPS.max(steps as f64);
         void
     }
 
@@ -47,7 +53,7 @@ fn cancels_cost_more_only_while_most_are_void() {
     let cost_after = |real: usize| {
         let result = |place| InstructionResult::Cancelled { orders: u32::from(place < real) };
         let outcome = Ok(Done::Traded { results: (0..100).map(result).collect() });
-        (0..50).for_each(|_| assert_eq!(voids.note(100, &outcome), 100 - real));
+        (0..50).for_each(|_| assert_eq!(voids.note(100, &outcome, VOID_COST), 100 - real));
         voids.cancel_cost()
     };
     assert_eq!([100, 50, 25, 0, 90].map(cost_after), [1, 1, 8, 16, 1]);

@@ -247,7 +247,9 @@ impl Session {
             Request::Revoked { orders } => {
                 services.reads.signed_revocations(reply, orders, self.question(bytes).await);
             }
-            Request::Revoke { .. } => reply.refuse(Refusal::invalid("only a gateway answers that")),
+            Request::Revoke { .. } | Request::RevokeOwn { .. } => {
+                reply.refuse(Refusal::invalid("only a gateway answers that"))
+            }
             Request::Subscribe { topic, resume } => {
                 self.open_feed(reply, topic, resume.map(Resume::from)).await;
             }

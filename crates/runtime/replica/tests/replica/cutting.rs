@@ -45,14 +45,14 @@ async fn slow_venue() -> Group {
     venue
 }
 
-fn cancels(count: usize) -> Action {
+pub fn cancels(count: usize) -> Action {
     Action::Trade {
         account: None,
         instructions: vec![Instruction::Cancel { order: OrderRef::Id(OrderId(1)) }; count],
     }
 }
 
-fn orders(count: usize) -> Action {
+pub fn orders(count: usize) -> Action {
     let kind = OrderKind::Limit { price: Price(1) };
     let order = NewOrder::new(MarketId(0), Side::Buy, Size(1), kind);
     Action::Trade { account: None, instructions: vec![Instruction::Place { order }; count] }
@@ -147,6 +147,23 @@ async fn copies_of_a_command_that_has_run_do_not_hold_up_its_signers_new_one() {
     assert_eq!(replays[0], receipt);
     let mut commands = venue.records().await.into_iter().flat_map(|record| record.block.commands);
     assert!(commands.position(|signed| signed.command.action == cancels(1)).unwrap() < 50);
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_signers_resend_has_a_turn_of_its_own_on_a_busy_connection() {
+    let venue = slow_venue().await;
+    let connection = venue.connect(venue.leader().await).await;
+    let sign = async |name: String| {
+        Request::Submit(venue.sign(&SecretKey::from_phrase(&name), cancels(20)).await)
+    };
+    let send = |all: &[Request]| join_all(Vec::from_iter(all.iter().map(|it| connection.call(it))));
+    let first = join_all((0..50).map(|it| sign(format!("quiet {it}")))).await;
+    let receipts = send(&first).await;
+    let flood = join_all((0..5_000).map(|it| sign(format!("busy {}", it % 200)))).await;
+    let flood = tokio::spawn(send(&flood));
+    pass(100).await;
+    assert_eq!(timeout(Duration::from_millis(300), send(&first)).await, Ok(receipts));
+    assert!(!flood.is_finished());
 }
 
 /// Sends 500 batches of `length` cancels under fresh keys, and then a batch of two.

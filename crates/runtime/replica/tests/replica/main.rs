@@ -15,6 +15,7 @@ mod links;
 mod notebook;
 mod operations;
 mod overload;
+mod paths;
 mod reads;
 mod records;
 mod sick;

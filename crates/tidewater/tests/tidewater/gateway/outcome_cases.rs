@@ -117,7 +117,7 @@ impl Gateway {
                 }
                 Response::Outcome(outcome)
             }
-            (Request::Revoke { mut orders, .. }, _) if self.case.revoked.is_some() => {
+            (Request::RevokeOwn { mut orders, .. }, _) if self.case.revoked.is_some() => {
                 let ListedBy { by, names } = self.case.revoked.as_ref()?;
                 let replica = fixtures::key("identity", LedgerId::VENUE, 0);
                 let signer = if by == "replica" { &replica } else { &gateway_key() };

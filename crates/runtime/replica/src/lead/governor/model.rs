@@ -347,6 +347,7 @@ fn a_quorum_that_has_stopped_executing_leaves_every_class_a_share() {
             let part = 1_000 * load / (END - SETTLED);
             assert!(share.contains(&part), "{class:?} {part} {setup:?} {outcome:?}");
         }
+        assert!(outcome.busy() <= 13, "{setup:?} {outcome:?}");
         for (load, time) in setup.loads.iter().zip(outcome.time) {
             assert_eq!(*load == Load::Idle, time == 0, "{setup:?} {outcome:?}");
         }

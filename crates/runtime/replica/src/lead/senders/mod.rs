@@ -10,7 +10,7 @@ use foldhash::{HashMap, HashSet};
 use ledger::Trader;
 use slab::Slab;
 use strum::VariantArray;
-use wire::Action;
+pub use wire::CommandKind as Kind;
 
 use super::weights::{Place, Turn, Weights};
 
@@ -24,31 +24,6 @@ const SHED_AT_ONCE: usize = 512;
 const LEAD_MAX: u64 = 400;
 
 pub const KINDS: usize = Kind::VARIANTS.len();
-
-#[derive(Clone, Copy, PartialEq, Eq, VariantArray)]
-pub enum Kind {
-    /// A command that [reduces risk](Action::reduces_risk) and places no order.
-    Cancel,
-    /// One that places only reduce-only orders.
-    Close,
-    Order,
-}
-
-impl Kind {
-    /// What a step costs in turns. Each kind gets twice the steps of the next. With strict priority,
-    /// anyone could stop all trading by cancelling.
-    pub const fn cost(self) -> u64 {
-        1 << self as u64
-    }
-
-    pub fn of(action: &Action) -> Self {
-        match action {
-            _ if !action.reduces_risk() => Self::Order,
-            _ if action.has_orders() => Self::Close,
-            _ => Self::Cancel,
-        }
-    }
-}
 
 /// A connection, and a [name](super::logged::Names) for the signer that a command on it claims.
 pub type Sender = (u64, u64);
@@ -66,6 +41,8 @@ pub struct Ticket {
     pub steps: usize,
     /// When it was admitted, if it has orders and so may be shed for its wait.
     pub waits_since: Option<u64>,
+    /// Whether it has turned out to cancel after orders of its sender were shed.
+    pub follows_shed: bool,
 }
 
 /// The bytes of one kind that are queued.

@@ -12,6 +12,7 @@ fn ticket(connection: u64, signer: u64, kind: Kind, steps: usize, since: u64) ->
         bytes: 10,
         steps,
         waits_since,
+        follows_shed: false,
     }
 }
 

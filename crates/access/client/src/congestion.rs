@@ -1,0 +1,50 @@
+//! Sheds the orders that have waited too long for a narrow path to the leader.
+//!
+//! A connection is first come, first served, which keeps each signer's order. So a cancel waits for the
+//! orders ahead of it, and that wait is bounded as it is at a leader.
+
+use std::time::Duration;
+
+use host::shed_orders::ShedOrders;
+use tokio::time::Instant;
+use wire::stream::Request;
+use wire::{Key, OVERTAKEN_MAX, Refusal, ShedOrder};
+
+const WAIT_MAX: Duration = Duration::from_micros(host::shedding::WAIT_MAX);
+
+/// What a connection needs to know of a trade.
+#[derive(Clone)]
+pub(crate) struct Trade {
+    pub signer: Key,
+    /// If it may be shed.
+    pub order: Option<ShedOrder>,
+    /// If it takes orders back: the shed ones that it has overtaken so far.
+    pub overtaken: Option<Vec<ShedOrder>>,
+    /// A signer's only command may wait twice as long, and so outlasts a flood.
+    pub is_alone: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Congestion(ShedOrders<ShedOrder>);
+
+impl Congestion {
+    /// Sheds the trade of call `id`, or returns any request that must go just ahead of it.
+    pub fn admit(
+        &mut self,
+        id: u64,
+        trade: Trade,
+        queued_at: Instant,
+    ) -> Result<Option<Request>, Refusal> {
+        let Trade { signer, order, overtaken, is_alone } = trade;
+        if let Some(order) = order
+            && queued_at.elapsed() > WAIT_MAX * (1 + u32::from(is_alone))
+        {
+            self.0.add(&signer.0, id, order);
+            return Err(Refusal::Overloaded);
+        }
+        let Some(earlier) = overtaken else { return Ok(None) };
+        let mut orders = self.0.take_before(&signer.0, id, OVERTAKEN_MAX);
+        orders.extend(earlier);
+        Ok((!orders.is_empty()).then_some(Request::Shed { signer, orders }))
+    }
+}

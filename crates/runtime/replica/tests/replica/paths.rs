@@ -1,0 +1,56 @@
+//! A client whose path to the leader is narrow, or leads through a follower.
+
+use std::time::Duration;
+
+use client::Client;
+use host::simulated::{Machine, World};
+use tidewater_replica::Options;
+use tokio::time::timeout;
+use wire::*;
+
+use crate::cutting::{cancels, orders};
+use crate::group::Group;
+use crate::{VENUE, alice, pass};
+
+async fn venue_and_gateway() -> (Group, Machine, client::Ledger) {
+    let venue = Group::start(&World::new(4), VENUE, Options::default()).await;
+    venue.leader().await;
+    let machine = venue.world.machine("gateway");
+    let gateway = Client::new(machine.start(), venue.deployment.clone()).venue().clone();
+    (venue, machine, gateway)
+}
+
+#[tokio::test(start_paused = true)]
+async fn orders_on_a_narrow_path_shut_out_no_cancel_and_no_quiet_trader() {
+    let (venue, machine, gateway) = venue_and_gateway().await;
+    gateway.connection().await;
+    machine.limit_uplink(4);
+    let forward = async |signer: &SecretKey, action| {
+        let (signed, gateway) = (venue.sign(signer, action).await, gateway.clone());
+        tokio::spawn(async move { gateway.forward_command(signed).await })
+    };
+    let maker = SecretKey::from_phrase("maker");
+    for _ in 0..4_000 {
+        forward(&maker, orders(INSTRUCTIONS_MAX)).await;
+        pass(1).await;
+    }
+    for call in [forward(&alice(), orders(1)).await, forward(&alice(), cancels(1)).await] {
+        let receipt = timeout(Duration::from_secs(3), call).await.expect("it was shut out");
+        assert_ne!(receipt.unwrap().unwrap().outcome, Err(Refusal::DeadlinePassed));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_leaves_a_frozen_follower_that_it_reached_the_leader_through() {
+    for rank in 1..KEYS {
+        let (venue, machine, gateway) = venue_and_gateway().await;
+        let ranks = venue.ranks().await;
+        venue.world.cut(&machine, &venue.seats[ranks[0]].machine);
+        gateway.connection().await;
+        venue.world.heal();
+        pass(12_000).await;
+        venue.world.cut(&machine, &venue.seats[ranks[rank]].machine);
+        let cancel = gateway.submit(venue.sign(&alice(), cancels(1)).await);
+        timeout(Duration::from_millis(1_800), cancel).await.expect("it stayed").unwrap();
+    }
+}
