@@ -4,8 +4,10 @@
 //! longer than its reader waits.
 
 use bytes::Bytes;
+use host::turns::Turn;
 use ledger::{Copying, Export, Ledger, Rules};
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 use wire::{BlockInfo, Refusal, Stamp};
 
 use super::restored::Job;
@@ -13,7 +15,6 @@ use super::restored::Job;
 /// The size of a page of [`Wanted::State`].
 const PAGE_BYTES: usize = 1 << 20;
 
-type Turn = OwnedSemaphorePermit;
 type Rest = Box<dyn Iterator<Item = Result<Bytes, Refusal>> + Send>;
 type Reader = oneshot::Sender<(BlockInfo, Pages)>;
 
@@ -22,7 +23,15 @@ pub type Exporter =
 
 pub struct Pages {
     pub rest: Rest,
-    _turn: Option<Turn>,
+    turn: Option<Turn>,
+}
+
+impl Pages {
+    /// Renews its turn's lease until `end`, and makes the next page.
+    pub fn next_on_lease(&mut self, end: Instant) -> Option<Result<Bytes, Refusal>> {
+        self.turn.iter().for_each(|turn| turn.lease(end));
+        self.rest.next()
+    }
 }
 
 pub struct Order {
@@ -61,7 +70,7 @@ impl Order {
     }
 
     pub fn answer(self, at: BlockInfo, rest: Rest) {
-        _ = self.reader.send((at, Pages { rest, _turn: self.turn }));
+        _ = self.reader.send((at, Pages { rest, turn: self.turn }));
     }
 }
 

@@ -245,8 +245,7 @@ impl Intake {
             while let Some(answers) = self.accounts.poll(context) {
                 has_news = true;
                 for (sender, trader) in answers {
-                    self.traders.unchecked.senders.identify(&sender, trader);
-                    self.traders.ready.senders.identify(&sender, trader);
+                    self.traders.identify(&sender, trader);
                 }
             }
             // However long its check took, an order has the whole grace after it.

@@ -8,17 +8,19 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use foldhash::HashSet;
 use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use host::{Pending, Priority, share};
+use ledger::Trader;
 use strum::VariantArray;
 use wire::{Action, Command, Refusal, Signed, Stamp, Verified};
 
 use super::Submission;
 use super::drain::Drain;
 use super::queue::Queue;
-use super::senders::{KINDS, Kind, Ticket};
+use super::senders::{KINDS, Kind, Sender, Ticket};
 use super::traders::Traders;
 use super::weights::Turn;
 use crate::attest::{Asked, HalfSigned};
@@ -31,6 +33,8 @@ use crate::node::Node;
 const SIGNER_SHARE: usize = 4;
 /// One part in this many of the room may be taken before senders are told apart.
 const UNSORTED_ONE_IN: usize = 16;
+/// The spare room is one part in this many of the usual room.
+const SPARE_ONE_IN: usize = 4;
 /// Another batch starts only if this much waits for each that is running: 32 single orders. So the
 /// more processors the checks take, the larger and cheaper their batches are.
 const BATCH_BYTES_MIN: usize = 7 << 10;
@@ -77,6 +81,8 @@ pub struct Pipeline {
     capacity: usize,
     batches_max: usize,
     pub unchecked: Queue<Unchecked>,
+    /// Those that took spare room, and whose accounts are being read.
+    unproven: HashSet<Sender>,
     /// Connections whose commands are not checked until they have waited for their junk.
     paused: Vec<Arc<Connection>>,
     /// In order, so that one signer's commands stay in order.
@@ -161,6 +167,7 @@ impl Pipeline {
             capacity,
             batches_max,
             unchecked: Queue::new(),
+            unproven: HashSet::default(),
             paused: vec![],
             batches: FuturesOrdered::new(),
             attesting: FuturesOrdered::new(),
@@ -199,12 +206,29 @@ impl Pipeline {
         // Only commands that take turns count against their sender's room.
         let unsorted_max = (self.capacity / UNSORTED_ONE_IN).saturating_sub(ticket.bytes);
         self.unchecked.sort_beyond(unsorted_max, arrived_at, accounts);
-        let has_room = self.has_room(&ticket);
-        match has_room {
-            true => self.unchecked.push(ticket, command, arrived_at, accounts),
-            false => command.call.shed(),
+        if !self.has_room(&ticket, self.capacity) {
+            if !(accounts.exist() && self.has_spare_room(&ticket)) {
+                command.call.shed();
+                return false;
+            }
+            if accounts.get(&ticket.sender).is_none() {
+                accounts.ask(ticket.sender, command.as_ref());
+                self.unproven.insert(ticket.sender);
+            }
         }
-        has_room
+        self.unchecked.push(ticket, command, arrived_at, accounts);
+        true
+    }
+
+    /// A sender's account has been read. With none, it loses any spare room that it took.
+    pub fn identify(&mut self, sender: &Sender, trader: Option<Trader>) {
+        self.unchecked.senders.identify(sender, trader);
+        self.ready.senders.identify(sender, trader);
+        if self.unproven.remove(sender) && trader.is_none() {
+            while let Some(command) = self.unchecked.senders.take_newest(sender) {
+                command.call.shed();
+            }
+        }
     }
 
     pub fn take(&mut self, wanted: impl Fn(Kind) -> bool) -> Option<(Ticket, Ready)> {
@@ -261,10 +285,18 @@ impl Pipeline {
         self.unchecked.has_next(self.wanted())
     }
 
-    fn has_room(&self, Ticket { sender, kind, bytes, .. }: &Ticket) -> bool {
+    /// Keys and connections are free, so strangers can fill the usual room, and a gateway's part of it.
+    /// There is more for each account's first cancel or close.
+    fn has_spare_room(&self, ticket @ Ticket { sender, kind, .. }: &Ticket) -> bool {
+        *kind != Kind::Order
+            && self.unchecked.senders.held(sender, *kind).by_signer == 0
+            && self.has_room(ticket, self.capacity + self.capacity / SPARE_ONE_IN)
+    }
+
+    fn has_room(&self, Ticket { sender, kind, bytes, .. }: &Ticket, capacity: usize) -> bool {
         let (early, late) =
             (self.unchecked.senders.held(sender, *kind), self.ready.senders.held(sender, *kind));
-        let free = self.capacity.saturating_sub(early.in_all + late.in_all);
+        let free = capacity.saturating_sub(early.in_all + late.in_all);
         let by_connection = early.by_connection + late.by_connection;
         let by_signer = early.by_signer + late.by_signer;
         bytes + SIGNER_SHARE * by_signer <= share::room(by_connection, free)

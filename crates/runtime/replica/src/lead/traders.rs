@@ -45,6 +45,16 @@ impl Traders {
         *self.recent.get(sender).or_else(|| self.earlier.get(sender))?
     }
 
+    /// Whether the ledger has accounts.
+    pub fn exist(&self) -> bool {
+        self.reader.is_some()
+    }
+
+    /// Has the next [`poll`](Self::poll) read the account, even if that was done lately.
+    pub fn ask(&mut self, sender: Sender, command: &Command) {
+        self.questions.push(question(sender, command));
+    }
+
     pub fn forget_old(&mut self, now: u64) {
         if now - self.began >= KEPT || self.recent.len() >= SENDERS_MAX {
             std::mem::swap(&mut self.earlier, &mut self.recent);
@@ -75,16 +85,20 @@ impl Traders {
     }
 }
 
+fn question(sender: Sender, command: &Command) -> (Sender, Key, Option<Key>) {
+    let account = match command.action {
+        Action::Trade { account, .. } | Action::DeadMansSwitch { account, .. } => account,
+        _ => None,
+    };
+    (sender, command.signer, account)
+}
+
 impl<T: AsRef<Command>> Identify<T> for Traders {
     /// Also has the next [`poll`](Self::poll) read the account, unless that was done lately.
     fn identify(&mut self, &Ticket { sender, .. }: &Ticket, command: &T) -> Option<Trader> {
         self.reader.as_ref().filter(|_| !is_of_copies(sender.1))?;
         *self.recent.entry(sender).or_insert_with(|| {
-            let account = match command.as_ref().action {
-                Action::Trade { account, .. } | Action::DeadMansSwitch { account, .. } => account,
-                _ => None,
-            };
-            self.questions.push((sender, command.as_ref().signer, account));
+            self.questions.push(question(sender, command.as_ref()));
             *self.earlier.get(&sender)?
         })
     }

@@ -277,6 +277,27 @@ async fn closes_that_fill_their_room_leave_a_quiet_connection_enough_for_its_own
     assert!(matches!(answer, Some(Response::Receipt(_))), "{answer:?}");
 }
 
+#[tokio::test(start_paused = true)]
+async fn strangers_who_fill_the_room_for_cancels_leave_some_for_an_account_on_their_connection() {
+    let venue = slow_venue().await;
+    venue.run(&alice(), add(alice().public(), 1)).await;
+    let (leader, mut flood) = (venue.leader().await, vec![]);
+    let connections = join_all((0..40).map(|_| venue.connect(leader))).await;
+    for number in 0..20_000 {
+        let key = SecretKey::from_phrase(&format!("fresh {number}"));
+        flood.push(Request::Submit(venue.sign(&key, cancels(INSTRUCTIONS_MAX)).await));
+    }
+    let own = Request::Submit(venue.sign(&alice(), cancels(INSTRUCTIONS_MAX)).await);
+    let (first, last) = flood.split_at(19_500);
+    for (request, connection) in first.iter().zip(connections.iter().cycle()) {
+        tokio::spawn(connection.call(request));
+    }
+    pass(100).await;
+    last.iter().for_each(|it| _ = tokio::spawn(connections[0].call(it)));
+    let answer = connections[0].call(&own).await;
+    assert!(matches!(answer, Some(Response::Receipt(_))), "{answer:?}");
+}
+
 fn closes(count: usize) -> Action {
     let order =
         NewOrder::new(MarketId(0), Side::Buy, Size(1), OrderKind::Limit { price: Price(1) });

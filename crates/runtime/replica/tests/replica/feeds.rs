@@ -374,3 +374,22 @@ async fn a_resumed_feed_of_a_market_that_the_ledger_lacks_is_refused() {
         assert_eq!(answer, Ok(Response::Refused(wire::Refusal::WrongLedger)));
     }
 }
+
+/// An open bug: `journal/bugs/restart-costs-a-resumed-feed-its-updates.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic = "is not an update"]
+async fn a_feed_resumes_from_just_before_the_snapshot_that_its_replica_loaded() {
+    let world = host::simulated::World::new(1);
+    let mut group = Group::start(&world, crate::HOME, crate::frequent_snapshots()).await;
+    let block = group.run(&alice(), add(alice().public(), 1)).await.block;
+    for _ in 0..200 {
+        group.run(&alice(), add(alice().public(), 1)).await;
+        pass(10).await;
+    }
+    let follower = group.ranks().await[1];
+    group.seats[follower].kill();
+    group.seats[follower].start();
+    group.serving(follower).await;
+    pass(1_000).await;
+    update(&mut follow(&group, follower, Some(FeedPosition { sequence: 1, block })).await).await;
+}

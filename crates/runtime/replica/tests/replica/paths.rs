@@ -16,7 +16,8 @@ async fn venue_and_gateway() -> (Group, Machine, client::Ledger) {
     let venue = Group::start(&World::new(4), VENUE, Options::default()).await;
     venue.leader().await;
     let machine = venue.world.machine("gateway");
-    let gateway = Client::new(machine.start(), venue.deployment.clone()).venue().clone();
+    let gateway =
+        Client::new(machine.start(), venue.seats[0].config.deployment.clone()).venue().clone();
     (venue, machine, gateway)
 }
 

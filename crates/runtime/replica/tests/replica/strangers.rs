@@ -111,9 +111,7 @@ async fn a_standby_gets_its_seed_beside_strangers_who_read_none_of_theirs() {
     }
 }
 
-/// An open bug: `journal/shared-pools.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the audit was shut out")]
 async fn an_audit_gets_an_export_beside_a_stranger_who_asks_for_later_ones() {
     let group = Group::home().await;
     let from = group.client.now().await.unwrap().after(Span::seconds(50));

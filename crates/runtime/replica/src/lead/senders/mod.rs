@@ -268,6 +268,11 @@ impl<T> Senders<T> {
         }
     }
 
+    pub fn take_newest(&mut self, sender: &Sender) -> Option<T> {
+        let newest = self.queues[*self.queue_of.get(sender)?].last;
+        Some(self.remove(newest, false).1)
+    }
+
     pub fn confirm(&mut self, ticket: &Ticket, turn: Turn) {
         self.weights[ticket.served_as as usize].confirm(turn);
     }
