@@ -20,7 +20,7 @@ A call that waits for something else, such as a later state, holds no turn meanw
 | Gateway | Readers of records | `host::turns`, on lease | See below |
 | Replica | Seeds | `host::turns`, on lease | See below |
 | Replica | Held states | One state serves all who wait | [Delay full statements of large states](bugs/stranger-blocks-full-statements.md) |
-| Replica | Exports | First come, no queue | Shut an audit out |
+| Replica | Exports | Turns on lease | Shut an audit out, from two addresses |
 | Gateway | Queries, outcomes, conflated feeds, searches for a trader, reads of the history | First come, with a queue | Delay others, by its number of connections |
 | Gateway | Relays' connections | One call for each relay, in order | The same |
 | Gateway | Topics, batches of revocations | First come, no queue | Fill them |
@@ -34,6 +34,5 @@ A call that waits for something else, such as a later state, holds no turn meanw
 
 - A stranger with far more addresses than there are turns, or as many connections at the caller's own address, makes the queue longer than the caller waits.
   Only logins or a list of known addresses could tell them apart. Expected to fail: `a_quiet_caller_gets_a_turn_beside_far_more_addresses_than_turns` in `host`.
-- Exports are not on lease. A lease must leave out the time that a replica takes to copy its state.
-  Expected to fail: `an_audit_gets_an_export_beside_a_stranger_who_asks_for_later_ones` in `replica`.
+- Exports have [a long lease](bugs/stranger-holds-the-turns-at-exporting.md), which leaves time to copy the state.
 - The pools marked "first come" do not know their callers yet. The last column is from reading the code, except where it names a bug or a test.

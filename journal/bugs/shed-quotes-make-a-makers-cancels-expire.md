@@ -4,6 +4,12 @@
 
 **How it showed:** Beside a flood of orders, 542 to 638 of 800 cancels of resting orders never ran, and 20 of 20 renewed switches fired. It showed with 50,000 cancels a second from the makers, and not with 20,000.
 
-**Cause, by reading:** A cancel of a shed quote removes nothing, so `charge_voids` charges it 16 times. Cancels then queue, the quotes behind them are shed, and that sustains itself.
+**Cause:** A cancel of a shed quote removes nothing, so `charge_voids` charges it 16 times. Cancels then queue, the quotes behind them are shed, and that sustains itself.
 
-**Fix:** None yet, and it has no test.
+**Fix:** If it follows a shed order of the same account, it costs what an order does. A free one would let any account take four fifths of the thread.
+
+**Cost:** Such cancels can take half of the thread, where they took a fifth.
+
+**Test:** `cancels_of_shed_quotes_keep_up_beside_a_flood_of_orders`.
+
+**Still open:** Cancels that need more than that half still queue. With a load average near 190, a rerun lost 22 of 800 cancels, and no switch fired.

@@ -228,6 +228,6 @@ fn cancels_of_shed_quotes_keep_up_beside_a_flood_of_orders() {
             sleep(millis(3)).await;
         }
         let wait = wait_for(rig, &connection, &makers[0], trade(1, CANCEL_ALL)).await;
-        assert!(wait <= millis(600), "{wait:?}");
+        assert!(wait <= millis(ANSWER_MAX), "{wait:?}");
     });
 }

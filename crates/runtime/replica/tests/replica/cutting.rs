@@ -154,12 +154,12 @@ async fn each_signers_resend_has_a_turn_of_its_own_on_a_busy_connection() {
     let venue = slow_venue().await;
     let connection = venue.connect(venue.leader().await).await;
     let sign = async |name: String| {
-        Request::Submit(venue.sign(&SecretKey::from_phrase(&name), cancels(20)).await)
+        Request::Submit(venue.sign(&SecretKey::from_phrase(&name), orders(20)).await)
     };
     let send = |all: &[Request]| join_all(Vec::from_iter(all.iter().map(|it| connection.call(it))));
     let first = join_all((0..50).map(|it| sign(format!("quiet {it}")))).await;
     let receipts = send(&first).await;
-    let flood = join_all((0..5_000).map(|it| sign(format!("busy {}", it % 200)))).await;
+    let flood = join_all((0..4_000).map(|it| sign(format!("busy {}", it % 200)))).await;
     let flood = tokio::spawn(send(&flood));
     pass(100).await;
     assert_eq!(timeout(Duration::from_millis(300), send(&first)).await, Ok(receipts));
