@@ -1,6 +1,7 @@
 """Keys, and the bytes of a command as docs/signing.md describes them."""
 
 import hashlib
+import os
 from collections.abc import Callable
 from pathlib import Path
 

@@ -63,7 +63,9 @@ export class Revocations {
     const replicas = ledgers[VENUE]?.replica.map((it) => it.identity) ?? [];
     const gateway = this.gateways.only(this.gateways.current);
     const secrets = await Promise.all(orders.map((it) => secretOf(it.request)));
-    const { lists } = await body(gateway.POST("/v1/revoke", { body: { orders, secrets, replicas } }));
+    const { lists } = await body(
+      gateway.POST("/v1/revoke", { body: { orders, secrets, replicas } }),
+    );
     const revoked = new Set<Hash>();
     for (const { orders: listed, replica, signature } of lists.slice(0, ORDERS_MAX)) {
       const bytes = revokedBytes({ deployment, orders: listed });

@@ -1702,7 +1702,7 @@ export interface components {
             stated: components["schemas"]["Amount"];
             subject: components["schemas"]["Subject"];
         };
-        /** @description The first eight bytes of a command's digest. */
+        /** @description The first eight bytes of a hash. */
         DigestPrefix: string;
         /** @description What a command that was accepted did. */
         Done: {
@@ -3057,6 +3057,8 @@ export interface components {
             /** @description When it last changed. Orders that end in one block get successive microseconds. */
             updated: components["schemas"]["Stamp"];
         };
+        /** @description What revokes one order. The order's request id ends with a hash of it, so only its signer knows it. */
+        OrderSecret: string;
         /** @enum {string} */
         OrderStatus: "open" | "filled" | "cancelled" | "unknown";
         OutcomeWanted: {
@@ -3956,7 +3958,10 @@ export interface components {
          * @enum {string}
          */
         ReturnCause: "supply_cap" | "unlisted_asset" | "too_many_claims" | "too_small";
-        /** @description Names an order, which only those who have seen it can do. A collision would only refuse another. */
+        /**
+         * @description Names an order: by its digest in version 4, and from version 5 by its secret. A collision would only
+         *     refuse another.
+         */
         Revocation: {
             deadline: components["schemas"]["Stamp"];
             digest: components["schemas"]["DigestPrefix"];
@@ -3965,6 +3970,8 @@ export interface components {
             orders: components["schemas"]["CommandId"][];
             /** @description The identities that you can check, as for an outcome. */
             replicas: components["schemas"]["Key"][];
+            /** @description One for each order. Without them, version 5 of the rules lists an order only once it has expired. */
+            secrets?: components["schemas"]["OrderSecret"][];
         };
         Revoked: {
             /** @description They may name other callers' orders too. */
@@ -4679,6 +4686,7 @@ export type OrderOptions = components['schemas']['OrderOptions'];
 export type OrderPage = components['schemas']['OrderPage'];
 export type OrderRef = components['schemas']['OrderRef'];
 export type OrderReport = components['schemas']['OrderReport'];
+export type OrderSecret = components['schemas']['OrderSecret'];
 export type OrderStatus = components['schemas']['OrderStatus'];
 export type OutcomeWanted = components['schemas']['OutcomeWanted'];
 export type OwnedClaim = components['schemas']['OwnedClaim'];

@@ -200,24 +200,23 @@ impl Ledger {
         })
     }
 
-    async fn takes_secrets(&self) -> Result<bool> {
+    async fn takes_secrets(&self) -> bool {
         let known = &self.0.revocations.takes_secrets;
         let request =
             Request::Query { query: Query::Versions, consistency: Consistency::Committed };
         if !known.load(Relaxed)
-            && let Response::View { view: View::Versions(it), .. } = self.ask(&request).await?
+            && let Ok(Response::View { view: View::Versions(it), .. }) = self.ask(&request).await
         {
             known.fetch_or(it.active >= Version::V5.number(), Relaxed);
         }
-        Ok(known.load(Relaxed))
+        known.load(Relaxed)
     }
 
     /// The results do not matter, since only a replica's list says which orders were stopped. Orders
     /// with distant deadlines go apart, as the venue has less room for them.
     async fn send_revocations(&self, orders: &[Wanted]) {
-        let (Ok(takes_secrets), Ok(now)) = (self.takes_secrets().await, self.now().await) else {
-            return;
-        };
+        let takes_secrets = self.takes_secrets().await;
+        let Ok(now) = self.now().await else { return };
         let is_within = |it: &Revocation, life| it.deadline.after(CLOCK_ERROR) <= now.after(life);
         let (near, far): (Vec<_>, Vec<_>) = orders
             .iter()
