@@ -3,7 +3,8 @@
 //! ends. The venue then keeps what the accepted price requires, and sends the rest back.
 //!
 //! From version 5, every seizure at a price in doubt is provisional. Its cash frees nothing, and is
-//! corrected to what the units that are kept fetch at the accepted price.
+//! corrected to what the units that are kept fetch at the accepted price. A fall that is reported
+//! later holds further units.
 
 use std::collections::BTreeMap;
 
@@ -17,6 +18,8 @@ use crate::wide::{ONE, Wide, ZERO, wide};
 
 /// Work per block is bounded, but held units must not wait for this many blocks that settle none.
 const IDLE_BLOCKS_MAX: u64 = 10;
+/// With more unconfirmed seizures than this, the venue may deduct provisional cash twice.
+const MATCHED_MAX: usize = 64;
 
 #[derive(Default)]
 pub struct HeldSeizures {
@@ -48,6 +51,11 @@ impl HeldSeizures {
 
     fn remove(&mut self, id: SeizureId) -> Option<HeldSeizure> {
         self.by_id.remove(&id).inspect(|it| self.count(it, -1))
+    }
+
+    fn includes(&self, id: SeizureId) -> bool {
+        let next = self.by_id.get(&SeizureId(id.0.saturating_add(1)));
+        self.by_id.contains_key(&id) || next.is_some_and(|it| it.amount > Amount::ZERO)
     }
 
     pub fn pooled(&self, asset: AssetId) -> Wide {
@@ -108,7 +116,13 @@ impl Venue {
     pub(super) fn provisional_loss(&self, account: Key, lean: Lean) -> Wide {
         let loss = |(asset, (units, raised)): (_, (Wide, Wide))| {
             let units = Amount(units.0.try_into().unwrap_or(u64::MAX));
-            let unreliable = self.unreliable_cash_in(self.book(account), |it| it == asset, lean);
+            let book = self.book(account);
+            let is_matched = |it: &Seizure| {
+                it.asset == asset
+                    && self.held.includes(it.id)
+                    && (lean == Lean::Surely || book.seizures.len() <= MATCHED_MAX)
+            };
+            let unreliable = self.unreliable_cash_in(book, is_matched, lean);
             let lacking = (raised - self.world.fetches(asset, units)).max(ZERO);
             if raised > unreliable { lacking.share(raised - unreliable, raised) } else { ZERO }
         };
@@ -227,6 +241,55 @@ impl Venue {
             "seizure {id} holds {amount} of {lien}, after {paid} raised ${raised}; the lowest report is {lowest}"
         );
         HeldSeizure { id, account, asset, amount, paid, raised }
+    }
+
+    /// Whether a seizure holds units for earlier ones, which are all confirmed.
+    pub(super) fn is_further_hold(&self, account: Key, seizure: &Seizure) -> bool {
+        seizure.reason == SeizureReason::Held
+            && self.sales(account).any(|(asset, _)| asset == seizure.asset)
+            && self.book(account).seizures.iter().all(|(it, _)| it.asset != seizure.asset)
+    }
+
+    /// It takes what the lowest report needs, or doubles what was taken. The owner's records then
+    /// share the units that paid, and their cash, by what each holds.
+    pub(super) fn hold_further(
+        &mut self,
+        account: Key,
+        claim: &Held,
+        seizure: &Seizure,
+        out: &mut Findings,
+    ) {
+        let Seizure { id, lien, asset, amount, value, .. } = *seizure;
+        let ((taken, mut raised), lowest) =
+            (self.held.sales[&(account, asset)], self.lowest_reported(asset));
+        let lacking = self.units_to_raise(asset, raised, lowest) - taken;
+        require!(
+            out,
+            value == Usd::ZERO
+                && lowest < self.world.scene.price(asset)
+                && self.is_ending(claim, Lean::Maybe)
+                && lacking > ZERO
+                && wide(amount) <= lacking.max(taken),
+            SeizedTooMuch,
+            "seizure {id} holds {amount} more of {lien}, after {taken} raised ${raised}; the lowest report is {lowest}"
+        );
+        let own = self.held.by_id.values().filter(|it| (it.account, it.asset) == (account, asset));
+        let own = Vec::from_iter(own.copied());
+        let mut paid: Wide = own.iter().map(|it| wide(it.paid)).sum();
+        let mut held = taken - paid + wide(amount);
+        let record = |id, amount, paid: Wide, raised: Wide| {
+            let paid = Amount(paid.0.try_into().unwrap_or(u64::MAX));
+            HeldSeizure { id, account, asset, amount, paid, raised: Usd(raised.0) }
+        };
+        for it in own {
+            self.held.remove(it.id);
+            if it.amount > Amount::ZERO {
+                let [units, cash] = [paid, raised].map(|all| all.share(wide(it.amount), held));
+                self.held.insert(record(it.id, it.amount, units, cash));
+                (paid, raised, held) = (paid - units, raised - cash, held - wide(it.amount));
+            }
+        }
+        self.hold(record(id, amount, paid, raised));
     }
 
     /// A late result leaves nothing to hold.

@@ -123,6 +123,31 @@ fn the_first_price_to_return_closes_no_leg_of_a_hedge() {
 }
 
 #[test]
+fn nor_if_one_turned_old_just_before_an_outage() {
+    let mut desk = usual().with_long(USD, "2100", "100", DAY);
+    desk.cross_in(SOL, 'B', 'A', "100");
+    desk.dead_feeds = true;
+    desk.wait(Span::seconds(12));
+    desk.marks.fill(n("72"));
+    let mut desk = desk.with_half_the_prices(SILENCES[0]);
+    desk.report_the_rest();
+    assert_eq!((desk.btc(), desk.account('A').positions.len()), ((n("72"), None), 2));
+}
+
+#[test]
+fn nor_if_its_market_is_halted_while_it_waits() {
+    let mut desk = usual().with_long(USD, "2100", "100", DAY);
+    desk.cross_in(SOL, 'B', 'A', "100");
+    desk.marks.fill(n("72"));
+    let mut desk = desk.with_half_the_prices(SILENCES[0]);
+    desk.set_status(BTC, MarketStatus::Halted);
+    desk.tick();
+    desk.report_the_rest();
+    desk.wait(Span::seconds(10));
+    assert_eq!((desk.btc().0, desk.account('A').positions.len()), (n("72"), 2));
+}
+
+#[test]
 fn nor_a_short_that_hedges_its_own_collateral() {
     for silence in SILENCES {
         let mut desk = usual();
@@ -208,7 +233,6 @@ fn a_write_down_waits_for_a_suspect_mark() {
 }
 
 #[test]
-#[should_panic = "the loser was written down"]
 fn a_write_down_charges_no_loser_in_a_market_whose_feed_is_dead() {
     let mut desk = with_yesterdays_winner();
     desk.marks.clear();
@@ -217,6 +241,44 @@ fn a_write_down_charges_no_loser_in_a_market_whose_feed_is_dead() {
     desk.marks = vec![n("95"); 2];
     desk.tick();
     assert_eq!(is_written_down(&desk), [false, true], "the loser was written down");
+}
+
+#[test]
+fn nor_however_long_that_mark_is_dead_halted_or_far_off() {
+    let doubts: [fn(&mut Desk); 4] = [
+        |desk| desk.marks.clear(),
+        |desk| desk.marks[BTC.index()] = n("9"),
+        |desk| {
+            desk.set_status(BTC, MarketStatus::Halted);
+            desk.marks[BTC.index()] = n("95");
+        },
+        |desk| {
+            desk.set_status(BTC, MarketStatus::Halted);
+            desk.marks.clear();
+        },
+    ];
+    for doubt in doubts {
+        let mut desk = with_yesterdays_winner();
+        desk.prices[FERRO.index()] = n("1");
+        doubt(&mut desk);
+        desk.wait(Span::seconds(12));
+        desk.report_price(FERRO, "0.7");
+        desk.wait(minutes(10));
+        desk.marks = vec![n("95"); 2];
+        desk.set_status(BTC, MarketStatus::Open);
+        desk.wait(minutes(1));
+        assert_eq!(is_written_down(&desk), [false, true]);
+    }
+}
+
+#[test]
+fn a_halt_spares_no_winner_whom_the_reporters_bear_out() {
+    let mut desk = with_yesterdays_winner();
+    desk.prices[FERRO.index()] = n("1");
+    desk.set_status(BTC, MarketStatus::Halted);
+    desk.report_marks(&["109"]);
+    desk.report_price(FERRO, "0.7");
+    assert_eq!((is_written_down(&desk), desk.risk().fund_value.0 / MICRO), ([true, false], 0));
 }
 
 /// A crowd has been written down alike, and the fund has just begun to repay half of that.

@@ -59,6 +59,21 @@ fn a_last_seizure_takes_no_unreported_units_for_a_debt_that_sound_ones_cover() {
 }
 
 #[test]
+fn a_release_may_rest_on_the_vouched_units_that_its_seizure_leaves() {
+    for (wanted, outcome) in
+        [(Some("1"), "ok"), (Some("7"), "prices_stale"), (None, "prices_stale")]
+    {
+        let mut desk = usual().with_long(ETH, "10", "1000", DAY);
+        // At 94, the debt leaves 6.9 ETH. At 90 it leaves 4.9, and margin needs 5.6.
+        desk.mark(if wanted == Some("7") { "90" } else { "94" });
+        desk.dead_feeds = true;
+        desk.wait(Span::seconds(3));
+        let lien = desk.lock('A', ETH, "500");
+        assert_eq!(code(desk.release('A', lien, wanted)), outcome);
+    }
+}
+
+#[test]
 fn unreported_units_still_cure_a_breach_that_the_others_cannot() {
     let mut desk = usual().with_long(USD, "10300", "1000", DAY);
     desk.dead_feeds = true;
@@ -130,6 +145,19 @@ fn their_owner_gets_their_worth_if_the_report_was_wrong_or_the_price_has_risen()
         assert_eq!(worth(&desk, price), 60_000 + 50 * price * 975 / 1000);
         assert!(desk.margin('A').equity >= desk.margin('A').initial, "the margin stays");
     }
+}
+
+#[test]
+fn what_they_fetch_more_at_a_higher_price_is_no_gain_to_write_down() {
+    let (mut desk, _) = after_a_lapse_in_doubt("11000", "100", None);
+    accept(&mut desk, "3000");
+    desk.join(&[('E', USD, "5000000"), ('D', FERRO, "5000000")]);
+    desk.set_status(BTC, MarketStatus::Open);
+    desk.tick();
+    hand_over(&mut desk, 'D', 'E', 1_950_000);
+    settle_up(&mut desk, 'D');
+    desk.price(FERRO, "0.6");
+    assert_eq!(['A', 'E'].map(|it| desk.account(it).written_down > n("0")), [false, true]);
 }
 
 #[test]
