@@ -26,16 +26,17 @@ async fn orders_on_a_narrow_path_shut_out_no_cancel_and_no_quiet_trader() {
     let (venue, machine, gateway) = venue_and_gateway().await;
     gateway.connection().await;
     machine.limit_uplink(4);
-    let forward = async |signer: &SecretKey, action| {
-        let (signed, gateway) = (venue.sign(signer, action).await, gateway.clone());
+    let forward = |signed| {
+        let gateway = gateway.clone();
         tokio::spawn(async move { gateway.forward_command(signed).await })
     };
     let maker = SecretKey::from_phrase("maker");
     for _ in 0..4_000 {
-        forward(&maker, orders(INSTRUCTIONS_MAX)).await;
+        forward(venue.sign(&maker, orders(INSTRUCTIONS_MAX)).await);
         pass(1).await;
     }
-    for call in [forward(&alice(), orders(1)).await, forward(&alice(), cancels(1)).await] {
+    let own = [venue.sign(&alice(), orders(1)).await, venue.sign(&alice(), cancels(1)).await];
+    for call in own.map(forward) {
         let receipt = timeout(Duration::from_secs(3), call).await.expect("it was shut out");
         assert_ne!(receipt.unwrap().unwrap().outcome, Err(Refusal::DeadlinePassed));
     }
