@@ -55,7 +55,7 @@ impl Statements {
         Self {
             client,
             short: Recent::new(SHORT_STATEMENT_KEPT),
-            full: Recent::new(FULL_STATEMENT_KEPT),
+            full: Recent::new(FULL_STATEMENT_KEPT).with_brief_failures(),
             key_changes: Recent::new(SHORT_STATEMENT_KEPT),
             keys: Mutex::default(),
             of_accounts: Batched::new(),
