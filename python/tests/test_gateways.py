@@ -307,16 +307,18 @@ def test_a_ledger_that_the_file_lacks_is_not_signed_for_nor_its_refusal_believed
 def test_an_answer_that_does_not_fit_its_command_settles_nothing(gateway, done):
     with_a_market(gateway)
     gateway.answers["/v1/commands"] = {"done": done}
-    with Client(gateway.url, KEY, patience=0) as client:
-        for call in (
-            lambda: client.order(orders.place(0, "buy", 1, 1)),
-            lambda: client.lock("SALT", 1, "1d"),
-            lambda: client.payout("SALT", 1),
-            lambda: client.release("1-1"),
-            lambda: client.pay_debt("1-1"),
+    for call in (
+        lambda client: client.order(orders.place(0, "buy", 1, 1)),
+        lambda client: client.lock("SALT", 1, "1d"),
+        lambda client: client.payout("SALT", 1),
+        lambda client: client.release("1-1"),
+        lambda client: client.pay_debt("1-1"),
+    ):
+        with (
+            Client(gateway.url, KEY, patience=0) as client,
+            pytest.raises(OutcomeUnknown, match="does not fit the command"),
         ):
-            with pytest.raises(OutcomeUnknown, match="does not fit the command"):
-                call()
+            call(client)
 
 
 def test_a_lone_local_gateways_false_refusal_is_not_believed(gateway):

@@ -96,6 +96,7 @@ class Client:
     preview = _call(AsyncClient.preview)
     preview_release = _call(AsyncClient.preview_release)
     listings = _call(AsyncClient.listings)
+    venue_stamp = _call(AsyncClient.venue_stamp)
     adopt_names = _call(AsyncClient.adopt_names)
     market = _call(AsyncClient.market)
     asset = _call(AsyncClient.asset)

@@ -5,13 +5,13 @@ A call joins its ledger's line as it begins, and leaves it when its command is i
 
 import asyncio
 import itertools
-import time
 from collections import OrderedDict, defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
 
 from .errors import unsent
 from .loops import PerLoop
+from .uptime import uptime
 
 VENUE = 0
 
@@ -20,8 +20,8 @@ class Call:
     """A user's call that will send one command."""
 
     def __init__(self, began: float | None = None) -> None:
-        self.began = time.monotonic() if began is None else began
-        """The `time.monotonic()` from which its command's deadline counts."""
+        self.began = uptime() if began is None else began
+        """The `uptime()` from which its command's deadline counts."""
         self.line: _Line | None = None
 
     def leave(self) -> None:
@@ -35,7 +35,19 @@ class Call:
         that a slow read cannot keep a cancel from running.
         """
         assert self.line is not None
-        await self.line.turn(self, (expires - time.monotonic()) / 2)
+        await self.line.turn(self, (expires - uptime()) / 2)
+
+
+class Step(Call):
+    """One of several commands that the `whole` call sends in turn, from its one place in line."""
+
+    def __init__(self, whole: Call, began: float) -> None:
+        super().__init__(began)
+        self._whole, self.line = whole, whole.line
+
+    async def turn(self, expires: float) -> None:
+        assert self.line is not None
+        await self.line.turn(self._whole, (expires - uptime()) / 2, reads_on=True)
 
 
 class _Line:
@@ -49,15 +61,14 @@ class _Line:
         call.line, self._turns[call], self._reading[call] = self, None, next(self._numbers)
 
     def leave(self, call: Call) -> None:
-        self._turns.pop(call, None)
         self._reading.pop(call, None)
-        if (first := next(iter(self._turns.values()), None)) and not first.done():
-            first.set_result(None)
+        for turn in (self._turns.pop(call, None), next(iter(self._turns.values()), None)):
+            if turn and not turn.done():
+                turn.set_result(None)
 
-    async def turn(self, call: Call, patience: float) -> None:
-        if (number := self._reading.pop(call, None)) is None:
-            raise unsent("unavailable", "a later command could not wait for what it had to read")
-        if next(iter(self._turns)) is not call:
+    async def turn(self, call: Call, patience: float, reads_on: bool = False) -> None:
+        number = self._reading.get(call) if reads_on else self._reading.pop(call, None)
+        if number is not None and next(iter(self._turns)) is not call:
             loop = asyncio.get_running_loop()
             turn = self._turns[call] = loop.create_future()
             timer = loop.call_later(patience, self._drop_readers_before, number)
@@ -65,6 +76,8 @@ class _Line:
                 await turn
             finally:
                 timer.cancel()
+        if number is None or call not in self._turns:
+            raise unsent("unavailable", "a later command could not wait for what it had to read")
 
     def _drop_readers_before(self, number: int) -> None:
         while (first := next(iter(self._reading), None)) and self._reading[first] < number:

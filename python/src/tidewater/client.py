@@ -14,12 +14,12 @@ from urllib.parse import quote, urlencode
 import aiohttp
 
 from . import feeds, models, proofs, risk, sub_accounts, treasury
-from .calls import VENUE, Call
+from .calls import VENUE, Call, Step
 from .clocks import Clocks
 from .commands import Commands
 from .directory import Directory
 from .encoding import lien_parts
-from .errors import LockReturned, Refused, Unreachable
+from .errors import LockReturned, Refused, Unreachable, reading_answer
 from .files import whole_file
 from .history import OnGap, Pages, past_fill, period_query, refuse_gap, write_statement
 from .keys import SecretKey, public_key, usable_key
@@ -27,7 +27,8 @@ from .orders import reference
 from .outcomes import Outcomes
 from .proofs.reads import ProvenReads
 from .sockets import Sockets
-from .transport import Incomplete, Transport, pauses, read_json
+from .transport import Incomplete, Transport, json_reader, pauses
+from .uptime import uptime
 from .values import (
     ClientId,
     Duration,
@@ -47,6 +48,10 @@ Value = TypeVar("Value")
 
 def _optional(spell: Callable[[Value], str], value: Value | None) -> str | None:
     return None if value is None else spell(value)
+
+
+def _each(parse: Callable[[Any], Value]) -> Callable[[Any], list[Value]]:
+    return lambda items: list(map(parse, items))
 
 
 def _filter(market: str | int | None, since: Time | None = None, until: Time | None = None) -> Json:
@@ -96,12 +101,12 @@ class AsyncClient:
         self._proven = ProvenReads(self._transport, self._directory, microseconds(proof_age_max))
         skew_max = None if deployment is None else microseconds(clock_skew_max)
         outcomes = Outcomes(self._transport, self._directory)
-        clocks = Clocks(self._transport, self._directory, outcomes, skew_max)
+        self._clocks = Clocks(self._transport, self._directory, outcomes, skew_max)
         self._commands = Commands(
             self._transport,
             self._sockets,
             self._directory,
-            clocks,
+            self._clocks,
             outcomes,
             key,
             account,
@@ -131,11 +136,11 @@ class AsyncClient:
     async def top_up(self, lien: str, amount: Number, life: Duration | None = None) -> models.Lien:
         """Adds to a lien, and with `life` makes it last at least that much longer."""
         fields = {"amount": decimal_text(amount), "life": _optional(duration_text, life)}
-        return await self._change(lien, {"type": "top_up", **fields}, time.monotonic())
+        return await self._change(lien, {"type": "top_up", **fields}, uptime())
 
     async def extend(self, lien: str, life: Duration) -> models.Lien:
         """Moves a lien's expiry to `life` from now."""
-        return await self._extend(life, lien, time.monotonic())
+        return await self._extend(life, lien, uptime())
 
     async def release(
         self, lien: str, amount: Number | None = None, *, seize_max: Number | None = None
@@ -144,7 +149,7 @@ class AsyncClient:
 
         What the account owes is seized first. If that is over `seize_max` dollars, it is refused.
         """
-        return await self._release(lien, seize_max, time.monotonic(), amount)
+        return await self._release(lien, seize_max, Call(), amount)
 
     async def release_at_home(
         self,
@@ -167,7 +172,7 @@ class AsyncClient:
 
         If a ledger does not answer, this extends the others' liens and then raises `Unreachable`.
         """
-        called = time.monotonic()
+        called = uptime()
         held = None if asset is None else await self._directory.held_asset(asset)
         collateral, called = await self._survey(called)
         liens = [it.id for it in treasury.select(collateral, held.id if held else None) if it.lien]
@@ -182,19 +187,19 @@ class AsyncClient:
         self, asset: str | int | None = None, *, seize_max: Number | None = None
     ) -> treasury.Outcomes[models.Released]:
         """Frees all that margin can spare, and seizes at most `seize_max` dollars in all."""
-        called = time.monotonic()
         if self._commands.principal and not self._commands.child:
             raise ValueError("only the owner's own key can release its liens")
-        wanted = None if asset is None else (await self.asset(asset)).id
-        collateral, called = await self._survey(called)
-        if errors := treasury.errors_of(collateral, [VENUE]):
-            raise Unreachable(f"{errors[0]}, so nothing was sent")
-        return await treasury.release_each(
-            [it.id for it in treasury.select(collateral, wanted)],
-            None if seize_max is None else Decimal(decimal_text(seize_max)),
-            self._release,
-            called,
-        )
+        with self._commands.order.place(VENUE) as call:
+            wanted = None if asset is None else (await self.asset(asset)).id
+            collateral, called = await self._survey(call.began)
+            if errors := treasury.errors_of(collateral, [VENUE]):
+                raise Unreachable(f"{errors[0]}, so nothing was sent")
+            return await treasury.release_each(
+                treasury.select(collateral, wanted),
+                None if seize_max is None else Decimal(decimal_text(seize_max)),
+                lambda lien, most, since: self._release(lien, most, Step(call, since)),
+                called,
+            )
 
     async def pay_debt(self, lien: str, dollars: Number | None = None) -> treasury.DebtPaid:
         """Pays what the account owes, or at most `dollars` of it, by a seizure from this lien."""
@@ -234,8 +239,8 @@ class AsyncClient:
 
         The claim is smaller than the lien if the venue had room for only part of it.
         """
-        give_up, waits = time.monotonic() + self._transport.patience, pauses()
-        while time.monotonic() < give_up:
+        give_up, waits = uptime() + self._transport.patience, pauses()
+        while uptime() < give_up:
             collateral = await self.collateral(lien.owner)
             it = next((it for it in collateral.liens if it.id == lien.id), None)
             if it is None and collateral.ledgers[lien_parts(lien.id)[0]].at:
@@ -260,7 +265,7 @@ class AsyncClient:
         for ledger in (id for id, reading in enumerate(readings) if reading.at):
             path = f"/v1/ledgers/{ledger}/sub-accounts/{quote(parent, safe='')}"
             try:
-                found.update(page := await self._read(path))
+                found.update(page := await self._read(path, _each(public_key)))
             except Refused as refusal:
                 # The venue does not know this query before version 4.
                 if refusal.code == "wrong_ledger":
@@ -268,7 +273,8 @@ class AsyncClient:
                 raise
             while len(page) == sub_accounts.PAGE_MAX:
                 after = page[-1]
-                page = [key for key in await self._read(f"{path}?after={after}") if key > after]
+                page = await self._read(f"{path}?after={after}", _each(public_key))
+                page = [key for key in page if key > after]
                 found.update(page)
         return sorted(found)
 
@@ -328,8 +334,9 @@ class AsyncClient:
             if (times := millionths(decimal_text(leverage))) < 10**6:
                 raise ValueError("leverage must be at least 1")
             rate = decimal_text(Decimal(10**12 // times).scaleb(-6))
-        id = (await self.market(market)).id
-        await self._prefer({"type": "initial_margin", "market": id, "rate": rate}, call)
+        with self._commands.order.place(VENUE, call) as call:
+            id = (await self.market(market)).id
+            await self._prefer({"type": "initial_margin", "market": id, "rate": rate}, call)
 
     async def set_margin_call(self, level: Number | None) -> None:
         """Asks for a `margin_call` event when equity is under `level` times maintenance margin."""
@@ -337,8 +344,9 @@ class AsyncClient:
 
     async def seize_first(self, asset: str | int | None) -> None:
         """Has debts seized from `asset` ahead of the other liens that are far from expiry."""
-        id = None if asset is None else (await self.asset(asset)).id
-        await self._prefer({"type": "seize_first", "asset": id})
+        with self._commands.order.place(VENUE) as call:
+            id = None if asset is None else (await self.asset(asset)).id
+            await self._prefer({"type": "seize_first", "asset": id}, call)
 
     async def _prefer(self, preference: Json, call: Call | None = None) -> None:
         action = {"type": "prefer", "account": self._acts_for, "preference": preference}
@@ -365,6 +373,11 @@ class AsyncClient:
     async def listings(self) -> models.Listings:
         return await self._directory.listings()
 
+    async def venue_stamp(self, at: Time) -> int:
+        """What the venue's clock, which may be ahead, will show when this machine's shows `at`."""
+        lead = (await self._clocks.of(VENUE)).stamp_at(uptime()) - time.time_ns() // 1_000
+        return stamp(at) + max(lead, 0)
+
     async def adopt_names(self) -> None:
         """After a restore: takes every bare id, such as a position's, to mean what it now does."""
         await self._directory.adopt_names()
@@ -379,17 +392,17 @@ class AsyncClient:
 
     async def book(self, market: str | int, depth: int = 50) -> models.Book:
         path = f"/v1/markets/{(await self.market(market)).id}/book?depth={depth}"
-        return models.Book.model_validate(await self._read(path))
+        return await self._read(path, models.Book.model_validate)
 
     async def trades(self, market: str | int) -> list[models.Trade]:
         path = f"/v1/markets/{(await self.market(market)).id}/trades"
-        return [models.Trade.model_validate(trade) for trade in await self._read(path)]
+        return await self._read(path, _each(models.Trade.model_validate))
 
     async def account(self, account: str | None = None) -> models.Account:
-        return models.Account.model_validate(await self._read(self._path(account)))
+        return await self._read(self._path(account), models.Account.model_validate)
 
     async def margin(self, account: str | None = None) -> models.Margin:
-        return models.Margin.model_validate(await self._read(self._path(account) + "/margin"))
+        return await self._read(self._path(account) + "/margin", models.Margin.model_validate)
 
     async def collateral(self, account: str | None = None) -> models.Collateral:
         """Where the collateral is: free, locked, claimed or in flight."""
@@ -420,7 +433,7 @@ class AsyncClient:
         """The arithmetic behind a seizure, the breach in a block, or else the latest of either."""
         given = {k: v for k, v in {"seizure": seizure, "breach": breach}.items() if v is not None}
         path = f"{self._path(account)}/explanation?{urlencode(given)}"
-        return treasury.Explanation.model_validate(await self._transport.json(path, "steps"))
+        return await self._transport.json(path, "steps", treasury.Explanation.model_validate)
 
     async def statement(
         self,
@@ -437,7 +450,8 @@ class AsyncClient:
         """
         out, path = io.BytesIO(), self._path(account)
         await write_statement(self._transport, path, collateral, (since, until), out, on_gap)
-        return out.getvalue().decode()
+        with reading_answer():
+            return out.getvalue().decode()
 
     async def save_statement(
         self,
@@ -484,15 +498,17 @@ class AsyncClient:
     ) -> models.OrderReport:
         """What has become of an order. It takes in every command that has been acknowledged."""
         [name] = reference(order, client_id).values()
-        answer = await self._transport.json(f"{self._path(account)}/orders/{name}", "status")
-        return models.OrderReport.model_validate(answer)
+        path = f"{self._path(account)}/orders/{name}"
+        return await self._transport.json(path, "status", models.OrderReport.model_validate)
 
     async def open_orders(
         self, market: str | int | None = None, *, account: str | None = None
     ) -> AsyncGenerator[models.OrderReport, None]:
         """Newest first, with what each has filled. The list is the venue's, so it has no gap."""
         path, query = self._path(account) + "/orders/open", _filter(market)
-        pages = Pages(self._transport, path, query, models.OrderReport.model_validate)
+        pages = Pages(
+            self._transport, path, query, models.OrderReport.model_validate, sorted_by="id"
+        )
         async for item in pages.items(on_gap=lambda _: None):
             yield item
 
@@ -510,7 +526,13 @@ class AsyncClient:
         query = {**_filter(market, since, until), "traded": str(traded).lower()}
         path, parse = self._path(account) + "/orders/finished", models.OrderReport.model_validate
         pages = Pages(
-            self._transport, path, query, parse, must_be_current=True, lacks_summarised=True
+            self._transport,
+            path,
+            query,
+            parse,
+            sorted_by="updated",
+            must_be_current=True,
+            lacks_summarised=True,
         )
         async for item in pages.items(on_gap):
             yield item
@@ -544,7 +566,7 @@ class AsyncClient:
         path = f"/v1/markets/{quote(str(market), safe='')}/candles"
         query = {"interval": duration_text(interval), **period_query(since, until)}
         query["mark"] = "true" if mark else None
-        pages = Pages(self._transport, path, query, models.Candle.model_validate)
+        pages = Pages(self._transport, path, query, models.Candle.model_validate, sorted_by="start")
         async for item in pages.items(on_gap):
             yield item
 
@@ -614,15 +636,15 @@ class AsyncClient:
         """
         scenario = risk.scenario(markets, prices or {}, over, dark or {}, operations)
         scenario |= {"cancel_orders": cancel_orders, "limit": limit}
-        return risk.Forecast.model_validate(await self._ask_of_copy("what-if", scenario))
+        return await self._ask_of_copy("what-if", risk.Forecast.model_validate, scenario)
 
     async def nearest_to_breach(self, limit: int = 20) -> risk.Nearest:
         """The accounts with the highest margin ratios, from a gateway that has `--risk`."""
-        return risk.Nearest.model_validate(await self._ask_of_copy(f"accounts?limit={limit:d}"))
+        return await self._ask_of_copy(f"accounts?limit={limit:d}", risk.Nearest.model_validate)
 
     async def caps(self) -> list[risk.Cap]:
         """Exposure against each of the venue's caps, fullest first."""
-        return [risk.Cap.model_validate(it) for it in await self._read("/v1/risk/caps")]
+        return await self._read("/v1/risk/caps", _each(risk.Cap.model_validate))
 
     async def report(self, prices: Mapping[str, Number]) -> None:
         """Reports prices by the name of their market or asset. The key must be a reporter's.
@@ -632,10 +654,12 @@ class AsyncClient:
         with self._commands.order.place(VENUE) as call:
             await self.execute(VENUE, await self._commands.reports.of_names(prices), call=call)
 
-    async def _ask_of_copy(self, route: str, body: Json | None = None) -> Json:
+    async def _ask_of_copy(
+        self, route: str, parse: Callable[[Json], Value], body: Json | None = None
+    ) -> Value:
         return await self._transport.call(
             f"/v1/risk/{route}",
-            lambda _, response: read_json(response, "accounts"),
+            json_reader("accounts", parse),
             body,
             silence=risk.WORK_SECONDS,
         )
@@ -644,7 +668,7 @@ class AsyncClient:
 
     async def sign(self, ledger: int, action: Json) -> Json:
         """Makes a new command. Save the result first to be able to `resend` it after a crash."""
-        return await self._commands.sign(ledger, action, time.monotonic())
+        return await self._commands.sign(ledger, action, uptime())
 
     async def resend(self, signed: Json) -> Json:
         """Sends a signed command until it has a result. However often, it runs at most once."""
@@ -678,9 +702,9 @@ class AsyncClient:
         return await self._change(lien, {"type": "extend", "life": duration_text(life)}, called)
 
     async def _release(
-        self, lien: str, seize_max: Number | None, called: float, amount: Number | None = None
+        self, lien: str, seize_max: Number | None, call: Call, amount: Number | None = None
     ) -> models.Released:
-        done = await self.execute(VENUE, _release(lien, amount, seize_max), call=Call(called))
+        done = await self.execute(VENUE, _release(lien, amount, seize_max), call=call)
         released = models.Released(done["amount"])
         released.seizures = models.seizures_in(done)
         return released
@@ -691,20 +715,20 @@ class AsyncClient:
         A silent ledger must not use up the time of the liens on the others. So one gateway's wait
         for it is not counted, nor is asking the other gateways once the answer is in hand.
         """
-        asked, path = time.monotonic(), self._path() + "/collateral"
+        asked, path = uptime(), self._path() + "/collateral"
         received: list[tuple[models.Collateral, float]] = []
 
         async def read(gateway: str, response: aiohttp.ClientResponse) -> models.Collateral:
             try:
                 return await treasury.read(gateway, response)
             except Incomplete as answer:
-                received.append((answer.value, time.monotonic()))
+                received.append((answer.value, uptime()))
                 raise
 
         collateral = await self._transport.call(path, read)
         for answer, at in received:
             if answer is collateral:
-                called += time.monotonic() - max(at - treasury.LEDGER_WAIT_SECONDS, asked)
+                called += uptime() - max(at - treasury.LEDGER_WAIT_SECONDS, asked)
         return collateral, called
 
     def _kept(self, upkeep: Json) -> Json:
@@ -722,10 +746,12 @@ class AsyncClient:
             await self.execute(found.ledger, action, call=call)
 
     async def _preview(self, action: Json) -> models.Preview:
-        return models.Preview.model_validate(await self._read(self._path() + "/preview", action))
+        return await self._read(self._path() + "/preview", models.Preview.model_validate, action)
 
-    async def _read(self, path: str, body: Json | None = None) -> Any:
-        return (await self._transport.json(path, "value", body))["value"]
+    async def _read(
+        self, path: str, parse: Callable[[Any], Value], body: Json | None = None
+    ) -> Value:
+        return await self._transport.json(path, "value", lambda it: parse(it["value"]), body)
 
     def _account(self) -> str:
         if account := self._acts_for or (self._key and self._key.public):

@@ -14,6 +14,8 @@ from .errors import FalseAnswer, TidewaterError
 from .loops import SharedReads
 from .outcomes import Outcomes
 from .transport import Transport
+from .uptime import uptime
+from .values import unsigned
 
 KEPT_SECONDS = 5.0
 _NO_PROOF = (TidewaterError, TimeoutError, CryptoError, LookupError, TypeError, ValueError)
@@ -25,7 +27,7 @@ class Reading:
     taken: float
 
     def stamp_at(self, moment: float) -> int:
-        """The ledger's clock at a `time.monotonic()` of this machine's."""
+        """The ledger's clock at a `uptime()` of this machine's."""
         return self.stamp + int((moment - self.taken) * 1e6)
 
 
@@ -42,7 +44,7 @@ class Clocks:
     async def of(self, ledger: int) -> Reading:
         def is_stale() -> bool:
             reading = self._readings.get(ledger)
-            return reading is None or time.monotonic() - reading.taken > KEPT_SECONDS
+            return reading is None or uptime() - reading.taken > KEPT_SECONDS
 
         await self._shared.refresh(ledger, is_stale, partial(self._read, ledger))
         return self._readings[ledger]
@@ -51,8 +53,9 @@ class Clocks:
         self._readings.clear()
 
     async def _read(self, ledger: int) -> None:
-        answer = await self._transport.json(f"/v1/ledgers/{ledger}/clock", "now")
-        reading = Reading(answer["now"], time.monotonic())
+        path = f"/v1/ledgers/{ledger}/clock"
+        stamp = await self._transport.json(path, "now", lambda it: unsigned(it["now"]))
+        reading = Reading(stamp, uptime())
         await self._check(ledger, reading)
         self._readings[ledger] = reading
 
@@ -79,13 +82,13 @@ class Clocks:
                 )
             with suppress(*_NO_PROOF):
                 stamp = await asyncio.wait_for(source(), ANSWER_SECONDS)
-                self._proven[ledger] = Reading(stamp, time.monotonic())
+                self._proven[ledger] = Reading(stamp, uptime())
 
     async def _checkpoint_stamp(self, ledger: int, peer: int, keys: list[str]) -> int:
-        listed = await self._transport.json(f"/v1/lanes/{ledger}/{peer}/0/proofs", "proofs")
+        listed = await self._transport.json(f"/v1/lanes/{ledger}/{peer}/0/proofs", "proofs", dict)
         newest, handovers = listed["proofs"][-1]["certificate"], []
         if newest["checkpoint"]["epoch"]:
             path = f"/v1/ledgers/{ledger}/links/{peer}/handovers"
-            handovers = (await self._transport.json(path, "value"))["value"]
+            handovers = (await self._transport.json(path, "value", dict))["value"]
         deployment = await self._directory.deployment_id()
         return int(checkpoints.verified(newest, handovers, keys, deployment, ledger)["stamp"])

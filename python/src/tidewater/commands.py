@@ -25,6 +25,7 @@ from .results import require_readable
 from .sockets import Sockets
 from .sub_accounts import is_parent, on_behalf_of
 from .transport import ATTEMPT_SECONDS, NO_ANSWER, Transport, Unsettled, read_json
+from .uptime import uptime
 from .values import Json, microseconds
 
 REPORT_LIFE_MAX = microseconds("2s")
@@ -89,13 +90,16 @@ class Commands:
         with self.order.place(ledger, call) as call:
             expires = call.began + self._life_of(action) / 1e6
             await self.order.route(call, ledger, expires)
+            gateway, asked = self._transport.url, uptime()
             signed = await self.sign(ledger, action, call.began)
+            if uptime() - asked > expires - call.began:
+                self._transport.leave(gateway)
             await call.turn(expires)
         # Nothing is awaited from here until the command is in the outbox, which keeps its place.
         try:
             return await self._settle(signed, expires)
         except OutcomeUnknown as unknown:
-            unknown.runs_until = expires
+            unknown.runs_until = time.monotonic() + expires - uptime()
             raise
 
     async def resend(self, signed: Json) -> Json:
@@ -107,7 +111,7 @@ class Commands:
         return await self._settle(signed, None)
 
     async def _settle(self, signed: Json, expires: float | None) -> Json:
-        """`expires` is the `time.monotonic()` of a new command's deadline. A resend has none."""
+        """`expires` is the `uptime()` of a new command's deadline. A resend has none."""
         is_only_copy = expires is not None
         try:
             url, answer, turned_away = await self._send(signed, expires)
@@ -132,11 +136,12 @@ class Commands:
     ) -> tuple[str, Answer, Refused | None]:
         """A gateway's address, its answer, and why every copy was turned away, if each was."""
         command = signed["command"]
-        gives_up = time.monotonic() + self._transport.patience + ATTEMPT_SECONDS
+        gives_up = uptime() + self._transport.patience + ATTEMPT_SECONDS
         is_believed = self._trusts_gateway or not is_harmful_twice(command["action"])
         turned_away: Refused | None
         try:
-            url, answer = await self._outboxes.get()[command["ledger"]].send(signed, expires)
+            outbox, life = self._outboxes.get()[command["ledger"]], self._life_of(command["action"])
+            url, answer = await outbox.send(signed, expires, life / 1e6)
             # A copy of a command that is too new could run after an activation.
             if is_believed or not isinstance(answer, Refused) or answer.code != "not_activated":
                 return url, answer, None

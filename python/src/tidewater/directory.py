@@ -3,7 +3,6 @@
 import asyncio
 import os
 import re
-import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import TypeVar
@@ -15,7 +14,8 @@ from .errors import FalseAnswer, Refused, Unreachable
 from .loops import SharedReads
 from .models import Asset, Listings, Market
 from .transport import Incomplete, Transport, read_json
-from .values import Json, NamedId
+from .uptime import uptime
+from .values import Json, NamedId, unsigned
 
 ANSWER_SECONDS = 3.0
 """How long to wait for a ledger when another can answer in its place."""
@@ -99,13 +99,12 @@ class Directory:
                 raise Refused({"code": f"unknown_{kind}", "message": message})
 
     async def listings(self) -> Listings:
-        asked = time.monotonic()
-        answer = await self._transport.json("/v1/listings", "value")
-        listings = Listings.model_validate(answer["value"])
+        asked = uptime()
+        listings, term = await self._transport.json("/v1/listings", "value", _listings_in)
         if file := await self.file():
             file.check_listings(listings)
         self._listings, self._listed_at = listings, asked
-        self._listed_in = answer.get("at", {}).get("term")
+        self._listed_in = term
         markets, assets = (
             [it.market for it in listings.markets],
             [it.asset for it in listings.assets],
@@ -187,9 +186,8 @@ class Directory:
         return []
 
     async def _supplied(self, ledger: int) -> list[Asset]:
-        asked = time.monotonic()
-        supplies = (await self._transport.json(f"/v1/ledgers/{ledger}/supply", "value"))["value"]
-        assets = [Asset.model_validate(it["asset"]) for it in supplies]
+        asked = uptime()
+        assets = await self._transport.json(f"/v1/ledgers/{ledger}/supply", "value", _assets_in)
         self._note_names(ledger, asked, _by_id([], assets))
         return assets
 
@@ -220,8 +218,8 @@ class Directory:
     async def _confirm_listings(self) -> None:
         """They are long, so they are read again only if a small read's term shows a restore."""
         if self._listed_in is not None:
-            asked = time.monotonic()
-            term = (await self._transport.json(SMALL_READ, "at"))["at"]["term"]
+            asked = uptime()
+            term = await self._transport.json(SMALL_READ, "at", _term_of)
             if 0 <= term - self._listed_in < ELECTIONS_MAX:
                 self._names[0] = asked, self._names[0][1]
                 return
@@ -239,12 +237,12 @@ class Directory:
                     if not await self._is_founding(kind, id):
                         await self.listings()
             except (TimeoutError, Unreachable):
-                self._listed_at = time.monotonic()
+                self._listed_at = uptime()
 
     async def _deployment(self) -> Deployment:
         async def read() -> None:
-            answer = await self._transport.json("/v1/deployment", "ledger")
-            self._gateways_copy = Deployment.model_validate(answer)
+            parse = Deployment.model_validate
+            self._gateways_copy = await self._transport.json("/v1/deployment", "ledger", parse)
 
         await self._shared.refresh("deployment", lambda: self._gateways_copy is None, read)
         assert self._gateways_copy is not None
@@ -270,8 +268,20 @@ class Directory:
         raise Refused({"code": f"unknown_{kind}", "message": message})
 
 
+def _term_of(answer: Json) -> int:
+    return unsigned(answer["at"]["term"])
+
+
+def _listings_in(answer: Json) -> tuple[Listings, int | None]:
+    return Listings.model_validate(answer["value"]), _term_of(answer) if "at" in answer else None
+
+
+def _assets_in(answer: Json) -> list[Asset]:
+    return [Asset.model_validate(it["asset"]) for it in answer["value"]]
+
+
 def _is_old(asked: float) -> bool:
-    return time.monotonic() - asked >= KEPT_SECONDS
+    return uptime() - asked >= KEPT_SECONDS
 
 
 def _by_id(

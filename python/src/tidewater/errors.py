@@ -1,5 +1,7 @@
 """What can go wrong. `Refused` means that nothing happened, and `OutcomeUnknown` does not."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
 from .models import Gap
@@ -35,6 +37,15 @@ def unsent(code: str, reason: str) -> Refused:
 
 class Unreachable(TidewaterError):
     """No gateway gave an answer in time."""
+
+
+@contextmanager
+def reading_answer() -> Iterator[None]:
+    """An answer that cannot be read counts as none, so that another gateway is asked."""
+    try:
+        yield
+    except (ArithmeticError, AttributeError, LookupError, TypeError, ValueError) as error:
+        raise Unreachable(f"its answer cannot be read: {error!r:.200}") from error
 
 
 class Closed(Unreachable):

@@ -11,7 +11,7 @@ from pydantic import TypeAdapter
 
 from . import events as typed
 from . import models
-from .errors import Refused, Unreachable
+from .errors import Refused, Unreachable, reading_answer
 from .models import BlockInfo, Model
 from .sockets import Late, Socket, Sockets
 from .transport import OF_ONE_GATEWAY, Transport, pauses
@@ -55,13 +55,15 @@ class Snapshot(Model):
 
     @property
     def value(self) -> Any:
-        return self.view["value"]
+        with reading_answer():
+            return self.view["value"]
 
     @property
     def parsed(self) -> View:
         """`value`, as the model that reading it would give."""
-        adapter = _VIEWS.get(self.view["type"])
-        return adapter.validate_python(self.value) if adapter else Model.model_validate(self.value)
+        with reading_answer():
+            adapter, value = _VIEWS.get(self.view["type"]), self.value
+            return adapter.validate_python(value) if adapter else Model.model_validate(value)
 
 
 class Update(Model):
@@ -74,7 +76,8 @@ class Update(Model):
     @property
     def parsed(self) -> list[typed.Event]:
         """`events`, as the types in `tidewater.events`."""
-        return [typed.parse(event) for event in self.events]
+        with reading_answer():
+            return [typed.parse(event) for event in self.events]
 
 
 class Progress(Enum):
@@ -144,20 +147,22 @@ class Feed:
         self._subscription: _Subscription | None = None
         self._url = transport.url
         self._resume: Json | None = None
+        self._given: BlockInfo | None = None
         self._late_at: dict[str, float] = {}
 
     async def next(self) -> Snapshot | Update | None:
         """The next item, or `None` once the client is closed."""
-        give_up, waits, lacking = None, pauses(), set[str]()
+        give_up, waits, lacking, tried = None, pauses(), set[str](), set[str]()
         while not self._transport.is_closed:
+            tried.add(self._url)
             try:
                 item = await self._receive()
                 if item is Progress.MOVED:
-                    give_up, waits = None, pauses()
+                    give_up, waits, tried = None, pauses(), set()
                 if isinstance(item, Progress):
                     continue
                 at = {"block": item.at.number, "stamp": item.at.stamp}
-                self._resume = {"sequence": item.sequence, **at}
+                self._resume, self._given = {"sequence": item.sequence, **at}, item.at
                 return item
             except Refused as refusal:
                 lacking.add(self._url)
@@ -170,7 +175,8 @@ class Feed:
                     raise Unreachable(f"{self._url}: {error}") from error
             except Unreachable as error:
                 give_up = give_up or time.monotonic() + self._transport.patience
-                if time.monotonic() >= give_up and not self._transport.is_closed:
+                is_last = tried.issuperset(self._transport.others(self._url))
+                if is_last and time.monotonic() >= give_up and not self._transport.is_closed:
                     raise Unreachable(f"{self._url}: {error}") from error
             self.close()
             # Calls stay where they are, since this gateway may lack only this feed's ledger.
@@ -188,10 +194,19 @@ class Feed:
         if self._subscription is None or self._subscription.is_used_up:
             socket = await self._sockets.for_feeds(self._url)
             self._subscription = _Subscription(socket, {**self._request, "resume": self._resume})
-        last = self._resume
-        match message := await self._subscription.next():
+        message = await self._subscription.next()
+        with reading_answer():
+            return self._item_in(message)
+
+    def _item_in(self, message: Json | None) -> Snapshot | Update | Progress:
+        last, given = self._resume, self._given
+        match message:
             case {"type": "snapshot"}:
-                return Snapshot.model_validate(message)
+                snapshot = Snapshot.model_validate(message)
+                # Only a restore takes a ledger back, and that begins a later term.
+                if given and snapshot.at.stamp < given.stamp and snapshot.at.term <= given.term:
+                    raise Unreachable("it is behind what this feed has already given")
+                return snapshot
             case {"type": "update", "sequence": number} if last and number == last["sequence"] + 1:
                 return Update.model_validate(message)
             case {"type": "mark", "block": block, "stamp": stamp} if last and block > last["block"]:

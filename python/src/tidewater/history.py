@@ -1,14 +1,16 @@
 """Reads a gateway's history, and never passes over a gap in silence."""
 
 import warnings
+from collections import Counter
 from collections.abc import AsyncGenerator, Callable
 from functools import partial
-from typing import BinaryIO, Generic, TypeVar
+from operator import attrgetter
+from typing import BinaryIO, Generic, NamedTuple, TypeVar
 from urllib.parse import urlencode
 
 import aiohttp
 
-from .errors import HistoryIncomplete, Unreachable
+from .errors import HistoryIncomplete, Refused, Unreachable
 from .models import Gap, HistoryItem, PastFill, Recorded
 from .transport import Incomplete, Transport, read_json
 from .values import Json, Time, stamp
@@ -44,8 +46,49 @@ def past_fill(entry: Json) -> PastFill:
     return PastFill.model_validate(entry["event"]["fill"] | place)
 
 
+class _Page(NamedTuple, Generic[Item]):
+    gateway: str
+    items: list[Item]
+    next: object
+    gaps: list[Gap]
+    may_be_short: bool
+
+
+class _Given:
+    """How far down a list has been given. All gateways list one ledger's items in one order."""
+
+    def __init__(self, sorted_by: str) -> None:
+        self._key = attrgetter(sorted_by)
+        self._last: dict[int, Recorded] = {}
+        self._ties, self._to_skip = Counter[int](), Counter[int]()
+        """By ledger, how many items had the last one's key, and how many are yet to come again."""
+        self.has_grown = False
+
+    @property
+    def is_begun(self) -> bool:
+        return bool(self._last)
+
+    def begin_again(self) -> None:
+        self._to_skip, self.has_grown = self._ties.copy(), False
+
+    def add(self, item: Recorded) -> bool:
+        """Returns whether it is new."""
+        ledger, key = item.ledger, self._key(item)
+        last = self._key(self._last.get(ledger, item))
+        if self._to_skip[ledger] and key >= last:
+            self._to_skip[ledger] -= key == last
+            return False
+        self._ties[ledger] = self._ties[ledger] + 1 if key == last else 1
+        self._last[ledger], self._to_skip[ledger], self.has_grown = item, 0, True
+        return True
+
+    def has_passed(self, gap: Gap) -> bool:
+        last = self._last.get(gap.ledger)
+        return last is not None and not last.undone and gap.after >= last.block
+
+
 class Pages(Generic[Item]):
-    """One list, all from one gateway, since each numbers its entries differently."""
+    """One list. Each gateway numbers its entries differently, so another must begin it again."""
 
     def __init__(
         self,
@@ -55,6 +98,7 @@ class Pages(Generic[Item]):
         parse: Callable[[Json], Item],
         gateway: str | None = None,
         *,
+        sorted_by: str = "stamp",
         must_be_current: bool = False,
         lacks_summarised: bool = False,
     ) -> None:
@@ -62,10 +106,11 @@ class Pages(Generic[Item]):
         self._lacking = ("gaps", "summarised") if lacks_summarised else ("gaps",)
         self._transport, self._path, self.gateway = transport, path, gateway
         self._query, self._parse = query, parse
-        self._before: int | None = None
+        self._before: object = None
         self._gaps: list[Gap] | None = None
         self.is_finished = False
         self._may_be_short = False
+        self._given = _Given(sorted_by)
 
     async def items(self, on_gap: OnGap, undone: bool = False) -> AsyncGenerator[Item, None]:
         """Every item, newest first, with each gap reported in its place."""
@@ -84,20 +129,30 @@ class Pages(Generic[Item]):
             on_gap(gap)
 
     async def next(self, limit: int = PAGE_SIZE) -> list[Item]:
+        try:
+            page = await self._fetch(limit)
+        except (Refused, Unreachable):
+            # Behind a load balancer, another gateway refuses the first one's `next`.
+            if not self._given.has_grown:
+                raise
+            self.gateway = self._before = self._gaps = None
+            self._given.begin_again()
+            page = await self._fetch(limit)
+        self.gateway, self._may_be_short = page.gateway, page.may_be_short
+        self._before, self.is_finished = page.next, page.next is None
+        if self._gaps is None:
+            self._gaps = [it for it in page.gaps if not self._given.has_passed(it)]
+        return [it for it in page.items if self._given.add(it)]
+
+    async def _fetch(self, limit: int) -> _Page[Item]:
         query = {"limit": limit, **self._query, "before": self._before}
         given = {name: value for name, value in query.items() if value is not None}
-        path = f"{self._path}?{urlencode(given)}"
-        answer = await self._transport.call(path, self._read, gateway=self.gateway)
-        self.gateway, page, self._may_be_short = answer
-        self._before, self.is_finished = page["next"], page["next"] is None
-        if self._gaps is None:
-            self._gaps = [
-                Gap(ledger=it["ledger"], **gap)
-                for it in self._coverage(page)
-                for name in self._lacking
-                for gap in reversed(it.get(name, []))
-            ]
-        return [self._parse(item) for item in page["items"]]
+        can_move = self._given.has_grown and self.gateway and self._transport.others(self.gateway)
+        path, patience = f"{self._path}?{urlencode(given)}", 0 if can_move else None
+        page = await self._transport.call(path, self._read, gateway=self.gateway, patience=patience)
+        if page.may_be_short and self._before is None and self._given.is_begun:
+            raise Unreachable("the list broke off, and no other gateway's history is current")
+        return page
 
     def take_gaps(self, newer_than: Item | None = None) -> list[Gap]:
         """The gaps that have not been taken yet: all of them, or those that follow an entry."""
@@ -113,17 +168,25 @@ class Pages(Generic[Item]):
         is_venues = self._query.get("kind", "fill") not in KINDS_ON_EVERY_LEDGER
         return [it for it in page["coverage"] if it["ledger"] == 0 or not is_venues]
 
-    async def _read(self, gateway: str, response: aiohttp.ClientResponse) -> tuple[str, Json, bool]:
+    async def _read(self, gateway: str, response: aiohttp.ClientResponse) -> _Page[Item]:
         page = await read_json(response, "items")
         is_stored_only = response.headers.get(STORED_ONLY_HEADER) == "true"
         if is_stored_only and self._must_be_current:
             raise Unreachable("it cannot hear the venue, so its list may be short")
-        # Another gateway may have been there for the last blocks of a ledger that is gone.
         ledgers = self._coverage(page)
+        gaps = [
+            Gap(ledger=it["ledger"], **gap)
+            for it in ledgers
+            for name in self._lacking
+            for gap in reversed(it.get(name, []))
+        ]
+        items = list(map(self._parse, page["items"]))
+        parsed = _Page(gateway, items, page["next"], gaps, is_stored_only)
+        # Another gateway may have been there for the last blocks of a ledger that is gone.
         if is_stored_only or any(_lacks_end(it) for it in ledgers):
             extent = sum(it.get("stamp", 0) for it in ledgers)
-            raise Incomplete((gateway, page, is_stored_only), extent)
-        return gateway, page, False
+            raise Incomplete(parsed, extent)
+        return parsed
 
 
 def _lacks_end(coverage: Json) -> bool:

@@ -6,17 +6,20 @@ rest are answered. The next round starts with the commands that failed, still in
 later command has overtaken is left out, since another copy would run behind that one. So is an
 order that was shed, since resending it would only move the queue here.
 
+A command keeps its place while a copy of it may still run, even if its caller has stopped waiting.
+It is then sent again only ahead of a later command, which that copy could otherwise run behind.
+
 Over HTTP, which keeps no order, a round is a single command.
 """
 
 import asyncio
 import json
-import time
 from collections import OrderedDict, deque
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from enum import IntEnum
+from itertools import takewhile
 
 import aiohttp
 
@@ -34,6 +37,7 @@ from .transport import (
     raise_problem,
     read_json,
 )
+from .uptime import uptime
 from .values import Json
 
 IN_FLIGHT_BYTES_MAX = 512 << 10
@@ -42,6 +46,9 @@ COMMAND_BYTES_MAX = MESSAGE_BYTES_MAX - 64
 """Leaves room for the message's other fields. A longer command goes by HTTP."""
 ELSEWHERE = (*OF_ONE_GATEWAY, "other_site", "wrong_deployment")
 """Refusals that another gateway need not repeat."""
+TRIP_SHARE_MAX = 1 / 3
+"""A gateway is left if a command expires on a round trip that takes this much of its life. Reading
+the clock takes another, so from a half on every command would expire."""
 
 Answer = Json | Refused
 """What a gateway says was done, or its refusal."""
@@ -74,11 +81,16 @@ class _Command:
     """It is cancelled if its caller stops waiting."""
     gives_up: float
     expires: float
+    life: float
     is_unsent: bool
     """Whether no copy has left this process, by this call or any other."""
     was_only_shed: bool
     tried: set[str] = field(default_factory=set)
     refused_by: set[str] = field(default_factory=set)
+
+    @property
+    def may_still_run(self) -> bool:
+        return not self.was_only_shed and uptime() <= self.expires
 
     def settle(self, url: str, answer: Answer) -> None:
         if not self.answer.done():
@@ -96,13 +108,14 @@ class _Copy:
         self, command: _Command, url: str, others: list[str], on_end: Callable[["_Copy"], None]
     ) -> None:
         self.command, self._url, self._others, self._on_end = command, url, others, on_end
-        command.is_unsent = False
+        self._is_first, command.is_unsent = command.is_unsent, False
+        self._sent = uptime()
         self.were_others_shed, command.was_only_shed = command.was_only_shed, False
         self.id = 0
         """On the socket, where later copies have higher ones."""
         self.fate = _Fate.UNANSWERED
-        self.was_revoked = False
-        """Whether its gateway, which had the only copy, revoked it unasked."""
+        self.blames_gateway = False
+        """Whether its gateway was too slow for it, or had the only copy and revoked it unasked."""
         self.error: Exception | None = None
         """Why its command needs another copy, if it does."""
 
@@ -127,6 +140,10 @@ class _Copy:
         else:
             self.error = error
 
+    def never_left(self, cause: Exception) -> None:
+        self.command.is_unsent, self.command.was_only_shed = self._is_first, self.were_others_shed
+        self.error = cause
+
     def lose(self, cause: Exception) -> None:
         self.error = cause
         self._on_end(self)
@@ -139,7 +156,9 @@ class _Copy:
     def refuse(self, refusal: Refused, is_by_ledger: bool = False) -> None:
         refusal.gateway = self._url
         if refusal.code == "overloaded" and self.were_others_shed:
-            self.was_revoked = opens_risk(self.command.signed["command"]["action"])
+            self.blames_gateway = opens_risk(self.command.signed["command"]["action"])
+        elif refusal.code == "deadline_passed":
+            self.blames_gateway = uptime() - self._sent > self.command.life * TRIP_SHARE_MAX
         self.fate = _Fate.DECIDED if is_by_ledger else _Fate.TURNED_AWAY
         self.command.refused_by.add(self._url)
         if refusal.code in ELSEWHERE and not self.command.refused_by.issuperset(self._others):
@@ -180,6 +199,8 @@ class _Round:
             copy.refuse(refusal)
         except Shed as error:
             copy.shed(error)
+        except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
+            copy.never_left(error)
         except NO_ANSWER as error:
             copy.error = error
         self._end(copy)
@@ -223,9 +244,9 @@ class _Round:
         del self._in_flight[copy]
         self._bytes -= len(copy.command.text)
         self._last_id[copy.fate] = max(self._last_id[copy.fate], copy.id)
-        if copy.was_revoked:
+        if copy.blames_gateway:
             self._transport.leave(self.url)
-        self._is_over |= copy.was_revoked or copy.error is not None
+        self._is_over |= copy.blames_gateway or copy.error is not None
         if copy.error:
             self.failed.append(copy)
         self._changed.set()
@@ -240,18 +261,22 @@ class Outbox:
         self._urgent = asyncio.Event()
         """Set by a new cancel or the like, which does not wait out a pause between rounds."""
 
-    def send(self, signed: Json, expires: float | None) -> asyncio.Future[tuple[str, Answer]]:
+    def send(
+        self, signed: Json, expires: float | None, life: float
+    ) -> asyncio.Future[tuple[str, Answer]]:
         """Queues a command, for a gateway's address and its answer.
 
-        A new command `expires` at that `time.monotonic()`. `None` is for one that may have been
-        sent before. The error is `Refused` only if no copy has ever been sent.
+        A new command `expires` at that `uptime()`. `None` is for one that may have been
+        sent before, and is taken to have its whole `life` left. The error is `Refused` only if no
+        copy has ever been sent.
         """
         command = _Command(
             signed,
             json.dumps(signed, separators=(",", ":")),
             asyncio.get_running_loop().create_future(),
-            gives_up=time.monotonic() + self._transport.patience,
-            expires=expires or 0.0,
+            gives_up=uptime() + self._transport.patience,
+            expires=expires or uptime() + life,
+            life=life,
             is_unsent=expires is not None,
             was_only_shed=expires is not None,
         )
@@ -310,10 +335,14 @@ class Outbox:
         while self._waiting:
             first = self._waiting[0]
             # The ledger could no longer say whether a command that is this late had run.
-            if first.is_unsent and time.monotonic() > first.expires:
+            if first.is_unsent and uptime() > first.expires:
                 first.fail(unsent("deadline_passed", "the call had already waited too long"))
             if not first.answer.done():
                 return first
+            is_resent = len(self._waiting) > 1 and self._waiting[1].text == first.text
+            if first.may_still_run and not is_resent:
+                is_in_the_way = not all(it.answer.done() for it in reversed(self._waiting))
+                return first if is_in_the_way else None
             self._waiting.popleft()
         return None
 
@@ -322,9 +351,8 @@ class Outbox:
         return self._waiting.popleft() if first and len(first.text) <= bytes_max else None
 
     def _give_up_the_late(self, cause: str) -> None:
-        now = time.monotonic()
-        while self._waiting and self._waiting[0].gives_up <= now:
-            late = self._waiting.popleft()
+        now = uptime()
+        for late in takewhile(lambda it: it.gives_up <= now, self._waiting):
             if late.is_unsent:
                 late.fail(unsent("unavailable", f"no gateway took it ({cause})"))
             else:

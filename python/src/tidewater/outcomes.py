@@ -7,7 +7,6 @@ both would run. So such an answer counts only once a replica has signed it.
 import asyncio
 import hashlib
 import json
-import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -23,6 +22,7 @@ from .errors import Refused, Unreachable
 from .revocations import Revocations
 from .sub_accounts import inner_type
 from .transport import NO_ANSWER, Transport, parse_object, pauses, read_json
+from .uptime import uptime
 from .values import Json, millionths
 
 HARMLESS_TWICE = ("report", "timed_report", "extend", "dead_mans_switch", "approve_agent", "prefer")
@@ -128,9 +128,9 @@ class Outcomes:
             match receipt:
                 case {"done": _} | {"error": {"code": str()}}:
                     return url, receipt
-            if max(expires, time.monotonic()) > gives_up:
+            if max(expires, uptime()) > gives_up:
                 raise Unreachable("it was not sent again, and it may still run")
-            await asyncio.sleep(max(expires - time.monotonic(), 0) + next(waits))
+            await asyncio.sleep(max(expires - uptime(), 0) + next(waits))
         return None
 
     async def stamp(self, ledger: int) -> int:

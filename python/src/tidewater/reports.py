@@ -8,7 +8,8 @@ from . import encoding
 from .directory import Directory
 from .errors import PriceSkipped, Refused
 from .transport import Transport
-from .values import Json, Number, decimal_text
+from .uptime import uptime
+from .values import Json, Number, decimal_text, unsigned
 
 REPORT_TYPES = ("report", "timed_report")
 TIMED_SINCE = 4
@@ -50,22 +51,27 @@ class Reports:
 
     async def timed(self, command: Json, called: float) -> Json:
         """The command for a plain report whose prices the user had when it `called`."""
+        path = f"/v1/ledgers/{command['ledger']}/versions"
         try:
-            read = await self._transport.json(f"/v1/ledgers/{command['ledger']}/versions", "value")
+            version, term, stamp = await self._transport.json(path, "value", _version_at)
         except Refused as refusal:
             # The new form could not get through, so the activation must wait.
             if refusal.code in _UNABLE_TO_SAY:
                 return command
             raise
         action = command["action"]
-        if read["value"]["active"] >= TIMED_SINCE:
+        if version >= TIMED_SINCE:
             # The prices are no newer for having waited for this block.
-            waited = int((time.monotonic() - called) * 1e6)
-            echo = {"term": read["at"]["term"], "stamp": read["at"]["stamp"] - waited}
+            waited = int((uptime() - called) * 1e6)
+            echo = {"term": term, "stamp": stamp - waited}
             clock = time.time_ns() // 1_000 - waited
             action = action | {"type": "timed_report", "echo": echo, "clock": clock}
         request = UPGRADED_MARK + command["request"][len(UPGRADED_MARK) :]
         return command | {"request": request, "action": action}
+
+
+def _version_at(read: Json) -> list[int]:
+    return list(map(unsigned, (read["value"]["active"], read["at"]["term"], read["at"]["stamp"])))
 
 
 def skipped_in(done: Json) -> list[str]:

@@ -14,7 +14,7 @@ from urllib.parse import urlsplit
 
 import aiohttp
 
-from .errors import Closed, Refused, Unreachable
+from .errors import Closed, Refused, Unreachable, reading_answer
 from .loops import PerLoop
 from .values import Json
 
@@ -128,9 +128,11 @@ class Transport:
         if session := self._sessions.if_made():
             await session.close()
 
-    async def json(self, path: str, field: str, body: Json | None = None) -> Json:
+    async def json(
+        self, path: str, field: str, parse: Callable[[Json], Value], body: Json | None = None
+    ) -> Value:
         """An answer in JSON, which is known from anything else by its `field`."""
-        return await self.call(path, lambda _, response: read_json(response, field), body)
+        return await self.call(path, json_reader(field, parse), body)
 
     async def call(
         self,
@@ -142,6 +144,7 @@ class Transport:
         headers: Mapping[str, str] | None = None,
         silence: float | None = None,
         is_first: bool = True,
+        patience: float | None = None,
     ) -> Value:
         """GETs `path`, or POSTs `body` to it, at any gateway unless one is named.
 
@@ -149,7 +152,8 @@ class Transport:
         is alive. The best `Incomplete` answer is taken once every gateway has been tried.
         Unless this copy `is_first`, only a block's refusal is final.
         """
-        give_up, waits, url = time.monotonic() + self.patience, pauses(), gateway or self.url
+        patience = self.patience if patience is None else patience
+        give_up, waits, url = time.monotonic() + patience, pauses(), gateway or self.url
         offering = {gateway} if gateway else set(self._urls)
         untried, incomplete = set(offering), list[Incomplete]()
         cut_short = set[str]()
@@ -235,7 +239,8 @@ class _Attempt(Generic[Value]):
         )
         async with request as self.response:
             if self.response.status == 200:
-                return await self.read(url, self.response)
+                with reading_answer():
+                    return await self.read(url, self.response)
             raise_problem(self.response.status, await self.response.read(), is_first)
 
     async def _watch(self, url: str, wait: float, limit: asyncio.Timeout) -> None:
@@ -257,6 +262,13 @@ class _Attempt(Generic[Value]):
         return self.response.content.total_bytes if self.response else 0
 
 
+def json_reader(field: str, parse: Callable[[Json], Value]) -> Reader[Value]:
+    async def read(_: str, response: aiohttp.ClientResponse) -> Value:
+        return parse(await read_json(response, field))
+
+    return read
+
+
 async def read_json(response: aiohttp.ClientResponse, field: str) -> Json:
     content = await response.read()
     if field not in (answer := parse_object(content)):
@@ -268,7 +280,7 @@ def parse_object(content: bytes | str) -> Json:
     """The JSON object in `content`, or an empty one if it holds anything else."""
     try:
         parsed = json.loads(content)
-    except ValueError:
+    except (RecursionError, ValueError):
         return {}
     return parsed if isinstance(parsed, dict) else {}
 

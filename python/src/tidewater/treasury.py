@@ -1,7 +1,6 @@
 """A treasurer's results, and commands for many liens at once."""
 
 import asyncio
-import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
@@ -15,6 +14,7 @@ from .encoding import lien_parts
 from .errors import Refused, TidewaterError, Unreachable
 from .models import Collateral, Lien, LienWhereabouts, Model, Released, Seizure
 from .transport import Incomplete, read_json
+from .uptime import uptime
 from .values import Json
 
 IN_FLIGHT_MAX = 64
@@ -83,7 +83,7 @@ class Outcomes(Generic[Value]):
                     if code in (None, "deadline_passed"):
                         unsent = Unreachable(f"it was not sent, since {lien} had no answer in time")
                         self.failed |= dict.fromkeys(waiting, unsent)
-                since = time.monotonic()
+                since = uptime()
 
         await asyncio.gather(*(work() for _ in liens[:at_once]))
 
@@ -121,20 +121,27 @@ async def extend_each(
 
 
 async def release_each(
-    liens: Sequence[str],
+    liens: Sequence[LienWhereabouts],
     seize_max: Decimal | None,
     release: Callable[[str, Decimal | None, float], Awaitable[Released]],
     called: float,
 ) -> Outcomes[Released]:
     """One at a time, since what each seizes comes off the next one's `seize_max`."""
     outcomes, left = Outcomes[Released](), seize_max
+    unproven = {it.id for it in liens if it.in_flight and it.in_flight.locking}
 
     async def send(lien: str, since: float) -> Released:
         nonlocal left
-        done = await release(lien, left, since)
+        try:
+            done = await release(lien, left, since)
+        except Refused as refusal:
+            if lien in unproven and refusal.code == "unknown_lien":
+                message = f"the venue has no proof of lien {lien} yet, so it stays locked"
+                raise Refused({"code": "unavailable", "message": message}, True) from refusal
+            raise
         if left is not None:
             left = max(left - sum(it.value for it in done.seizures), Decimal(0))
         return done
 
-    await outcomes.add(liens, send, called, at_once=1)
+    await outcomes.add([it.id for it in liens], send, called, at_once=1)
     return outcomes

@@ -57,7 +57,7 @@ def microseconds(duration: Duration) -> int:
         if duration < timedelta(0):
             raise ValueError(f"{duration!r} is negative")
         return duration // timedelta(microseconds=1)
-    parts = _DURATION_PART.findall(duration)
+    parts = _DURATION_PART.findall(duration) if isinstance(duration, str) else []
     if not parts or _DURATION_PART.sub("", duration).strip():
         raise ValueError(f"{duration!r} is not a duration such as 250ms, 40s or 2h 30m")
     return sum(int(count) * _MICROSECONDS[unit] for count, unit in parts)
@@ -83,6 +83,13 @@ def stamp(at: Time) -> int:
     if moment.tzinfo is None:
         raise ValueError(f"{at!r} has no time zone")
     return microseconds(moment - datetime.fromtimestamp(0, UTC))
+
+
+def unsigned(number: object) -> int:
+    """A gateway's stamp or term, with room left to add a duration within 64 bits."""
+    if type(number) is not int or not 0 <= number < 2**63:
+        raise ValueError(f"{number!r} is not a stamp or a term")
+    return number
 
 
 class NamedId(int):

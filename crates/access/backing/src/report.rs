@@ -123,7 +123,8 @@ pub struct AccountReport {
     pub key: Key,
     pub cash: Usd,
     pub balance: Usd,
-    pub credit: Usd,
+    /// Null while the price of any of its collateral is in doubt, since the records do not then prove it.
+    pub credit: Option<Usd>,
     pub positions: Vec<wire::Position>,
     pub claims: Vec<wire::Claim>,
 }

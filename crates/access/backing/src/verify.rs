@@ -111,9 +111,11 @@ impl Check<'_> {
             cover.map(|it| it.cover(records, &self.valuation, &mut self.homes)).transpose()?;
         let mut account = None;
         if let Selection::Owner(key) = self.records {
-            let wire::Account { margin, positions, claims, .. } =
-                self.valuation.account(records)?;
+            let proven = self.valuation.account(records)?;
+            let is_exact = self.valuation.credit_in_doubt(&proven)? == wire::Usd::ZERO;
+            let wire::Account { margin, positions, claims, .. } = proven;
             let wire::Margin { cash, balance, credit, .. } = margin;
+            let credit = is_exact.then_some(credit);
             account = Some(AccountReport { key, cash, balance, credit, positions, claims });
         }
         let has_credit = |ledger| assets.iter().any(|it| it.ledger == ledger && it.credited.0 > 0);

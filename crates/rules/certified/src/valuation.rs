@@ -113,7 +113,25 @@ impl<'a> Valuation<'a> {
         })
     }
 
+    /// The part of an account's credit that rests on prices in doubt. The venue may give less for units
+    /// that were locked during a doubt, and the records do not say which those are.
+    pub fn credit_in_doubt(&self, account: &Account) -> Result<Usd, Fault> {
+        let mut credited = BTreeMap::<AssetId, i128>::new();
+        for claim in account.claims.iter().filter(|it| it.credit > Usd::ZERO) {
+            if self.asset(claim.asset)?.in_doubt {
+                *credited.entry(claim.asset).or_default() += claim.amount.wide();
+            }
+        }
+        self.credit(credited)
+    }
+
+    fn credit(&self, units: BTreeMap<AssetId, i128>) -> Result<Usd, Fault> {
+        let worth = |(asset, units)| self.asset(asset).and_then(|it| it.worth(units, it.haircut));
+        units.into_iter().map(worth).sum()
+    }
+
     /// All of an account that its records prove. Its orders, and the margin that depends on them, are left empty.
+    /// The venue's credit and equity may be lower by up to [`credit_in_doubt`](Self::credit_in_doubt).
     pub fn account(&self, records: &[Vec<Record>]) -> Result<Account, Fault> {
         let mut account = Account::default();
         let Account { margin, positions, claims, seizures, .. } = &mut account;
@@ -131,18 +149,18 @@ impl<'a> Valuation<'a> {
         let mut credited = BTreeMap::<AssetId, i128>::new();
         for claim in records[CLAIMS].iter().flat_map(Record::claims) {
             let claim @ records::Claim { lien, asset, amount, expiry } = claim?;
-            // As in the venue's own answers, no credit is shown on the word of wall clocks.
-            let is_unmeasured = self.upper(lien.ledger).is_some_and(Height::is_unmeasured);
-            let is_shown = self.gives_credit(&claim) && !is_unmeasured;
-            let units = if is_shown { amount } else { Amount::ZERO }.wide();
+            // As in the venue's own answers, no credit is shown on the word of wall clocks. Before
+            // version 5 it is, as the asset's total then shows.
             let (listed, stage) = (self.asset(asset)?, self.stage(&claim));
+            let is_unmeasured = self.upper(lien.ledger).is_some_and(Height::is_unmeasured);
+            let is_withheld = is_unmeasured && listed.credit == Usd::ZERO;
+            let is_shown = self.gives_credit(&claim) && !is_withheld;
+            let units = if is_shown { amount } else { Amount::ZERO }.wide();
             let credit = listed.worth(units, listed.haircut)?;
             claims.push(wire::Claim { lien, asset, amount, expiry, stage, credit });
             *credited.entry(asset).or_default() += units;
         }
-        for (asset, units) in credited {
-            *credit += self.asset(asset).and_then(|it| it.worth(units, it.haircut))?;
-        }
+        *credit = self.credit(credited)?;
         *equity = *credit + *balance;
         for unconfirmed in records[SEIZURES].iter().flat_map(Record::seizures) {
             let (seizure, expiry) = unconfirmed?;

@@ -12,6 +12,11 @@ from ..feeds import Snapshot, Update
 from ..history import OnGap
 
 
+def _is_repeat(at: models.BlockInfo, last: models.BlockInfo | None) -> bool:
+    """A feed that is started again after an error may begin before the last one's end."""
+    return last is not None and at.number <= last.number and at.term <= last.term
+
+
 class Fills:
     def __init__(self, client: Client, market: int | None, on_gap: OnGap) -> None:
         self._client, self._market, self._on_gap = client, market, on_gap
@@ -19,6 +24,8 @@ class Fills:
 
     def after(self, item: Snapshot | Update) -> list[models.PastFill]:
         fills, last, at = [], self._at, item.at
+        if _is_repeat(at, last):
+            return []
         if isinstance(item, Update):
             place = {"block": at.number, "stamp": at.stamp}
             fields = (it["fill"] | place for it in item.events if it["type"] == "fill")
@@ -36,26 +43,36 @@ class Orders:
     def __init__(self, client: Client, market: int | None, on_gap: OnGap) -> None:
         self._client, self._market, self._on_gap = client, market, on_gap
         self._open: dict[int, models.OrderReport] = {}
+        self._given_until: dict[int, int] = {}
+        """The stamps of the reports that were read ahead of the feed, until it passes them."""
         self._at: models.BlockInfo | None = None
 
     def after(self, item: Snapshot | Update) -> list[models.OrderReport]:
+        if _is_repeat(item.at, self._at):
+            return []
         reports = self._changed_in(item) if isinstance(item, Update) else list(self._read_again())
         for it in reports:
             self._open[it.id] = it
             if it.status != "open":
                 del self._open[it.id]
+        given = self._given_until | {it.id: it.updated for it in reports}
+        self._given_until = {id: stamp for id, stamp in given.items() if stamp > item.at.stamp}
         self._at = item.at
         return reports
 
     def _changed_in(self, update: Update) -> list[models.OrderReport]:
         changed: dict[int, models.OrderReport] = {}
         unsure: set[int] = set()
+
+        def is_news(market: int, id: int) -> bool:
+            return self._market in (None, market) and update.at.stamp > self._given_until.get(id, 0)
+
         for event in update.parsed:
             match event:
                 case events.Fill(fill=fill) if fill.order is not None:
-                    if self._market in (None, fill.market):
+                    if is_news(fill.market, fill.order):
                         unsure.add(fill.order)
-                case events.Order(order=order) if self._market in (None, order.order.market):
+                case events.Order(order=order) if is_news(order.order.market, order.id):
                     old = changed.get(order.id) or self._open.get(order.id)
                     changed[order.id] = _unfilled(old, event, update.at)
                     if old.filled if old else event.change != "opened":
@@ -84,7 +101,15 @@ class Orders:
             self._on_gap(gap)
         forgotten = {"status": "unknown" if gaps else "cancelled"}
         for id in sorted(found.keys() | self._open.keys()):
-            yield found.get(id) or self._open[id].model_copy(update=forgotten)
+            report = found.get(id) or self._open[id].model_copy(update=forgotten)
+            if not self._was_given(report):
+                yield report
+
+    def _was_given(self, it: models.OrderReport) -> bool:
+        if old := self._open.get(it.id):
+            return (old.status, old.order, old.filled) == (it.status, it.order, it.filled)
+        until = self._given_until.get(it.id, self._at.stamp if self._at else 0)
+        return it.status != "open" and it.updated <= until
 
 
 def _unfilled(

@@ -36,17 +36,9 @@ class Connection:
     def client_for(self, exchange: Any) -> Client:
         if proxy := next((it for it in _PROXIES if getattr(exchange, it, None)), None):
             raise ccxt.NotSupported(f"tidewater does not take the setting {proxy}")
-        urls, secret = exchange.urls["api"], exchange.privateKey
-        gateways = [urls] if isinstance(urls, str) else list(urls)
-        options = {
-            "account": exchange.walletAddress or None,
-            "patience": exchange.timeout / 1_000,
-            # After a timeout the caller looks for its order, which must not be able to run later.
-            "deadline": f"{min(round(exchange.timeout) or DEADLINE_MS, DEADLINE_MS)}ms",
-            **exchange.options.get("client", {}),
-        }
-        settings, current = (gateways, secret, options), self._current
+        settings, current = settings_of(exchange), self._current
         if current is None or current[0] != settings:
+            gateways, secret, options = settings
             key = _key_in(secret) if secret else None
             current = self._current = settings, Client(gateways, key, **options)
             self._open.add(current[1])
@@ -73,6 +65,19 @@ class Connection:
         clients, self._current = list(self._open), None
         for client in clients:
             client.close()
+
+
+def settings_of(exchange: Any) -> tuple[list[str], str | None, dict[str, Any]]:
+    """Its gateways, its key's text and its client's options."""
+    urls = exchange.urls["api"]
+    options = {
+        "account": exchange.walletAddress or None,
+        "patience": exchange.timeout / 1_000,
+        # After a timeout the caller looks for its order, which must not be able to run later.
+        "deadline": f"{min(round(exchange.timeout) or DEADLINE_MS, DEADLINE_MS)}ms",
+        **exchange.options.get("client", {}),
+    }
+    return [urls] if isinstance(urls, str) else list(urls), exchange.privateKey, options
 
 
 def _key_in(text: str) -> SecretKey:

@@ -57,7 +57,8 @@ class Tidewater(MarketData):
         given.refuse(params)
         if symbol is None:
             raise ccxt.ArgumentsRequired("set_leverage needs a symbol")
-        self._signer().set_leverage(self._market_id(symbol), str(leverage), call=self._call())
+        call, client = self._call(), self._signer()
+        client.set_leverage(self._market_id(symbol), given.leverage(leverage), call=call)
         return {}
 
     @translated
@@ -169,9 +170,9 @@ class Tidewater(MarketData):
         return [self._order({**structures.info(result), "symbol": symbol, "status": "canceled"})]
 
     @translated
-    def cancel_all_orders_after(self, timeout: int | None, params: Json | None = None) -> Json:
+    def cancel_all_orders_after(self, timeout: float | None, params: Json | None = None) -> Json:
         with given.reading(params) as left:
-            group, after = given.group(left), f"{timeout}ms" if timeout else None
+            group, after = given.group(left), given.countdown(timeout)
         if group is None:
             self._signer().dead_mans_switch(after, call=self._call())
         else:
@@ -310,6 +311,8 @@ class Tidewater(MarketData):
                 "slippage": self.number_to_string(left.pop("slippage", 0.01)),
                 **self._trigger(symbol, side, left),
             }
+        if "expires_at" in options:
+            options["expires_at"] = self.client.venue_stamp(options["expires_at"])
         limit = self._limit(symbol, side, price) if type == "limit" else None
         size = self.amount_to_precision(symbol, amount)
         return orders.place(market, side, size, limit, **options)

@@ -2,8 +2,8 @@
 
 import re
 from collections.abc import Iterator
-from contextlib import contextmanager
-from decimal import Decimal
+from contextlib import contextmanager, suppress
+from decimal import ROUND_CEILING, ROUND_FLOOR, Decimal, InvalidOperation
 from typing import Any
 
 import ccxt
@@ -74,6 +74,24 @@ def group(params: Json) -> int | None:
     if number is None or (type(number) is int and 0 <= number <= 255):
         return number
     raise ccxt.BadRequest(f"tidewater needs a number from 0 to 255 as group, and not {number!r}")
+
+
+def leverage(times: float) -> Decimal:
+    """Rounded down, so that the market's most stays within it."""
+    return _rounded("leverage", times, prices.MILLIONTH, ROUND_FLOOR)
+
+
+def countdown(milliseconds: float | None) -> str | None:
+    """Rounded up, since none at all turns the switch off."""
+    whole = _rounded("timeout", milliseconds or 0, Decimal(1), ROUND_CEILING)
+    return f"{whole}ms" if whole else None
+
+
+def _rounded(name: str, number: float, step: Decimal, rounding: str) -> Decimal:
+    with suppress(InvalidOperation):
+        if (exact := Decimal(str(number))) >= 0:
+            return exact.quantize(step, rounding)
+    raise ccxt.BadRequest(f"tidewater needs a positive number as {name}, and not {number!r}")
 
 
 def order_options(params: Json) -> Json:

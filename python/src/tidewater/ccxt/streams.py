@@ -16,10 +16,19 @@ CACHED_MAX = 1_000
 """How many items a stream keeps for an exchange with `newUpdates` off, as in CCXT."""
 UNREAD_MAX = 10_000
 """With this many items unread, a stream stops reading its feed until the next call."""
+CHECK_SECONDS = 0.25
+"""How often a waiting call looks for a change of settings, which nothing announces."""
 
 Changes = dict[Hashable, Any]
 """Items by what they describe, such as an order's id. A later one replaces an earlier one."""
 Source = Callable[[], AsyncGenerator[Changes, None]]
+
+
+def _append(items: Changes, changes: Changes) -> None:
+    """A changed item moves to the end, where a call with a `limit` looks."""
+    for key, item in changes.items():
+        items.pop(key, None)
+        items[key] = item
 
 
 class _Batch:
@@ -32,7 +41,7 @@ class _Batch:
         self.error: Exception | None = None
 
     def add(self, changes: Changes) -> None:
-        self.changes |= changes
+        _append(self.changes, changes)
         if not self.ready_at.done():
             self.ready_at.set_result(time.monotonic())
 
@@ -59,11 +68,18 @@ class Stream:
             self._reading.cancel()
 
     @staticmethod
-    async def next_of(streams: Sequence["Stream"], only_new: bool) -> list[Any]:
-        """The items of whichever stream has been ready for longest."""
+    async def next_of(
+        streams: Sequence["Stream"], only_new: bool, check: Callable[[], None]
+    ) -> list[Any]:
+        """The items of whichever stream has been ready for longest, unless `check` raises."""
         batches = {it: it._open_batch() for it in streams}
         waits = [it.ready_at for it in batches.values()]
-        await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)
+        done: set[asyncio.Future[float]] = set()
+        while not done:
+            done, _ = await asyncio.wait(
+                waits, timeout=CHECK_SECONDS, return_when=asyncio.FIRST_COMPLETED
+            )
+            check()
         ready = (it for it in batches.items() if it[1].ready_at.done())
         stream, batch = min(ready, key=lambda it: it[1].ready_at.result())
         if stream._batch is batch:
@@ -83,7 +99,7 @@ class Stream:
             self._source = self._source or await self._make_source()
             async with aclosing(self._source()) as source:
                 async for changes in source:
-                    self._cached.update(changes)
+                    _append(self._cached, changes)
                     while len(self._cached) > CACHED_MAX:
                         self._cached.popitem(last=False)
                     self._batch.add(changes)

@@ -206,8 +206,8 @@ def no_position(symbol: str) -> Json:
 
 
 def leverage(initial_margin: Decimal) -> float:
-    """It is rounded, since the margin was."""
-    return float(round(1 / initial_margin, 2))
+    """It is rounded, since the margin was, and down, so that it can be set again."""
+    return float(100 // initial_margin / 100)
 
 
 def position(it: models.Position, terms: models.Market, chosen: models.Preferences) -> Json:

@@ -8,13 +8,13 @@ from typing import Any
 import ccxt
 
 from .. import events, models
-from ..blocking import Client
 from ..feeds import DEPTH_LEVELS, Snapshot, Update
 from ..values import Json
 from . import account_feeds, sources, structures
 from . import params as given
 from .async_support import AsyncCalls, BlockingCopy, on_new_thread
-from .base import TIMEFRAMES
+from .base import TIMEFRAMES, Item
+from .connection import settings_of
 from .errors import translated
 from .streams import Changes, Source, Stream
 
@@ -31,7 +31,7 @@ class AsyncTidewater(AsyncCalls):
 
     def __init__(self, config: Json | None = None) -> None:
         self._streams: dict[Topic, Stream] = {}
-        self._watched_client: Client | None = None
+        self._watched_settings: object = None
         super().__init__(config)
 
     def describe(self) -> Json:
@@ -180,13 +180,20 @@ class AsyncTidewater(AsyncCalls):
         if not topics:
             raise ccxt.ArgumentsRequired("tidewater needs at least one symbol to watch")
         # New settings may name another account or another gateway.
-        if (client := translated(lambda: self.client)()) is not self._watched_client:
+        if (settings := settings_of(self)) != self._watched_settings:
             self._stop(list(self._streams))
-            self._watched_client = client
+            self._watched_settings = settings
+
+        def check() -> None:
+            if settings_of(self) != settings:
+                if self._watched_settings == settings:
+                    self._stop(list(self._streams))
+                raise ccxt.ExchangeClosedByUser("tidewater has new settings, so watch again")
+
         for topic in topics:
             if topic not in self._streams:
                 self._streams[topic] = Stream(partial(self._source_of, topic))
-        return await Stream.next_of([self._streams[it] for it in topics], self.newUpdates)
+        return await Stream.next_of([self._streams[it] for it in topics], self.newUpdates, check)
 
     async def _source_of(self, topic: Topic) -> Source:
         await self.load_markets()
@@ -284,19 +291,28 @@ def _positions(exchange: BlockingCopy, *symbols: str) -> Source:
 
 def _orders(exchange: BlockingCopy, symbol: str | None) -> Source:
     orders = account_feeds.Orders(exchange.client, exchange._optional_id(symbol), exchange._warn_of)
-    return _of_account(
-        exchange, lambda item: {it.id: exchange._reported(it) for it in orders.after(item)}
-    )
+    return _of_account(exchange, orders.after, lambda it: (it.id, exchange._reported(it)))
 
 
 def _fills(exchange: BlockingCopy, symbol: str | None) -> Source:
     fills = account_feeds.Fills(exchange.client, exchange._optional_id(symbol), exchange._warn_of)
     numbers = count()
-    return _of_account(
-        exchange, lambda item: {next(numbers): it for it in exchange._trades(fills.after(item))}
-    )
+    return _of_account(exchange, fills.after, lambda it: (next(numbers), exchange._trades([it])[0]))
 
 
-def _of_account(exchange: BlockingCopy, fold: Callable[[Snapshot | Update], Changes]) -> Source:
+def _of_account(
+    exchange: BlockingCopy,
+    after: Callable[[Snapshot | Update], list[Item]],
+    unify: Callable[[Item], tuple[int, Json]],
+) -> Source:
+    """`unify` may have to read the markets, so its items are kept until it has succeeded."""
+    pending: list[Item] = []
+
+    def fold(item: Snapshot | Update) -> Changes:
+        pending.extend(after(item))
+        changes: Changes = dict(map(unify, pending))
+        pending.clear()
+        return changes
+
     feed = partial(exchange.client.async_feed, "account")
     return partial(sources.folded, feed, lambda item: on_new_thread(partial(fold, item)))

@@ -22,13 +22,19 @@ class Proven(Model, Generic[Value]):
 
 
 class ProvenAccount(Model):
-    """A missing one is empty. While a collateral price is in doubt, `credit` is a limit."""
+    """A missing one is empty.
+
+    While the price of any of its collateral is in doubt, the venue may give less credit than the
+    records show. `credit` and `equity` are then `None`, and only their bounds are proven.
+    """
 
     key: str
     cash: Decimal
     balance: Decimal
-    credit: Decimal
-    equity: Decimal
+    credit: Decimal | None
+    equity: Decimal | None
+    credit_bounds: tuple[Decimal, Decimal]
+    equity_bounds: tuple[Decimal, Decimal]
     maintenance: Decimal
     positions: list[Position]
     claims: list[Claim]

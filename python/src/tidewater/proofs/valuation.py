@@ -45,9 +45,12 @@ class Valuation:
         return claim.amount if self.stage(claim) in ("backing", "expiring") else 0
 
     def _shown(self, claim: Claim) -> int:
-        """As in the venue's own answers, no credit is shown on the word of wall clocks."""
+        """As in the venue's own answers, no credit is shown on the word of wall clocks.
+
+        Before version 5 it is, as the asset's total then shows.
+        """
         is_measured = self._uppers.get(claim.ledger) == self.estimate(claim.ledger)
-        return self.credited(claim) if is_measured else 0
+        return self.credited(claim) if is_measured or self.asset(claim.asset).credit else 0
 
     def _positions(self, account: Record) -> Iterator[tuple[int, int, int, int, int]]:
         """Each one's market, size, cost, unrealised result and funding."""
@@ -76,13 +79,17 @@ class Valuation:
             sum(map(self.balance, accounts)),
         )
         overdue = sum(it.value for it in seizures if it.expiry <= (self.estimate(it.ledger) or 0))
+        in_doubt = sum(self._credit(id, it) for id, it in units.items() if self.asset(id).in_doubt)
+        equity = credit + balance - overdue
         fields = ("size", "cost", "unrealised", "funding")
         return ProvenAccount(
             key=owner.hex(),
             cash=decimal(sum(it.first(1)[0] for it in accounts)),
             balance=decimal(balance),
-            credit=decimal(credit),
-            equity=decimal(credit + balance - overdue),
+            credit=None if in_doubt else decimal(credit),
+            equity=None if in_doubt else decimal(equity),
+            credit_bounds=(decimal(credit - in_doubt), decimal(credit)),
+            equity_bounds=(decimal(equity - in_doubt), decimal(equity)),
             maintenance=decimal(maintenance),
             positions=[
                 models.Position.model_validate(

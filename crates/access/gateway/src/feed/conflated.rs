@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use wire::stream::{Consistency, Resume};
-use wire::{Key, MarketId, Query, Refusal, Topic, View};
+use wire::{Key, MarketId, Query, Refusal, Stamp, Topic, View};
 
 use super::{Step, Subscriber, priority, sequence_after};
 use crate::Upstream;
@@ -39,6 +39,8 @@ type Latest = Option<Result<Arc<Step>, Refusal>>;
 /// What all the readers of one account's margin share.
 pub(super) struct Watcher {
     latest: watch::Sender<Latest>,
+    /// How many looks have ended, whatever they showed.
+    looks: watch::Sender<u64>,
     _looking: AbortOnDropHandle<()>,
 }
 
@@ -48,6 +50,8 @@ pub struct ConflatedReader {
     watcher: Arc<Held<Conflated, Watcher>>,
     latest: watch::Receiver<Latest>,
     sequence: u64,
+    /// How far it had come at another gateway, until this one has caught up.
+    resumed_at: Option<Stamp>,
 }
 
 impl Conflated {
@@ -85,7 +89,21 @@ impl ConflatedReader {
         try_unfold(self, async |mut this| Ok(Some((this.next().await?, this))))
     }
 
+    /// Waits for a look that is no older than `stamp`. Looks are linearizable, so one that begins from
+    /// now on will do, even if a restore has undone that stamp.
+    async fn catch_up(&self, stamp: Stamp) {
+        let mut looks = self.watcher.looks.subscribe();
+        let under_way = *looks.borrow() + 1;
+        let is_recent = || matches!(&*self.latest.borrow(), Some(Ok(it)) if it.stamp() >= stamp);
+        let caught_up = looks.wait_for(|&ended| ended > under_way || is_recent()).await;
+        caught_up.expect("the watcher holds the sender");
+    }
+
     async fn next(&mut self) -> Result<(u64, Arc<Step>), Refusal> {
+        if let Some(stamp) = self.resumed_at {
+            self.catch_up(stamp).await;
+            self.resumed_at = None;
+        }
         loop {
             self.latest.changed().await.expect("the watcher holds the sender");
             if let Some(look) = self.latest.borrow_and_update().clone() {
@@ -107,13 +125,15 @@ impl Upstream {
         subject.check()?;
         let watcher = self.topics.conflated.get(subject, || {
             let events = self.subscribe(subject.topic(), None)?;
-            let latest = watch::Sender::new(None);
-            let looking = tokio::spawn(self.clone().watch(subject, events, latest.clone()));
-            Ok::<_, Refusal>(Watcher { latest, _looking: AbortOnDropHandle::new(looking) })
+            let (latest, looks) = (watch::Sender::new(None), watch::Sender::new(0));
+            let looking =
+                tokio::spawn(self.clone().watch(subject, events, latest.clone(), looks.clone()));
+            Ok::<_, Refusal>(Watcher { latest, looks, _looking: AbortOnDropHandle::new(looking) })
         })?;
         let mut latest = watcher.latest.subscribe();
         latest.mark_changed();
-        Ok(ConflatedReader { subject, watcher, latest, sequence: sequence_after(resume) })
+        let (sequence, resumed_at) = (sequence_after(resume), resume.and_then(|it| it.stamp));
+        Ok(ConflatedReader { subject, watcher, latest, sequence, resumed_at })
     }
 
     async fn watch(
@@ -121,6 +141,7 @@ impl Upstream {
         subject: Conflated,
         events: Subscriber,
         latest: watch::Sender<Latest>,
+        looks: watch::Sender<u64>,
     ) {
         let (mut events, mut last) = (Some(events), None);
         loop {
@@ -133,6 +154,7 @@ impl Upstream {
                 *latest = Some(look.map(Step::snapshot));
                 is_news
             });
+            looks.send_modify(|ended| *ended += 1);
             sleep(GAP_MIN).await;
             // A topic that was refused is let go, so that its other readers can open it afresh.
             events = match events {

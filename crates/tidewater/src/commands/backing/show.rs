@@ -67,8 +67,10 @@ fn assets(report: &Report) -> String {
 fn account_of(
     AccountReport { key, cash, balance, credit, positions, claims }: &AccountReport,
 ) -> String {
+    let credit =
+        credit.map_or("not proven while a price is in doubt".into(), |it| format!("${it}"));
     format!(
-        "Account {key}\nCash ${cash}, balance ${balance}, credit ${credit}. Positions: {}. Claims: {}.",
+        "Account {key}\nCash ${cash}, balance ${balance}, credit {credit}. Positions: {}. Claims: {}.",
         positions.len(),
         claims.len()
     )

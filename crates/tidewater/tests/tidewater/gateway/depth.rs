@@ -57,3 +57,25 @@ async fn readers_get_the_best_levels_at_most_ten_times_a_second() {
     }
     rig.finish().await;
 }
+
+#[tokio::test]
+async fn a_resumed_reader_gets_nothing_older_than_it_has_seen() {
+    let rig = Rig::steady(lasting_links).await;
+    let web = start_gateway(&rig).await;
+    let mut steady = web.socket(subscribe(0, 1)).await;
+    bids_become(&mut steady, 0, json!([])).await;
+    let resume_from = async |stamp: u64| {
+        let mut request = subscribe(0, 1);
+        request["resume"] = json!({"sequence": 1, "block": 1, "stamp": stamp});
+        web.socket(request).await.next().await["at"]["stamp"].as_u64().unwrap()
+    };
+    // Each account takes new blocks, and leaves the book and so the gateway's last look as they were.
+    for name in ["alice", "bob", "carol"] {
+        let trader = rig.margined(name, 100).await.0;
+        let seen = trader.client().venue().overview().await.unwrap().at.stamp.0;
+        assert!(resume_from(seen).await >= seen);
+    }
+    // A stamp that the venue never reaches does not hold the feed for good.
+    assert!(resume_from(1 << 52).await < 1 << 52);
+    rig.finish().await;
+}

@@ -1,0 +1,52 @@
+"""Numbers and times that pass between CCXT's floats and the venue's exact ones."""
+
+import asyncio
+import time
+from decimal import Decimal
+
+import ccxt
+import pytest
+
+from stand_in import clock, with_a_market
+from tidewater.ccxt import AsyncTidewater, Tidewater, structures
+from tidewater.values import microseconds
+
+BTC = "BTC/USD:USD"
+
+
+@pytest.fixture(params=[Tidewater, AsyncTidewater])
+def action_of(request, gateway):
+    """Makes one call, and gives the action that it sent."""
+
+    async def call(name, *arguments):
+        exchange = request.param(with_a_market(gateway))
+        for step in (lambda: getattr(exchange, name)(*arguments), exchange.close):
+            if asyncio.iscoroutine(result := step()):
+                await result
+        return gateway.commands[-1]["action"]
+
+    return lambda *arguments: asyncio.run(call(*arguments))
+
+
+@pytest.mark.parametrize("rate", ["0.15", "0.3", "0.07", "0.06", "0.1"])
+def test_a_leverage_that_was_reported_can_be_set(action_of, rate):
+    for reported in (float(1 / Decimal(rate)), structures.leverage(Decimal(rate))):
+        sent = Decimal(action_of("set_leverage", reported, BTC)["preference"]["rate"])
+        assert 0 <= sent - Decimal(rate) < Decimal("0.001")
+
+
+def test_a_countdown_may_be_a_float_and_is_never_rounded_to_none(action_of):
+    for given, sent in ((60_000.0, 60_000_000), (0.2, 1_000)):
+        assert microseconds(action_of("cancel_all_orders_after", given)["after"]) == sent
+    assert action_of("cancel_all_orders_after", 0.0)["after"] is None
+    for wrong in (-0.5, float("nan"), float("inf"), "soon"):
+        with pytest.raises(ccxt.BadRequest, match="timeout"):
+            action_of("cancel_all_orders_after", wrong)
+
+
+def test_an_expiry_allows_for_a_venue_whose_clock_is_ahead(action_of, gateway):
+    gateway.answers["/v1/ledgers/0/clock"], began = clock(3_600), time.time()
+    until = int(began) + 600
+    action = action_of("create_order", BTC, "limit", "buy", 1, 1, {"goodTillDate": until * 1_000})
+    lead = action["instructions"][0]["options"]["expires_at"] / 1e6 - until
+    assert abs(lead - 3_600) <= time.time() - began

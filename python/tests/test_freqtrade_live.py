@@ -1,0 +1,141 @@
+"""The real bot's records agree with the venue's, however a trade ends."""
+
+import json
+import os
+import sqlite3
+import subprocess
+import sys
+from contextlib import closing, contextmanager
+from decimal import Decimal
+
+import pytest
+
+from conftest import ROOT, eventually, patiently, running_cluster
+from tidewater import orders
+
+pytest.importorskip("freqtrade", reason="it needs: pip install './python[freqtrade]'")
+
+STRATEGY = '''
+from pathlib import Path
+
+from freqtrade.persistence import Trade
+from freqtrade.strategy import IStrategy
+
+
+class Once(IStrategy):
+    """Buys once, with no wait for candles, and sells when there is a file called `sell`."""
+
+    timeframe, stoploss, minimal_roi = "1m", {stoploss}, {{}}
+    order_types = dict.fromkeys(("entry", "exit", "stoploss"), "market")
+    order_types["stoploss_on_exchange"] = True
+
+    def populate_indicators(self, candles, metadata):
+        return candles
+
+    populate_entry_trend = populate_exit_trend = populate_indicators
+
+    def leverage(self, *_, **__):
+        return 10 / 3
+
+    def get_entry_signal(self, *_):
+        return None if Trade.get_trades_proxy() else "long", None
+
+    def custom_exit(self, *_, **__):
+        return Path("sell").exists()
+
+    def confirm_trade_exit(self, *_, exit_reason, **__):
+        return exit_reason == "custom_exit"
+'''
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with running_cluster(tmp_path_factory) as cluster:
+        cluster.propose("terms", "price_age_max=60s", "settlement_interval=10s")
+        yield cluster
+
+
+class Market:
+    """One market with its own maker, whose bid is over the mark so that longs pay funding."""
+
+    def __init__(self, cluster, name):
+        self.cluster, self.name, self.maker = cluster, name, cluster.trader(locked=100_000)[1]
+        self.quote(100)
+
+    def quote(self, mark):
+        self.maker.order(orders.cancel_all())
+        for side, premium in (("buy", "0.5"), ("sell", "0.6")):
+            order = orders.place(self.maker.market(self.name), side, 200, mark + Decimal(premium))
+            patiently(self.maker.order, order)
+
+    def fall_to(self, mark):
+        """The old bid stays, so that whatever the fall sets off can fill."""
+        self.cluster.marks[self.name] = str(mark)
+        self.cluster.wait_for_mark(self.name, mark)
+
+
+@contextmanager
+def bot_in_a_trade(market, key, trader, folder, stoploss):
+    """Gives a function that reads the bot's record of its trade, once funding has fallen due."""
+    (strategies := folder / "user_data/strategies").mkdir(parents=True)
+    (strategies / "once.py").write_text(STRATEGY.format(stoploss=stoploss))
+    (folder / "tidewater-data").symlink_to(market.cluster.folder)
+    key.write(folder / "trader.key")
+    config = json.loads((ROOT / "python/examples/freqtrade/config.json").read_text())
+    config |= {"dry_run": False, "strategy": "Once", "stake_amount": 900, "liquidation_buffer": 0}
+    config["internals"] = {"process_throttle_secs": 1}
+    config["exchange"]["pair_whitelist"] = [f"{market.name}/USD:USD"]
+    config["exchange"]["ccxt_config"]["urls"]["api"] = market.cluster.url
+    (folder / "user_data/config.json").write_text(json.dumps(config))
+    secret = {"FREQTRADE__EXCHANGE__PRIVATE_KEY": (folder / "trader.key").read_text().strip()}
+
+    def record():
+        assert bot.poll() is None
+        with closing(sqlite3.connect(folder / "tradesv3.sqlite", timeout=120)) as database:
+            database.row_factory = sqlite3.Row
+            [trade] = database.execute("SELECT * FROM trades")
+            return dict(trade)
+
+    command = [sys.executable, "-m", "tidewater.freqtrade", "trade"]
+    with subprocess.Popen(command, cwd=folder, env=os.environ | secret) as bot:
+        try:
+            eventually(lambda: bot.poll() is not None or trader.account().orders, 300)
+            eventually(lambda: trader.account().positions[0].funding)
+            yield record
+        finally:
+            bot.kill()
+
+
+def assert_closed_as_at_the_venue(record, trader, reason):
+    eventually(lambda: not record()["is_open"])
+    eventually(lambda: not trader.account().orders)
+    fills, trade = list(trader.fills()), record()
+    funding = sum(it.parsed.change for it in trader.history("funding"))
+    profit = funding - sum(it.notional + it.fee for it in fills)
+    assert (trade["exit_reason"], trader.account().positions) == (reason, [])
+    assert funding and trade["funding_fees"] == pytest.approx(float(funding), abs=1e-7)
+    assert trade["close_profit_abs"] == pytest.approx(float(profit), abs=1e-4)
+
+
+def test_the_profit_of_an_exit_counts_funding(cluster, tmp_path):
+    market, (key, trader) = Market(cluster, "ETH"), cluster.trader(locked=10_000)
+    with bot_in_a_trade(market, key, trader, tmp_path, -0.5) as record:
+        (tmp_path / "sell").touch()
+        assert_closed_as_at_the_venue(record, trader, "custom_exit")
+    market.maker.order(orders.cancel_all())
+
+
+def test_the_profit_of_a_stop_counts_funding(cluster, tmp_path):
+    market, (key, trader) = Market(cluster, "ETH"), cluster.trader(locked=10_000)
+    with bot_in_a_trade(market, key, trader, tmp_path, -0.05) as record:
+        market.fall_to(99)
+        assert_closed_as_at_the_venue(record, trader, "stoploss_on_exchange")
+
+
+def test_a_liquidation_closes_the_trade(cluster, tmp_path):
+    market, (key, trader) = Market(cluster, "SOL"), cluster.trader(locked=1_000)
+    with bot_in_a_trade(market, key, trader, tmp_path, -0.05) as record:
+        market.maker.order(orders.cancel_all())
+        market.fall_to(60)
+        eventually(lambda: not trader.account().positions)
+        assert_closed_as_at_the_venue(record, trader, "liquidation")
