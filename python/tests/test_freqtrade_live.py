@@ -59,13 +59,13 @@ class Market:
     """One market with its own maker, whose bid is over the mark so that longs pay funding."""
 
     def __init__(self, cluster, name):
-        self.cluster, self.name, self.maker = cluster, name, cluster.trader(locked=100_000)[1]
+        self.cluster, self.name, self.maker = cluster, name, cluster.trader(locked=1_000_000)[1]
         self.quote(100)
 
     def quote(self, mark):
         self.maker.order(orders.cancel_all())
         for side, premium in (("buy", "0.5"), ("sell", "0.6")):
-            order = orders.place(self.maker.market(self.name), side, 200, mark + Decimal(premium))
+            order = orders.place(self.maker.market(self.name), side, 2_000, mark + Decimal(premium))
             patiently(self.maker.order, order)
 
     def fall_to(self, mark):
@@ -75,14 +75,14 @@ class Market:
 
 
 @contextmanager
-def bot_in_a_trade(market, key, trader, folder, stoploss):
+def bot_in_a_trade(market, key, trader, folder, stoploss, stake=900):
     """Gives a function that reads the bot's record of its trade, once funding has fallen due."""
     (strategies := folder / "user_data/strategies").mkdir(parents=True)
     (strategies / "once.py").write_text(STRATEGY.format(stoploss=stoploss))
     (folder / "tidewater-data").symlink_to(market.cluster.folder)
     key.write(folder / "trader.key")
     config = json.loads((ROOT / "python/examples/freqtrade/config.json").read_text())
-    config |= {"dry_run": False, "strategy": "Once", "stake_amount": 900, "liquidation_buffer": 0}
+    config |= {"dry_run": False, "strategy": "Once", "stake_amount": stake, "liquidation_buffer": 0}
     config["internals"] = {"process_throttle_secs": 1}
     config["exchange"]["pair_whitelist"] = [f"{market.name}/USD:USD"]
     config["exchange"]["ccxt_config"]["urls"]["api"] = market.cluster.url
@@ -139,3 +139,18 @@ def test_a_liquidation_closes_the_trade(cluster, tmp_path):
         market.fall_to(60)
         eventually(lambda: not trader.account().positions)
         assert_closed_as_at_the_venue(record, trader, "liquidation")
+
+
+def test_a_partial_liquidation_shrinks_the_trade(cluster, tmp_path):
+    """A position over $100,000 is closed a fifth at a time."""
+    market, (key, trader) = Market(cluster, "BTC"), cluster.trader(locked=55_000)
+    with bot_in_a_trade(market, key, trader, tmp_path, -0.99, stake=50_000) as record:
+        [position] = trader.account().positions
+        # At this leverage the stop is beyond the liquidation price.
+        market.maker.order(orders.cancel_all())
+        market.fall_to(mark := int(position.liquidation_price))
+        market.quote(mark)
+        eventually(lambda: record()["amount"] < float(position.size))
+        eventually(lambda: record()["amount"] == float(trader.account().positions[0].size))
+        (tmp_path / "sell").touch()
+        assert_closed_as_at_the_venue(record, trader, "custom_exit")

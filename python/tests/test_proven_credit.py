@@ -1,9 +1,15 @@
 """A proof states no credit that the venue may not give."""
 
+import json
+import subprocess
 from unittest.mock import patch
 
-from conftest import eventually, running_cluster
+from conftest import PROGRAM, eventually, running_cluster
+from test_proofs import DEPLOYMENT, VECTORS
 from tidewater import Client
+from tidewater.proofs.reader import Reader
+from tidewater.proofs.statement import Check
+from tidewater.proofs.valuation import UNMEASURED, Valuation
 
 
 def test_in_a_doubt_only_the_bounds_of_credit_and_equity_are_proven(tmp_path_factory):
@@ -29,6 +35,35 @@ def test_in_a_doubt_only_the_bounds_of_credit_and_equity_are_proven(tmp_path_fac
             cluster.mint("FERRO", key, 1_000)
             claim = client.wait_for_credit(client.lock("FERRO", 1_000, "24h"))
             account, margin = proven(), client.margin()
-        assert (account.credit, account.equity) == (None, None)
+            command = [
+                PROGRAM,
+                "backing",
+                "--json",
+                "--account",
+                key.public,
+                "--deployment",
+                cluster.folder / "deployment.toml",
+            ]
+            # On a busy machine the verdict, and so the status, may be `unproven`.
+            stated = json.loads(
+                subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout
+            )["account"]
+        assert (account.credit, account.equity, stated["credit"]) == (None, None, None)
         assert account.credit_bounds == account.equity_bounds == (sure, sure + claim.credit)
         assert sure < margin.equity < sure + claim.credit
+
+
+def test_after_a_power_cut_credit_is_withheld_only_if_the_venue_withholds_it():
+    vector = next(it for it in VECTORS["statements"] if it["report"] and it["report"]["account"])
+    check = Check(Reader(bytes.fromhex(vector["bytes"])), DEPLOYMENT)
+
+    def credit():
+        return Valuation(check.venue, DEPLOYMENT).account(check.owner, check.records).credit
+
+    before = credit()
+    for link in check.venue.links:
+        link.upper += UNMEASURED
+    assert credit() == before > 0
+    for asset in check.venue.assets:
+        asset.credit = 0
+    assert credit() == 0

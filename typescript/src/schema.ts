@@ -1331,7 +1331,7 @@ export interface components {
             balance: components["schemas"]["Usd"];
             cash: components["schemas"]["Usd"];
             claims: components["schemas"]["Claim"][];
-            credit: components["schemas"]["Usd"];
+            credit?: components["schemas"]["Usd"] | null;
             key: components["schemas"]["Key"];
             positions: components["schemas"]["Position"][];
         };

@@ -243,7 +243,8 @@ class AsyncClient:
         while uptime() < give_up:
             collateral = await self.collateral(lien.owner)
             it = next((it for it in collateral.liens if it.id == lien.id), None)
-            if it is None and collateral.ledgers[lien_parts(lien.id)[0]].at:
+            heard = [reading.ledger for reading in collateral.ledgers if reading.at]
+            if it is None and lien_parts(lien.id)[0] in heard:
                 raise LockReturned(f"lien {lien.id} has ended; `history('lien')` says why")
             if (
                 it

@@ -2,10 +2,12 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
-from .models import Gap
 from .values import Json
+
+if TYPE_CHECKING:
+    from .models import Gap
 
 
 class TidewaterError(Exception):
@@ -64,7 +66,7 @@ class LockReturned(TidewaterError):
 class HistoryIncomplete(TidewaterError):
     """The gateway's history lacks the blocks of `gap`, so entries may be missing."""
 
-    def __init__(self, gap: Gap) -> None:
+    def __init__(self, gap: "Gap") -> None:
         self.gap = gap
         blocks = f"blocks {gap.after + 1} to {gap.through} of ledger {gap.ledger}"
         super().__init__(f"the history lacks {blocks}; ask another gateway, or pass `on_gap`")

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 from pydantic import BaseModel, BeforeValidator, ConfigDict
 
+from .errors import reading_answer
 from .values import Json, microseconds, named_id
 
 if TYPE_CHECKING:
@@ -107,7 +108,8 @@ class Listings(Model):
 
     @property
     def venue_terms(self) -> Terms:
-        return Terms.model_validate(self.terms)
+        with reading_answer():
+            return Terms.model_validate(self.terms)
 
 
 class MarketPrice(Model):
@@ -505,7 +507,8 @@ class HistoryItem(Recorded):
         """`event`, as one of the types in `tidewater.events`."""
         from . import events  # It imports this module.
 
-        return events.parse(self.event)
+        with reading_answer():
+            return events.parse(self.event)
 
 
 class PastFill(Fill, Recorded):

@@ -90,6 +90,8 @@ class Outcomes(Generic[Value]):
 
 async def read(_: str, response: aiohttp.ClientResponse) -> Collateral:
     collateral = Collateral.model_validate(await read_json(response, "liens"))
+    for lien in collateral.liens:
+        lien_parts(lien.id)
     if any(it.error for it in collateral.ledgers):
         heard = [it.ledger for it in collateral.ledgers if it.at]
         # The venue counts for more, since a release needs nothing else.

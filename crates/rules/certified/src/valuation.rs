@@ -173,3 +173,6 @@ impl<'a> Valuation<'a> {
         Ok(account)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -139,7 +139,7 @@ def order_terms(it: models.Order) -> Json:
     return {
         "clientOrderId": it.client_id,
         "type": "market" if it.kind.type == "market" else "limit",
-        "timeInForce": _TIMES_IN_FORCE[it.kind.type],
+        "timeInForce": _TIMES_IN_FORCE.get(it.kind.type),
         "postOnly": it.kind.type == "post_only",
         "reduceOnly": it.reduce_only,
         "side": it.side,
