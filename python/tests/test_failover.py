@@ -30,9 +30,9 @@ def kinds(gateway):
 
 @pytest.fixture
 def sleep(monkeypatch):
-    """Has the machine sleep at once, which on Linux `time.monotonic` does not count."""
+    """Has the machine sleep, the first time only. On Linux `time.monotonic` does not count it."""
     real, slept = time.clock_gettime, []
-    monkeypatch.setattr(time, "clock_gettime", lambda id: real(id) + sum(slept))
+    monkeypatch.setattr(time, "clock_gettime", lambda id: real(id) + sum(slept[:1]))
     return slept.append
 
 

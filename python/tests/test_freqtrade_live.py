@@ -27,7 +27,7 @@ class Once(IStrategy):
 
     timeframe, stoploss, minimal_roi = "1m", {stoploss}, {{}}
     order_types = dict.fromkeys(("entry", "exit", "stoploss"), "market")
-    order_types["stoploss_on_exchange"] = True
+    order_types["stoploss_on_exchange"] = {has_stop}
 
     def populate_indicators(self, candles, metadata):
         return candles
@@ -78,7 +78,9 @@ class Market:
 def bot_in_a_trade(market, key, trader, folder, stoploss, stake=900):
     """Gives a function that reads the bot's record of its trade, once funding has fallen due."""
     (strategies := folder / "user_data/strategies").mkdir(parents=True)
-    (strategies / "once.py").write_text(STRATEGY.format(stoploss=stoploss))
+    (strategies / "once.py").write_text(
+        STRATEGY.format(stoploss=stoploss or -0.99, has_stop=bool(stoploss))
+    )
     (folder / "tidewater-data").symlink_to(market.cluster.folder)
     key.write(folder / "trader.key")
     config = json.loads((ROOT / "python/examples/freqtrade/config.json").read_text())
@@ -93,13 +95,14 @@ def bot_in_a_trade(market, key, trader, folder, stoploss, stake=900):
         assert bot.poll() is None
         with closing(sqlite3.connect(folder / "tradesv3.sqlite", timeout=120)) as database:
             database.row_factory = sqlite3.Row
-            [trade] = database.execute("SELECT * FROM trades")
-            return dict(trade)
+            trade = database.execute("SELECT * FROM trades WHERE amount > 0").fetchone()
+            return trade and dict(trade)
 
     command = [sys.executable, "-m", "tidewater.freqtrade", "trade"]
     with subprocess.Popen(command, cwd=folder, env=os.environ | secret) as bot:
         try:
-            eventually(lambda: bot.poll() is not None or trader.account().orders, 300)
+            eventually(lambda: bot.poll() is not None or trader.account().positions, 300)
+            eventually(lambda: record() and (trader.account().orders or not stoploss))
             eventually(lambda: trader.account().positions[0].funding)
             yield record
         finally:
@@ -144,11 +147,10 @@ def test_a_liquidation_closes_the_trade(cluster, tmp_path):
 def test_a_partial_liquidation_shrinks_the_trade(cluster, tmp_path):
     """A position over $100,000 is closed a fifth at a time."""
     market, (key, trader) = Market(cluster, "BTC"), cluster.trader(locked=55_000)
-    with bot_in_a_trade(market, key, trader, tmp_path, -0.99, stake=50_000) as record:
+    with bot_in_a_trade(market, key, trader, tmp_path, None, stake=50_000) as record:
         [position] = trader.account().positions
-        # At this leverage the stop is beyond the liquidation price.
         market.maker.order(orders.cancel_all())
-        market.fall_to(mark := int(position.liquidation_price))
+        market.fall_to(mark := int(position.liquidation_price) - 1)
         market.quote(mark)
         eventually(lambda: record()["amount"] < float(position.size))
         eventually(lambda: record()["amount"] == float(trader.account().positions[0].size))

@@ -14,10 +14,12 @@ from .errors import FalseAnswer, TidewaterError
 from .loops import SharedReads
 from .outcomes import Outcomes
 from .transport import Transport
-from .uptime import uptime
+from .uptime import time_asleep, uptime
 from .values import unsigned
 
 KEPT_SECONDS = 5.0
+SLEEP_SECONDS_MIN = 0.5
+"""An answer that may have waited through this much sleep is asked for again."""
 _NO_PROOF = (TidewaterError, TimeoutError, CryptoError, LookupError, TypeError, ValueError)
 
 
@@ -54,7 +56,11 @@ class Clocks:
 
     async def _read(self, ledger: int) -> None:
         path = f"/v1/ledgers/{ledger}/clock"
-        stamp = await self._transport.json(path, "now", lambda it: unsigned(it["now"]))
+        while True:
+            slept = time_asleep()
+            stamp = await self._transport.json(path, "now", lambda it: unsigned(it["now"]))
+            if time_asleep() - slept < SLEEP_SECONDS_MIN:
+                break
         reading = Reading(stamp, uptime())
         await self._check(ledger, reading)
         self._readings[ledger] = reading

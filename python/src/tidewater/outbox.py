@@ -46,9 +46,9 @@ COMMAND_BYTES_MAX = MESSAGE_BYTES_MAX - 64
 """Leaves room for the message's other fields. A longer command goes by HTTP."""
 ELSEWHERE = (*OF_ONE_GATEWAY, "other_site", "wrong_deployment")
 """Refusals that another gateway need not repeat."""
-TRIP_SHARE_MAX = 1 / 3
-"""A gateway is left if a command expires on a round trip that takes this much of its life. Reading
-the clock takes another, so from a half on every command would expire."""
+AMPLE_SHARE = 1 / 3
+"""A gateway is left if a command expires there although it had this much of its life left, or
+after a round trip that long. One that had already waited elsewhere says nothing about it."""
 
 Answer = Json | Refused
 """What a gateway says was done, or its refusal."""
@@ -157,12 +157,13 @@ class _Copy:
         refusal.gateway = self._url
         if refusal.code == "overloaded" and self.were_others_shed:
             self.blames_gateway = opens_risk(self.command.signed["command"]["action"])
-        elif refusal.code == "deadline_passed":
-            self.blames_gateway = uptime() - self._sent > self.command.life * TRIP_SHARE_MAX
+        elif refusal.code == "deadline_passed" and self._is_first:
+            had = max(uptime(), self.command.expires) - self._sent
+            self.blames_gateway = had > self.command.life * AMPLE_SHARE
         self.fate = _Fate.DECIDED if is_by_ledger else _Fate.TURNED_AWAY
         self.command.refused_by.add(self._url)
         if refusal.code in ELSEWHERE and not self.command.refused_by.issuperset(self._others):
-            self.error = refusal
+            self.error, self.command.was_only_shed = refusal, self.were_others_shed
         else:
             self.command.settle(self._url, refusal)
 
@@ -180,7 +181,7 @@ class _Round:
         self._last_id = dict.fromkeys(_Fate, 0)
         """Of the copies that have met each fate."""
         self.failed: list[_Copy] = []
-        self._is_over = False
+        self.is_over = False
 
     def is_overtaken(self, copy: _Copy) -> bool:
         return any(fate > copy.fate and id > copy.id for fate, id in self._last_id.items())
@@ -212,7 +213,7 @@ class _Round:
         self._socket, clock = socket, asyncio.get_running_loop().time
         self._moved_at = clock()
         while True:
-            while socket.is_open and not self._is_over and (command := take(self._room())):
+            while socket.is_open and not self.is_over and (command := take(self._room())):
                 copy = self._copy_of(command)
                 copy.id = socket.command(command.text, copy)
             if not self._in_flight:
@@ -246,7 +247,7 @@ class _Round:
         self._last_id[copy.fate] = max(self._last_id[copy.fate], copy.id)
         if copy.blames_gateway:
             self._transport.leave(self.url)
-        self._is_over |= copy.blames_gateway or copy.error is not None
+        self.is_over |= copy.blames_gateway or copy.error is not None
         if copy.error:
             self.failed.append(copy)
         self._changed.set()
@@ -257,6 +258,8 @@ class Outbox:
         self._transport, self._sockets = transport, sockets
         self._waiting: deque[_Command] = deque()
         self._sending: asyncio.Task[None] | None = None
+        self._instead_of: dict[str, str] = {}
+        """Where commands go while the client's gateway is one that refuses this ledger's."""
         self._changed = asyncio.Event()
         self._urgent = asyncio.Event()
         """Set by a new cancel or the like, which does not wait out a pause between rounds."""
@@ -289,14 +292,16 @@ class Outbox:
         return command.answer
 
     async def _send_all(self) -> None:
-        transport, waits, url = self._transport, pauses(), self._transport.url
+        transport, waits, url = self._transport, pauses(), self._gateway()
         while first := self._first():
             self._urgent.clear()
             first.tried.add(url)
             has_untried = not first.tried.issuperset(transport.others(url))
             seconds = transport.share_of_patience() if has_untried else ATTEMPT_SECONDS
             if (error := await self._send_round(url, seconds)) is None:
-                waits, url = pauses(), transport.url
+                if transport.url in first.refused_by - {url}:
+                    self._instead_of = {transport.url: url}
+                waits, url = pauses(), self._gateway()
                 continue
             if transport.is_closed:
                 while self._waiting:
@@ -311,6 +316,9 @@ class Outbox:
                 with suppress(TimeoutError):
                     await asyncio.wait_for(self._urgent.wait(), next(waits))
 
+    def _gateway(self) -> str:
+        return self._instead_of.get(self._transport.url, self._transport.url)
+
     async def _send_round(self, url: str, seconds: float) -> Exception | None:
         """Returns the first failure, if there was one."""
         try:
@@ -323,6 +331,8 @@ class Outbox:
                 await round.stream(socket, self._take, seconds)
             else:
                 await round.post(self._waiting.popleft(), seconds)
+        if round.is_over:
+            self._instead_of = {}
         for copy in sorted(round.failed, key=lambda it: it.id, reverse=True):
             if round.is_overtaken(copy):
                 copy.command.fail(NotResent(copy.command.was_only_shed))

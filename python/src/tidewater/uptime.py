@@ -14,3 +14,8 @@ def uptime() -> float:
     if sys.platform == "darwin":
         return time.clock_gettime(time.CLOCK_MONOTONIC)
     return time.monotonic()
+
+
+def time_asleep() -> float:
+    """Seconds that grow only while the machine sleeps."""
+    return uptime() - time.monotonic()
