@@ -150,7 +150,7 @@ def test_a_partial_liquidation_shrinks_the_trade(cluster, tmp_path):
     with bot_in_a_trade(market, key, trader, tmp_path, None, stake=50_000) as record:
         [position] = trader.account().positions
         market.maker.order(orders.cancel_all())
-        market.fall_to(mark := int(position.liquidation_price) - 1)
+        market.fall_to(mark := round(position.liquidation_price, 1) - 1)
         market.quote(mark)
         eventually(lambda: record()["amount"] < float(position.size))
         eventually(lambda: record()["amount"] == float(trader.account().positions[0].size))
