@@ -6,7 +6,7 @@ Found by an independent test of failovers.
 
 **Cause.** Each answer came within an attempt's 5 s, so nothing counted as a failure.
 
-**Fix.** The client leaves a gateway if its reads use up a command's life, or if a command expires on a round trip that takes over a third of it.
+**Fix.** The client leaves a gateway if its reads use up a command's life, or if a command expires there that had, or took, over a third of it.
 
 **Cost.** The order that shows the lag is still refused.
 

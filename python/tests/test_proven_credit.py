@@ -1,12 +1,14 @@
-"""A proof states no credit that the venue may not give."""
+"""What a proven read states of an account's credit, and how recent it is."""
 
 import json
 import subprocess
 from unittest.mock import patch
 
 from conftest import PROGRAM, eventually, running_cluster
+from stand_in import BOB
 from test_proofs import DEPLOYMENT, VECTORS
 from tidewater import Client
+from tidewater.proofs import reads
 from tidewater.proofs.reader import Reader
 from tidewater.proofs.statement import Check
 from tidewater.proofs.valuation import UNMEASURED, Valuation
@@ -67,3 +69,16 @@ def test_after_a_power_cut_credit_is_withheld_only_if_the_venue_withholds_it():
     for asset in check.venue.assets:
         asset.credit = 0
     assert credit() == 0
+
+
+def test_a_state_that_grew_too_old_on_its_way_is_asked_for_again(cluster, monkeypatch):
+    reader = cluster.client(deployment=cluster.folder / "deployment.toml", proof_age_max="2m")
+    real_get, real_now, asked = reads.ProvenReads._get, reads._now, []
+
+    async def get(self, path):
+        asked.append(path)
+        return await real_get(self, path)
+
+    monkeypatch.setattr(reads.ProvenReads, "_get", get)
+    monkeypatch.setattr(reads, "_now", lambda: real_now() + (len(asked) == 1) * 121 * 10**6)
+    assert reader.proven_account(BOB).value.equity == 0

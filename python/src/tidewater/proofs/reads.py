@@ -125,10 +125,15 @@ class ProvenReads:
         self, ledger: int, since: int = 0, query: str = ""
     ) -> tuple[State, list[bytes]]:
         deployment, since = await self._deployment(), max(since, _now() - self._age_max)
-        reader = Reader(await self._get(f"/v1/ledgers/{ledger}/state?from={since}{query}"))
-        state, trees = read_proof(reader)
-        reader.finish()
-        state.verify(deployment, ledger)
+        for tries_left in reversed(range(TRIES)):
+            reader = Reader(await self._get(f"/v1/ledgers/{ledger}/state?from={since}{query}"))
+            state, trees = read_proof(reader)
+            reader.finish()
+            state.verify(deployment, ledger)
+            # One that grew too old on its way may be followed by one that does not.
+            if not tries_left or state.block.stamp < since or _now() - state.time <= self._age_max:
+                break
+            since = state.block.stamp + 1
         _require_recent(state.time, _now(), self._age_max)
         require(state.block.stamp >= since, "the proof is of an earlier state than was asked for")
         return state, trees
