@@ -441,3 +441,24 @@ async fn a_false_read_is_not_believed() {
     drop(rig);
     assert_ne!(free, Some(Amount::ZERO), "the false balance was believed");
 }
+
+#[tokio::test]
+#[should_panic = "more equity is proven than the venue gives"]
+async fn in_a_doubt_no_more_equity_is_proven_than_the_venue_gives() {
+    let rig = Rig::steady(lasting_links).await;
+    let venue = rig.client.venue();
+    rig.stop_prices();
+    becomes(false, async || venue.listings().await.unwrap().value.assets[SALT.index()].fresh).await;
+    let assets = vec![AssetPrice { asset: SALT, price: "0.05".parse().unwrap() }];
+    let (fall, reporters) =
+        (Action::Report { markets: vec![], assets }, rig.site().reporters().unwrap());
+    persist(|| venue.execute(&reporters[0], fall.clone())).await.unwrap();
+    let alice = rig.margined("alice", 1_000).await.0;
+    let told = venue.margin(alice.key()).await.unwrap();
+    let proven = rig.client.proven_account(alice.key(), told.at.stamp).await.unwrap().value;
+    rig.finish().await;
+    assert!(
+        proven.margin.equity <= told.value.equity,
+        "more equity is proven than the venue gives"
+    );
+}
