@@ -14,8 +14,12 @@ from .loops import SharedReads
 from .outcomes import Outcomes
 from .proofs.reads import ProvenReads
 from .transport import Transport
+from .uptime import time_asleep, uptime
+from .values import unsigned
 
 KEPT_SECONDS = 5.0
+SLEEP_SECONDS_MIN = 0.5
+"""An answer that may have waited through this much sleep is asked for again."""
 _NO_PROOF = (TidewaterError, TimeoutError, CryptoError, LookupError, TypeError, ValueError)
 
 
@@ -25,7 +29,7 @@ class Reading:
     taken: float
 
     def stamp_at(self, moment: float) -> int:
-        """The ledger's clock at a `time.monotonic()` of this machine's."""
+        """The ledger's clock at a `uptime()` of this machine's."""
         return self.stamp + int((moment - self.taken) * 1e6)
 
 
@@ -42,7 +46,7 @@ class Clocks:
     async def of(self, ledger: int) -> Reading:
         def is_stale() -> bool:
             reading = self._readings.get(ledger)
-            return reading is None or time.monotonic() - reading.taken > KEPT_SECONDS
+            return reading is None or uptime() - reading.taken > KEPT_SECONDS
 
         await self._shared.refresh(ledger, is_stale, partial(self._read, ledger))
         return self._readings[ledger]
@@ -51,8 +55,13 @@ class Clocks:
         self._readings.clear()
 
     async def _read(self, ledger: int) -> None:
-        answer = await self._transport.json(f"/v1/ledgers/{ledger}/clock", "now")
-        reading = Reading(answer["now"], time.monotonic())
+        path = f"/v1/ledgers/{ledger}/clock"
+        while True:
+            slept = time_asleep()
+            stamp = await self._transport.json(path, "now", lambda it: unsigned(it["now"]))
+            if time_asleep() - slept < SLEEP_SECONDS_MIN:
+                break
+        reading = Reading(stamp, uptime())
         await self._check(ledger, reading)
         self._readings[ledger] = reading
 
@@ -77,4 +86,4 @@ class Clocks:
                 )
             with suppress(*_NO_PROOF):
                 stamp = await asyncio.wait_for(source(ledger), ANSWER_SECONDS)
-                self._proven[ledger] = Reading(stamp, time.monotonic())
+                self._proven[ledger] = Reading(stamp, uptime())

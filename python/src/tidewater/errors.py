@@ -1,9 +1,13 @@
 """What can go wrong. `Refused` means that nothing happened, and `OutcomeUnknown` does not."""
 
-from typing import Any
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import TYPE_CHECKING, Any
 
-from .models import Gap
 from .values import Json
+
+if TYPE_CHECKING:
+    from .models import Gap
 
 
 class TidewaterError(Exception):
@@ -37,6 +41,15 @@ class Unreachable(TidewaterError):
     """No gateway gave an answer in time."""
 
 
+@contextmanager
+def reading_answer() -> Iterator[None]:
+    """An answer that cannot be read counts as none, so that another gateway is asked."""
+    try:
+        yield
+    except (ArithmeticError, AttributeError, LookupError, TypeError, ValueError) as error:
+        raise Unreachable(f"its answer cannot be read: {error!r:.200}") from error
+
+
 class Closed(Unreachable):
     def __init__(self) -> None:
         super().__init__("the client is closed")
@@ -53,7 +66,7 @@ class LockReturned(TidewaterError):
 class HistoryIncomplete(TidewaterError):
     """The gateway's history lacks the blocks of `gap`, so entries may be missing."""
 
-    def __init__(self, gap: Gap) -> None:
+    def __init__(self, gap: "Gap") -> None:
         self.gap = gap
         blocks = f"blocks {gap.after + 1} to {gap.through} of ledger {gap.ledger}"
         super().__init__(f"the history lacks {blocks}; ask another gateway, or pass `on_gap`")

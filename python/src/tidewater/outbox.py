@@ -6,17 +6,20 @@ rest are answered. The next round starts with the commands that failed, still in
 later command has overtaken is left out, since another copy would run behind that one. So is an
 order that was shed, since resending it would only move the queue here.
 
+A command keeps its place while a copy of it may still run, even if its caller has stopped waiting.
+It is then sent again only ahead of a later command, which that copy could otherwise run behind.
+
 Over HTTP, which keeps no order, a round is a single command.
 """
 
 import asyncio
 import json
-import time
 from collections import OrderedDict, deque
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from enum import IntEnum
+from itertools import takewhile
 
 import aiohttp
 
@@ -34,6 +37,7 @@ from .transport import (
     raise_problem,
     read_json,
 )
+from .uptime import uptime
 from .values import Json
 
 IN_FLIGHT_BYTES_MAX = 512 << 10
@@ -42,6 +46,9 @@ COMMAND_BYTES_MAX = MESSAGE_BYTES_MAX - 64
 """Leaves room for the message's other fields. A longer command goes by HTTP."""
 ELSEWHERE = (*OF_ONE_GATEWAY, "other_site", "wrong_deployment")
 """Refusals that another gateway need not repeat."""
+AMPLE_SHARE = 1 / 3
+"""A gateway is left if a command expires there although it had this much of its life left, or
+after a round trip that long. One that had already waited elsewhere says nothing about it."""
 
 Answer = Json | Refused
 """What a gateway says was done, or its refusal."""
@@ -74,11 +81,16 @@ class _Command:
     """It is cancelled if its caller stops waiting."""
     gives_up: float
     expires: float
+    life: float
     is_unsent: bool
     """Whether no copy has left this process, by this call or any other."""
     was_only_shed: bool
     tried: set[str] = field(default_factory=set)
     refused_by: set[str] = field(default_factory=set)
+
+    @property
+    def may_still_run(self) -> bool:
+        return not self.was_only_shed and uptime() <= self.expires
 
     def settle(self, url: str, answer: Answer) -> None:
         if not self.answer.done():
@@ -96,13 +108,14 @@ class _Copy:
         self, command: _Command, url: str, others: list[str], on_end: Callable[["_Copy"], None]
     ) -> None:
         self.command, self._url, self._others, self._on_end = command, url, others, on_end
-        command.is_unsent = False
+        self._is_first, command.is_unsent = command.is_unsent, False
+        self._sent = uptime()
         self.were_others_shed, command.was_only_shed = command.was_only_shed, False
         self.id = 0
         """On the socket, where later copies have higher ones."""
         self.fate = _Fate.UNANSWERED
-        self.was_revoked = False
-        """Whether its gateway, which had the only copy, revoked it unasked."""
+        self.blames_gateway = False
+        """Whether its gateway was too slow for it, or had the only copy and revoked it unasked."""
         self.error: Exception | None = None
         """Why its command needs another copy, if it does."""
 
@@ -127,6 +140,10 @@ class _Copy:
         else:
             self.error = error
 
+    def never_left(self, cause: Exception) -> None:
+        self.command.is_unsent, self.command.was_only_shed = self._is_first, self.were_others_shed
+        self.error = cause
+
     def lose(self, cause: Exception) -> None:
         self.error = cause
         self._on_end(self)
@@ -139,11 +156,14 @@ class _Copy:
     def refuse(self, refusal: Refused, is_by_ledger: bool = False) -> None:
         refusal.gateway = self._url
         if refusal.code == "overloaded" and self.were_others_shed:
-            self.was_revoked = opens_risk(self.command.signed["command"]["action"])
+            self.blames_gateway = opens_risk(self.command.signed["command"]["action"])
+        elif refusal.code == "deadline_passed" and self._is_first:
+            had = max(uptime(), self.command.expires) - self._sent
+            self.blames_gateway = had > self.command.life * AMPLE_SHARE
         self.fate = _Fate.DECIDED if is_by_ledger else _Fate.TURNED_AWAY
         self.command.refused_by.add(self._url)
         if refusal.code in ELSEWHERE and not self.command.refused_by.issuperset(self._others):
-            self.error = refusal
+            self.error, self.command.was_only_shed = refusal, self.were_others_shed
         else:
             self.command.settle(self._url, refusal)
 
@@ -161,7 +181,7 @@ class _Round:
         self._last_id = dict.fromkeys(_Fate, 0)
         """Of the copies that have met each fate."""
         self.failed: list[_Copy] = []
-        self._is_over = False
+        self.is_over = False
 
     def is_overtaken(self, copy: _Copy) -> bool:
         return any(fate > copy.fate and id > copy.id for fate, id in self._last_id.items())
@@ -180,6 +200,8 @@ class _Round:
             copy.refuse(refusal)
         except Shed as error:
             copy.shed(error)
+        except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
+            copy.never_left(error)
         except NO_ANSWER as error:
             copy.error = error
         self._end(copy)
@@ -191,7 +213,7 @@ class _Round:
         self._socket, clock = socket, asyncio.get_running_loop().time
         self._moved_at = clock()
         while True:
-            while socket.is_open and not self._is_over and (command := take(self._room())):
+            while socket.is_open and not self.is_over and (command := take(self._room())):
                 copy = self._copy_of(command)
                 copy.id = socket.command(command.text, copy)
             if not self._in_flight:
@@ -223,9 +245,9 @@ class _Round:
         del self._in_flight[copy]
         self._bytes -= len(copy.command.text)
         self._last_id[copy.fate] = max(self._last_id[copy.fate], copy.id)
-        if copy.was_revoked:
+        if copy.blames_gateway:
             self._transport.leave(self.url)
-        self._is_over |= copy.was_revoked or copy.error is not None
+        self.is_over |= copy.blames_gateway or copy.error is not None
         if copy.error:
             self.failed.append(copy)
         self._changed.set()
@@ -236,22 +258,28 @@ class Outbox:
         self._transport, self._sockets = transport, sockets
         self._waiting: deque[_Command] = deque()
         self._sending: asyncio.Task[None] | None = None
+        self._instead_of: dict[str, str] = {}
+        """Where commands go while the client's gateway is one that refuses this ledger's."""
         self._changed = asyncio.Event()
         self._urgent = asyncio.Event()
         """Set by a new cancel or the like, which does not wait out a pause between rounds."""
 
-    def send(self, signed: Json, expires: float | None) -> asyncio.Future[tuple[str, Answer]]:
+    def send(
+        self, signed: Json, expires: float | None, life: float
+    ) -> asyncio.Future[tuple[str, Answer]]:
         """Queues a command, for a gateway's address and its answer.
 
-        A new command `expires` at that `time.monotonic()`. `None` is for one that may have been
-        sent before. The error is `Refused` only if no copy has ever been sent.
+        A new command `expires` at that `uptime()`. `None` is for one that may have been
+        sent before, and is taken to have its whole `life` left. The error is `Refused` only if no
+        copy has ever been sent.
         """
         command = _Command(
             signed,
             json.dumps(signed, separators=(",", ":")),
             asyncio.get_running_loop().create_future(),
-            gives_up=time.monotonic() + self._transport.patience,
-            expires=expires or 0.0,
+            gives_up=uptime() + self._transport.patience,
+            expires=expires or uptime() + life,
+            life=life,
             is_unsent=expires is not None,
             was_only_shed=expires is not None,
         )
@@ -264,14 +292,16 @@ class Outbox:
         return command.answer
 
     async def _send_all(self) -> None:
-        transport, waits, url = self._transport, pauses(), self._transport.url
+        transport, waits, url = self._transport, pauses(), self._gateway()
         while first := self._first():
             self._urgent.clear()
             first.tried.add(url)
             has_untried = not first.tried.issuperset(transport.others(url))
             seconds = transport.share_of_patience() if has_untried else ATTEMPT_SECONDS
             if (error := await self._send_round(url, seconds)) is None:
-                waits, url = pauses(), transport.url
+                if transport.url in first.refused_by - {url}:
+                    self._instead_of = {transport.url: url}
+                waits, url = pauses(), self._gateway()
                 continue
             if transport.is_closed:
                 while self._waiting:
@@ -286,6 +316,9 @@ class Outbox:
                 with suppress(TimeoutError):
                     await asyncio.wait_for(self._urgent.wait(), next(waits))
 
+    def _gateway(self) -> str:
+        return self._instead_of.get(self._transport.url, self._transport.url)
+
     async def _send_round(self, url: str, seconds: float) -> Exception | None:
         """Returns the first failure, if there was one."""
         try:
@@ -298,6 +331,8 @@ class Outbox:
                 await round.stream(socket, self._take, seconds)
             else:
                 await round.post(self._waiting.popleft(), seconds)
+        if round.is_over:
+            self._instead_of = {}
         for copy in sorted(round.failed, key=lambda it: it.id, reverse=True):
             if round.is_overtaken(copy):
                 copy.command.fail(NotResent(copy.command.was_only_shed))
@@ -310,10 +345,14 @@ class Outbox:
         while self._waiting:
             first = self._waiting[0]
             # The ledger could no longer say whether a command that is this late had run.
-            if first.is_unsent and time.monotonic() > first.expires:
+            if first.is_unsent and uptime() > first.expires:
                 first.fail(unsent("deadline_passed", "the call had already waited too long"))
             if not first.answer.done():
                 return first
+            is_resent = len(self._waiting) > 1 and self._waiting[1].text == first.text
+            if first.may_still_run and not is_resent:
+                is_in_the_way = not all(it.answer.done() for it in reversed(self._waiting))
+                return first if is_in_the_way else None
             self._waiting.popleft()
         return None
 
@@ -322,9 +361,8 @@ class Outbox:
         return self._waiting.popleft() if first and len(first.text) <= bytes_max else None
 
     def _give_up_the_late(self, cause: str) -> None:
-        now = time.monotonic()
-        while self._waiting and self._waiting[0].gives_up <= now:
-            late = self._waiting.popleft()
+        now = uptime()
+        for late in takewhile(lambda it: it.gives_up <= now, self._waiting):
             if late.is_unsent:
                 late.fail(unsent("unavailable", f"no gateway took it ({cause})"))
             else:

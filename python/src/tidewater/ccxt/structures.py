@@ -139,7 +139,7 @@ def order_terms(it: models.Order) -> Json:
     return {
         "clientOrderId": it.client_id,
         "type": "market" if it.kind.type == "market" else "limit",
-        "timeInForce": _TIMES_IN_FORCE[it.kind.type],
+        "timeInForce": _TIMES_IN_FORCE.get(it.kind.type),
         "postOnly": it.kind.type == "post_only",
         "reduceOnly": it.reduce_only,
         "side": it.side,
@@ -206,8 +206,8 @@ def no_position(symbol: str) -> Json:
 
 
 def leverage(initial_margin: Decimal) -> float:
-    """It is rounded, since the margin was."""
-    return float(round(1 / initial_margin, 2))
+    """It is rounded, since the margin was, and down, so that it can be set again."""
+    return float(100 // initial_margin / 100)
 
 
 def position(it: models.Position, terms: models.Market, chosen: models.Preferences) -> Json:
