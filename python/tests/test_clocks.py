@@ -62,7 +62,7 @@ def test_a_certified_state_proves_a_clock_only_up_to_its_stamp(cluster, monkeypa
 
     async def an_hour_ahead(self, path, *more, **named):
         answer = await honest(self, path, *more, **named)
-        return {"now": answer["now"] + 3_600 * 10**6} if path.endswith("/clock") else answer
+        return answer + 3_600 * 10**6 if path.endswith("/clock") else answer
 
     monkeypatch.setattr(Transport, "json", an_hour_ahead)
     with pytest.raises(FalseAnswer, match="no signature proves it"):
