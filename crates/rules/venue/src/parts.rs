@@ -35,6 +35,7 @@ use crate::state::permits::Permits;
 use crate::state::queue::Queue;
 use crate::state::totals::AssetTotals;
 use crate::trading::alarms::Alarms;
+use crate::trading::missed_time::SwitchesInOutage;
 use crate::trading::switches::Switches;
 use crate::trading::trailing::Trails;
 
@@ -80,6 +81,9 @@ pub(crate) struct Queues {
     pub ageing: Ageing,
     pub switches: Switches,
     pub alarms: Alarms,
+    /// [`stored`](crate::stored) saves them.
+    #[borsh(skip)]
+    pub switches_in_outage: Option<SwitchesInOutage>,
     pub trails: Trails,
     /// Those that may have void orders, or those of a cancelled group, to remove.
     pub voiding: Queue,

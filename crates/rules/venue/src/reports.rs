@@ -2,7 +2,8 @@
 
 use ledger::{Context, Uncounted};
 use wire::{
-    Action, AssetPrice, Change, Command, Done, MarketPrice, Outcome, Priced, Refusal, Span, Stamp,
+    Action, AssetPrice, Change, Command, Done, Downtime, MarketPrice, Outcome, Priced, Refusal,
+    Span, Stamp,
 };
 
 use crate::Venue;
@@ -41,8 +42,13 @@ impl Venue {
         let patience = self.shared.has(Change::OutagesNeedAgreement).then_some(wait);
         self.reporting.clocks.time_outage(reporters, patience);
         let after = self.reporting.clocks.uncounted();
+        if context.downtime != Downtime::Measured && self.shared.has(Change::OutagesNeedAgreement) {
+            self.traders.note_switches_in_outage();
+        } else if !self.reporting.clocks.has_outage() {
+            self.traders.queues.switches_in_outage = None;
+        }
         if after > before {
-            self.traders.run_out_switches_until(&self.shared, now.stamp.after(after));
+            self.traders.shorten_switches(&self.shared, now.stamp, after);
         }
         Uncounted { before, after }
     }

@@ -32,7 +32,8 @@ impl BorshSerialize for Venue {
         if shared.version >= Version::V5 {
             (&treasury.shortfalls, &shared.unreported_since_restore).serialize(writer)?;
             (&shared.old_prices, &traders.queues.proceeds).serialize(writer)?;
-            treasury.settlement.sampling.serialize(writer)?;
+            (&treasury.settlement.sampling, &traders.queues.switches_in_outage)
+                .serialize(writer)?;
         }
         Ok(())
     }
@@ -51,7 +52,8 @@ impl BorshDeserialize for Venue {
                 BorshDeserialize::deserialize_reader(reader)?;
             (venue.shared.old_prices, venue.traders.queues.proceeds) =
                 BorshDeserialize::deserialize_reader(reader)?;
-            venue.treasury.settlement.sampling = BorshDeserialize::deserialize_reader(reader)?;
+            (venue.treasury.settlement.sampling, venue.traders.queues.switches_in_outage) =
+                BorshDeserialize::deserialize_reader(reader)?;
         }
         Ok(venue)
     }

@@ -2,7 +2,7 @@
 //! the debt of one never reaches another.
 
 use ledger::{Context, Trader};
-use wire::{CashReason, Done, Key, Outcome, Refusal, SUB_ACCOUNTS_PER_PAGE, Usd};
+use wire::{CashReason, Change, Done, Key, Outcome, Refusal, SUB_ACCOUNTS_PER_PAGE, Usd};
 
 use crate::scopes::Custody;
 use crate::state::holding::Holding;
@@ -29,9 +29,12 @@ impl Custody<'_> {
         self.require_no_deficit()?;
         let no_cash = Refusal::CashShort { needed: value, available: Usd::ZERO };
         let source = self.traders.accounts.find(&from).ok_or(no_cash)?;
-        let destination = self.traders.accounts.find(&to).ok_or_else(|| {
-            Refusal::invalid("the destination has no account here; lock collateral for it first")
-        })?;
+        // A parent may have locked only for its sub-accounts.
+        Refusal::unless(
+            self.traders.accounts.find(&to).is_some()
+                || !to.is_sub_account() && self.shared.has(Change::SweepsSettleOnce),
+            "the destination has no account here; lock collateral for it first",
+        )?;
         let mut owner = self.traders.account_mut(self.shared, source);
         let owner = owner.staged();
         owner.check_withdrawal(self.treasury, value)?;
@@ -50,6 +53,7 @@ impl Custody<'_> {
         let sent = owner.account.transfers.at(self.shared.now);
         Refusal::unless_within("cash transfers in an hour", sent + 1, TRANSFERS_PER_HOUR)?;
 
+        let destination = self.traders.accounts.open(to);
         self.traders.accounts[source].transfers.add(self.shared.now);
         self.account_mut(source).prepare_to_withdraw(context);
         self.move_cash(context, source, -value, CashReason::Transfer { with: to });

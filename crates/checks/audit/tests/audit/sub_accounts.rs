@@ -197,3 +197,10 @@ fn a_move_that_would_now_make_one_small_holder_too_many_leaves_its_units_free() 
     assert_eq!(claims, [600, 600, 400, 0].map(Amount::whole));
     assert_eq!(world.tape.audit().violations, []);
 }
+
+#[test]
+fn a_transfer_that_opens_the_parents_account_is_clean() {
+    let (mut world, to, value) = (winner(), trader("parent").public(), Usd::whole(50));
+    ask(&mut world, VENUE, Action::TransferCash { from: sub(1), to, value }).unwrap();
+    assert_eq!((account(&world, to).margin.cash, world.tape.audit().violations), (value, vec![]));
+}

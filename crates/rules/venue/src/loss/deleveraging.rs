@@ -6,13 +6,14 @@
 
 use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
-use wire::{FillKind, FinePrice, MICRO, MarketId, Side, Size, Usd};
+use wire::{Change, FillKind, FinePrice, MICRO, MarketId, Side, Size, Usd};
 
 use super::backstop::{Cause, Closing};
 use crate::budget::Budget;
 use crate::math::{FINE_UNIT, fine_value_floor, lots_floor, mul_div_floor, value_floor};
 use crate::parts::{Shared, Traders};
 use crate::scopes::AccountRef;
+use crate::standing::Standing;
 use crate::state::account::{AccountId, FUND};
 use crate::state::holders::{Holders, Payers, Turns};
 use crate::state::listings::MarketState;
@@ -265,14 +266,28 @@ impl AccountRef<'_> {
         mul_div_floor(ratio, standing.exposure.notional.0, standing.equity().0.max(1))
     }
 
-    /// What the move that is being swept adds to an account's solvency.
-    fn gain_in_move(&self) -> Usd {
-        let positions = self.account.positions().nets().map(|it| {
+    /// The loss that is not seized until the sweep ends, since deleveraging may yet undo it. A bankrupt
+    /// account is about to owe all that it has, and a lapsed claim cannot wait.
+    pub(super) fn unsettled_loss(&self, standing: &Standing) -> Usd {
+        let can_wait = standing.shortfall() == Usd::ZERO && !standing.has_lapsed;
+        match can_wait && self.shared.has(Change::SweepsSettleOnce) {
+            true => self.gains_of_positions().map(|gain| (-gain).max(Usd::ZERO)).sum(),
+            false => Usd::ZERO,
+        }
+    }
+
+    /// What the move that is being swept adds to each of its positions.
+    fn gains_of_positions(&self) -> impl Iterator<Item = Usd> {
+        self.account.positions().nets().map(|it| {
             value_floor(it.size, self.shared.listings[it.market].mark())
                 - self.shared.value_before_move(it.market, it.size)
-        });
+        })
+    }
+
+    /// The same for its whole solvency.
+    fn gain_in_move(&self) -> Usd {
         let claims = (self.account.holdings.iter().filter(|it| !it.is_pending()))
             .map(|it| self.asset(it).gain_in_move(it.live() + it.lapsed()));
-        positions.chain(claims).sum()
+        self.gains_of_positions().chain(claims).sum()
     }
 }

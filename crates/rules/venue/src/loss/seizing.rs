@@ -4,6 +4,7 @@
 //! then shards issue them. So ids and the end of a batch are as if each account had been served in turn.
 
 use ledger::Context;
+use wire::Usd;
 
 use crate::budget::Budget;
 use crate::collateral::seizure::Plan;
@@ -79,7 +80,9 @@ impl AccountMut<'_> {
         let (standing, is_sweeping) = (account.last_standing(), self.shared.pause.is_some());
         let mut debt = || {
             let reason = account.reason_to_seize(&standing)?;
-            let plan = account.plan_seizures(standing.sure_debt(), reason, budget);
+            let unsettled = if is_sweeping { account.unsettled_loss(&standing) } else { Usd::ZERO };
+            let owed = Some(standing.sure_debt() - unsettled).filter(|it| *it > Usd::ZERO)?;
+            let plan = account.plan_seizures(owed, reason, budget);
             (!plan.seizures.is_empty()).then_some(plan)
         };
         let decision = if is_sweeping {

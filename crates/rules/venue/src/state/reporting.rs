@@ -133,6 +133,11 @@ impl Clocks {
         reporters.iter().filter(|it| self.leads.contains_key(*it)).count() >= majority(reporters)
     }
 
+    /// Whether there is an outage whose length still matters.
+    pub fn has_outage(&self) -> bool {
+        self.outage.is_some()
+    }
+
     /// The time that the stamps missed in the last outage, by the reports so far.
     pub fn uncounted(&self) -> Span {
         self.outage.as_ref().and_then(|it| it.length.uncounted()).unwrap_or_default()

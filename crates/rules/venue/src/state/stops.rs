@@ -7,8 +7,8 @@
 //! and a pass queues the accounts whose stops were there at the time.
 //!
 //! A reduce-only order that falls due before its position opens is parked, where it is never due.
-//! Once the position opens, each of the account's turns puts one back. A reduce-only stop counts only
-//! the levels that the mark left after its position opened.
+//! Once the position opens or the last entry goes, each of the account's turns puts one back.
+//! A reduce-only stop counts only the levels that the mark left after its position opened.
 
 use std::io;
 
@@ -194,8 +194,8 @@ impl Stops {
     }
 
     /// It must be the account's turn.
-    pub fn unpark_one(&mut self, account: AccountId, side: Side) {
-        if let Some(key @ (_, wait, place)) = self.first_parked(account, side) {
+    pub fn unpark_one(&mut self, account: AccountId, sides: &[Side]) {
+        if let Some(key @ (_, wait, place)) = self.first_parked(account, sides) {
             self.move_order(key, (account, wait % WAITS.len() as Wait, place));
         }
     }
@@ -209,14 +209,16 @@ impl Stops {
         }
     }
 
-    /// Queues an account if it has parked orders on `side`, and returns whether it has.
-    pub fn wake(&mut self, account: AccountId, side: Side) -> bool {
-        self.first_parked(account, side).inspect(|_| self.enqueue(account)).is_some()
+    /// Queues an account if it has parked orders on `sides`, and returns whether it has.
+    pub fn wake(&mut self, account: AccountId, sides: &[Side]) -> bool {
+        self.first_parked(account, sides).inspect(|_| self.enqueue(account)).is_some()
     }
 
-    fn first_parked(&self, account: AccountId, side: Side) -> Option<HeldKey> {
-        let [first, end] = [0, RETRY].map(|wait| parked((account, wait, (0, 0)), side));
-        self.held.get_next(&first).map(|(key, _)| *key).filter(|key| *key < end)
+    fn first_parked(&self, account: AccountId, sides: &[Side]) -> Option<HeldKey> {
+        sides.iter().find_map(|&side| {
+            let [first, end] = [0, RETRY].map(|wait| parked((account, wait, (0, 0)), side));
+            self.held.get_next(&first).map(|(key, _)| *key).filter(|key| *key < end)
+        })
     }
 
     fn move_order(&mut self, from: HeldKey, to: HeldKey) {

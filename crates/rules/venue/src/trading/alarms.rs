@@ -21,6 +21,10 @@ type Alarm = (Stamp, AccountId, Option<GroupId>);
 pub(crate) struct Alarms(Sorted<Alarm>);
 
 impl Alarms {
+    pub(super) fn of_groups(&self) -> impl Iterator<Item = Alarm> {
+        self.0.keys().copied().filter(|(.., group)| group.is_some())
+    }
+
     pub fn due(&self, now: Stamp) -> Option<Alarm> {
         self.0.first().filter(|(at, ..)| *at <= now)
     }

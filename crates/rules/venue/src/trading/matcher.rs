@@ -164,7 +164,7 @@ impl<'a> Matcher<'a> {
 
     #[inline]
     pub(super) fn edit(&mut self, edit: &Edit) {
-        if let Edit::Hold(..) = edit {
+        if edit.may_add_turn() {
             self.sheet.holding.push(self.id());
         }
         edit.make(self.shared, self.market.terms.id, self.book, &mut self.sheet.events);

@@ -29,6 +29,7 @@ mod incoming;
 pub(crate) mod lookahead;
 pub(crate) mod matcher;
 pub(crate) mod matching;
+pub(crate) mod missed_time;
 mod options;
 mod own_orders;
 mod participant;

@@ -3,7 +3,9 @@
 use std::mem::ManuallyDrop;
 
 use ledger::Context;
-use wire::{Event, InstructionResult, Key, MarketId, NewOrder, OrderChange, Price, Size, Usd};
+use wire::{
+    Change, Event, InstructionResult, Key, MarketId, NewOrder, OrderChange, Price, Side, Size, Usd,
+};
 
 use super::amendment::Resize;
 use super::incoming::Progress;
@@ -33,9 +35,14 @@ pub(super) enum Request {
 /// A change that cannot fail or trade. A market makes these before it meets any order, since the
 /// margin that they free may have been spent.
 pub(super) enum Edit {
-    Shrink { maker: Maker, by: Size },
+    Shrink {
+        maker: Maker,
+        by: Size,
+    },
     Hold(HeldKey, Held),
     LetGo(HeldKey),
+    /// The account's last entry has gone, so its parked orders have nothing to wait for.
+    Unpark(AccountId),
 }
 
 /// An order that has passed its account's checks.
@@ -179,7 +186,14 @@ impl Edit {
                 book.stops.hold(*key, *held, due);
             }
             Self::LetGo(key) => book.stops.let_go(*key),
+            Self::Unpark(id) => _ = book.stops.wake(*id, &[Side::Buy, Side::Sell]),
         }
+    }
+
+    /// Whether it may bring a turn of the market's stops nearer.
+    #[inline]
+    pub fn may_add_turn(&self) -> bool {
+        matches!(self, Self::Hold(..) | Self::Unpark(_))
     }
 
     /// What the book must do when an account's `order` is left with `size`.
@@ -207,6 +221,13 @@ impl AccountMut<'_> {
             requests.edit(order.terms.market, edit);
         }
         self.account.change_order(slot, order.with_size(size), &self.shared.listings);
+        if self.account.has_exits()
+            && !order.terms.reduce_only
+            && self.account.quote(order.terms.market).open == 0
+            && self.shared.has(Change::BracketsStayCovered)
+        {
+            requests.edit(order.terms.market, Edit::Unpark(self.id));
+        }
         if self.account.claims == 0 && !self.account.has_orders() {
             self.touch();
         }
@@ -245,7 +266,7 @@ impl Exchange<'_> {
         for request in requests.list {
             let Request::Edit(market, edit) = request else { unreachable!("it sends no order") };
             edit.make(self.shared, market, &mut self.books[market], &mut context.events);
-            if let Edit::Hold(..) = edit {
+            if edit.may_add_turn() {
                 self.books.note_stops(market);
             }
         }

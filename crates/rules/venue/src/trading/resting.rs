@@ -1,6 +1,6 @@
 //! A market opens, shrinks and cancels an order, which keeps its book, the owner and the feeds in step.
 
-use wire::{Event, NewOrder, OpenOrder, OrderChange, Size};
+use wire::{Event, NewOrder, OpenOrder, OrderChange, Side, Size};
 
 use super::matcher::Matcher;
 use super::requests::Edit;
@@ -39,6 +39,13 @@ impl Matcher<'_> {
     pub(super) fn shrink_order(&mut self, id: AccountId, old: &Order, new: Order) {
         Edit::for_shrinking(id, old, new.terms.size).inspect(|edit| self.edit(edit));
         self.put_order(id, Some(old), new);
+        // Only its turn can tell whether that was the account's last entry.
+        if new.terms.size == Size::ZERO
+            && !old.terms.reduce_only
+            && self.traders.accounts[id].has_exits()
+        {
+            self.wake_exits(id, &[Side::Buy, Side::Sell]);
+        }
     }
 
     /// Removes an order. The caller announces it.

@@ -23,6 +23,10 @@ use crate::{SWITCH_DELAY_MAX, SWITCH_DELAY_MIN};
 pub(crate) struct Switches(Sorted<(Stamp, AccountId)>);
 
 impl Switches {
+    pub(super) fn iter(&self) -> impl Iterator<Item = (Stamp, AccountId)> {
+        self.0.keys().copied()
+    }
+
     pub fn due(&self, now: Stamp) -> Option<AccountId> {
         self.0.first().filter(|(at, _)| *at <= now).map(|(_, id)| id)
     }

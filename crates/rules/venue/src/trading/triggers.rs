@@ -74,9 +74,7 @@ impl Matcher<'_> {
         let due = Due::at(self.market.mark(), self.shared.now);
         let Some(id) = self.book.stops.begin_turn(due) else { return };
         budget.spend(TURN_STEPS);
-        if let Some(side) = self.exit_side(id) {
-            self.book.stops.unpark_one(id, side);
-        }
+        self.book.stops.unpark_one(id, self.sides_to_unpark(id));
         if let Some(order) = self.due_order(id, due) {
             let order = self.order(id, order).expect("its owner has it");
             match self.why_void(id, &order) {
@@ -88,7 +86,7 @@ impl Matcher<'_> {
             }
         }
         // An empty queue would forget the levels that its parked stops have yet to fire by.
-        if !self.wake_exits(id) && self.due_order(id, due).is_none() {
+        if !self.wake_exits(id, self.sides_to_unpark(id)) && self.due_order(id, due).is_none() {
             self.book.stops.dequeue(id);
         }
     }
@@ -113,23 +111,28 @@ impl Matcher<'_> {
     pub(super) fn begin_exits(&mut self, id: AccountId, side: Side) {
         if self.traders.accounts[id].has_exits() && self.shared.has(Change::BracketsStayCovered) {
             self.book.stops.note_opening(id, side);
-            self.wake_exits(id);
+            self.wake_exits(id, &[side]);
         }
     }
 
-    /// Gives an account a turn if it has a position that its parked orders would reduce, and says so.
+    /// Gives an account a turn if it has parked orders on `sides`, and says so.
     #[inline]
-    fn wake_exits(&mut self, id: AccountId) -> bool {
-        let is_woken = self.traders.accounts[id].has_exits()
-            && self.exit_side(id).is_some_and(|side| self.book.stops.wake(id, side));
+    pub(super) fn wake_exits(&mut self, id: AccountId, sides: &[Side]) -> bool {
+        let is_woken = self.traders.accounts[id].has_exits() && self.book.stops.wake(id, sides);
         if is_woken {
             self.sheet.holding.push(self.id());
         }
         is_woken
     }
 
-    fn exit_side(&self, id: AccountId) -> Option<Side> {
-        [Side::Buy, Side::Sell].into_iter().find(|it| self.net(id).reducible(*it) > Size::ZERO)
+    /// The sides on which an account's exits do not [wait for a position](Self::awaits_position).
+    fn sides_to_unpark(&self, id: AccountId) -> &'static [Side] {
+        match self.net(id).size.0 {
+            _ if self.traders.accounts[id].quote(self.id()).open == 0 => &[Side::Buy, Side::Sell],
+            ..0 => &[Side::Buy],
+            0 => &[],
+            1.. => &[Side::Sell],
+        }
     }
 
     fn try_held(&mut self, id: AccountId, order: &Order, due: Due, budget: &mut Budget) {

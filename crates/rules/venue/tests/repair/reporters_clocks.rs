@@ -490,3 +490,47 @@ fn a_dead_mans_switch_that_ran_out_in_time_that_the_clocks_lost_fires() {
         assert_eq!(scene.world.account(ANN).orders.len(), orders);
     }
 }
+
+/// Sets a switch of two hours over a new bid of Ann's: her account's, or else a group's.
+fn rest_under_either_switch(scene: &mut Scene, group: Option<GroupId>) {
+    let Some(group) = group else { return scene.rest_under_a_switch() };
+    let kind = OrderKind::Limit { price: Price::whole(99) };
+    let order = NewOrder::new(MarketId(0), Side::Buy, Size::whole(1), kind);
+    let instructions = vec![
+        Instruction::GroupSwitch { group, after: Some(Span::hours(2)) },
+        Instruction::place(order, OrderOptions { group: Some(group), ..OrderOptions::default() }),
+    ];
+    scene.world.at_venue(ANN, Action::Trade { account: None, instructions }).unwrap();
+}
+
+#[test]
+fn a_switch_counts_once_all_the_time_that_the_clocks_lost() {
+    for group in [None, Some(GroupId(1))] {
+        let mut scene = Scene::new();
+        rest_under_either_switch(&mut scene, group);
+        for orders in [1, 1, 0] {
+            scene.power_cut(Estimated, 3 * HOUR / 4);
+            let leads = scene.leads;
+            for shown_later in [HOUR / 4, 0] {
+                scene.leads = leads.map(|lead| Some(lead? - shown_later));
+                scene.wait(1);
+            }
+            scene.relay();
+            assert_eq!(scene.world.account(ANN).orders.len(), orders);
+        }
+    }
+}
+
+#[test]
+fn a_switch_that_is_set_after_an_outage_does_not_count_it() {
+    for group in [None, Some(GroupId(1))] {
+        let mut scene = Scene::new();
+        scene.power_cut(Estimated, 3 * HOUR);
+        scene.leads = [Some(0), Some(3 * HOUR), None];
+        scene.relay();
+        rest_under_either_switch(&mut scene, group);
+        scene.leads[2] = Some(3 * HOUR);
+        scene.relay();
+        assert_eq!(scene.world.account(ANN).orders.len(), 1);
+    }
+}

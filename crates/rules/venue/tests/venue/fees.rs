@@ -105,3 +105,19 @@ fn an_unsound_or_overtaken_schedule_is_refused() {
     assert_eq!(code(desk.run('o', overtaken)), "proposal_outdated");
     assert_eq!(desk.listings().fee_tiers, [n("2:0:0")]);
 }
+
+#[test]
+#[should_panic = "the fund paid the rebate"]
+fn a_rebate_is_at_most_what_the_taker_can_pay() {
+    let mut desk = desk_with(&["10000:0.0005:-0.0003"]);
+    desk.lock('X', ETH, "0.8");
+    desk.cross('X', 'B', "100");
+    // With no price for its collateral `X` is not liquidated, and at 84.46 it has 1 left.
+    desk.dead_feeds = true;
+    desk.wait(Span::seconds(11));
+    desk.mark("84.46");
+    let before = desk.risk().fund_value;
+    desk.place('B', limit(Buy, "100", "84.46")).unwrap();
+    desk.place('X', market_order(Sell, "100")).unwrap();
+    assert!(desk.risk().fund_value >= before, "the fund paid the rebate");
+}

@@ -178,3 +178,34 @@ fn an_agent_may_trade_from_its_approval_to_its_removal_within_one_block() {
     let codes = Vec::from_iter(outcomes.into_iter().map(code));
     assert_eq!(codes, ["not_allowed", "ok", "ok", "ok", "not_allowed"]);
 }
+
+#[test]
+fn cash_comes_back_to_a_parent_that_has_no_account() {
+    let mut desk = winner();
+    send(&mut desk, sub(1), "9750").unwrap();
+    settle_up(&mut desk, 'P');
+    let accounts = desk.venue.holders().len();
+    let back = |value| Action::TransferCash { from: sub(1), to: key('P'), value: n(value) };
+    assert_eq!(
+        (code(desk.run('P', back("9751"))), desk.venue.holders().len()),
+        ("cash_short", accounts)
+    );
+    desk.run('P', back("9750")).unwrap();
+    assert_eq!((desk.margin('P').cash, desk.venue.holders().len()), (n("9750"), accounts + 1));
+}
+
+#[test]
+#[should_panic = "equal winners gave unequal shares"]
+fn a_trade_with_a_second_key_avoids_no_write_down() {
+    let mut desk = winner();
+    desk.join(&[('W', USD, "100000"), ('K', USD, "100000")]);
+    hand_over(&mut desk, 'K', 'W', 9_750);
+    desk.report_price(FERRO, "0.4");
+    hand_over(&mut desk, 'W', 'K', 9_000);
+    desk.operate(Operation::ConfirmPrice { of: Priced::Asset { asset: FERRO }, price: n("0.4") })
+        .unwrap();
+    desk.wait(minutes(2));
+    let [honest, other] = ['P', 'W'].map(|name| desk.account(name).written_down);
+    assert!(honest > Usd::ZERO);
+    assert_eq!(honest, other, "equal winners gave unequal shares");
+}

@@ -232,11 +232,12 @@ fn a_sweep_that_spans_blocks_pauses_fills_releases_and_payouts_but_not_cancels()
     assert_eq!(desk.margin('R').balance, n("1350029.4"));
 }
 
-/// `A` has 5,000 FERRO and is long 100, so the jump that bankrupts the crowd only puts it in breach.
+/// `A` has 5,000 FERRO, owes 3,000 and is long 25, so the jump that bankrupts the crowd only puts it in breach.
 fn before_a_long_sweep() -> Desk {
     let mut desk = usual().with_crowd(CROWD * 3, "150");
     desk.lock('A', FERRO, "5000");
-    desk.cross('A', 'R', "100");
+    (0..3).for_each(|_| hand_over(&mut desk, 'A', 'R', 1_000));
+    desk.cross('A', 'R', "25");
     desk
 }
 
@@ -255,7 +256,7 @@ fn debts_are_seized_during_a_sweep_which_still_closes_each_account_where_it_ran_
     let mut desk = before_a_long_sweep();
     desk.mark("60");
     seize_the_crowd(&mut desk);
-    assert_eq!((desk.margin('A').balance, desk.position('A')), (n("0"), n("100")));
+    assert_eq!((desk.margin('A').balance, desk.position('A')), (n("-1000"), n("25")));
 
     desk.venue = reload(&desk.venue);
     desk.finish_work();
@@ -265,7 +266,7 @@ fn debts_are_seized_during_a_sweep_which_still_closes_each_account_where_it_ran_
 
 #[test]
 fn what_is_locked_during_a_sweep_does_not_pay_at_a_price_that_has_fallen_since() {
-    for (price, owed, left) in [("1", "0", "5897.435897"), ("0.7", "4000", "4139.194139")] {
+    for (price, owed, left) in [("1", "1000", "6923.076923"), ("0.7", "4000", "4139.194139")] {
         let mut desk = before_a_long_sweep();
         let asset = Asset { haircut: n("0.7"), ..desk.deployment.assets[FERRO.index()].clone() };
         desk.operate(Operation::SetAsset { asset }).unwrap();
@@ -480,4 +481,28 @@ fn a_sweep_that_begins_with_funding_and_spans_blocks_leaves_no_debt() {
     (desk.venue, desk.allowance) = (reload(&desk.venue), 1_024);
     desk.finish_work();
     assert_eq!((desk.position('R'), desk.risk().deficit), (n("0"), n("0")));
+}
+
+/// What `A` has in cash after a long sweep, in which its long is closed at 77.5 against a bankrupt's winning short.
+fn cash_after_a_loss_is_cut(locked: &str) -> Usd {
+    let mut desk = usual().with_crowd(CROWD * 3, "120");
+    desk.join(&[('A', FERRO, locked), ('X', USD, "4500"), ('S', USD, "100000")]);
+    desk.cross('X', 'S', "300");
+    desk.cross_in(SOL, 'A', 'X', "100");
+    desk.report_marks(&["60", "60"]);
+    assert_eq!(desk.risk().pause, Some(Pause::Sweep));
+    desk.finish_work();
+    assert!(desk.account('A').positions.iter().all(|it| it.size < n("1")));
+    desk.margin('A').cash
+}
+
+#[test]
+fn a_long_sweep_seizes_no_loss_that_it_then_cancels() {
+    assert_eq!(cash_after_a_loss_is_cut("5000"), n("-2250"));
+}
+
+#[test]
+#[should_panic = "more was seized than was lost"]
+fn a_long_sweep_seizes_no_more_than_the_loss_of_a_bankrupt_that_it_saves() {
+    assert!(cash_after_a_loss_is_cut("4000") <= Usd::ZERO, "more was seized than was lost");
 }

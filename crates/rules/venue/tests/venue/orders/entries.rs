@@ -176,3 +176,39 @@ fn resting_entries_need_a_deposit_for_their_legs() {
     desk.instruct('A', Instruction::CancelAll { market: None }).unwrap();
     assert_eq!(fill_up(&mut desk), 3);
 }
+
+#[test]
+fn a_parked_exit_waits_no_longer_than_its_last_entry() {
+    let endings: [fn(&mut Desk, OrderId); 4] = [
+        |desk, id| _ = desk.instruct('A', Instruction::Cancel { order: OrderRef::Id(id) }).unwrap(),
+        |desk, _| desk.wait(minutes(1)),
+        |desk, _| {
+            let after = Some(Span::seconds(5));
+            desk.run('A', Action::DeadMansSwitch { account: None, after }).unwrap();
+            desk.wait(Span::seconds(5));
+        },
+        // A funding sample finds it outside the band.
+        |desk, _| {
+            desk.mark("94");
+            desk.wait(Span::seconds(6));
+        },
+    ];
+    for (end, mark) in endings.into_iter().flat_map(|it| [(it, "102"), (it, "100")]) {
+        let mut desk = traders();
+        let options =
+            OrderOptions { expires_at: Some(desk.now.after(minutes(1))), ..Default::default() };
+        let entry =
+            desk.instruct('A', Instruction::place(limit(Buy, "2", "99"), options)).unwrap().0;
+        let trigger = Some(Trigger::TakeProfit { mark: n("101") });
+        let order = NewOrder { trigger, ..reducing(market_order(Sell, "1")) };
+        desk.run('A', trade([Instruction::Place { order }; 2])).unwrap();
+        desk.mark("102");
+        desk.mark(mark);
+        assert_eq!(open(&desk).len(), 3);
+        end(&mut desk, entry);
+        desk.finish_work();
+        assert_eq!(open(&desk).len(), if desk.marks[0] == n("102") { 0 } else { 2 });
+        desk.mark("103");
+        assert_eq!(open(&desk).len(), 0);
+    }
+}
