@@ -3,6 +3,7 @@
 mod arrival;
 mod input;
 mod line;
+mod listings;
 mod replay;
 pub mod set_price;
 mod walk;
@@ -102,6 +103,7 @@ pub struct Reporters {
     pub keys: Vec<SecretKey>,
     /// Whether any report may have run.
     has_reported: AtomicBool,
+    listings: listings::ListingsReader,
 }
 
 impl Oracle {
@@ -191,7 +193,7 @@ impl Oracle {
 
 impl Reporters {
     pub fn new(client: Client, keys: Vec<SecretKey>) -> Self {
-        Self { client, keys, has_reported: AtomicBool::new(false) }
+        Self { client, keys, has_reported: AtomicBool::new(false), listings: Default::default() }
     }
 
     /// Reports every listed price, first making one up for each that `prices` lacks.
@@ -253,12 +255,8 @@ impl Reporters {
 
     async fn listings(&self) -> Outcome<Listings> {
         loop {
-            // What is reported rests on these ids, so they are never taken from a gateway.
-            match self.client.direct().venue().listings().await {
-                Ok(listings) => {
-                    self.client.adopt_names(&(&listings.value).into());
-                    return Ok(listings.value);
-                }
+            match self.listings.read(&self.client).await {
+                Ok(listings) => return Ok(listings),
                 Err(error) => wait_out(error).await?,
             }
         }

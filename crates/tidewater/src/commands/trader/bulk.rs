@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use client::{Error, LienWhereabouts, Reading, Trader};
+use client::{Error, LienWhereabouts, Reading, Trader, Whereabouts};
 use serde_json::{Value, json};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use wire::{Amount, AssetId, LienId, Refusal, Span, Usd};
 
 use super::account::require_answers;
@@ -30,10 +30,40 @@ pub struct Selection {
 #[derive(Default)]
 struct Failures(Vec<(LienId, Error)>);
 
+pub async fn survey(owner: &Trader) -> Whereabouts {
+    client::whereabouts_to_act_on(owner.client(), owner.key(), READ_WAIT).await
+}
+
+/// The venue cannot release a lock that it has not heard of, so this waits a moment for any such.
+pub async fn survey_to_release(owner: &Trader) -> Whereabouts {
+    let deadline = Instant::now() + READ_WAIT;
+    loop {
+        let all = survey(owner).await;
+        if require_proven(&all.liens).is_ok() || Instant::now() >= deadline {
+            return all;
+        }
+        sleep(READ_WAIT / 60).await;
+    }
+}
+
+pub fn require_proven(liens: &[LienWhereabouts]) -> Outcome {
+    let locking = liens.iter().find(|it| it.in_flight.is_some_and(|it| it.locking > Amount::ZERO));
+    let Some(LienWhereabouts { id, .. }) = locking else { return Ok(()) };
+    let why = format!("a lock on lien {id} has not reached the venue, and stays; try again later");
+    Err(Failure::new("unreachable", why))
+}
+
 impl Selection {
     /// The selected liens, soonest to expire first, and how each ledger answered.
     async fn find(&self, trader: &Trader) -> Outcome<(Vec<LienWhereabouts>, Vec<Reading>)> {
-        let mut all = client::whereabouts_to_act_on(trader.client(), trader.key(), READ_WAIT).await;
+        self.among(trader, survey(trader).await).await
+    }
+
+    async fn among(
+        &self,
+        trader: &Trader,
+        mut all: Whereabouts,
+    ) -> Outcome<(Vec<LienWhereabouts>, Vec<Reading>)> {
         if let Some(name) = &self.asset {
             let asset = names::held_asset(trader.client(), name).await?;
             all.liens.retain(|it| it.asset == asset.id);
@@ -71,7 +101,7 @@ impl Selection {
         seize_max: Option<Usd>,
         output: Output,
     ) -> Outcome {
-        let (liens, ledgers) = self.find(trader).await?;
+        let (liens, ledgers) = self.among(trader, survey_to_release(trader).await).await?;
         if ledgers[0].at.is_none() {
             require_answers(&ledgers[..1])?;
         }
@@ -116,7 +146,8 @@ impl Selection {
             "released": released, "seizures": seizures, "failed": failures.json(), "arrived": left.is_some(),
         });
         output.show(&data, sections.join("\n\n"))?;
-        let outcome = failures.require_none().and(require_answers(&ledgers[..1]));
+        let outcome =
+            failures.require_none().and(require_answers(&ledgers[..1])).and(require_proven(&liens));
         outcome.map_err(|it| it.after(!released.is_empty()))
     }
 

@@ -3,6 +3,7 @@
 pub mod account;
 mod arrival;
 mod bulk;
+mod credit;
 pub mod debts;
 pub mod explain;
 pub mod funds;

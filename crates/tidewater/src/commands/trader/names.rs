@@ -1,10 +1,12 @@
 //! Markets and assets by name. What is signed never depends on a gateway's listings.
 
 use client::Client;
-use wire::{AssetId, AssetName, MarketId, Names};
+use tokio::time::timeout;
+use wire::{AssetId, AssetName, Deployment, ListedAsset, MarketId, Names};
 
 use super::READ_WAIT;
 use crate::failure::{Failure, Outcome};
+use crate::output::print_aside;
 use crate::target::unknown;
 
 /// The market called `name`.
@@ -59,26 +61,47 @@ fn unconfirmed(name: &str, error: client::Error) -> Failure {
     Failure::new(error.code(), message)
 }
 
+/// A client of the replicas, whose findings do not change what `client` means by a number.
+fn apart(client: &Client) -> Client {
+    Client::new(host::Host::real(), Deployment::clone(client.deployment()))
+}
+
 /// Names to print. They may rest on a gateway's word, so nothing that is signed uses them.
-pub struct Labels(Names);
+pub struct Labels {
+    names: Names,
+    /// The venue's assets whose prices are not in doubt.
+    pub priced_assets: Vec<ListedAsset>,
+}
 
 impl Labels {
     /// The names in the deployment file, and any later ones if the venue answers.
     pub async fn read(client: &Client) -> Self {
         let mut names = client.names();
-        if let Ok(Ok(listings)) = tokio::time::timeout(READ_WAIT, client.venue().listings()).await {
-            let listed = Names::from(&listings.value);
-            if names.conflict_with(&listed).is_some() {
-                names = client.deployment().founding_names();
-            }
-            names.extend_from(listed);
+        let Ok(Ok(listings)) = timeout(READ_WAIT, client.venue().listings()).await else {
+            return Self { names, priced_assets: vec![] };
+        };
+        let listed = Names::from(&listings.value);
+        match names.conflict_with(&listed) {
+            None => names.extend_from(listed),
+            // Either a restore has given a number out again, or a gateway lies.
+            Some(conflict) => match timeout(READ_WAIT, apart(client).confirm_names()).await {
+                Ok(Ok(confirmed)) => names = confirmed,
+                _ => {
+                    print_aside(format_args!(
+                        "note: later listings are shown by number, since the replicas do not confirm that {conflict}"
+                    ));
+                    names = client.deployment().founding_names();
+                }
+            },
         }
-        Self(names)
+        let priced_assets =
+            listings.value.assets.into_iter().filter(|it| it.doubt.is_none()).collect();
+        Self { names, priced_assets }
     }
 
     /// The market called `name`, to read from.
     pub async fn market(client: &Client, name: &str) -> Outcome<MarketId> {
-        let Self(names) = Self::read(client).await;
+        let Self { names, .. } = Self::read(client).await;
         match names.markets.iter().find(|it| it.name.eq_ignore_ascii_case(name)) {
             Some(found) => Ok(found.id),
             None => market(client, name).await,
@@ -86,12 +109,12 @@ impl Labels {
     }
 
     pub fn market_name(&self, id: MarketId) -> String {
-        let found = self.0.markets.get(id.index());
+        let found = self.names.markets.get(id.index());
         found.map_or_else(|| format!("market {id}"), |it| it.name.clone())
     }
 
     pub fn asset_name(&self, id: AssetId) -> String {
-        let found = self.0.assets.get(id.index());
+        let found = self.names.assets.get(id.index());
         found.map_or_else(|| format!("asset {id}"), |it| it.name.clone())
     }
 }

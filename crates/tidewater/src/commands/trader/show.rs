@@ -4,6 +4,7 @@ use client::{InFlight, LienWhereabouts, Whereabouts};
 use wire::*;
 
 use super::Labels;
+use super::credit::withheld_credit;
 pub use crate::output::word;
 use crate::output::{or_dash, table};
 
@@ -54,15 +55,15 @@ pub fn account(account: &Account, labels: &Labels) -> String {
             "With ${volume} traded, you pay at most {taker} as taker and {maker} as maker."
         ));
     }
-    let is_withheld = |it: &Claim| it.stage == Stage::Expiring && it.credit == Usd::ZERO;
-    if account.margin.equity < account.margin.maintenance && account.claims.iter().any(is_withheld)
-    {
+    let short = account.margin.maintenance - account.margin.equity;
+    let withheld = withheld_credit(account.claims.iter().copied(), &labels.priced_assets);
+    if short > Usd::ZERO && withheld >= short {
         sections.push(
             "Equity is shown below maintenance margin. After a power cut of the venue, a lien \
              shows no credit until its ledger answers, but still holds off liquidation."
                 .to_owned(),
         );
-    } else if account.margin.equity < account.margin.maintenance {
+    } else if short > Usd::ZERO {
         sections.push("The account is in breach. Add collateral, or it is liquidated.".to_owned());
     }
     if account.written_down > Usd::ZERO {

@@ -14,6 +14,7 @@ use wire::{
 };
 
 use super::account::require_answers;
+use super::bulk::{self, require_proven, survey_to_release};
 use super::member::{Member, name_of};
 use super::preview::preview;
 use super::{KeyFile, Labels, READ_WAIT};
@@ -310,13 +311,14 @@ impl Sweep {
         let (sub, parent) = self.parent.between(&self.name, &Member::Main).await?;
         parent.require_owner_of_both(&sub.key(), &parent)?;
         let client = sub.client();
-        let survey = || client::whereabouts_to_act_on(client, sub.key(), READ_WAIT);
-        let (before, labels) = tokio::join!(survey(), Labels::read(client));
+        let (before, labels) = tokio::join!(survey_to_release(&sub), Labels::read(client));
         let claimed = before.liens.iter().filter(|it| it.claim.is_some());
         let liens = Vec::from_iter(claimed.filter_map(|it| it.lien));
         let ids = Vec::from_iter(liens.iter().map(|it| it.id));
-        let mut failures = vec![];
-        for (lien, (id, result)) in liens.into_iter().zip(sub.release_each(&ids, None).await) {
+        let mut failures = Vec::from_iter(require_proven(&before.liens).err());
+        let results = sub.release_each(&ids, None).await;
+        let has_released = results.iter().any(|(_, it)| it.is_ok());
+        for (lien, (id, result)) in liens.into_iter().zip(results) {
             match result {
                 Ok(_) if has_left(&sub, lien).await => {}
                 Ok(_) => {
@@ -328,7 +330,7 @@ impl Sweep {
             }
         }
 
-        let after = survey().await;
+        let after = bulk::survey(&sub).await;
         let (mut returned, mut lines, mut cash) = (vec![], vec![], Usd::ZERO);
         for it in &after.free {
             match sub.transfer(it.asset, parent, it.free).await {
@@ -352,8 +354,9 @@ impl Sweep {
         let has_missed_liens = before.ledgers.iter().any(|it| it.error.is_some());
         let ledgers = if has_missed_liens { &before.ledgers } else { &after.ledgers };
         failures.extend(require_answers(ledgers).err());
-        let has_acted = !lines.is_empty();
-        let text = if has_acted { lines.join("\n") } else { "Nothing came back.".to_owned() };
+        let has_acted = has_released || !lines.is_empty();
+        let text =
+            if lines.is_empty() { "Nothing came back.".to_owned() } else { lines.join("\n") };
         output.show(&json!({ "returned": returned, "cash": cash }), text)?;
         Failure::require_none(failures).map_err(|it| it.after(has_acted))
     }

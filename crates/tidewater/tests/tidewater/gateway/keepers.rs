@@ -21,13 +21,13 @@ const FERRO: AssetId = AssetId(1);
 const NEEDED: Amount = Amount(43_520_409);
 
 /// An owner who is short of margin, and its keeper. Both reach only a liar.
-struct Remote {
-    kept: Kept,
-    liar: Liar,
+pub struct Remote {
+    pub kept: Kept,
+    pub liar: Liar,
 }
 
 impl Remote {
-    async fn start(lie: fn(&mut Response), is_lost: fn(&Command) -> bool) -> Self {
+    pub async fn start(lie: fn(&mut Response), is_lost: fn(&Command) -> bool) -> Self {
         Self::with(lasting_links, lie, is_lost).await
     }
 
@@ -49,11 +49,11 @@ impl Remote {
         Self { kept, liar }
     }
 
-    fn line(&self, words: &str) -> String {
+    pub fn line(&self, words: &str) -> String {
         format!("{words} --deployment far.toml --gateway {}", self.liar.address)
     }
 
-    fn as_owner(&self, words: &str) -> String {
+    pub fn as_owner(&self, words: &str) -> String {
         self.line(&format!("{words} --key owner.key"))
     }
 
@@ -141,6 +141,45 @@ async fn a_top_up_with_an_unknown_outcome_is_not_made_again_from_another_asset()
     let mut commands = remote.liar.commands.lock().unwrap().clone();
     commands.dedup();
     assert_eq!(commands.len(), 1, "{commands:?}");
+}
+
+fn venues_links(response: &mut Response) -> &mut [LinkView] {
+    match response {
+        Response::View { view: View::Ledger(it), .. } if it.links[0].peer != VENUE => &mut it.links,
+        _ => &mut [],
+    }
+}
+
+#[tokio::test]
+async fn a_keeper_uses_a_link_that_has_only_yet_to_echo_a_new_leader() {
+    let elect = |response: &mut Response| {
+        if let [LinkView { bound: Some(salts), .. }, ..] = venues_links(response) {
+            salts.fresh = false;
+        }
+    };
+    let remote = Remote::start(elect, |_| false).await;
+    let _keeper = remote.keeper(3, "");
+    becomes(NEEDED, || remote.kept.spent()).await;
+}
+
+#[tokio::test]
+async fn a_keeper_that_looks_once_waits_for_the_links_after_an_outage() {
+    /// Half a second of the keeper's looks.
+    const STALE_LOOKS: usize = 10;
+    static LOOKS: AtomicUsize = AtomicUsize::new(0);
+    let revive = |response: &mut Response| {
+        let links = venues_links(response);
+        if !links.is_empty() && LOOKS.fetch_add(1, SeqCst) < STALE_LOOKS {
+            links.iter_mut().for_each(|it| (it.bound, it.lag) = (None, Some(DAY)));
+        }
+    };
+    let remote = Remote::start(revive, |_| false).await;
+    becomes(NEEDED, async || {
+        LOOKS.store(0, SeqCst);
+        remote.keeper(3, "--once").wait().await.unwrap();
+        remote.kept.spent().await
+    })
+    .await;
 }
 
 #[tokio::test]

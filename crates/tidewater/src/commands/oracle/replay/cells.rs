@@ -103,6 +103,13 @@ fn compact_date(text: &str) -> Option<u64> {
     in_utc(format!("{date}T{time:0<6}").parse().ok()?)
 }
 
+/// Such as `2025101020`, which is also a Unix time in 2034.
+pub fn may_be_compact_hour(text: &str) -> bool {
+    text.len() == 10
+        && text.bytes().all(|it| it.is_ascii_digit())
+        && compact_date(&format!("{text}00")).is_some()
+}
+
 /// In seconds, milliseconds, microseconds or nanoseconds, which its size tells apart.
 fn unix_time(text: &str) -> Option<u64> {
     let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));

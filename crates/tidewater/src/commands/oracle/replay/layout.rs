@@ -123,6 +123,11 @@ pub fn is_row(record: &StringRecord) -> bool {
     !is_note && !record.iter().all(str::is_empty)
 }
 
+/// In capitals it may be a market's name.
+fn is_note(heading: &str) -> bool {
+    plain(heading) == "note" && heading != "NOTE"
+}
+
 pub fn plain(heading: &str) -> String {
     heading.chars().filter(|c| c.is_alphanumeric()).flat_map(char::to_lowercase).collect()
 }
@@ -179,6 +184,7 @@ impl Layout {
         let price = find(headings, &PRICE_HEADINGS);
         let prices: Vec<_> = if price.is_none() && format.market.is_none() {
             let others = named().filter(|(column, _)| *column != time && Some(*column) != date);
+            let others = others.filter(|(_, name)| !is_note(name));
             others.map(|(column, name)| (column, name.to_ascii_uppercase())).collect()
         } else {
             let market = market(format)?;
@@ -257,6 +263,31 @@ impl Layout {
         Ok(())
     }
 
+    /// A row may leave out its note, so a comma in the price before that gives it no cell too many.
+    pub fn require_no_split_price(
+        &self,
+        record: &StringRecord,
+        separator: u8,
+    ) -> Result<(), String> {
+        let note = self.width_min;
+        let follows_price = separator == b',' && self.prices.iter().any(|it| it.0 + 1 == note);
+        let Some(rest) = record.get(note).filter(|_| follows_price) else { return Ok(()) };
+        let start = &record[note - 1];
+        let is_rest = is_number(rest) && rest.bytes().all(|it| it.is_ascii_digit() || it == b'.');
+        match is_rest && is_number(start) && !start.contains('.') {
+            true => Err(format!(
+                "{start},{rest} may be one price, or a price and a note; write numbers like 1250.5"
+            )),
+            false => Ok(()),
+        }
+    }
+
+    /// A row's four prices, if it was taken for a bar.
+    pub fn bar<'a>(&self, record: &'a StringRecord) -> Option<[&'a str; BAR_PRICES]> {
+        let cell = |place| record.get(self.time + 1 + place).unwrap_or_default();
+        self.assumes_bars.then(|| std::array::from_fn(cell))
+    }
+
     pub fn time_text<'a>(&self, record: &'a StringRecord) -> Cow<'a, str> {
         let time = record.get(self.time).unwrap_or_default();
         let is_time_of_day =
@@ -317,7 +348,7 @@ fn only_column(headings: &StringRecord, time: usize) -> Option<usize> {
     (is_only && headings[time + 1].contains(char::is_lowercase)).then_some(time + 1)
 }
 
-const NO_COLUMN: &str = "say which column has the price with --column";
+pub const NO_COLUMN: &str = "say which column has the price with --column";
 
 fn market(format: &Format) -> Result<String, &'static str> {
     let name = format.market.as_deref().ok_or("say whose prices these are with --market NAME")?;

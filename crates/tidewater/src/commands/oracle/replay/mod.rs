@@ -4,6 +4,7 @@
 //! `01/02/2025` are read only if an option or the rest of the file leaves one meaning.
 
 mod cells;
+mod doubts;
 mod layout;
 mod symbols;
 #[cfg(test)]
@@ -24,6 +25,7 @@ use super::Prices;
 use crate::failure::{Failure, Outcome};
 use cells::{DateOrder, TimeReader};
 pub use cells::{DecimalMark, parse_price, read_price};
+use doubts::Doubts;
 use layout::Layout;
 use symbols::Symbols;
 
@@ -141,10 +143,13 @@ fn parse(text: &str, format: &Format) -> Result<Table, String> {
     let marks = [DecimalMark::Point, DecimalMark::Comma];
     let marks = marks.into_iter().filter(|it| format.decimal.is_none_or(|given| given == *it));
     let mut prices = Readings::new(marks);
+    let mut doubts = Doubts::default();
     for record in records {
         let record = record?;
         let offset = offset_of(&record);
         layout.require_fit(&record).map_err(|why| at((offset, why)))?;
+        layout.require_no_split_price(&record, separator).map_err(|why| at((offset, why)))?;
+        doubts.note(&layout, &record);
         let time = |reader: &mut TimeReader, before: &[u64]| {
             require_in_order(before, layout.time(&record, reader)?)
         };
@@ -185,6 +190,7 @@ fn parse(text: &str, format: &Format) -> Result<Table, String> {
     if prices.iter().all(|price| *price == Price::ZERO) {
         return Err("every price is missing".to_owned());
     }
+    doubts.require_none(text, &prices, layout.prices.len())?;
     Ok(Table { names: layout.prices.into_iter().map(|it| it.1).collect(), times, prices })
 }
 

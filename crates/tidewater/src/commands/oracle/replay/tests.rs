@@ -164,6 +164,25 @@ fn a_file_that_would_be_misread_is_refused() {
 }
 
 #[test]
+fn a_file_whose_rows_all_fit_is_refused_if_it_may_mean_something_else() {
+    let table = Format::default;
+    for (text, format, why) in [
+        ("time,BTC\n1,90010\n2,900", table(), "it may be cut off"),
+        ("time,ETH,BTC\n1,5,99999\n2,5,10000", table(), "it may be cut off"),
+        ("time,price\n1,0.95\n2,1\n3,0.9", btc(), "it may be cut off"),
+        ("time,BTC\n2025013123,5\n2025020100,6\n", table(), "its times may be Unix seconds or"),
+        ("1760128200,5,6,6,5\n1760128260,6,8,8,6\n", btc(), "say which column"),
+        ("time,BTC,note\n1,999\n2,1,001.5\n", table(), "line 3: 1,001.5 may be one price"),
+        ("time,price,note\n1,999\n2,1,001.5\n", btc(), "line 3: 1,001.5 may be one price"),
+    ] {
+        let read = read(text, &format);
+        assert!(read.as_ref().is_err_and(|it| it.starts_with(why)), "{text:?} gave {read:?}");
+    }
+    let noted = "time,BTC,note\n0,116955,opening\n60,116896.5,7";
+    assert_eq!(read(noted, &table()).as_deref(), Ok(CLEAN));
+}
+
+#[test]
 fn a_file_that_mixes_two_markets_of_much_the_same_price_is_refused() {
     let read_under =
         |heading| read(&format!("time,{heading},price\n1,Bitcoin,90\n2,Ether,80\n"), &btc());

@@ -6,6 +6,7 @@ use client::{LienWhereabouts, Whereabouts};
 use wire::*;
 
 use super::sent::Progress;
+use crate::commands::trader::credit::{credit_each, withheld_credit};
 
 /// A smaller top-up is not worth its command, and the venue returns a new lien under a cent.
 const TOP_UP_MIN: Usd = Usd::whole(1);
@@ -77,29 +78,20 @@ pub fn live(all: &Whereabouts, asset: AssetId) -> impl Iterator<Item = &LienWher
     all.liens.iter().filter(move |it| it.asset == asset && it.lien.is_some())
 }
 
-/// The credit that a whole unit gives, in micro-dollars, if it gives any.
-fn credit_each(ListedAsset { asset, price, .. }: &ListedAsset) -> Option<i128> {
-    let price = price.filter(|it| *it <= Price::MAX && asset.haircut >= Rate::ZERO)?;
-    Some(price.wide() * (MICRO - asset.haircut.wide()) / MICRO).filter(|it| *it > 0)
-}
-
 impl Situation {
-    /// What is on its way over a fresh link counts, so that it is not sent twice. Nothing arrives
-    /// soon over a stale one. The credit that the venue does not show after its own power cut counts
-    /// too, since that still holds off liquidation.
+    /// What is on its way over a fresh link counts, so that it is not sent twice. Over a stale one,
+    /// only a top-up of a moment ago does. The credit that the venue does not show after its own power
+    /// cut counts too, since that still holds off liquidation.
     pub fn shortfall(&self, cover: Cover) -> Usd {
-        let assets = self.assets.iter().filter(|it| self.fresh.contains(&it.asset.ledger));
-        let credits = assets
-            .filter_map(|it| Some(Usd(self.arriving(it.asset.id) * credit_each(it)? / MICRO)));
-        let claims = self.all.liens.iter().filter_map(|it| it.claim);
-        let withheld = claims
-            .filter(|it| it.stage == Stage::Expiring && it.credit == Usd::ZERO)
-            .filter_map(|it| {
-                Some(Usd(
-                    it.amount.wide() * credit_each(self.assets.get(it.asset.index())?)? / MICRO
-                ))
-            });
-        cover.shortfall(self.margin.equity + credits.chain(withheld).sum(), self.margin.maintenance)
+        let on_its_way = |asset: &Asset| match self.fresh.contains(&asset.ledger) {
+            true => self.arriving(asset.id),
+            false => self.own.get(&asset.id).map_or(0, |it| it.awaited),
+        };
+        let credit = |it: &ListedAsset| Some(Usd(on_its_way(&it.asset) * credit_each(it)? / MICRO));
+        let arriving: Usd = self.assets.iter().filter_map(credit).sum();
+        let withheld =
+            withheld_credit(self.all.liens.iter().filter_map(|it| it.claim), &self.assets);
+        cover.shortfall(self.margin.equity + arriving + withheld, self.margin.maintenance)
     }
 
     /// The millionths of `asset` on their way to the venue. Its ledger's list of those has no proof,
@@ -187,9 +179,14 @@ fn credit_that_the_venue_withholds_after_a_power_cut_calls_for_no_top_up() {
         };
         let margin = Margin { maintenance: Usd::whole(100), ..Margin::default() };
         let (fresh, now, own) = Default::default();
-        let situation =
+        let mut situation =
             Situation { all, margin, assets: assets.to_vec(), fresh, protocol, now, own };
         let cover = Cover { below: Rate::whole(2), to: Rate::whole(3) };
         assert_eq!(situation.shortfall(cover), Usd::whole(short));
+
+        // Nor does a link that stops being fresh just after a top-up has left.
+        let awaited = Amount::whole(300).wide();
+        situation.own.insert(asset, Progress { awaited, ..Progress::default() });
+        assert_eq!(situation.shortfall(cover), Usd::ZERO);
     }
 }

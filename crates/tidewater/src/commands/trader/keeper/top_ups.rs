@@ -12,8 +12,9 @@ use futures::channel::mpsc;
 use futures::stream::FuturesUnordered;
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-use wire::{Amount, AssetId, AssetName, Holdings, LedgerId, Lien, LinkView, Names, Usd};
+use wire::{Amount, AssetId, AssetName, Holdings, LedgerId, Lien, Names, Usd};
 
+use super::links;
 use super::plan::{Cover, Situation, TopUp};
 use super::report::Report;
 use super::sent::{Progress, Sent, UNSEEN_TIME_MAX};
@@ -24,7 +25,7 @@ use crate::target::DEADLINE;
 
 const MARGIN_EVERY: Duration = Duration::from_millis(500);
 /// How long the other ledgers have to answer, once one that can pay has.
-const STRAGGLER_WAIT: Duration = Duration::from_millis(500);
+pub const STRAGGLER_WAIT: Duration = Duration::from_millis(500);
 /// How long after a top-up the liens are read even if the margin is sound, to see what became of it.
 /// That outlasts its deadline.
 const FOLLOW_TIME: Duration = Duration::from_secs(20);
@@ -127,10 +128,8 @@ impl<'a> TopUps<'a> {
             self.waits_for_all.set(false);
             return Ok(None);
         }
-        let overview = from_venue(client.venue().overview()).await?;
+        let (stamp, fresh) = links::live(client).await?;
         let read_at = Instant::now();
-        let fresh = overview.value.links.iter().filter(|it| gives_credit(it));
-        let fresh = Vec::from_iter(fresh.map(|it| it.peer));
         let (mut all, assets) = tokio::join!(
             async {
                 client::whereabouts_on(client, &self.responsive(&fresh).await, owner, READ_WAIT)
@@ -150,7 +149,7 @@ impl<'a> TopUps<'a> {
         let mut sent = self.sent.borrow_mut();
         let own = BTreeMap::from_iter(sent.iter().map(|(asset, it)| (*asset, it.progress(&all))));
         sent.retain(|asset, it| it.unanswered > 0 || own[asset] != Progress::default());
-        let now = overview.at.stamp.after(read_at.elapsed().into()).max(at.stamp);
+        let now = stamp.after(read_at.elapsed().into()).max(at.stamp);
         let protocol = client.deployment().protocol;
         Ok(Some(Situation { all, margin, assets, fresh, protocol, now, own }))
     }
@@ -276,18 +275,11 @@ impl<'a> TopUps<'a> {
     }
 }
 
-async fn from_venue<T>(read: impl Future<Output = client::Result<T>>) -> Outcome<T> {
+pub async fn from_venue<T>(read: impl Future<Output = client::Result<T>>) -> Outcome<T> {
     let silent = |_| venue_silent("the venue does not answer, or cannot be proven");
     timeout(READ_WAIT, read).await.map_err(silent)?.map_err(venue_silent)
 }
 
 fn venue_silent(cause: impl Display) -> Failure {
     Failure::new("venue_silent", format!("the margin cannot be checked, since {cause}"))
-}
-
-fn gives_credit(link: &LinkView) -> bool {
-    link.bound.is_some_and(|it| it.fresh)
-        && !link.retired
-        && link.frozen.is_none()
-        && !link.restating
 }

@@ -1,0 +1,66 @@
+//! The markets and assets to report on. What is reported rests on their ids, so those are never
+//! taken from a gateway.
+
+use std::sync::Mutex;
+use std::time::Duration;
+
+use client::Client;
+use tokio::time::{Instant, timeout};
+use wire::{Listings, Names};
+
+/// How often the replicas are asked about names that only a gateway gives.
+const CONFIRM_EVERY: Duration = Duration::from_secs(5);
+/// How long they have to answer.
+const CONFIRM_WAIT: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct ListingsReader {
+    /// When the replicas may next be asked. `None` before the first read.
+    next_confirmation: Mutex<Option<Instant>>,
+}
+
+impl ListingsReader {
+    pub async fn read(&self, client: &Client) -> client::Result<Listings> {
+        let mut listings = client.venue().listings().await?.value;
+        if !client.venue().uses_gateway() {
+            client.adopt_names(&(&listings).into());
+            return Ok(listings);
+        }
+        let (listed, known, now) = (Names::from(&listings), client.names(), Instant::now());
+        let is_known =
+            known.markets.starts_with(&listed.markets) && known.assets.starts_with(&listed.assets);
+        let (is_first, asks) = {
+            let mut next = self.next_confirmation.lock().expect("no holder panics");
+            let is_first = next.is_none();
+            let asks = *next.get_or_insert(now) <= now && !is_known;
+            if asks {
+                *next = Some(now + CONFIRM_EVERY);
+            }
+            (is_first, asks)
+        };
+        if asks {
+            let confirming = tokio::spawn(confirm(client.clone()));
+            // Later, the other prices would grow old meanwhile.
+            if is_first {
+                _ = confirming.await;
+            }
+        }
+        let Names { markets, assets } = client.names();
+        listings.markets.retain(|it| {
+            markets.get(it.market.id.index()).is_some_and(|known| known.name == it.market.name)
+        });
+        listings.assets.retain(|it| {
+            assets.get(it.asset.id.index()).is_some_and(|known| known.name == it.asset.name)
+        });
+        Ok(listings)
+    }
+}
+
+async fn confirm(client: Client) {
+    if !matches!(timeout(CONFIRM_WAIT, client.confirm_names()).await, Ok(Ok(_))) {
+        tracing::warn!(
+            "no price is reported for a listing that the deployment file lacks, since the replicas \
+             do not answer; use a file that `tidewater operator refresh` has brought up to date"
+        );
+    }
+}
