@@ -281,6 +281,34 @@ async fn a_proven_read_is_never_older_than_an_earlier_one() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "it asked for no later state")]
+async fn a_state_that_grew_too_old_on_its_way_is_asked_for_again() {
+    static FIRST: Mutex<Vec<StateProof>> = Mutex::new(vec![]);
+    static ANSWERS: AtomicUsize = AtomicUsize::new(0);
+    let repeat = |response: &mut Response| {
+        ANSWERS.fetch_add(matches!(response, Response::Evidence(_)).into(), SeqCst);
+        repeat_first_proofs(response, &FIRST, true);
+    };
+    let rig = Rig::start().await;
+    let (liar, owner) = (Liar::start(&rig, repeat).await, rig.funded("owner", 7).await.key());
+    let (gateway, proof_age_max) = (liar.address.parse().ok(), Span::seconds(1));
+    let options = Options { gateway, proof_age_max, ..Options::default() };
+    let client = Client::with_options(Host::real(), without_addresses(&rig), options);
+    let home = client.ledger(SALTMARSH).unwrap();
+    let now = rig.ledger(SALTMARSH).overview().await.unwrap().at.stamp;
+    becomes(true, async || home.state_proof(now, Selection::Owner(owner)).await.is_ok()).await;
+    tokio::time::sleep(Span(2 * proof_age_max.0).into()).await;
+
+    becomes(Some("unproven"), async || {
+        ANSWERS.store(0, SeqCst);
+        client.proven_holdings(SALTMARSH, owner, Stamp(0)).await.err().map(|it| it.code())
+    })
+    .await;
+    drop(rig);
+    assert!(ANSWERS.load(SeqCst) > 1, "it asked for no later state");
+}
+
+#[tokio::test]
 async fn on_a_dark_link_liens_are_renewed() {
     let remote = Remote::with(|_| {}, |_| {}, |_| false).await;
     let Kept { shell, owner, .. } = &remote.kept;
