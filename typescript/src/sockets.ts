@@ -100,8 +100,7 @@ export class Socket {
     } catch {
       return this.end("it sent something that is not JSON");
     }
-    // A request gets no mark if the gateway has just ended the only feed.
-    if (message.type === "mark" || message.type === "error") this.#lateBeats = undefined;
+    if (message.type === "mark") this.#lateBeats = undefined;
     if (message.type !== "mark") return this.#listeners.get(message.id ?? 0)?.hear(message);
     // A request gets a mark for each ledger in rising order, so this never counts too many.
     if (message.ledger <= this.#lastMarkedLedger) this.#marksAnswered++;
