@@ -33,6 +33,11 @@ pub struct Checked {
 
 /// Makes a statement with these `records`, and verifies it. Give it a client of [followers](Client::followers).
 pub async fn check(client: &Client, records: Selection) -> Result<Checked> {
+    check_evidence(client, records).await?.map_err(|fault| client.venue().unproven(fault))
+}
+
+/// The same, but it tells evidence that did not come from evidence that has a fault.
+pub async fn check_evidence(client: &Client, records: Selection) -> Result<Result<Checked, Fault>> {
     let earliest = client.earliest_provable();
     let mut from = earliest;
     for tries_left in (0..TRIES).rev() {
@@ -42,9 +47,8 @@ pub async fn check(client: &Client, records: Selection) -> Result<Checked> {
         };
         let now = Stamp(client.venue().host().clock.wall_micros());
         match judge(client, statement, earliest..now).await {
-            Ok(checked) => return Ok(Checked { omissions, ..checked }),
             Err(Fault::RetiredKeys { .. } | Fault::OutdatedKeys(_)) if tries_left > 0 => from = now,
-            Err(fault) => return Err(client.venue().unproven(fault)),
+            judged => return Ok(judged.map(|checked| Checked { omissions, ..checked })),
         }
     }
     unreachable!("the last try returns")

@@ -15,6 +15,6 @@ mod statement;
 mod threads;
 mod verify;
 
-pub use gather::{Checked, check};
+pub use gather::{Checked, check, check_evidence};
 pub use report::*;
 pub use statement::{Home, STATEMENT_BYTES_MAX, Statement};

@@ -57,6 +57,11 @@ impl Statement {
         bytes
     }
 
+    /// Whether they begin as a statement of this format does.
+    pub fn is_format_of(bytes: &[u8]) -> bool {
+        bytes.starts_with(MAGIC)
+    }
+
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Fault> {
         let other =
             || Fault::malformed("it is not a statement of backing, or is of a later format");

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use backing::{Checked, Report, STATEMENT_BYTES_MAX, Statement, Verdict};
+use certified::Fault;
 use host::Host;
 use jiff::civil::Date;
 use serde_json::json;
@@ -101,7 +102,15 @@ impl Scope {
     async fn check(&self, target: &Target) -> Outcome<Checked> {
         let all = if self.full { Selection::All } else { Selection::None };
         let records = self.account.map_or(all, Selection::Owner);
-        let checked = backing::check(&target.connect()?.followers(), records).await?;
+        let client = target.connect()?.followers();
+        let checked =
+            backing::check_evidence(&client, records).await?.map_err(|fault| match fault {
+                Fault::NoQuorum(_) | Fault::WrongRoot | Fault::WrongMessages(_) => {
+                    not_genuine(fault)
+                }
+                // An old deployment file or a wrong clock can cause these.
+                _ => client.venue().unproven(fault).into(),
+            })?;
         checked
             .omissions
             .iter()
@@ -181,12 +190,17 @@ fn read_bounded(source: impl Read) -> std::io::Result<Vec<u8>> {
 }
 
 fn verify(bytes: &[u8], deployment: &Deployment) -> Outcome<Report> {
-    let statement =
-        Statement::from_bytes(bytes).map_err(|why| Failure::bad_input("malformed", why))?;
-    statement.verify(deployment).map_err(|why| Failure {
+    match Statement::from_bytes(bytes) {
+        Err(why) if !Statement::is_format_of(bytes) => Err(Failure::bad_input("malformed", why)),
+        read => read.and_then(|it| it.verify(deployment)).map_err(not_genuine),
+    }
+}
+
+fn not_genuine(why: Fault) -> Failure {
+    Failure {
         code: "not_genuine",
         ..Failure::promise_broken(format_args!("the statement is not genuine: {why}"))
-    })
+    }
 }
 
 /// Prints the report, and fails unless all is backed.

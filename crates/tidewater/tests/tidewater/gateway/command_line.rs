@@ -2,6 +2,7 @@
 
 use std::process::Stdio;
 
+use certified::StateProof;
 use wire::stream::Response;
 
 use super::keepers::Remote;
@@ -75,4 +76,23 @@ async fn with_the_relay_away_a_sweep_and_a_release_of_all_say_what_is_left_undon
         let said = shell.fails(&format!("{words} --key owner.key"), 1, "unreachable").await;
         assert!(said.contains("has not reached the venue"), "{said}");
     }
+}
+
+#[tokio::test]
+async fn a_forged_state_and_a_statement_that_is_cut_short_are_not_genuine() {
+    let forge = |response: &mut Response| {
+        if let Response::Evidence(bytes) = response
+            && let Ok(mut proof) = decode::<StateProof>(bytes)
+            && proof.certified.state.ledger == VENUE
+        {
+            proof.certified.state.block.term += 1;
+            *bytes = encode(&proof).into();
+        }
+    };
+    let remote = Remote::start(forge, |_| false).await;
+    let shell = &remote.kept.shell;
+    std::fs::write(shell.path().join("cut.backing"), b"tidewater/backing/1\0\0").unwrap();
+    shell.fails("backing verify cut.backing", 3, "not_genuine").await;
+    shell.fails("backing verify far.toml", 2, "malformed").await;
+    becomes(Some(3), async || shell.run(&remote.line("backing")).await.status.code()).await;
 }
