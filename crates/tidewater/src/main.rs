@@ -1,5 +1,7 @@
 //! The one binary. Each subcommand is a file in `commands`.
 
+#![recursion_limit = "256"]
+
 mod api_address;
 mod arithmetic;
 mod commands;
