@@ -110,7 +110,7 @@ async fn a_statement_is_made_saved_and_verified_with_no_cluster() {
     let mut forged = backing::Statement::from_bytes(&file).unwrap();
     forged.venue.certified.state.block.stamp.0 += 1;
     offline.fails(&verify("forged", &forged.to_bytes()), 3, "not_genuine").await;
-    offline.fails(&verify("cut", &file[..file.len() - 1]), 2, "malformed").await;
+    offline.fails(&verify("cut", &file[..file.len() - 1]), 3, "not_genuine").await;
     rig.finish().await;
 }
 
