@@ -51,14 +51,10 @@ changes! {
         OneCheckOfOrders,
         /// A move opens no lien past the limit on an owner's liens.
         MovesCountAsLiens,
-        /// An order never runs after a later cancel of it, or after its dead-man's switch has fired.
+        /// A shed order never runs after its signer's next cancel, and a switch that has just fired refuses orders.
         CancelsBarEarlierOrders,
         /// Only an order's signer can revoke it.
         OnlySignersRevoke,
-        /// Revoking an agent cancels every order that it placed.
-        RevokedAgentsLeaveNoOrders,
-        /// A move happens as it was granted, or is refused.
-        MovesEndDefinitely,
 
         // Seizures.
         /// Units whose price is unsure pay only what sound claims cannot.
@@ -69,16 +65,12 @@ changes! {
         SealedClaims,
         /// No lien goes home while a debt rests on a doubtful seizure elsewhere.
         DoubtfulSeizuresAreCovered,
-        /// A new lock counts from the first report of its price that follows it.
-        LocksAwaitAReport,
 
         // Links and clocks.
         /// Any echo of the current term that lowers the bound on a ledger's height is taken.
         EveryEchoBounds,
         /// No minority of reporters times an outage, and no read or order counts credit until its link answers.
         OutagesNeedAgreement,
-        /// A link is not taken for dead while its ledger changes leaders.
-        LinksOutlastElections,
 
         // Repairs and restores.
         /// A repair values units at a sure price from after the restore, counts them under any cap, and buys no held ones.
@@ -89,7 +81,7 @@ changes! {
         RestoredUnitsWait,
         /// A repair pays no sub-account on a ledger of version 3, and states top-ups to a venue of any version.
         RepairChecksVersions,
-        /// Repairs and added ledgers leave every link's keys provable from the founding file.
+        /// A repair hands every link that is not frozen over to its keys.
         KeysStayProvable,
         /// A retirement releases every lien, and seizes nothing that replaces one.
         RetirementsEnd,
@@ -107,7 +99,7 @@ changes! {
         UnreportedUnitsCoverNothing,
         /// A write-down takes all gains before the cash that last seizures raised.
         WriteDownsTakeOnlyGains,
-        /// A sweep takes an isolated account's gain, and seizes no loss that it then cancels.
+        /// A cash transfer opens a parent's account, and a long sweep seizes no solvent account's loss before it ends.
         SweepsSettleOnce,
 
         // Funding.
