@@ -17,11 +17,13 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Believing a slide sooner](slides.md)
 - [Stale collateral prices](stale-collateral-prices.md)
 - [Prices that turn old together](old-prices.md)
+- [Sampling the books for funding](funding-samples.md)
 - [Bounding what collateral can cost others](collateral-bounds.md)
 - [Stops that keep working, and amendments that count fills](stops-and-amendments.md)
 - [Keepers, chosen payments and recorded figures](keepers-and-figures.md)
 - [How a keeper counts its own top-ups](keeper-top-ups.md)
 - [Brackets, trailing stops and groups](order-options.md)
+- [Barring the orders that a cancel overtakes](barring-overtaken-orders.md)
 - [Sub-accounts](sub-accounts.md)
 - [Leverage, margin calls and what is seized first](owners-choices.md)
 - [What-ifs, and adding and retiring a ledger](risk-desk.md)
@@ -38,6 +40,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Outages on which reporters disagree](disputed-outages.md)
 - [Restoring a ledger, and repairing its links](restore-and-repair.md)
 - [Bad debt that a repair leaves](shortfalls.md)
+- [One set of link keys for each ledger](one-set-of-keys.md)
 - [Comparing claims with liens on running ledgers](comparing-claims.md)
 - [Certifying the state](certified-state.md)
 

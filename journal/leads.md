@@ -37,7 +37,6 @@ Replicas:
 
 Clients and tools:
 
-- During an outage of the venue, queued what-ifs wait up to 40 s, and most get `overloaded` where `unavailable` would be truer.
 - A gateway's false `lien_life_max` puts a keeper's renewals off with no warning. `backing` allows a fixed 5 s of clock skew.
 - A gateway reached 1.3 GB under reduce-only orders on 1,500 connections. One with a slow clock may reuse history ids.
 - Sealing a converted history once ran out of the documented fifth of spare disk.
