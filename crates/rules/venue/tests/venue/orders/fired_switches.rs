@@ -25,7 +25,7 @@ fn a_switch_that_has_fired_refuses_orders_until_it_is_set_again_or_they_have_exp
             }
             assert_eq!((desk.account('A').cancel_at, desk.account('A').groups), (None, vec![]));
             match renewal {
-                Some(after) => desk.run('A', switch(after)).unwrap(),
+                Some(after) => _ = desk.run('A', switch(after)).unwrap(),
                 None => desk.wait(Span::seconds(10)),
             }
             desk.instruct('A', quote(BTC, Buy, "99")).unwrap();
