@@ -6,7 +6,7 @@
 
 **Cause.** [An earlier fix](provisional-cash-deducted-twice.md) judged the overlap by each asset's totals.
 
-**Fix.** Only seizures that are themselves provisional are offset.
+**Fix.** Only seizures that are themselves provisional are offset. The audit no longer expects such a close, which it reported as `missed_liquidation`.
 
 **Cost.** Up to 64 unconfirmed seizures of an asset are read. Provisional cash from any others can be deducted twice until they are confirmed.
 

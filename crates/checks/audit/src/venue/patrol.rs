@@ -306,7 +306,8 @@ impl Venue {
         );
         let equity =
             now.cover(book, now.standing(book).balance(), Wide(i128::MAX), Counting::Credit);
-        let margin = ONE.share(solvency.min(equity), notional);
+        // Provisional cash pays for no close far from the mark.
+        let margin = ONE.share((solvency - self.provisional_cash(account)).min(equity), notional);
         book.positions().any(|position| {
             let (market, long) = (position.market, position.size > Size::ZERO);
             let mark = wide(self.world.scene.mark(market));
