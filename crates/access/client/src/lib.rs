@@ -79,7 +79,7 @@ pub use proofs::Proofs;
 pub use proven::Proven;
 pub use queries::At;
 pub use records::{Records, Summaries, Summary};
-pub use stages::{LedgerStage, ListedLedger, list_ledgers};
+pub use stages::{LedgerStage, ListedLedger, list_ledgers, unreturned};
 pub use survey::{
     LedgerSurvey, LinkState, LinkSurvey, Reading, ReplicaSurvey, Survey, is_stuck, survey,
 };

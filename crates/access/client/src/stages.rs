@@ -1,7 +1,7 @@
 //! Every collateral ledger that a tool must account for: those in its deployment file, and those
 //! that the venue has added since.
 
-use wire::{Deployment, LedgerId, LedgerView, Listings, Risk};
+use wire::{Amount, Deployment, LedgerId, LedgerView, LinkView, Listings, Risk, Supply};
 
 use crate::survey::link_to;
 use crate::{Client, Reading};
@@ -57,6 +57,19 @@ pub fn list_ledgers(
             ListedLedger { id, name: added.info.name.clone(), stage: LedgerStage::NotInFile }
         });
     in_file.chain(added).collect()
+}
+
+/// What a retired ledger still holds for the venue behind a frozen link, in words. The venue forgets
+/// what it returns on such a link, so only the ledger's own `supplies` show it, until a repair.
+pub fn unreturned(ends: [Option<&LinkView>; 2], supplies: &[Supply]) -> Vec<String> {
+    if ends.into_iter().flatten().all(|link| link.frozen.is_none()) {
+        return vec![];
+    }
+    let parts = supplies.iter().flat_map(|it| {
+        [(it.locked, &it.asset.name, "locked"), (it.pool, &it.asset.name, "in the pool")]
+    });
+    let held = parts.filter(|(amount, ..)| *amount > Amount::ZERO);
+    held.map(|(amount, name, place)| format!("{amount} {name} {place}")).collect()
 }
 
 impl Client {

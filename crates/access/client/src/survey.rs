@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use wire::*;
 
-use crate::stages::not_in_file;
+use crate::stages::{not_in_file, unreturned};
 use crate::{At, Client, Endpoint, Ledger, Result};
 
 /// Every replica and link of a deployment.
@@ -139,12 +139,16 @@ pub async fn survey(client: &Client, within: Duration) -> Survey {
     let has_left = |link: &LinkView| {
         books.as_ref().is_some_and(|(risk, listings)| link.has_left(&risk.value, &listings.value))
     };
-    let links: Vec<_> = (client.ledgers().iter().skip(1))
-        .map(|home| {
-            let ends = (link(LedgerId::VENUE, home.id()), link(home.id(), LedgerId::VENUE));
-            survey_link(home, ends, ends.0.is_some_and(has_left), &client.deployment().protocol)
-        })
-        .collect();
+    let mut links = vec![];
+    for home in &client.ledgers()[1..] {
+        let ends = (link(LedgerId::VENUE, home.id()), link(home.id(), LedgerId::VENUE));
+        let mut is_gone = ends.0.is_some_and(has_left);
+        if is_gone && ends.1.is_some() {
+            let (_, supplies) = read(home, within, home.supply()).await;
+            is_gone = unreturned(ends.into(), &supplies.unwrap_or_default()).is_empty();
+        }
+        links.push(survey_link(home, ends, is_gone, &client.deployment().protocol));
+    }
     let is_sound = |link: &LinkSurvey| match link.state {
         LinkState::Fresh => views[link.ledger.index()].is_some(),
         state => state == LinkState::Retired,

@@ -71,8 +71,8 @@ pub struct LedgerFacts {
     pub link_keys: Option<Box<LinkKeys>>,
     /// How far its clock is from this machine's, in either direction.
     pub clock_error: Option<Span>,
-    /// On a collateral ledger, the assets that it holds.
-    pub assets: Option<Vec<Asset>>,
+    /// On a collateral ledger, the assets that it holds, and where their units are.
+    pub supplies: Option<Vec<Supply>>,
     /// On a collateral ledger, what the venue made of its last repair.
     pub statement: Option<At<Statement>>,
     /// At the venue, the first page of the shortfalls that repairs have left.
@@ -164,7 +164,14 @@ impl Facts {
     }
 
     fn stage(&self, home: LedgerId) -> Option<LedgerStage> {
-        self.stages().into_iter().find(|it| it.id == home).map(|it| it.stage)
+        let stage = self.stages().into_iter().find(|it| it.id == home)?.stage;
+        if stage != LedgerStage::Gone {
+            return Some(stage);
+        }
+        let ends = [self.link(LedgerId::VENUE, home), self.link(home, LedgerId::VENUE)];
+        let supplies = self.ledgers[home.index()].supplies.as_deref().unwrap_or_default();
+        let left = client::unreturned(ends, supplies);
+        Some(if left.is_empty() { stage } else { LedgerStage::Retiring { left } })
     }
 
     fn unlisted_ledgers(&self) -> Option<Finding> {
@@ -267,7 +274,7 @@ impl LedgerFacts {
             statement: None,
             shortfalls: shortfalls.map(|it| it.value).unwrap_or_default(),
             view: overview.map(|(overview, _)| overview.value),
-            assets: supply.map(|supply| supply.value.into_iter().map(|it| it.asset).collect()),
+            supplies: supply.map(|it| it.value),
         }
     }
 }

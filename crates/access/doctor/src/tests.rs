@@ -4,6 +4,11 @@ use super::*;
 
 const HOME: usize = 1;
 
+fn unminted(asset: &Asset) -> Supply {
+    let [minted, free, locked, pool] = [Amount::ZERO; 4];
+    Supply { asset: asset.clone(), minted, free, locked, pool }
+}
+
 fn healthy() -> Facts {
     let deployment = fixtures::deployment(1);
     let ledger = |id: LedgerId| {
@@ -42,7 +47,8 @@ fn healthy() -> Facts {
             shortfalls: ShortfallPage::default(),
             link_keys: Some(Box::default()),
             clock_error: Some(Span::millis(100)),
-            assets: (id != LedgerId::VENUE).then(|| deployment.assets.clone()),
+            supplies: (id != LedgerId::VENUE)
+                .then(|| deployment.assets.iter().map(unminted).collect()),
         }
     };
     let listed =
@@ -152,7 +158,7 @@ fn links_prices_listings_and_the_fund_are_checked() {
         |facts| facts.listings.as_mut().unwrap().assets[0].doubt = Some(Doubt::Old),
         &["prices_stale"],
     );
-    check(|facts| facts.ledgers[HOME].assets = Some(vec![]), &["asset_half_listed"]);
+    check(|facts| facts.ledgers[HOME].supplies = Some(vec![]), &["asset_half_listed"]);
     check(|facts| facts.risk.as_mut().unwrap().deficit = Usd(1), &["deficit"]);
     check(|facts| facts.risk.as_mut().unwrap().fund_value = Usd(-1), &["fund_negative"]);
 }
@@ -251,6 +257,20 @@ fn a_retired_ledgers_link_matters_until_nothing_is_left_there() {
         view(facts, 0).links[0].outbound[0].sent = 1;
     };
     check(waiting, &["link_frozen", "retirement_unfinished"]);
+}
+
+#[test]
+fn a_retirement_is_unfinished_while_a_frozen_link_keeps_units_from_their_owners() {
+    for (end, locked, pool) in [(0, 300, 0), (HOME, 300, 0), (0, 0, 300)] {
+        let spoil = |facts: &mut Facts| {
+            view(facts, 0).links[0].retired = true;
+            view(facts, end).links[0].frozen =
+                Some(Freeze { cause: FreezeCause::Suspended, evidence: None });
+            let supply = &mut facts.ledgers[HOME].supplies.as_mut().unwrap()[0];
+            (supply.locked, supply.pool) = (Amount::whole(locked), Amount::whole(pool));
+        };
+        check(spoil, &["link_frozen", "retirement_unfinished"]);
+    }
 }
 
 #[test]

@@ -132,7 +132,8 @@ fn limits(asset: &AssetRisk, name: &str) -> impl Iterator<Item = Finding> {
 fn assets(facts: &Facts, listings: &Listings) -> Vec<Finding> {
     let mut findings = vec![];
     for (id, home) in facts.deployment.ledger_ids().zip(&facts.ledgers) {
-        let Some(held) = &home.assets else { continue };
+        let Some(supplies) = &home.supplies else { continue };
+        let held = Vec::from_iter(supplies.iter().map(|it| &it.asset));
         let listed: Vec<_> =
             listings.assets.iter().map(|it| &it.asset).filter(|it| it.ledger == id).collect();
         let unheld = listed.iter().filter(|asset| held.iter().all(|it| it.id != asset.id));
