@@ -259,3 +259,62 @@ fn a_ledger_that_was_gone_is_compared_again_if_its_state_comes() {
     let report = crate::tape::audit(&world.tape.deployment, observations);
     assert_eq!((report.violations, report.unrepaired), (vec![], vec!["ledger2".to_owned()]));
 }
+
+#[test]
+fn a_repair_returns_what_a_retirement_dropped_on_a_suspended_link() {
+    let mut world = World::found(Span::hours(1));
+    world.lock(&trader("cyd"), COINS, 7, DAY);
+    world.pass(3);
+    world.operate(VENUE, Operation::SuspendLink { peer: SECOND }).unwrap();
+    world.operate(VENUE, Operation::RetireLedger { ledger: SECOND }).unwrap();
+    world.pass(60);
+    assert_eq!(coins(&world, "cyd"), (Amount::ZERO, 1));
+    world.repair(SECOND, Usd::ZERO);
+    world.pass(8);
+    assert_eq!(coins(&world, "cyd"), (Amount::whole(7), 0));
+    assert_eq!(world.tape.audit().violations, []);
+}
+
+#[test]
+fn a_draw_takes_the_last_units_of_a_cheap_asset_from_version_5() {
+    for version in [Version::V4, Version::CURRENT] {
+        let mut world = World::unstarted(version, |_| ());
+        world.coin_price = Price(30_000);
+        world.pass(3);
+        world.fund(DOLLARS, 100);
+        world.fund(COINS, 100);
+        world.pass(3);
+        world.operate(VENUE, Operation::RetireLedger { ledger: SECOND }).unwrap();
+        let to = trader("treasury").public();
+        let mut draw =
+            |value| world.operate(VENUE, Operation::DrawFund { asset: COINS, value, to }).map(drop);
+        draw(Usd(1_000_000)).unwrap();
+        draw(Usd(2_000_000)).unwrap();
+        let short = Err(Refusal::PoolShort { available: Amount(1) });
+        assert_eq!(draw(Usd(2)), short);
+        let (last, left) = if version == Version::V4 { (short, 1) } else { (Ok(()), 0) };
+        assert_eq!(draw(Usd(1)), last);
+        assert_eq!(draw(Usd(1)), Err(Refusal::PoolShort { available: Amount(left) }));
+        world.pass(3);
+        assert_eq!(coins(&world, "treasury").0, Amount::whole(100) - Amount(left));
+        world.read_all(&[to]);
+        assert_eq!(world.tape.audit().violations, []);
+    }
+}
+
+#[test]
+#[should_panic = "the replacement paid the debt"]
+fn a_retirement_pays_debts_from_the_retired_collateral_and_not_its_replacement() {
+    let mut world = World::found(Span::hours(1));
+    open_positions(&mut world);
+    world.marks[0] = Price::whole(96);
+    world.lock(&trader("ann"), DOLLARS, 105, DAY);
+    world.pass(3);
+    world.operate(VENUE, Operation::RetireLedger { ledger: SECOND }).unwrap();
+    world.pass(12);
+    assert_eq!(world.tape.audit().violations, []);
+    let ann = account(&world, "ann");
+    let claimed = Vec::from_iter(ann.claims.iter().map(|it| it.amount));
+    assert_eq!(claimed, [Amount::whole(105)], "the replacement paid the debt");
+    assert_eq!(ann.positions[0].size, Size::whole(10));
+}

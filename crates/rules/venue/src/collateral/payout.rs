@@ -2,8 +2,8 @@
 
 use ledger::Context;
 use wire::{
-    Amount, AssetId, CashReason, Done, Event, Key, LedgerId, Message, Outcome, Payout, PayoutId,
-    Rate, Refusal, Span, Usd, Version,
+    Amount, AssetId, CashReason, Change, Done, Event, Key, LedgerId, Message, Outcome, Payout,
+    PayoutId, Rate, Refusal, Span, Usd, Version,
 };
 
 use super::release::check_backlog;
@@ -70,7 +70,8 @@ impl Custody<'_> {
             return Err(self.treasury.doubt_in_fund(self.shared));
         }
         let paid = share.of(value);
-        let payout = self.plan_payout(*owner, asset, paid)?;
+        let amount = amount_floor(paid, self.shared.listings[asset].pricing.price);
+        let payout = self.plan_payout(*owner, asset, amount)?;
         self.account_mut(id).prepare_to_withdraw(context);
         Ok(self.issue_payout(context, id, Payout { cut: value - paid, ..payout }))
     }
@@ -95,7 +96,14 @@ impl Custody<'_> {
         if value > available {
             return Err(Refusal::CashShort { needed: value, available });
         }
-        self.plan_payout(to, asset, value)
+        let (price, pool) =
+            (self.shared.listings[asset].pricing.price, self.treasury[asset].own_pool());
+        let mut amount = amount_floor(value, price);
+        // The last micro-dollar can buy more of a cheap asset than is left.
+        if amount_floor(value - Usd(1), price) < pool && self.shared.has(Change::RetirementsEnd) {
+            amount = amount.min(pool);
+        }
+        self.plan_payout(to, asset, amount)
     }
 
     /// Refuses unless the asset can be paid and the fund's value is known.
@@ -142,10 +150,9 @@ impl Custody<'_> {
         if is_behind { Err(Refusal::Backlogged) } else { Ok(()) }
     }
 
-    /// As much of `asset` as `value` buys. If the pool is short, debts are called in early.
-    fn plan_payout(&mut self, to: Key, asset: AssetId, value: Usd) -> Result<Payout, Refusal> {
+    /// If the pool is short, debts are called in early.
+    fn plan_payout(&mut self, to: Key, asset: AssetId, amount: Amount) -> Result<Payout, Refusal> {
         let (listed, totals) = (&self.shared.listings[asset], &mut self.treasury[asset]);
-        let amount = amount_floor(value, listed.pricing.price);
         let available = totals.own_pool();
         let may_leave = totals.outflow.available(available, listed.pricing.price);
         let is_held_back = amount.min(available) > may_leave;
