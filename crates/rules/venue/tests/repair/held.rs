@@ -1,5 +1,6 @@
 //! Restores and repairs in random order, while a wrong report of a fall has Ann's units held.
 
+use fixtures::Solo;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wire::*;
@@ -9,10 +10,12 @@ use crate::world::*;
 const SEEDS: u64 = 60;
 
 /// Ann owes $400 on a lien of 9,000. SALT is reported at 0.05, and the last seizure is about to be made.
-fn before_the_last_seizure() -> World {
+fn before_the_last_seizure(version: Version) -> World {
     let mut deployment = terms(1);
     deployment.venue.settlement_interval = Span::hours(1);
-    let mut world = World::of(&deployment);
+    let (mut venue, mut home) = (Solo::found(&deployment, VENUE), Solo::found(&deployment, HOME));
+    (venue.version, home.version) = (version, version);
+    let mut world = World::funded(venue, home);
     world.lock(ANN, 9_000, Span::seconds(50 * 60)).unwrap();
     world.relay();
     world.release(ANN, ANNS, 5_000).unwrap();
@@ -32,7 +35,7 @@ fn before_the_last_seizure() -> World {
 
 #[test]
 fn no_restore_gives_or_costs_the_owner_of_held_units_anything() {
-    let (start, mut returns) = (before_the_last_seizure(), 0);
+    let (start, mut returns) = (before_the_last_seizure(Version::CURRENT), 0);
     for seed in 0..SEEDS {
         let (mut world, mut backup) = (start.clone(), start.clone());
         let mut random = ChaCha8Rng::seed_from_u64(seed);
@@ -65,8 +68,8 @@ fn no_restore_gives_or_costs_the_owner_of_held_units_anything() {
 }
 
 /// The last seizure holds 7,600 of Ann's units, and no relay has carried it.
-fn with_held_units() -> World {
-    let mut world = before_the_last_seizure();
+fn with_held_units(version: Version) -> World {
+    let mut world = before_the_last_seizure(version);
     while world.account(ANN).held.is_empty() {
         world.pass(Span::millis(100));
     }
@@ -84,7 +87,7 @@ fn assert_ann_has_her_units(world: &mut World) {
 
 #[test]
 fn a_return_that_its_ledger_never_got_is_sent_again_whatever_else_differs() {
-    let mut world = with_held_units();
+    let mut world = with_held_units(Version::CURRENT);
     world.relay();
     let backup = world.clone();
     world.at_home(BOB, Action::Extend { lien: BOBS, life: Span::hours(48) }).unwrap();
@@ -99,7 +102,7 @@ fn a_return_that_its_ledger_never_got_is_sent_again_whatever_else_differs() {
 
 #[test]
 fn held_units_that_were_in_flight_in_the_backup_are_not_bought() {
-    let mut world = with_held_units();
+    let mut world = with_held_units(Version::CURRENT);
     let backup = world.clone();
     world.relay();
     world.salt_price = Price::whole(1);
@@ -113,7 +116,7 @@ fn held_units_that_were_in_flight_in_the_backup_are_not_bought() {
 
 #[test]
 fn a_refused_statement_settles_no_held_units() {
-    let mut world = with_held_units();
+    let mut world = with_held_units(Version::CURRENT);
     world.relay();
     let backup = world.clone();
     world.release(BOB, BOBS, 1).unwrap();
@@ -133,11 +136,30 @@ fn a_refused_statement_settles_no_held_units() {
 #[test]
 fn a_repair_settles_held_units_only_at_a_sure_price_and_also_after_a_rise() {
     for (reported, held, cash) in [(Price(1_500_000), 0, 200), (Price::whole(3), 1, 0)] {
-        let mut world = with_held_units();
+        let mut world = with_held_units(Version::CURRENT);
         world.relay();
         world.restore_venue(&world.clone());
         world.salt_price = reported;
         world.repair(0);
         assert_eq!((world.account(ANN).held.len(), world.cash(ANN)), (held, usd(cash)));
     }
+}
+
+#[test]
+#[should_panic = "the held units were bought"]
+fn a_return_from_before_version_5_that_its_ledger_never_got_is_sent_again() {
+    let mut world = with_held_units(Version::V4);
+    world.relay();
+    let backup = world.clone();
+    world.at_home(BOB, Action::Extend { lien: BOBS, life: Span::hours(48) }).unwrap();
+    world.relay();
+    world.restore_home(&backup);
+    world.salt_price = Price::whole(1);
+    world.relay();
+    assert_eq!(world.account(ANN).held, []);
+    (world.venue.version, world.home.version) = (Version::CURRENT, Version::CURRENT);
+    world.relay();
+    world.repair(NO_LIMIT);
+    assert_eq!(world.cash(ANN), usd(0), "the held units were bought");
+    assert_ann_has_her_units(&mut world);
 }
