@@ -107,14 +107,18 @@ impl Reports {
     }
 
     /// Whether `price` is in the middle of the reports, and within 1% of what a majority of all the
-    /// reporters allow on either side. No minority can then have chosen it.
+    /// reporters allow on either side. No minority can then have chosen it. Once all are heard, half
+    /// are enough below it, since the median of an even number is the lower of the middle two.
     pub fn supports(&self, priced: Priced, price: Price, terms: &VenueTerms) -> bool {
         let majority = terms.reporters.len() / 2 + 1;
         let count = |wanted: &dyn Fn(Price, Price) -> bool| {
             self.recent(priced, terms).filter(|(low, high)| wanted(*low, *high)).count()
         };
+        let is_lower_median = count(&|_, _| true) == terms.reporters.len()
+            && 2 * count(&|low, _| low <= price) >= terms.reporters.len()
+            && count(&|_, high| high >= price) >= majority;
         count(&|low, _| low <= price).min(count(&|_, high| high >= price)) >= majority.div_ceil(2)
-            && count(&|low, _| is_close(price, low)) >= majority
+            && (is_lower_median || count(&|low, _| is_close(price, low)) >= majority)
             && count(&|_, high| is_close(high, price)) >= majority
     }
 }

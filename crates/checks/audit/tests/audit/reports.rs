@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng};
 use tidewater_audit::Check;
 use wire::*;
 
-use crate::tape::Tape;
+use crate::tape::{Tape, change};
 use crate::world::*;
 use crate::wrong_venues::limit;
 
@@ -172,5 +172,46 @@ fn one_wrong_clock_and_silent_reporters_never_leave_a_bound_that_the_audit_rejec
         }
         let report = world.tape.audit();
         assert!(report.is_clean(), "seed {seed}: {report}");
+    }
+}
+
+/// That many reporters follow the first market from 100 to 102 and back, one after another.
+fn followed_in_turn(count: usize) -> Tape {
+    let reporters = Vec::from_iter((0..count).map(|it| key("reporter", VENUE, it)));
+    let mut world = World::unstarted(Version::CURRENT, |it| {
+        it.venue.reporters = reporters.iter().map(SecretKey::public).collect();
+    });
+    world.reporting = false;
+    for mark in [100, 102, 100] {
+        world.marks[0] = Price::whole(mark);
+        for reporter in &reporters {
+            world.pass(1);
+            world.run(VENUE, reporter, world.report()).unwrap();
+            world.pass(1);
+        }
+    }
+    world.tape
+}
+
+#[test]
+fn any_number_of_honest_reporters_may_follow_a_move_in_turn() {
+    for count in 1..=6 {
+        assert_eq!(followed_in_turn(count).audit().violations, [], "{count} reporters");
+    }
+}
+
+#[test]
+fn a_price_outside_four_evenly_split_reports_is_found() {
+    // The venue goes back to 100 while two reporters still say 102.
+    for wrong in [99, 103] {
+        let (mut tape, mut has_risen) = (followed_in_turn(4), false);
+        let mut is_back = |it: &MarketPrice| {
+            has_risen |= it.price == Price::whole(102);
+            has_risen && it.price == Price::whole(100)
+        };
+        change!(tape, VENUE, Event::Prices { markets, .. } if markets.first().is_some_and(&mut is_back) => markets[0].price = Price::whole(wrong));
+        let report = tape.audit();
+        let finding = format!("{} is not the median", Price::whole(wrong));
+        assert!(report.to_string().contains(&finding), "{report}");
     }
 }
