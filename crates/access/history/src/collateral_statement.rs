@@ -249,8 +249,12 @@ impl Collateral {
         }
         if !period.starts_after(at.1) {
             // What showed only after several gaps may have moved in one that has passed.
-            match self.totals[&asset].missed.front().filter(|_| !is_first_pass) {
-                Some(next) => self.open_before(asset, next.gap)?,
+            let totals = &self.totals[&asset];
+            let missed = totals.missed.front().map(|it| it.gap);
+            let gaps = self.homes[&totals.ledger].progress.gaps.iter().copied();
+            let around = gaps.filter(|gap| period.from.is_some_and(|from| gap.holds(from)));
+            match around.chain(missed).min_by_key(|it| it.start).filter(|_| !is_first_pass) {
+                Some(gap) => self.open_before(asset, gap)?,
                 None => self.open(asset, at.1),
             }
         }
@@ -269,9 +273,7 @@ impl Collateral {
 
     /// Writes what came before the period as one line, dated no later than `latest`.
     fn open(&mut self, asset: AssetId, latest: Stamp) {
-        let gaps = &self.homes[&self.totals[&asset].ledger].progress.gaps;
-        let known_at = |time| gaps.iter().find(|it| it.holds(time)).map_or(time, |it| it.start);
-        let (from, totals) = (self.period.from.map(known_at), self.totals_of(asset));
+        let (from, totals) = (self.period.from, self.totals_of(asset));
         if let (false, Some(from)) = (std::mem::replace(&mut totals.is_open, true), from) {
             totals.now.1 = from.min(latest);
             let brought_forward =

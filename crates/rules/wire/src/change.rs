@@ -83,7 +83,7 @@ changes! {
         RepairChecksVersions,
         /// A repair hands every link that is not frozen over to its keys.
         KeysStayProvable,
-        /// A retirement releases every lien, and seizes nothing that replaces one.
+        /// A draw can take the last units of a cheap asset, so that a retirement ends.
         RetirementsEnd,
 
         // Losses and the fund.

@@ -147,6 +147,23 @@ fn a_restore_leaves_its_lost_lines_out_of_the_totals() {
 }
 
 #[test]
+fn no_opening_is_dated_before_entries_that_a_later_backup_brought_back() {
+    let (_folder, mut writer) = open();
+    for number in 1..=4 {
+        store(&mut writer, number, vec![received(100, 100 * number)]);
+    }
+    for (kept, stamp) in [(1, Stamp(8_000_000)), (4, Stamp(9_000_000))] {
+        writer.rewind(FERROW, &[Restore { kept, stamp }], &[]).unwrap();
+    }
+    let mut after = block(5, vec![received(100, 500)]).1;
+    after.block.stamp = Stamp(9_000_000);
+    writer.store(&[(FERROW, after)]).unwrap();
+    let within = stated(&writer, seconds(4, 99), 500, 0);
+    assert!(matches!(within, Err(Error::NotRecorded { .. })), "{within:?}");
+    assert!(stated(&writer, Period::default(), 500, 0).unwrap().ends_with("closing,,,500,0"));
+}
+
+#[test]
 fn a_restore_takes_back_a_seizure_a_result_and_a_new_name() {
     let (_folder, mut writer) = open();
     let (amount, value, reason) = (Amount::whole(4), usd("390"), SeizureReason::Release);
