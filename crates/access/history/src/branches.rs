@@ -63,10 +63,21 @@ impl Branches {
         self.revived.extend(offers.max_by_key(|it| it.through));
     }
 
-    /// The last block in which `entry` stands despite undone run number `run`, if it has been revived.
-    pub fn revived_through(&self, run: usize, entry: u64) -> Option<u64> {
-        let own = self.revived.iter().filter(|it| it.runs.contains(&run) && entry <= it.last_entry);
-        own.map(|it| it.through).max()
+    /// The last block in which `entry` stands. A revival gives back no more than it had when that
+    /// branch was left.
+    pub fn kept_of(&self, entry: u64, undone: &[Undone]) -> u64 {
+        let (mut kept, mut kept_before) = (u64::MAX, vec![]);
+        for run in undone {
+            kept_before.push(kept);
+            if entry <= run.last_entry {
+                kept = kept.min(run.blocks.after);
+            }
+            let revived = (self.revived.iter())
+                .filter(|it| it.runs.end == kept_before.len() && entry <= it.last_entry);
+            kept =
+                revived.map(|it| it.through.min(kept_before[it.runs.start])).fold(kept, u64::max);
+        }
+        kept
     }
 
     /// Whether an entry of `block` may be one that was undone and stands again.

@@ -240,21 +240,13 @@ impl Progress {
     pub fn is_undone(&self, row: &Row) -> bool {
         // Orders in memory went back with the first restore, so their later reports stay undone.
         let is_order = matches!(row.label.subject, Subject::Orders(_) | Subject::StrayFills(_));
-        row.label.block > self.least_kept_of(row.id, !is_order)
+        let branches = if is_order { &Branches::default() } else { &self.branches };
+        row.label.block > branches.kept_of(row.id, &self.undone)
     }
 
     /// Restores have undone the entries up to `last_entry` whose blocks come after this one.
     pub fn kept_of(&self, last_entry: u64) -> u64 {
-        self.least_kept_of(last_entry, true)
-    }
-
-    fn least_kept_of(&self, entry: u64, may_revive: bool) -> u64 {
-        let later = self.undone.iter().enumerate().filter(|(_, it)| entry <= it.last_entry);
-        let kept = later.map(|(number, it)| {
-            let revived = self.branches.revived_through(number, entry).filter(|_| may_revive);
-            it.blocks.after.max(revived.unwrap_or(0))
-        });
-        kept.fold(u64::MAX, u64::min)
+        self.branches.kept_of(last_entry, &self.undone)
     }
 
     /// The block that ends a statement, and its stamp: `at`, or else the last one stored.

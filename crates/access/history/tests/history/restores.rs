@@ -88,6 +88,19 @@ fn only_the_entries_of_the_branch_that_came_back_stand_and_a_later_restore_undoe
 }
 
 #[test]
+fn an_entry_that_came_back_is_lost_again_when_the_other_branch_comes_back() {
+    let (_folder, mut writer) = open();
+    writer.store(&[filled(1, 1, "-1"), filled(2, 2, "-2")]).unwrap();
+    writer.rewind(LedgerId::VENUE, &[restore(1, 50)], &[]).unwrap();
+    writer.store(&[filled(2, 50, "-2")]).unwrap();
+    writer.rewind(LedgerId::VENUE, &[restore(2, 90)], &[]).unwrap();
+    writer.store(&[filled(3, 90, "-3")]).unwrap();
+    writer.rewind(LedgerId::VENUE, &[restore(1, 50), restore(2, 120)], &[]).unwrap();
+    writer.store(&[filled(3, 120, "-3")]).unwrap();
+    assert_eq!(entries(&writer), [(1, false), (2, true), (2, false), (3, true), (3, false)]);
+}
+
+#[test]
 fn a_statement_waits_for_a_restore_that_the_history_has_not_seen() {
     let (_folder, mut writer) = open();
     writer.store(&[filled(1, 1, "-1"), filled(2, 2, "-2")]).unwrap();
