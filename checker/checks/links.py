@@ -135,11 +135,32 @@ def seized_only_what_is_owed(facts: Facts) -> Findings:
     prices = Prices(facts)
     for owner, home in facts.traders():
         account, asset = Account(), facts.assets[home]
-        for block, event in facts.events(owner, "seizure", "fill", "cash"):
-            if event["type"] != "seizure":
+        expiries: dict[str, int] = {}
+        unconfirmed: dict[int, Json] = {}
+        kinds = ("seizure", "seizure_settled", "claim", "fill", "cash")
+        for block, event in facts.events(owner, *kinds):
+            if event["type"] == "claim":
+                expiries[event["claim"]["lien"]] = event["claim"]["expiry"]
+            elif event["type"] == "seizure_settled":
+                unconfirmed.pop(event["seizure"]["id"], None)
+            elif event["type"] == "seizure":
+                seizure = event["seizure"]
+                if not (account.size and block >= prices.first_funding):
+                    cash = account.cash - _cash_to_replace(seizure, unconfirmed, expiries)
+                    sure = account._replace(cash=cash)
+                    yield from _judge_seizure(facts, seizure, sure, asset, prices, block)
+                unconfirmed[seizure["id"]] = seizure
+            else:
                 account = after_event(account, event)
-            elif not (account.size and block >= prices.first_funding):
-                yield from _judge_seizure(facts, event["seizure"], account, asset, prices, block)
+
+
+def _cash_to_replace(seizure: Json, unconfirmed: dict[int, Json], expiries: dict[str, int]) -> int:
+    """A lapsed lien stands in for the unconfirmed seizures on liens that expire before it."""
+    if seizure["reason"] != "lapse":
+        return 0
+    expiry = expiries.get(seizure["lien"], 0)
+    earlier = (it for it in unconfirmed.values() if expiries.get(it["lien"], expiry) < expiry)
+    return sum(millionths(it["value"]) for it in earlier)
 
 
 def _judge_seizure(
