@@ -91,13 +91,17 @@ impl Ledger {
 
 impl Client {
     /// An account's cash, positions, claims and seizures, and the margin that follows from those. One
-    /// that does not exist is proven to be empty. Its orders are left out.
+    /// that does not exist is proven to be empty. Its orders are left out. So is the credit of collateral
+    /// whose price is in doubt, which makes the margin's credit and equity lower bounds.
     ///
     /// The state is no older than [`Options::proof_age_max`](crate::Options::proof_age_max), and is
     /// stamped `from` or later. Pass a receipt's stamp to see what that command did.
     pub async fn proven_account(&self, account: Key, from: Stamp) -> Result<Proven<Account>> {
-        let proven = self.verifier.account(account, from).await?;
-        Ok(Proven { at: proven.at, time: proven.time, value: proven.value.0 })
+        let Proven { at, time, value: (mut value, in_doubt) } =
+            self.verifier.account(account, from).await?;
+        value.margin.credit -= in_doubt;
+        value.margin.equity -= in_doubt;
+        Ok(Proven { at, time, value })
     }
 
     /// The same for all of an owner's balances and liens on one ledger. Its keepers are left out.
@@ -201,13 +205,12 @@ impl Verifier {
         }
     }
 
-    /// Also tells whether the price of any of its collateral is in doubt.
-    async fn account(&self, owner: Key, from: Stamp) -> Result<Proven<(Account, bool)>> {
+    /// Also tells how much of its credit rests on prices in doubt.
+    async fn account(&self, owner: Key, from: Stamp) -> Result<Proven<(Account, Usd)>> {
         let value = |state: &Authentic, records: &[Vec<Record>]| {
             let valuation = Valuation::of(state.state(), self.deployment.protocol)?;
             let account = valuation.account(records)?;
-            let is_in_doubt = |it: &Claim| valuation.totals.assets[it.asset.index()].in_doubt;
-            let in_doubt = account.claims.iter().any(is_in_doubt);
+            let in_doubt = valuation.credit_in_doubt(&account)?;
             Ok((account, in_doubt))
         };
         self.read(LedgerId::VENUE, owner, from, value).await
@@ -543,13 +546,10 @@ fn assets_of(proven: &[certified::AssetCount], told: &[ListedAsset]) -> Vec<List
     each.collect()
 }
 
-/// The `proven` figures, and those that depend on orders as they were `told`. While a collateral price is
-/// `in_doubt` the venue may give less credit than the records show.
-fn margin_of(proven: Margin, told: Margin, in_doubt: bool) -> Margin {
-    let withheld = match in_doubt {
-        true => proven.credit - told.credit.clamp(Usd::ZERO, proven.credit),
-        false => Usd::ZERO,
-    };
+/// The `proven` figures, and those that depend on orders as they were `told`. The venue may withhold
+/// any of the credit that is `in_doubt`, but no other.
+fn margin_of(proven: Margin, told: Margin, in_doubt: Usd) -> Margin {
+    let withheld = proven.credit - told.credit.clamp(proven.credit - in_doubt, proven.credit);
     let (credit, equity) = (proven.credit - withheld, proven.equity - withheld);
     Margin { credit, equity, initial: told.initial, free: told.free, ..proven }
 }

@@ -443,7 +443,6 @@ async fn a_false_read_is_not_believed() {
 }
 
 #[tokio::test]
-#[should_panic = "more equity is proven than the venue gives"]
 async fn in_a_doubt_no_more_equity_is_proven_than_the_venue_gives() {
     let rig = Rig::steady(lasting_links).await;
     let venue = rig.client.venue();
