@@ -24,7 +24,8 @@ use crate::{At, Client, Error, KeyMemory, Ledger, Result, SeenKeys};
 /// How long linked ledgers have to answer before the replicas are asked too, and how long those then have.
 const REPLICAS_AFTER: Duration = Duration::from_millis(250);
 const REPLICAS_WAIT: Duration = Duration::from_secs(5);
-/// Keys may be rotated between the two ledgers' states, which a later pair then agrees on.
+/// Keys may be rotated between the two ledgers' states, which a later pair then agrees on. A state
+/// may also grow too old on its way, where the next one, sent as soon as it is signed, does not.
 const TRIES: usize = 3;
 /// The owner to ask about when no record is needed.
 const NOBODY: Key = Key([0; 32]);
@@ -67,6 +68,11 @@ pub(crate) struct Verifier {
 /// Release 0.2.0 cannot read the request.
 fn means_no_proofs(refusal: &Refusal) -> bool {
     matches!(refusal, Refusal::NotActivated { .. } | Refusal::Malformed { .. })
+}
+
+/// The least stamp that a later state can have.
+fn next_after(proof: &StateProof) -> Stamp {
+    proof.certified.state.block.stamp.after(Span(1))
 }
 
 impl Ledger {
@@ -253,7 +259,13 @@ impl Verifier {
         let unproven = |fault| prover.unproven(fault);
         for tries_left in (0..TRIES).rev() {
             let proof = prover.state_proof(from, Selection::Owner(owner)).await?;
-            let authentic = self.check(&proof, ledger).map_err(unproven)?;
+            let authentic = match self.check(&proof, ledger) {
+                Err(Fault::TooOld { .. }) if tries_left > 0 => {
+                    from = from.max(next_after(&proof));
+                    continue;
+                }
+                checked => checked.map_err(unproven)?,
+            };
             let (at, time) = (authentic.state().block, authentic.state().time());
             if at.stamp < from {
                 return Err(prover.unproven("it is of an earlier state than was asked for"));
@@ -269,7 +281,7 @@ impl Verifier {
                     });
                 }
                 Err(Fault::RetiredKeys { .. } | Fault::OutdatedKeys(_)) if tries_left > 0 => {
-                    from = at.stamp.after(Span(1));
+                    from = next_after(&proof);
                 }
                 Err(fault) => return Err(unproven(fault)),
             }
@@ -364,17 +376,20 @@ impl Verifier {
         let ledger = state.state().ledger;
         let ask = async |peer: LedgerId| {
             let mut from = self.earliest(peer);
-            // Its newest state may be from just before the link came back.
+            // Its newest state may be from just before the link came back, or grow too old on its way.
             for _ in 0..2 {
                 let proof = self.provers[peer.index()].state_proof(from, Selection::None);
                 let Ok(proof) = proof.await else { break };
-                let witness = self.check(&proof, peer).ok().filter(|it| self.recall(it).is_ok());
-                let Some(witness) = witness else { break };
+                from = from.max(next_after(&proof));
+                let witness = match self.check(&proof, peer) {
+                    Ok(witness) if self.recall(&witness).is_ok() => witness,
+                    Err(Fault::TooOld { .. }) => continue,
+                    _ => break,
+                };
                 let time = state.confirmed_at(&witness, Span(u64::MAX))?;
                 if time.is_some_and(|time| self.is_recent_news(ledger, time)) {
                     return Ok(time);
                 }
-                from = witness.state().block.stamp.after(Span(1));
             }
             Ok(None)
         };
@@ -552,4 +567,18 @@ fn margin_of(proven: Margin, told: Margin, in_doubt: Usd) -> Margin {
     let withheld = proven.credit - told.credit.clamp(proven.credit - in_doubt, proven.credit);
     let (credit, equity) = (proven.credit - withheld, proven.equity - withheld);
     Margin { credit, equity, initial: told.initial, free: told.free, ..proven }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gateway_can_lower_only_the_credit_that_is_in_doubt() {
+        let margin =
+            |credit| Margin { credit: Usd(credit), equity: Usd(credit + 5), ..Margin::default() };
+        for (told, in_doubt, taken) in [(0, 30, 70), (80, 30, 80), (200, 30, 100), (0, 0, 100)] {
+            assert_eq!(margin_of(margin(100), margin(told), Usd(in_doubt)), margin(taken));
+        }
+    }
 }

@@ -281,7 +281,6 @@ async fn a_proven_read_is_never_older_than_an_earlier_one() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it asked for no later state")]
 async fn a_state_that_grew_too_old_on_its_way_is_asked_for_again() {
     static FIRST: Mutex<Vec<StateProof>> = Mutex::new(vec![]);
     static ANSWERS: AtomicUsize = AtomicUsize::new(0);
