@@ -65,6 +65,17 @@ def test_a_filled_order_is_given_once_and_never_reopens(items):
     assert [it.status for item in (snapshot(1), *items) for it in orders.after(item)] == ["filled"]
 
 
+def test_orders_that_ended_in_one_block_are_not_given_again_after_a_snapshot():
+    ended = []
+    client = SimpleNamespace(open_orders=lambda _: [], finished_orders=lambda *_, **__: ended)
+    orders = Orders(client, None, pytest.fail)
+    orders.after(update(1, *(order("opened", "1", id) for id in range(3))))
+    for it in orders.after(update(5, *(order("cancelled", "0", id) for id in range(3)))):
+        ended.append(it.model_copy(update={"updated": 5 + it.id}))
+    ended.append(ended[0].model_copy(update={"id": 3, "block": 8, "updated": 8}))
+    assert [it.id for it in orders.after(snapshot(9))] == [3]
+
+
 def test_a_feed_that_starts_again_further_back_repeats_no_fill():
     fills = Fills(None, None, pytest.fail)
     items = snapshot(1), update(5, *FILLED), snapshot(3), update(5, *FILLED), update(6, *FILLED)

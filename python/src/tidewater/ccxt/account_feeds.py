@@ -109,7 +109,9 @@ class Orders:
         if old := self._open.get(it.id):
             return (old.status, old.order, old.filled) == (it.status, it.order, it.filled)
         until = self._given_until.get(it.id, self._at.stamp if self._at else 0)
-        return it.status != "open" and it.updated <= until
+        # Orders that end in one block get successive microseconds, which pass that block's stamp.
+        is_of_last_block = self._at is not None and it.block == self._at.number
+        return it.status != "open" and (it.updated <= until or is_of_last_block)
 
 
 def _unfilled(
