@@ -23,6 +23,7 @@ class Call:
         self.began = uptime() if began is None else began
         """The `uptime()` from which its command's deadline counts."""
         self.line: _Line | None = None
+        self.only_cancels = self.opens_risk = False
 
     def leave(self) -> None:
         if self.line:
@@ -38,12 +39,20 @@ class Call:
         await self.line.turn(self, (expires - uptime()) / 2)
 
 
+class Releases(Call):
+    """A call that releases many liens. That touches no order, so a cancel may pass it."""
+
+    is_sending = False
+    """Once it is, an order that opens risk waits for it and cannot take its place."""
+
+
 class Step(Call):
     """One of several commands that the `whole` call sends in turn, from its one place in line."""
 
-    def __init__(self, whole: Call, began: float) -> None:
+    def __init__(self, whole: Releases, began: float) -> None:
         super().__init__(began)
         self._whole, self.line = whole, whole.line
+        whole.is_sending = True
 
     async def turn(self, expires: float) -> None:
         assert self.line is not None
@@ -62,26 +71,37 @@ class _Line:
 
     def leave(self, call: Call) -> None:
         self._reading.pop(call, None)
-        for turn in (self._turns.pop(call, None), next(iter(self._turns.values()), None)):
+        for turn in (self._turns.pop(call, None), *map(self._turns.get, self._due())):
             if turn and not turn.done():
                 turn.set_result(None)
 
     async def turn(self, call: Call, patience: float, reads_on: bool = False) -> None:
         number = self._reading.get(call) if reads_on else self._reading.pop(call, None)
-        if number is not None and next(iter(self._turns)) is not call:
+        if number is not None and call not in self._due():
             loop = asyncio.get_running_loop()
             turn = self._turns[call] = loop.create_future()
-            timer = loop.call_later(patience, self._drop_readers_before, number)
+            timer = loop.call_later(patience, self._drop_readers_before, number, call)
             try:
-                await turn
+                await asyncio.wait_for(turn, 2 * patience if call.opens_risk else None)
+            except TimeoutError:
+                raise unsent("deadline_passed", "the calls before it took too long") from None
             finally:
                 timer.cancel()
         if number is None or call not in self._turns:
             raise unsent("unavailable", "a later command could not wait for what it had to read")
 
-    def _drop_readers_before(self, number: int) -> None:
-        while (first := next(iter(self._reading), None)) and self._reading[first] < number:
-            self.leave(first)
+    def _due(self) -> Iterator[Call]:
+        """The first call, and a cancel that has only releases before it."""
+        for place, call in enumerate(self._turns):
+            if place == 0 or call.only_cancels:
+                yield call
+            if not isinstance(call, Releases):
+                return
+
+    def _drop_readers_before(self, number: int, call: Call) -> None:
+        for it in list(itertools.takewhile(lambda it: self._reading[it] < number, self._reading)):
+            if not (call.opens_risk and isinstance(it, Releases) and it.is_sending):
+                self.leave(it)
 
 
 class CallOrder:

@@ -14,7 +14,7 @@ from urllib.parse import quote, urlencode
 import aiohttp
 
 from . import feeds, models, proofs, risk, sub_accounts, treasury
-from .calls import VENUE, Call, Step
+from .calls import VENUE, Call, Releases, Step
 from .clocks import Clocks
 from .commands import Commands
 from .directory import Directory
@@ -189,7 +189,7 @@ class AsyncClient:
         """Frees all that margin can spare, and seizes at most `seize_max` dollars in all."""
         if self._commands.principal and not self._commands.child:
             raise ValueError("only the owner's own key can release its liens")
-        with self._commands.order.place(VENUE) as call:
+        with self._commands.order.place(VENUE, call := Releases()):
             wanted = None if asset is None else (await self.asset(asset)).id
             collateral, called = await self._survey(call.began)
             if errors := treasury.errors_of(collateral, [VENUE]):

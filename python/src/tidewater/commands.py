@@ -23,7 +23,7 @@ from .reports import REPORT_TYPES, Reports, warn_of_skipped
 from .results import require_readable
 from .revocations import new_request
 from .sockets import Sockets
-from .sub_accounts import is_parent, on_behalf_of
+from .sub_accounts import inner_type, is_parent, on_behalf_of
 from .transport import ATTEMPT_SECONDS, NO_ANSWER, Transport, Unsettled, read_json
 from .uptime import uptime
 from .values import Json, microseconds
@@ -95,6 +95,7 @@ class Commands:
             signed = await self.sign(ledger, action, call.began)
             if uptime() - asked > expires - call.began:
                 self._transport.leave(gateway)
+            call.only_cancels, call.opens_risk = _only_cancels(action), opens_risk(action)
             await call.turn(expires)
         # Nothing is awaited from here until the command is in the outbox, which keeps its place.
         try:
@@ -229,6 +230,13 @@ async def _read_done(signed: Json, url: str, response: aiohttp.ClientResponse) -
     done = (await read_json(response, "done"))["done"]
     require_readable(signed["command"], done)
     return url, done
+
+
+def _only_cancels(action: Json) -> bool:
+    """Whether it only cancels orders, at once or by a switch."""
+    if action["type"] == "trade":
+        return not is_harmful_twice(action) and not opens_risk(action)
+    return inner_type(action) == "dead_mans_switch"
 
 
 def _shed() -> Refused:
