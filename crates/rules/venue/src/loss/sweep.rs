@@ -173,7 +173,7 @@ impl AccountRef<'_> {
     }
 
     /// Announces its bankruptcy, and returns what to close. Losing positions go `further` than the anchors.
-    /// With a repair's shortfall they go to the marks, since the operators decide who bears that.
+    /// With a repair's shortfall all go to the marks, since the operators decide who bears that.
     fn closings(
         &self,
         context: &mut Context,
@@ -181,12 +181,13 @@ impl AccountRef<'_> {
         solvency: Usd,
         further: Fraction,
     ) -> Vec<Closing> {
-        let further =
-            if shortfalls.of(self.account.key) > Usd::ZERO { Fraction::ALL } else { further };
+        let has_shortfall = shortfalls.of(self.account.key) > Usd::ZERO;
         let closing = |position: NetPosition| {
             let market = &self.shared.listings[position.market];
             let mut closing = Closing::whole(self.shared, self.id, position, Cause::Loss);
-            if closing.cost_each(market).0 > 0 {
+            if has_shortfall {
+                closing.price = fine(market.mark());
+            } else if closing.cost_each(market).0 > 0 {
                 closing.price = FinePrice(further.between(market.anchor.0, fine(market.mark()).0));
             }
             closing

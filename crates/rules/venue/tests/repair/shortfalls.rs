@@ -239,6 +239,45 @@ fn a_gain_at_the_backups_mark_hides_no_shortfall() {
 }
 
 #[test]
+fn a_sweep_leaves_a_hedged_debtor_the_gain_of_its_winning_leg() {
+    let (mut deployment, market) = (terms(1), MarketId(1));
+    let (maker_fee, taker_fee) = (Rate::ZERO, Rate::ZERO);
+    deployment.markets.push(Market { maker_fee, taker_fee, ..Market::standard(market, "ETH") });
+    let move_marks = |world: &mut World, first, second| {
+        let markets = vec![MarketPrice { market, price: Price::whole(second) }];
+        let report = Action::Report { markets, assets: vec![] };
+        let report = world.venue.sign(&fixtures::key("reporter", VENUE, 0), report);
+        world.mark = first;
+        world.block(vec![], vec![report]);
+        world.relay();
+    };
+    let mut world = with_a_sub_account(World::of(&deployment));
+    move_marks(&mut world, 100, 100);
+    send_cash(&mut world, BOB, SUB, 30).unwrap();
+    world.order(ANN, Side::Sell, 1, 100).unwrap();
+    world.order(SUB, Side::Buy, 1, 100).unwrap();
+    for (name, side) in [(ANN, Side::Buy), (SUB, Side::Sell)] {
+        let kind = OrderKind::Limit { price: Price::whole(100) };
+        let order = NewOrder::new(market, side, Size::whole(1), kind);
+        let instructions = vec![Instruction::Place { order }];
+        world.at_venue(name, Action::Trade { account: None, instructions }).unwrap();
+    }
+    move_marks(&mut world, 104, 100);
+    assert_eq!(world.account(SUB).positions.len(), 2);
+    let backup = world.clone();
+    send_cash(&mut world, BOB, SUB, 100).unwrap();
+    world.payout(SUB, 42).unwrap();
+    world.relay();
+    world.restore_venue(&backup);
+    move_marks(&mut world, 80, 80);
+    world.repair(NO_LIMIT);
+    move_marks(&mut world, 80, 80);
+    assert_eq!(world.account(SUB).positions, []);
+    assert_eq!(world.shortfalls(), [(public(SUB), usd(2))]);
+    assert_eq!(world.account(ANN).margin.balance, usd(-400));
+}
+
+#[test]
 fn a_suspect_price_hides_no_shortfall() {
     let mut world = with_a_sub_account(World::new());
     move_to_sub(&mut world, 1_000).unwrap();
