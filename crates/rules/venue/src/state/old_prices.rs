@@ -46,9 +46,11 @@ impl OldPrices {
         }
     }
 
-    /// One that has returned suspect turns old anew, unless others are still waiting for it.
+    /// One that has returned suspect turns old anew, unless others are still waiting for it, or it has
+    /// been accepted and waits in turn.
     fn turned_old(&self, of: Priced, pricing: &Pricing, now: Stamp) -> TurnedOld {
-        let known = self.since.get(&of).filter(|it| !it.has_returned || self.waited > Span(0));
+        let is_in_a_wait = self.waited > Span(0) || pricing.is_behind();
+        let known = self.since.get(&of).filter(|it| !it.has_returned || is_in_a_wait);
         let new = TurnedOld { at: now, was_suspect: pricing.is_suspect(), has_returned: false };
         known.copied().unwrap_or(new)
     }

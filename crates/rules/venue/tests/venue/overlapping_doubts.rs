@@ -207,6 +207,19 @@ fn a_price_that_returns_suspect_closes_no_leg_of_a_hedge() {
 }
 
 #[test]
+fn two_legs_that_return_suspect_apart_come_into_force_together() {
+    let mut desk = usual().with_long(USD, "3300", "100", DAY);
+    desk.cross_in(SOL, 'B', 'A', "100");
+    desk.marks = vec![n("48")];
+    desk.block_after(minutes(1), vec![]);
+    desk.wait(Span::seconds(2));
+    desk.marks.push(n("48"));
+    desk.wait(Span::seconds(62));
+    assert_eq!(desk.account('A').positions.len(), 2, "a leg was closed");
+    assert_eq!((desk.btc(), desk.margin('A').balance), ((n("48"), None), n("0")));
+}
+
+#[test]
 fn a_wrong_unit_holds_the_others_up_once_and_for_80_seconds_at_most() {
     let mut desk = hedge_after_an_outage("1");
     let mut halted = desk.clone();
