@@ -43,6 +43,10 @@ impl OldPrices {
         for of in markets.chain(assets).filter(|of| listings.pricing(*of).known_price().is_some()) {
             let turned_old = self.turned_old(of, listings.pricing(of), now);
             self.since.insert(of, turned_old);
+            if turned_old.has_returned && listings.pricing(of).is_suspect() {
+                // Its hold starts again, and so does any wait for it.
+                self.waited = self.waited.min(Span(1));
+            }
         }
     }
 
@@ -114,8 +118,8 @@ impl OldPrices {
             let pricing = listings.pricing(*of);
             let has_jumped = pricing.is_suspect() && !since.was_suspect && !pricing.is_behind();
             let wait = match pricing.was_heard_within(age_max, now) {
+                _ if has_jumped && could_save(*of) => time_to_accept_a_jump(age_max),
                 false => age_max,
-                true if has_jumped && could_save(*of) => time_to_accept_a_jump(age_max),
                 true => Span(0),
             };
             first.since(since.at).max(since.at.since(last)) <= age_max && self.waited < wait

@@ -236,6 +236,21 @@ fn a_wrong_unit_holds_the_others_up_once_and_for_80_seconds_at_most() {
 }
 
 #[test]
+fn the_wait_for_a_suspect_leg_outlasts_a_second_outage() {
+    for (before, silence) in [(0, 1), (40, 1), (40, 12)] {
+        let mut desk = hedge_after_an_outage("48");
+        desk.wait(Span::seconds(before));
+        desk.reporting = false;
+        desk.block_after(Span::seconds(5), vec![]);
+        desk.wait(Span::seconds(silence));
+        desk.reporting = true;
+        desk.wait(Span::seconds(62));
+        assert_eq!(desk.account('A').positions.len(), 2, "a leg was closed");
+        assert_eq!((desk.btc(), desk.margin('A').balance), ((n("55"), None), n("700")));
+    }
+}
+
+#[test]
 fn no_price_waits_for_a_jump_that_nobody_holds_or_that_came_before_the_outage() {
     for is_held in [false, true] {
         let mut desk = usual().with_long(USD, "3300", "100", DAY);
