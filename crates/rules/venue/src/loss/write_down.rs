@@ -4,12 +4,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{CashReason, Change, Event, Rate, Size, Span, Stamp, Usd};
+use wire::{CashReason, Change, Event, Rate, Span, Stamp, Usd};
 
 use super::fund::Reckoned;
 use crate::Venue;
 use crate::budget::{Budget, VISITS_PER_STEP};
-use crate::math::{mul_div_ceil, mul_div_floor, share_floor};
+use crate::math::{gap, mul_div_ceil, mul_div_floor, share_floor, value_ceil};
 use crate::parts::Shared;
 use crate::scopes::{AccountRef, Custody};
 use crate::state::account::{AccountId, FUND};
@@ -102,19 +102,20 @@ impl WriteDowns {
     }
 }
 
+fn tolerated(fund: &Reckoned) -> Usd {
+    share_floor(fund.pooled, TOLERATED) + ROUNDING_ALLOWANCE
+}
+
 /// The fund's loss, if it is large enough to write down.
 fn loss_to_write_down(fund: &Reckoned) -> Option<Usd> {
-    let tolerated = share_floor(fund.pooled, TOLERATED) + ROUNDING_ALLOWANCE;
-    Some(-fund.value - fund.uncharged).filter(|loss| *loss > tolerated)
+    Some(-fund.value - fund.uncharged).filter(|loss| *loss > tolerated(fund))
 }
 
 /// What a write-down knows of the prices that decide who has gains.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum GainPrices {
-    /// None is expected to come out of doubt.
-    Settled,
-    /// A mark with open interest is suspect or old, and may stay so.
-    InDoubt,
+    /// What holders would lose at the worse values of the marks that are suspect or old, and may stay so.
+    AtStake(Usd),
     /// A price is about to come into force.
     Awaited,
 }
@@ -122,19 +123,17 @@ pub(crate) enum GainPrices {
 impl Venue {
     pub(crate) fn gain_prices(&self) -> GainPrices {
         let Shared { listings, awaited_prices, old_prices, .. } = &self.shared;
-        let is_in_doubt = |it: &MarketState| {
-            it.pricing.in_doubt()
-                && it.takes_reports()
-                && self.books[it.terms.id].open_interest > Size::ZERO
+        let in_doubt =
+            listings.markets.iter().filter(|it| it.pricing.in_doubt() && it.takes_reports());
+        let at_stake = |MarketState { terms, pricing, .. }: &MarketState| {
+            value_ceil(self.books[terms.id].open_interest, gap(pricing.low(), pricing.high()))
         };
         if !self.shared.has(Change::LossesAwaitPrices) {
-            GainPrices::Settled
+            GainPrices::AtStake(Usd::ZERO)
         } else if awaited_prices.any() || old_prices.any_waiting(listings) {
             GainPrices::Awaited
-        } else if listings.markets.iter().any(is_in_doubt) {
-            GainPrices::InDoubt
         } else {
-            GainPrices::Settled
+            GainPrices::AtStake(in_doubt.map(at_stake).sum())
         }
     }
 }
@@ -176,7 +175,7 @@ impl Custody<'_> {
             *began = Stamp(self.shared.now.0.saturating_sub(SPACING.0)).max(*began);
         }
         let wait = match prices {
-            GainPrices::InDoubt => MARK_WAIT,
+            GainPrices::AtStake(value) if value > tolerated(fund) => MARK_WAIT,
             _ => Span(0),
         };
         if self.shared.pause.is_none()

@@ -271,6 +271,35 @@ fn nor_however_long_that_mark_is_dead_halted_or_far_off() {
     }
 }
 
+/// FERRO has just fallen, and two bystanders hold `size` in a market whose feed is dead.
+fn after_a_loss_beside_a_dead_feed(size: &str) -> Desk {
+    let mut desk = with_yesterdays_winner();
+    desk.prices[FERRO.index()] = n("1");
+    desk.join(&[('A', USD, "10000"), ('B', USD, "10000")]);
+    desk.cross_in(SOL, 'B', 'A', size);
+    desk.marks.truncate(1);
+    desk.wait(Span::seconds(12));
+    desk.report_price(FERRO, "0.7");
+    desk
+}
+
+#[test]
+fn a_write_down_waits_for_no_mark_with_little_at_stake() {
+    assert_eq!(is_written_down(&after_a_loss_beside_a_dead_feed("0.2")), [true, false]);
+}
+
+/// A known issue: trading goes on while a write-down waits for a mark.
+#[test]
+#[should_panic = "the newcomer was written down"]
+fn a_dead_feed_leaves_no_loss_to_a_newcomer() {
+    let mut desk = after_a_loss_beside_a_dead_feed("100");
+    desk.join(&[('N', USD, "10000"), ('M', USD, "10000")]);
+    desk.cross('N', 'M', "100");
+    desk.marks[BTC.index()] = n("115");
+    desk.wait(minutes(2));
+    assert_eq!(desk.account('N').written_down, n("0"), "the newcomer was written down");
+}
+
 #[test]
 fn a_halt_spares_no_winner_whom_the_reporters_bear_out() {
     let mut desk = with_yesterdays_winner();
