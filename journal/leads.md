@@ -9,13 +9,19 @@ Money:
 - In `long-sleep` the books stay thin after the wake-up.
 - In one run of `cascade`, 473 of 20,000 accounts that the drill meant to breach did not. The audit was clean.
 - A sweep asks each holder only once, so one may keep some cents of gain while another pays.
-- A lapse may free a sound lien on the strength of a claim on a dark link. A hedge can still lose a leg if the other leg's price is suspect.
+- A lapse may free a sound lien on the strength of a claim on a dark link.
 - After a rise, the fund's value counts a gain on provisional seizures that settling will hand to their owners.
 - A repair buys held units if the venue forgot their whole seizure, and may charge a conversion fee twice if the collateral ledger forgot it.
-- A provisional seizure's correction may land late with under a window of lag. Halting a market whose price waits puts that price in force alone.
-- A parked stop outlives its cancelled entry. A trailing entry can drift past its stop-loss. The venue's limit on orders leaves out reserved legs.
+- A provisional seizure's correction may land late with under a window of lag.
+- A trailing entry can drift past its stop-loss. The venue's limit on orders leaves out reserved legs.
 - A second power cut keeps a dispute's used-up time. A reporter that was not heard before a cut still counts toward the majority that times it.
 - On an overloaded machine, a record of requests across distant leaders had a home release end as `release_expired`, which nobody traced.
+- Flapping feeds may restart a write-down's wait without end, and repeated outages the wait for a suspect leg.
+- A trader could time a lapse to a dead feed, and so cap its loss. `backing` may offset provisional cash against an unrelated overdue seizure.
+- A write-down may take cash from a last seizure of version 4 as if it were a gain.
+- A bid that is cancelled in each block's first round and placed again in its last may be in every funding sample. Dust spread over many accounts may get a bystander's small orders cancelled.
+- One block clears all covered shortfalls, and one moves every switch after an outage, outside the work budget.
+- A leader whose identity has left the list of replicas bars no overtaken order. Fired groups may displace a live group's switch.
 
 Replicas:
 
@@ -37,6 +43,8 @@ Replicas:
 
 Clients and tools:
 
+- `history verify` probably passes a backup that has lost a daily statement. Two gateways that are restored from one backup share its notes of paths.
+- When a relay stops just before a fall, a keeper covers in about 3.5 s, where it took 2. On a very busy machine a gateway took 2.15 s to leave a frozen follower.
 - A gateway's false `lien_life_max` puts a keeper's renewals off with no warning. `backing` allows a fixed 5 s of clock skew.
 - A gateway reached 1.3 GB under reduce-only orders on 1,500 connections. One with a slow clock may reuse history ids.
 - Sealing a converted history once ran out of the documented fifth of spare disk.
@@ -47,6 +55,7 @@ Clients and tools:
 - The audit only bounds a restored ledger's top-ups, and waits up to 8 s when it cannot tell whether a link is awaited. From an export, it misses one overdraft of the outflow limit.
 - The audit cannot be sure that a link which was dark before an election is awaited, so it allows either.
 - No planted fault has failed the tests of P5 in simulated time. `persist` and a drill's loading count no retries.
+- The tests of TypeScript and the page repeat any order that gets `no_liquidity`, so they would miss a book that is wrongly empty now and then.
 - Drills trust their gateways, so they never check a refusal's signature.
 - No corpus case shows two branches of `ProposalsExpireOnChange`, which write only what version 2 never stores. `version_2_notes_no_changes_that_a_restart_before_the_upgrade_would_lose` covers them.
 

@@ -200,6 +200,15 @@ async fn an_empty_replica_takes_no_peers_word_for_who_signed_a_snapshot() {
     assert_eq!(home.status(0).await.unwrap().executed.number, 0);
 }
 
+/// A known issue: one peer could be a replaced machine, so its word is not enough.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it waits for a second peer")]
+async fn an_empty_replica_rejoins_although_only_one_listed_peer_answers() {
+    let home = wipe_a_founder_after_three_replacements(deployment(1)).await;
+    pass(30_000).await;
+    assert!(home.status(0).await.unwrap().executed.number > 0, "it waits for a second peer");
+}
+
 /// A known issue: version 2 kept no signed change of operators, so the file's are not the signers.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "it waits for a newer file")]
