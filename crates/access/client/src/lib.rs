@@ -38,6 +38,7 @@ mod meanings;
 mod names;
 mod order_options;
 mod outbox;
+pub mod overtaking;
 mod proof_clock;
 mod proofs;
 mod proven;

@@ -15,10 +15,11 @@ use host::shed_orders::ShedOrders;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use wire::stream::Response;
-use wire::{Action, Command, CommandKind, Key, OVERTAKEN_MAX, ShedOrder};
+use wire::{Action, Command, CommandKind, Key, OVERTAKEN_MAX};
 
 use crate::Connection;
 use crate::congestion::Trade;
+use crate::overtaking::{Cancel, Shed};
 
 #[derive(Default)]
 pub(crate) struct Outbox(Mutex<Queue>);
@@ -33,7 +34,7 @@ struct Queue {
     connection: Option<Connection>,
     /// The last command that `connection` has carried.
     sent_through: u64,
-    shed: ShedOrders<ShedOrder>,
+    shed: ShedOrders<Shed>,
 }
 
 struct Queued {
@@ -64,7 +65,7 @@ pub(crate) struct Place<'a> {
 
 impl Outbox {
     /// Notes an order that was shed before it could join.
-    pub fn note_shed(&self, signer: &Key, order: ShedOrder) {
+    pub fn note_shed(&self, signer: &Key, order: Shed) {
         self.0.lock().note_shed(signer, order);
     }
 
@@ -78,8 +79,11 @@ impl Outbox {
         let trade =
             (is_for_leader && matches!(command.action, Action::Trade { .. })).then(|| Trade {
                 signer: command.signer,
-                order: ShedOrder::of(command),
-                overtaken: command.action.takes_orders_back().then(Vec::new),
+                order: Shed::of(command),
+                overtaken: command
+                    .action
+                    .takes_orders_back()
+                    .then(|| (Cancel::of(command), vec![])),
                 is_alone: signer.queued == 0,
             });
         let queued = Queued { request, trade, answer: None, copies: 0, is_shed: false };
@@ -93,7 +97,7 @@ impl Outbox {
 }
 
 impl Queue {
-    fn note_shed(&mut self, signer: &Key, order: ShedOrder) {
+    fn note_shed(&mut self, signer: &Key, order: Shed) {
         self.last_number += 1;
         self.shed.add(&signer.0, self.last_number, order);
     }
@@ -104,9 +108,10 @@ impl Queue {
 }
 
 impl Queued {
-    fn send(&mut self, number: u64, shed: &mut ShedOrders<ShedOrder>, connection: &Connection) {
-        if let Some(Trade { signer, overtaken: Some(orders), .. }) = &mut self.trade {
-            orders.extend(shed.take_before(&signer.0, number, OVERTAKEN_MAX - orders.len()));
+    fn send(&mut self, number: u64, shed: &mut ShedOrders<Shed>, connection: &Connection) {
+        if let Some(Trade { signer, overtaken: Some((cancel, orders)), .. }) = &mut self.trade {
+            let most = OVERTAKEN_MAX - orders.len();
+            orders.extend(shed.take_before(&signer.0, number, most, |it| cancel.bars(it)));
         }
         self.answer = Some(connection.submit_encoded(self.request.clone(), self.trade.clone()));
         self.copies += 1;
@@ -150,7 +155,8 @@ impl Place<'_> {
         let queue = &mut *self.outbox.0.lock();
         let Some(Trade { order, overtaken, .. }) = queue.queued(self).trade.clone() else { return };
         order.inspect(|it| queue.shed.add(&self.signer.0, self.number, *it));
-        overtaken.into_iter().flatten().rev().for_each(|it| queue.note_shed(&self.signer, it));
+        let overtaken = overtaken.into_iter().flat_map(|(_, orders)| orders);
+        overtaken.rev().for_each(|it| queue.note_shed(&self.signer, it));
     }
 
     /// The ledger says that no copy has run, or can.

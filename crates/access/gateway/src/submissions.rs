@@ -6,13 +6,14 @@
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use client::overtaking::{Cancel, Shed};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use host::Host;
 use host::shed_orders::ShedOrders;
 use tokio::time::Instant;
-use wire::{CommandKind, Key, OVERTAKEN_MAX, Receipt, Refusal, ShedOrder, Signed};
+use wire::{CommandKind, Key, OVERTAKEN_MAX, Receipt, Refusal, Signed};
 
 use crate::Upstream;
 use crate::backlog::Backlog;
@@ -29,7 +30,7 @@ struct Arrival {
     ticket: Ticket,
     number: u64,
     signer: Key,
-    order: Option<ShedOrder>,
+    order: Option<Shed>,
 }
 
 pub struct Submissions {
@@ -39,7 +40,7 @@ pub struct Submissions {
     checks: Checks<Arrival>,
     last_number: u64,
     /// These may be forged, so only a cancel on this connection takes them along.
-    shed: ShedOrders<ShedOrder>,
+    shed: ShedOrders<Shed>,
     forwarded: FuturesUnordered<BoxFuture<'static, (Ticket, Result<Receipt, Refusal>)>>,
 }
 
@@ -75,7 +76,7 @@ impl Submissions {
             ticket: (id, bytes),
             number: self.last_number,
             signer: signed.command.signer,
-            order: ShedOrder::of(&signed.command),
+            order: Shed::of(&signed.command),
         };
         let admitted = self.backlog.admit(bytes, CommandKind::of(&signed.command.action));
         admitted.inspect_err(|_| self.note_shed(&arrival))?;
@@ -111,7 +112,10 @@ impl Submissions {
             match &verified {
                 Err(Refusal::Overloaded) => self.note_shed(&arrival),
                 Ok(command) if command.command().action.takes_orders_back() => {
-                    let overtaken = self.shed.take_before(&signer.0, number, OVERTAKEN_MAX);
+                    let cancel = Cancel::of(command.command());
+                    let overtaken = self
+                        .shed
+                        .take_before(&signer.0, number, OVERTAKEN_MAX, |it| cancel.bars(it));
                     for order in overtaken.into_iter().rev() {
                         self.upstream.leader.note_shed(&signer, order);
                     }

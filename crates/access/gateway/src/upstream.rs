@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use client::overtaking::Shed;
 use client::{At, Ledger};
 use host::shed_orders::ShedOrders;
 use host::shedding::Shedding;
@@ -45,7 +46,7 @@ pub struct Upstream {
     /// How long orders may wait for their signature checks here.
     pub(crate) shedding: Arc<Mutex<Shedding>>,
     /// The room that connections share for the orders that they shed unchecked.
-    pub(crate) shed: ShedOrders<ShedOrder>,
+    pub(crate) shed: ShedOrders<Shed>,
     quota: Quota,
     queries: Arc<Semaphore>,
     /// By encoded request.
@@ -119,7 +120,7 @@ impl Upstream {
     ) -> Result<Receipt, Refusal> {
         let _room =
             quota.take(CommandKind::of(&command.command().action), bytes).inspect_err(|_| {
-                if let Some(order) = ShedOrder::of(command.command()) {
+                if let Some(order) = Shed::of(command.command()) {
                     self.leader.note_shed(&command.command().signer, order);
                 }
             })?;

@@ -7,9 +7,11 @@ use std::collections::{BTreeMap, VecDeque};
 
 use crate::share::Share;
 
-/// For all of a process's connections. It takes about 60 MB, and seconds of the worst overload to fill.
+/// For all of a process's connections. It takes about 85 MB, and seconds of the worst overload to fill.
 const KEPT_MAX: usize = 1 << 19;
 const KEPT_ASSURED: usize = 64;
+/// The most orders that a cancel leaves, since the next one must look at them again.
+const SPARED_MAX: usize = 64;
 
 /// The start of a signer's key, and an order's place among the connection's commands.
 type Place = (u64, u64);
@@ -53,9 +55,18 @@ impl<T> ShedOrders<T> {
     }
 
     /// Takes at `most` so many of the orders that came before the command of this `number`, newest first.
-    pub fn take_before(&mut self, signer: &[u8; 32], number: u64, most: usize) -> Vec<T> {
+    /// It leaves the newest few of those that the command does not bar.
+    pub fn take_before(
+        &mut self,
+        signer: &[u8; 32],
+        number: u64,
+        most: usize,
+        bars: impl Fn(&T) -> bool,
+    ) -> Vec<T> {
         let earlier = self.orders.range(place(signer, 0)..place(signer, number));
-        let newest = Vec::from_iter(earlier.rev().take(most).map(|(place, _)| *place));
+        let mut spared = 0..SPARED_MAX;
+        let barred = earlier.rev().filter(|(_, it)| bars(it) || spared.next().is_none());
+        let newest = Vec::from_iter(barred.take(most).map(|(place, _)| *place));
         let taken = newest.iter().filter_map(|it| self.orders.remove(it)).collect();
         while self.places.pop_front_if(|it| !self.orders.contains_key(it)).is_some() {
             self.room.give_back(1);
@@ -73,7 +84,11 @@ fn a_cancel_takes_only_its_signers_earlier_orders_and_a_flood_displaces_only_its
     for (signer, number) in [(ann, 2), (ann, 1), (bob, 3), (ann, 5)] {
         quiet.add(&signer, number, number);
     }
-    assert_eq!([4, 4, 6].map(|it| quiet.take_before(&ann, it, 9)), [vec![2, 1], vec![], vec![5]]);
-    assert!(flooder.take_before(&ann, 1, 9).is_empty());
-    assert_eq!(flooder.take_before(&ann, u64::MAX, 2), [last, last - 1]);
+    assert_eq!(
+        [4, 4, 6].map(|it| quiet.take_before(&ann, it, 9, |_| true)),
+        [vec![2, 1], vec![], vec![5]]
+    );
+    assert!(flooder.take_before(&ann, 1, 9, |_| true).is_empty());
+    assert_eq!(flooder.take_before(&ann, u64::MAX, 2, |_| true), [last, last - 1]);
+    assert_eq!(flooder.take_before(&ann, u64::MAX, 1, |_| false), [last - 2 - SPARED_MAX as u64]);
 }

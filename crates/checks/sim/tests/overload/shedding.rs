@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use client::overtaking::Shed;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use wire::Side::{Buy, Sell};
@@ -198,7 +199,7 @@ fn an_order_that_a_gateway_shed_is_barred_only_by_its_own_signers_later_cancel()
         let [ann, bob] = [&traders[0], &traders[1]];
         let orders = rig.sign([ann, bob, ann].map(|it| (it, trade(1, LOW_BID)))).await;
         let shed = |Signed { command, .. }: &Signed| {
-            rig.venue.note_shed(&command.signer, ShedOrder::of(command).unwrap());
+            rig.venue.note_shed(&command.signer, Shed::of(command).unwrap());
         };
         orders[..2].iter().for_each(shed);
         rig.prepare([(ann, trade(1, CANCEL_ALL))]).await;
@@ -206,6 +207,46 @@ fn an_order_that_a_gateway_shed_is_barred_only_by_its_own_signers_later_cancel()
         let receipts = join_all(orders.into_iter().map(|it| rig.venue.submit(it))).await;
         let refusals = Vec::from_iter(receipts.into_iter().map(|it| it.unwrap().outcome.err()));
         assert_eq!(refusals, [Some(Refusal::Overloaded), None, None]);
+    });
+}
+
+#[test]
+fn a_shed_cancel_and_close_does_not_bar_itself() {
+    simulate(async |rig, traders| {
+        let mut action = trade(1, CANCEL_ALL);
+        let Action::Trade { instructions, .. } = &mut action else { unreachable!() };
+        instructions.push(taking(Sell, 1, true));
+        let signed = rig.sign([(&traders[0], action)]).await.remove(0);
+        rig.venue.note_shed(&signed.command.signer, Shed::of(&signed.command).unwrap());
+        assert_eq!(rig.venue.submit(signed).await.unwrap().outcome.err(), None);
+    });
+}
+
+#[test]
+fn a_shed_close_is_barred_only_by_a_cancel_that_could_remove_it() {
+    simulate(async |rig, traders| {
+        let ann = &traders[0];
+        let mut order = *taking(Sell, 1, true).new_order().unwrap();
+        order.client_id = Some(ClientOrderId([1; 16]));
+        let options = OrderOptions { group: Some(GroupId(1)), ..Default::default() };
+        let close = trade(1, Instruction::PlaceWith { order, options });
+        let [own, others] = [0, 1].map(|it: u8| {
+            [
+                Instruction::Cancel { order: OrderRef::ClientId(ClientOrderId([1 + it; 16])) },
+                Instruction::CancelGroup { group: GroupId((1 + it).into()) },
+                Instruction::CancelAll { market: Some(MarketId(it.into())) },
+            ]
+        });
+        for last in own.map(Some).into_iter().chain([Some(CANCEL_ALL), None]) {
+            let signed = rig.sign([(ann, close.clone())]).await.remove(0);
+            rig.venue.note_shed(&signed.command.signer, Shed::of(&signed.command).unwrap());
+            let cancels = others.into_iter().chain(last).map(|it| (ann, trade(1, it)));
+            for cancel in rig.sign(cancels).await {
+                rig.venue.submit(cancel).await.unwrap();
+            }
+            let refusal = rig.venue.submit(signed).await.unwrap().outcome.err();
+            assert_eq!(refusal, last.map(|_| Refusal::Overloaded), "{last:?}");
+        }
     });
 }
 

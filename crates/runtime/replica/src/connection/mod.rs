@@ -7,13 +7,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
+use client::overtaking::Shed;
 use host::Throttle;
 use host::share::Share;
 use host::shed_orders::ShedOrders;
 use host::turns::Caller;
 use parking_lot::Mutex;
 use wire::stream::Response;
-use wire::{Command, Refusal, ShedOrder};
+use wire::{Command, Refusal};
 
 pub use outbox::Outbox;
 
@@ -30,7 +31,7 @@ pub struct Connection {
     pub heard_at: AtomicU64,
     /// Whether one of its commands has been sent away to another leader.
     pub is_redirected: AtomicBool,
-    pub shed: Mutex<ShedOrders<ShedOrder>>,
+    pub shed: Mutex<ShedOrders<Shed>>,
     pub junk: Throttle,
     pub metrics: Arc<Metrics>,
 }
@@ -65,7 +66,7 @@ impl Reply {
 
     /// Refuses the connection's command of this `number` because of overload.
     pub fn shed(&self, command: &Command, number: u64) {
-        if let Some(order) = ShedOrder::of(command) {
+        if let Some(order) = Shed::of(command) {
             self.connection.shed.lock().add(&command.signer.0, number, order);
         }
         self.refuse(Refusal::Overloaded);

@@ -3,6 +3,9 @@
 //! The revocations begin that block. So once a cancel is acknowledged, no copy of such an order can run,
 //! whoever sends it and whoever leads.
 
+use std::cell::LazyCell;
+
+use client::overtaking::{Cancel, Shed};
 use wire::*;
 
 use super::pipeline::Ready;
@@ -21,8 +24,12 @@ impl Overtaken {
         let (Command { signer, action, deadline, .. }, before) = (command.command(), self.0.len());
         // Anyone can replay an old cancel.
         (action.takes_orders_back() && *deadline >= now).then_some(())?;
-        let shed = reply.connection.shed.lock().take_before(&signer.0, *number, OVERTAKEN_MAX);
-        self.0.extend(shed.iter().filter(|it| it.deadline >= now).map(|it| it.revocation(*signer)));
+        let cancel = LazyCell::new(|| Cancel::of(command.command()));
+        let bars = |it: &Shed| cancel.bars(it);
+        let shed =
+            reply.connection.shed.lock().take_before(&signer.0, *number, OVERTAKEN_MAX, bars);
+        let live = shed.iter().map(|it| it.order).filter(|it| it.deadline >= now);
+        self.0.extend(live.map(|it| it.revocation(*signer)));
         (!shed.is_empty()).then_some(self.0.len() - before)
     }
 

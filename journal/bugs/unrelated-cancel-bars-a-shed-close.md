@@ -1,0 +1,13 @@
+# An unrelated cancel bars a shed close
+
+**Found by:** an independent test of cancels in overload.
+
+**How it showed:** While another program with the same key cancelled other orders, 85 closes were refused for good as `overloaded`.
+
+**Cause:** Any cancel barred all of its signer's shed orders, and a gateway's clients share its connection to the leader.
+
+**Fix:** A command that opens no risk is barred only by a cancel of all orders, or of its market, group or client id.
+
+**Cost:** Up to about 25 MB more at a gateway or leader in overload, and a hash for each cancel. A cancel spares only its signer's newest 64, which bounds its work. The names are in a Bloom filter, so an unrelated cancel may still bar a batch with dozens of client ids.
+
+**Test:** `a_shed_close_is_barred_only_by_a_cancel_that_could_remove_it`.
