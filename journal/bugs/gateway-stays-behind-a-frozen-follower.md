@@ -11,3 +11,5 @@
 **Cost:** One ping.
 
 **Test:** `a_client_leaves_a_frozen_follower_that_it_reached_the_leader_through`.
+
+**Still open:** On a very busy machine, the cancel took 2.15 s in two of four runs, and 1.2 s in the others. The extra second has not been traced.
