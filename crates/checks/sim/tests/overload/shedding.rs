@@ -233,7 +233,7 @@ fn a_shed_close_is_barred_only_by_a_cancel_that_could_remove_it() {
         let [own, others] = [0, 1].map(|it: u8| {
             [
                 Instruction::Cancel { order: OrderRef::ClientId(ClientOrderId([1 + it; 16])) },
-                Instruction::CancelGroup { group: GroupId((1 + it).into()) },
+                Instruction::CancelGroup { group: GroupId(1 + it) },
                 Instruction::CancelAll { market: Some(MarketId(it.into())) },
             ]
         });
