@@ -98,6 +98,8 @@ class Prices:
         self._prices: Steps[dict[int | None, int]] = Steps({})
         #: The first block in which the checker's market paid funding.
         self.first_funding = FOREVER
+        #: Every mark that the checker's market has had.
+        self.marks: set[int] = set()
         #: The prices that are in doubt.
         self._doubts: Steps[frozenset[str]] = Steps(frozenset())
         #: Whether a link may be in a grace, which no feed tells.
@@ -121,6 +123,11 @@ class Prices:
         """Whether either price was in doubt, or an outage may have left a link in a grace."""
         own = {f"market {market}", f"asset {asset}"}
         return bool(own & self._doubts.at(block)) or self._grace.at(block)
+
+    def may_be_in_doubt(self, block: int, kind: str, number: int) -> bool:
+        """Whether the price of a "market" or an "asset" may have been in doubt during a block."""
+        ends, name = (block - 1, block), f"{kind} {number}"
+        return any(name in self._doubts.at(it) or not self._covered.at(it) for it in ends)
 
     def _note_doubts(self, message: Json) -> None:
         doubts = self._doubts.last
@@ -150,3 +157,5 @@ class Prices:
                 self.first_funding = min(self.first_funding, block)
         known = {name: millionths(price) for name, price in moved.items() if price}
         self._prices.set(block, self._prices.last | known)
+        if None in known:
+            self.marks.add(known[None])

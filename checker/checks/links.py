@@ -3,6 +3,7 @@
 import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from itertools import pairwise
 
 from checker.checks.books import Account, after_event
 from checker.checks.credit import INITIAL_MARGIN
@@ -134,60 +135,127 @@ def seized_only_what_is_owed(facts: Facts) -> Findings:
     """A seizure takes no more than the debt, at no less than the price less the conversion fee."""
     prices = Prices(facts)
     for owner, home in facts.traders():
-        account, asset = Account(), facts.assets[home]
-        expiries: dict[str, int] = {}
-        unconfirmed: dict[int, Json] = {}
-        kinds = ("seizure", "seizure_settled", "claim", "fill", "cash")
+        account, asset, made = Account(), facts.assets[home], _seizures(facts, owner)
+        unsure = UnsureCash()
+        kinds = ("seizure", "seizure_settled", "held_settled", "fill", "cash")
         for block, event in facts.events(owner, *kinds):
-            if event["type"] == "claim":
-                expiries[event["claim"]["lien"]] = event["claim"]["expiry"]
-            elif event["type"] == "seizure_settled":
-                unconfirmed.pop(event["seizure"]["id"], None)
-            elif event["type"] == "seizure":
-                seizure = event["seizure"]
-                if not (account.size and block >= prices.first_funding):
-                    cash = account.cash - _cash_to_replace(seizure, unconfirmed, expiries)
-                    sure = account._replace(cash=cash)
-                    yield from _judge_seizure(facts, seizure, sure, asset, prices, block)
-                unconfirmed[seizure["id"]] = seizure
-            else:
-                account = after_event(account, event)
+            match event:
+                case {"type": "seizure", "seizure": {"id": number}}:
+                    yield from _judge_seizure(facts, made[number], account, unsure, asset, prices)
+                    unsure.unconfirmed[number] = made[number]
+                    if prices.may_be_in_doubt(block, "asset", asset["id"]):
+                        unsure.provisional[number] = made[number]
+                case {"type": "seizure_settled", "seizure": {"id": number}}:
+                    unsure.unconfirmed.pop(number, None)
+                    if not event["executed"]:
+                        unsure.provisional.pop(number, None)
+                case {"type": "held_settled", "seizure": number}:
+                    unsure.provisional.pop(number, None)
+                    if number in made and made[number].terms["reason"] == "held":
+                        unsure.provisional.pop(number - 1, None)
+                case _:
+                    account = after_event(account, event)
 
 
-def _cash_to_replace(seizure: Json, unconfirmed: dict[int, Json], expiries: dict[str, int]) -> int:
-    """A lapsed lien stands in for the unconfirmed seizures on liens that expire before it."""
-    if seizure["reason"] != "lapse":
-        return 0
-    expiry = expiries.get(seizure["lien"], 0)
-    earlier = (it for it in unconfirmed.values() if expiries.get(it["lien"], expiry) < expiry)
-    return sum(millionths(it["value"]) for it in earlier)
+@dataclass
+class Seizure:
+    terms: Json
+    block: int
+    stamp: int
+    #: Its claim, as it was then.
+    expiry: int = 0
+    is_lapsed: bool = False
+
+
+def _seizures(facts: Facts, owner: str) -> dict[int, Seizure]:
+    made: dict[int, Seizure] = {}
+    latest: dict[str, Seizure] = {}
+    for item in facts.record.histories[owner]:
+        match item["event"]:
+            case {"type": "seizure", "seizure": terms}:
+                seizure = Seizure(terms, item["block"], item["stamp"])
+                made[terms["id"]] = latest[terms["lien"]] = seizure
+            case {"type": "claim", "change": "seized", "claim": claim} if claim["lien"] in latest:
+                seizure = latest.pop(claim["lien"])
+                seizure.expiry, seizure.is_lapsed = claim["expiry"], claim["stage"] == "lapsed"
+    return made
+
+
+def _worth(seizure: Json, asset: Json, price: int) -> int:
+    share = ONE - millionths(asset["conversion_fee"])
+    return millionths(seizure["amount"]) * price * share // ONE**2
+
+
+@dataclass
+class UnsureCash:
+    """The seizures whose cash may yet be taken back. A trader's liens are all on one link."""
+
+    unconfirmed: dict[int, Seizure] = field(default_factory=dict)
+    provisional: dict[int, Seizure] = field(default_factory=dict)
+
+    def most_for(self, last: Seizure, window: int, asset: Json, price: int) -> int:
+        """The most that a last seizure may stand in for."""
+        cash = {
+            number: max(0, millionths(it.terms["value"]) - _worth(it.terms, asset, price))
+            for number, it in self.provisional.items()
+        }
+        for number, it in self.unconfirmed.items():
+            # Only a lapsed claim can have been sealed. Any other had a whole window left, and the
+            # venue measures an outage to within half of one.
+            may_be_late = it.is_lapsed or last.stamp - it.stamp >= window // 2
+            if may_be_late and it.expiry < last.expiry:
+                cash[number] = millionths(it.terms["value"])
+        return sum(cash.values())
 
 
 def _judge_seizure(
-    facts: Facts, seizure: Json, account: Account, asset: Json, prices: Prices, block: int
+    facts: Facts, made: Seizure, account: Account, unsure: UnsureCash, asset: Json, prices: Prices
 ) -> Findings:
+    seizure, block, market = made.terms, made.block, facts.record.market
     mark, price = prices.at(block), prices.at(block, asset["id"])
-    if mark is None or price is None:
+    value = millionths(seizure["value"])
+    if seizure["reason"] == "held":
+        if value or not (made.is_lapsed and prices.may_be_in_doubt(block, "asset", asset["id"])):
+            yield f"{seizure} at block {block} has a value, or is not of a lapsed claim in doubt"
+        return
+    if mark is None or price is None or (account.size and block >= prices.first_funding):
         return
     facts.judged["seizures valued"] += 1
-    owed = account.cost - account.size * mark // ONE - account.cash
-    is_stuck = account.size and prices.is_unsure(block, facts.record.market, asset["id"])
-    if seizure["reason"] == "lapse" and is_stuck:
-        # A lien that is about to expire also pays the margin of a position that cannot be closed.
-        loss = max(0, account.cost - account.size * mark // ONE)
-        owed = abs(account.size) * mark // ONE // INITIAL_MARGIN + loss - account.cash
-    value, rounding = millionths(seizure["value"]), ROUNDING + price // ONE
+    loss = account.cost - account.size * mark // ONE
+    owed = loss - account.cash
+    if seizure["reason"] == "lapse" and made.is_lapsed:
+        if account.size and prices.is_unsure(block, market, asset["id"]):
+            # It also pays the margin of a position that cannot be closed.
+            if prices.may_be_in_doubt(block, "market", market):
+                # No feed tells what has been reported, but the checker only repeats its marks.
+                loss = max(account.cost - account.size * it // ONE for it in prices.marks)
+            owed = abs(account.size) * mark // ONE // INITIAL_MARGIN + max(0, loss) - account.cash
+        owed += unsure.most_for(made, facts.window, asset, price)
+    rounding = ROUNDING + price // ONE
     if value > owed + rounding:
         yield f"{seizure} at block {block} is more than the {owed} that was owed"
-    worth = millionths(seizure["amount"]) * price * (ONE - millionths(asset["conversion_fee"]))
-    if abs(worth // ONE**2 - value) > rounding:
-        yield f"{seizure} at block {block} is worth {worth // ONE**2} at the price {price}"
+    if abs((worth := _worth(seizure, asset, price)) - value) > rounding:
+        yield f"{seizure} at block {block} is worth {worth} at the price {price}"
 
 
 def payouts_arrive_once(facts: Facts) -> Findings:
-    """Each payout was asked for, is charged to cash, and arrives once."""
+    """Each payout was asked for or returns held units, is charged to cash, and arrives once."""
     for owner, _ in facts.traders():
         issued = {(block, *e["payout"].items()) for block, e in facts.events(owner, "payout")}
+        held, kinds = 0, ("seizure_settled", "held_settled", "payout")
+        events: list[tuple[int, Json]] = [*facts.events(owner, *kinds), (0, {})]
+        for (block, event), (_, following) in pairwise(events):
+            if event.get("executed") and event["seizure"]["reason"] == "held":
+                held += millionths(event["seizure"]["amount"])
+            elif event["type"] == "held_settled":
+                held -= millionths(event["kept"]) + millionths(event["returned"])
+                if held < 0:
+                    yield f"{event} at block {block} settles more than was held"
+                payout = following.get("payout", {})
+                if (payout.get("amount"), payout.get("value")) == (event["returned"], "0"):
+                    issued.discard((block, *payout.items()))
+                elif millionths(event["returned"]):
+                    yield f"{event} at block {block} has no payout"
         commands = facts.commands(owner, "payout")
         receipts = {(c.block, *c.done["payout"].items()) for c in commands if c.accepted}
         if receipts - issued or len(issued - receipts) > sum(c.answer is None for c in commands):

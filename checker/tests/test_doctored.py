@@ -367,7 +367,7 @@ def lapses_take_margin_while_only_another_markets_price_is_in_doubt(facts: Facts
         message.setdefault("events", []).append(doubt | {"doubt": {"type": "old"}})
     for item, _ in items(facts, "seizure"):
         seizure = item["event"]["seizure"]
-        if item["event"]["figures"]["markets"]:
+        if seizure["reason"] != "held" and item["event"]["figures"]["markets"]:
             seizure["reason"] = "lapse"
             for name in ("amount", "value"):
                 bump(seizure, name, millionths(seizure[name]) // 100)
