@@ -102,7 +102,10 @@ impl Traders {
     /// Makes due the groups' switches that would fire by `latest`.
     pub(super) fn run_out_group_switches(&mut self, shared: &Shared, latest: Stamp) {
         let soon = self.queues.alarms.0.keys().take_while(|(at, ..)| *at <= latest);
-        let armed = soon.filter(|(at, _, group)| shared.now < *at && group.is_some());
+        let armed = soon.filter(|&&(at, id, group)| {
+            let mut groups = self.accounts[id].groups().iter();
+            shared.now < at && groups.any(|it| (Some(it.id), it.cancel_at) == (group, Some(at)))
+        });
         for (_, id, group) in Vec::from_iter(armed.copied()) {
             self.account_mut(shared, id).move_alarm(group, Some(shared.now));
         }

@@ -91,8 +91,9 @@ impl Traders {
 
     pub(crate) fn run_out_switches_until(&mut self, shared: &Shared, latest: Stamp) {
         self.run_out_group_switches(shared, latest);
-        let armed =
+        let soon =
             self.queues.switches.0.keys().filter(|(at, _)| shared.now < *at && *at <= latest);
+        let armed = soon.filter(|(at, id)| self.accounts[*id].cancel_at == Some(*at));
         for id in Vec::from_iter(armed.map(|(_, id)| *id)) {
             self.account_mut(shared, id).move_switch(Some(shared.now));
         }

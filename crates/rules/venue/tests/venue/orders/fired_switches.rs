@@ -45,3 +45,17 @@ fn a_position_can_be_closed_just_after_a_switch_has_fired() {
     desk.place('A', exit(market_order(Sell, "1"))).unwrap();
     assert_eq!(desk.account('A').positions, []);
 }
+
+#[test]
+fn a_power_cut_does_not_fire_a_fired_switch_again() {
+    for switch in SWITCHES {
+        let mut desk = traders();
+        desk.run('A', switch(Some(DELAY))).unwrap();
+        desk.wait(Span::seconds(35));
+        desk.downtime = Downtime::Estimated;
+        desk.block_after(Span::seconds(1), vec![]);
+        desk.downtime = Downtime::Measured;
+        desk.wait(Span::seconds(35));
+        desk.instruct('A', quote(BTC, Buy, "99")).unwrap();
+    }
+}
