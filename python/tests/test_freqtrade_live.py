@@ -47,6 +47,22 @@ class Once(IStrategy):
         return exit_reason == "custom_exit"
 '''
 
+RESTING_EXIT = '''
+    order_types["exit"], use_custom_stoploss = "limit", True
+
+    def analyze(self, _):
+        """With no candles, each round counts as a new one. Cached rates expire at once."""
+        self.dp._exchange._exit_rate_cache.clear()
+        with open("rounds", "a") as rounds:
+            rounds.write(".")
+
+    def custom_exit_price(self, *_, **__):
+        return 101
+
+    def check_exit_timeout(self, *_, **__):
+        return not Path("sell").exists()
+'''
+
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
@@ -75,11 +91,11 @@ class Market:
 
 
 @contextmanager
-def bot_in_a_trade(market, key, trader, folder, stoploss, stake=900):
+def bot_in_a_trade(market, key, trader, folder, stoploss, stake=900, methods=""):
     """Gives a function that reads the bot's record of its trade, once funding has fallen due."""
     (strategies := folder / "user_data/strategies").mkdir(parents=True)
     (strategies / "once.py").write_text(
-        STRATEGY.format(stoploss=stoploss or -0.99, has_stop=bool(stoploss))
+        STRATEGY.format(stoploss=stoploss or -0.99, has_stop=bool(stoploss)) + methods
     )
     (folder / "tidewater-data").symlink_to(market.cluster.folder)
     key.write(folder / "trader.key")
@@ -126,6 +142,27 @@ def test_the_profit_of_an_exit_counts_funding(cluster, tmp_path):
         (tmp_path / "sell").touch()
         assert_closed_as_at_the_venue(record, trader, "custom_exit")
     market.maker.order(orders.cancel_all())
+
+
+def test_the_bot_outlives_an_empty_book(cluster, tmp_path):
+    def wait_for_a_whole_round():
+        begun = len((tmp_path / "rounds").read_text())
+        eventually(lambda: record() and len((tmp_path / "rounds").read_text()) >= begun + 2)
+
+    market, (key, trader) = Market(cluster, "ETH"), cluster.trader(locked=10_000)
+    with bot_in_a_trade(market, key, trader, tmp_path, None, methods=RESTING_EXIT) as record:
+        [position] = trader.account().positions
+        (tmp_path / "sell").touch()
+        eventually(lambda: trader.account().orders)
+        market.maker.order(orders.cancel_all())
+        wait_for_a_whole_round()
+        assert len(trader.account().orders) == 1
+
+        patiently(market.maker.order, orders.place(market.maker.market("ETH"), "buy", 5, 101))
+        (tmp_path / "sell").unlink()
+        eventually(lambda: record()["amount"] == float(position.size - 5))
+        wait_for_a_whole_round()
+        assert not trader.account().orders
 
 
 def test_the_profit_of_a_stop_counts_funding(cluster, tmp_path):

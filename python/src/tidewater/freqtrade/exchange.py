@@ -7,7 +7,7 @@ from typing import Any, ClassVar
 import ccxt
 import freqtrade.exchange
 from freqtrade.enums import MarginMode, TradingMode
-from freqtrade.exceptions import InvalidOrderException, TemporaryError
+from freqtrade.exceptions import InvalidOrderException, PricingError, TemporaryError
 
 from ..ccxt import structures
 from ..ccxt.errors import translated
@@ -56,6 +56,15 @@ class Tidewater(freqtrade.exchange.Exchange):  # type: ignore[misc]
         size = -amount if is_short else amount
         mark: float = (size * open_rate - spare) / (size - amount * self._maintenance(pair))
         return max(mark, 0.0)
+
+    def get_rate(self, pair: str, refresh: bool, *args: Any, **kwargs: Any) -> float:
+        """Freqtrade refreshes each rate that it trades on. For its reports the mark will do."""
+        try:
+            return float(super().get_rate(pair, refresh, *args, **kwargs))
+        except PricingError:
+            if refresh or not (mark := self.fetch_ticker(pair)["markPrice"]):
+                raise
+            return float(mark)
 
     def fetch_order(self, order_id: str, pair: str, params: Json | None = None) -> Json:
         if not order_id.startswith(FORCED):
