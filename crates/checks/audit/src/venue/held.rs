@@ -53,6 +53,12 @@ impl HeldSeizures {
         self.by_id.remove(&id).inspect(|it| self.count(it, -1))
     }
 
+    /// The earlier records of the same owner and asset.
+    fn before(&self, last: HeldSeizure) -> impl Iterator<Item = HeldSeizure> {
+        let earlier = self.by_id.range(..last.id).map(|(_, it)| *it);
+        earlier.filter(move |it| (it.account, it.asset) == (last.account, last.asset))
+    }
+
     fn includes(&self, id: SeizureId) -> bool {
         let next = self.by_id.get(&SeizureId(id.0.saturating_add(1)));
         self.by_id.contains_key(&id) || next.is_some_and(|it| it.amount > Amount::ZERO)
@@ -260,7 +266,7 @@ impl Venue {
         out: &mut Findings,
     ) {
         let Seizure { id, lien, asset, amount, value, .. } = *seizure;
-        let ((taken, mut raised), lowest) =
+        let ((taken, raised), lowest) =
             (self.held.sales[&(account, asset)], self.lowest_reported(asset));
         let lacking = self.units_to_raise(asset, raised, lowest) - taken;
         require!(
@@ -273,10 +279,18 @@ impl Venue {
             SeizedTooMuch,
             "seizure {id} holds {amount} more of {lien}, after {taken} raised ${raised}; the lowest report is {lowest}"
         );
-        let own = self.held.by_id.values().filter(|it| (it.account, it.asset) == (account, asset));
-        let own = Vec::from_iter(own.copied());
-        let mut paid: Wide = own.iter().map(|it| wide(it.paid)).sum();
-        let mut held = taken - paid + wide(amount);
+        let (paid, raised) = Default::default();
+        let record = self.share_out(HeldSeizure { id, account, asset, amount, paid, raised });
+        self.hold(record);
+    }
+
+    /// Revises the owner's records before `last`, and returns that with its own share.
+    fn share_out(&mut self, last: HeldSeizure) -> HeldSeizure {
+        let HeldSeizure { id, account, asset, amount, .. } = last;
+        let own = Vec::from_iter(self.held.before(last));
+        let sum = |of: fn(&HeldSeizure) -> Wide| own.iter().chain([&last]).map(of).sum::<Wide>();
+        let (mut paid, mut raised, mut held) =
+            (sum(|it| wide(it.paid)), sum(|it| wide(it.raised)), sum(|it| wide(it.amount)));
         let record = |id, amount, paid: Wide, raised: Wide| {
             let paid = Amount(paid.0.try_into().unwrap_or(u64::MAX));
             HeldSeizure { id, account, asset, amount, paid, raised: Usd(raised.0) }
@@ -289,7 +303,14 @@ impl Venue {
                 (paid, raised, held) = (paid - units, raised - cash, held - wide(it.amount));
             }
         }
-        self.hold(record(id, amount, paid, raised));
+        record(id, amount, paid, raised)
+    }
+
+    /// Whether the owner's earlier records hold units, and are all confirmed.
+    fn follows_pooled_units(&self, late: HeldSeizure) -> bool {
+        let mut unconfirmed = self.book(late.account).seizures.iter();
+        self.held.before(late).any(|it| it.amount > Amount::ZERO)
+            && unconfirmed.all(|(it, _)| it.asset != late.asset || it.id >= late.id)
     }
 
     /// A late result leaves nothing to hold.
@@ -300,15 +321,19 @@ impl Venue {
             && self.version.has(Change::UnsureCashIsHeld)
             && !executed
         {
-            // The other seizure of the two keeps its part.
-            self.held.insert(match shared.id == id {
-                true => HeldSeizure {
-                    id: SeizureId(id.0.saturating_sub(1)),
-                    amount: Amount::ZERO,
-                    ..shared
-                },
-                false => HeldSeizure { paid: Amount::ZERO, raised: Usd::ZERO, ..shared },
-            });
+            if shared.id == id && self.follows_pooled_units(shared) {
+                self.share_out(HeldSeizure { amount: Amount::ZERO, ..shared });
+            } else {
+                // The other seizure of the two keeps its part.
+                self.held.insert(match shared.id == id {
+                    true => HeldSeizure {
+                        id: SeizureId(id.0.saturating_sub(1)),
+                        amount: Amount::ZERO,
+                        ..shared
+                    },
+                    false => HeldSeizure { paid: Amount::ZERO, raised: Usd::ZERO, ..shared },
+                });
+            }
         }
         if let Some(it) = own {
             *self.held.in_flight.entry(it.asset).or_default() -= wide(it.amount);

@@ -64,6 +64,33 @@ fn after_fee(books: &Books, asset: AssetId) -> f64 {
     1.0 - real(books.asset(asset).conversion_fee.wide())
 }
 
+/// The units that paid for a record, and their cash, once a later hold has proved late in this block.
+fn share_of(record: &HeldSeizure, change: &Change) -> (Amount, Usd) {
+    let is_late = |id: u64| {
+        change.events.iter().any(|it| {
+            matches!(it, Event::SeizureSettled { seizure, executed: false, .. } if seizure.id.0 == id)
+        })
+    };
+    let own = change
+        .before
+        .held
+        .iter()
+        .filter(|it| (it.account, it.asset) == (record.account, record.asset));
+    let late = own.clone().find(|it| {
+        it.id > record.id
+            && it.amount.min(it.paid) > Amount::ZERO
+            && is_late(it.id.0)
+            && !is_late(it.id.0 - 1)
+    });
+    let Some(late) = late else { return (record.paid, record.raised) };
+    let sum = |of: fn(&HeldSeizure) -> i128| {
+        own.clone().filter(|it| it.id <= late.id).map(of).sum::<i128>()
+    };
+    let held = sum(|it| it.amount.wide()) - late.amount.wide();
+    let share = |whole: i128| whole * record.amount.wide() / held;
+    (Amount(share(sum(|it| it.paid.wide())) as u64), Usd(share(sum(|it| it.raised.0))))
+}
+
 impl Sale {
     fn follow(&mut self, event: &Event, of: (Key, AssetId), in_doubt: bool) {
         let (units, cash) = match *event {
@@ -178,7 +205,7 @@ impl TruePrices {
                             .is_some_and(|it| it.reason == SeizureReason::Held) =>
                 {
                     let record = change.before.held.iter().find(|it| it.id == seizure);
-                    let (paid, raised) = record.map(|it| (it.paid, it.raised)).unwrap_or_default();
+                    let (paid, raised) = record.map(|it| share_of(it, change)).unwrap_or_default();
                     trader.bought.entry(seizure).and_modify(|it| it.amount = kept);
                     let taken = books.worth(asset, (paid + kept).max(Amount(1)) - Amount(1))
                         * after_fee(change.before, asset);

@@ -58,11 +58,36 @@ impl Changing<'_> {
     pub(super) fn record_further_hold(&mut self, treasury: &mut impl Bookkeeping, hold: Seizure) {
         let (Seizure { id, asset, amount, .. }, account) = (hold, self.account.key);
         let records = Vec::from_iter(self.claims.rare().provisional.records(account, asset));
-        let mut paid: Amount = records.iter().map(|it| it.paid).sum();
-        let mut raised: Usd = records.iter().map(|it| it.raised).sum();
-        let mut held = amount + records.iter().map(|it| it.amount).sum();
+        let (paid, raised) = Default::default();
+        let record = HeldSeizure { id, account, asset, amount, paid, raised };
+        let record = self.share_out(treasury, records, record);
+        self.claims.amend(Amendment::AwaitPrice(record));
+        treasury.post(asset, Entry::Held(Box::new(record)));
+    }
+
+    /// The records from before a `late` hold, if they hold units and have all reached the pool.
+    pub(super) fn pooled_before(&self, late: &HeldSeizure) -> Option<Vec<HeldSeizure>> {
+        let records = self.claims.rare().provisional.records(late.account, late.asset);
+        let records = Vec::from_iter(records.take_while(|it| it.id < late.id));
+        let mut unconfirmed = self.read().claims.seizures_of(self.id, late.asset, ..);
+        let can_share = records.iter().any(|it| it.amount > Amount::ZERO)
+            && unconfirmed.all(|(_, it)| it.id >= late.id);
+        can_share.then_some(records)
+    }
+
+    /// Shares what pooled `records` and `last` have paid. Revises those, and returns `last` with its share.
+    pub(super) fn share_out(
+        &mut self,
+        treasury: &mut impl Bookkeeping,
+        records: Vec<HeldSeizure>,
+        last: HeldSeizure,
+    ) -> HeldSeizure {
+        let asset = last.asset;
+        let mut paid = last.paid + records.iter().map(|it| it.paid).sum();
+        let mut raised = last.raised + records.iter().map(|it| it.raised).sum();
+        let mut held = last.amount + records.iter().map(|it| it.amount).sum();
         for mut record in records {
-            let share = |whole| mul_div_floor(whole, record.amount.wide(), held.wide());
+            let share = |whole| mul_div_floor(whole, record.amount.wide(), held.wide().max(1));
             record.paid = Amount(clamp_unsigned(share(paid.wide())));
             record.raised = Usd(share(raised.0));
             (paid, raised, held) =
@@ -75,8 +100,6 @@ impl Changing<'_> {
                 treasury.post(asset, Entry::HeldRevised(Box::new(record)));
             }
         }
-        let record = HeldSeizure { id, account, asset, amount, paid, raised };
-        self.claims.amend(Amendment::AwaitPrice(record));
-        treasury.post(asset, Entry::Held(Box::new(record)));
+        HeldSeizure { paid, raised, ..last }
     }
 }

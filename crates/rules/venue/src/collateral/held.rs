@@ -129,6 +129,7 @@ impl Changing<'_> {
     }
 
     /// Takes a late seizure out of its record, and keeps the other's part if two shared that.
+    /// What a late hold was to cover passes to the owner's held units in the pool, if it has any.
     pub(super) fn stop_awaiting_price(&mut self, treasury: &mut impl Bookkeeping, late: SeizureId) {
         let [own, next] =
             [0, 1].map(|it| self.claims.rare().provisional.get(SeizureId(late.0 + it)));
@@ -139,6 +140,10 @@ impl Changing<'_> {
         let Some(shared) = shared.filter(|_| self.shared.has(Change::UnsureCashIsHeld)) else {
             return;
         };
+        if let Some(records) = own.and_then(|it| self.pooled_before(&it)) {
+            self.share_out(treasury, records, HeldSeizure { amount: Amount::ZERO, ..shared });
+            return;
+        }
         let (left, entry): (_, fn(_) -> _) = match shared.id == late {
             true => {
                 let (id, amount) = (SeizureId(late.0 - 1), Amount::ZERO);

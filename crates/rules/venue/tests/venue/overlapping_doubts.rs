@@ -184,6 +184,39 @@ fn further_units_pay_if_they_land_and_leave_the_debt_if_they_are_late() {
     }
 }
 
+/// The pool holds enough of `A`'s units to pay at 190, and a further hold is in flight.
+fn with_a_second_further_hold() -> Desk {
+    let mut desk = after_a_provisional_seizure("50");
+    desk.report_price(ETH, "190");
+    desk.confirm('A', true);
+    desk.report_price(ETH, "100");
+    assert_eq!(desk.account('A').seizures.len(), 1);
+    desk
+}
+
+#[test]
+fn a_late_further_hold_leaves_its_share_to_the_units_in_the_pool() {
+    let mut desk = with_a_second_further_hold();
+    desk.wait(minutes(31));
+    desk.confirm('A', false);
+    desk.venue = reload(&desk.venue);
+    desk.price(ETH, "195");
+    assert_eq!(desk.margin('A').balance.0 / MICRO, 0);
+    assert_eq!(returned(&desk).0 / 1_000, 553);
+}
+
+/// A known issue: pooled units are settled without waiting for a further hold's result.
+#[test]
+#[should_panic = "the units went home"]
+fn held_units_stay_until_a_further_hold_has_its_result() {
+    let mut desk = with_a_second_further_hold();
+    desk.price(ETH, "195");
+    desk.wait(minutes(31));
+    desk.confirm('A', false);
+    desk.tick();
+    assert_eq!(desk.margin('A').balance.0 / MICRO, 0, "the units went home");
+}
+
 /// `A` is long `BTC` and short `SOL`, which return from an outage at 55 and `sol`.
 fn hedge_after_an_outage(sol: &str) -> Desk {
     let mut desk = usual().with_long(USD, "3300", "100", DAY);

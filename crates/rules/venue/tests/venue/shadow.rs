@@ -107,11 +107,14 @@ impl Shadow {
         listings.markets.iter().for_each(|listed| self.check_book(desk, listed.market.id));
     }
 
-    /// A hold that follows no seizure shares out what earlier ones paid. The audit checks those shares.
+    /// A hold that follows no seizure shares out what earlier ones paid, and so does a late one.
+    /// The audit checks those shares.
     fn follow_further_holds(&mut self, desk: &Desk) {
         let is_further = |it: &Event| {
             matches!(it, Event::Seizure { seizure, .. }
                 if self.for_owners.get(&seizure.id).is_some_and(|it| it.1.is_none()))
+                || matches!(it, Event::SeizureSettled { seizure, executed: false, .. }
+                    if seizure.reason == SeizureReason::Held)
         };
         if desk.events.iter().any(is_further)
             && let Ok(View::HeldSeizures(records)) = desk.query(Query::HeldSeizures { after: None })
