@@ -24,7 +24,8 @@ use crate::{At, Client, Error, KeyMemory, Ledger, Result, SeenKeys};
 /// How long linked ledgers have to answer before the replicas are asked too, and how long those then have.
 const REPLICAS_AFTER: Duration = Duration::from_millis(250);
 const REPLICAS_WAIT: Duration = Duration::from_secs(5);
-/// Keys may be rotated between the two ledgers' states, which a later pair then agrees on.
+/// Keys may be rotated between the two ledgers' states, which a later pair then agrees on. A state
+/// may also grow too old on its way, where the next one, sent as soon as it is signed, does not.
 const TRIES: usize = 3;
 /// The owner to ask about when no record is needed.
 const NOBODY: Key = Key([0; 32]);
@@ -69,6 +70,11 @@ fn means_no_proofs(refusal: &Refusal) -> bool {
     matches!(refusal, Refusal::NotActivated { .. } | Refusal::Malformed { .. })
 }
 
+/// The least stamp that a later state can have.
+fn next_after(proof: &StateProof) -> Stamp {
+    proof.certified.state.block.stamp.after(Span(1))
+}
+
 impl Ledger {
     /// Part of the certified state, as it was sent.
     pub async fn evidence(&self, asked: Evidence) -> Result<Bytes> {
@@ -91,13 +97,17 @@ impl Ledger {
 
 impl Client {
     /// An account's cash, positions, claims and seizures, and the margin that follows from those. One
-    /// that does not exist is proven to be empty. Its orders are left out.
+    /// that does not exist is proven to be empty. Its orders are left out. So is the credit of collateral
+    /// whose price is in doubt, which makes the margin's credit and equity lower bounds.
     ///
     /// The state is no older than [`Options::proof_age_max`](crate::Options::proof_age_max), and is
     /// stamped `from` or later. Pass a receipt's stamp to see what that command did.
     pub async fn proven_account(&self, account: Key, from: Stamp) -> Result<Proven<Account>> {
-        let proven = self.verifier.account(account, from).await?;
-        Ok(Proven { at: proven.at, time: proven.time, value: proven.value.0 })
+        let Proven { at, time, value: (mut value, in_doubt) } =
+            self.verifier.account(account, from).await?;
+        value.margin.credit -= in_doubt;
+        value.margin.equity -= in_doubt;
+        Ok(Proven { at, time, value })
     }
 
     /// The same for all of an owner's balances and liens on one ledger. Its keepers are left out.
@@ -201,13 +211,12 @@ impl Verifier {
         }
     }
 
-    /// Also tells whether the price of any of its collateral is in doubt.
-    async fn account(&self, owner: Key, from: Stamp) -> Result<Proven<(Account, bool)>> {
+    /// Also tells how much of its credit rests on prices in doubt.
+    async fn account(&self, owner: Key, from: Stamp) -> Result<Proven<(Account, Usd)>> {
         let value = |state: &Authentic, records: &[Vec<Record>]| {
             let valuation = Valuation::of(state.state(), self.deployment.protocol)?;
             let account = valuation.account(records)?;
-            let is_in_doubt = |it: &Claim| valuation.totals.assets[it.asset.index()].in_doubt;
-            let in_doubt = account.claims.iter().any(is_in_doubt);
+            let in_doubt = valuation.credit_in_doubt(&account)?;
             Ok((account, in_doubt))
         };
         self.read(LedgerId::VENUE, owner, from, value).await
@@ -250,7 +259,13 @@ impl Verifier {
         let unproven = |fault| prover.unproven(fault);
         for tries_left in (0..TRIES).rev() {
             let proof = prover.state_proof(from, Selection::Owner(owner)).await?;
-            let authentic = self.check(&proof, ledger).map_err(unproven)?;
+            let authentic = match self.check(&proof, ledger) {
+                Err(Fault::TooOld { .. }) if tries_left > 0 => {
+                    from = from.max(next_after(&proof));
+                    continue;
+                }
+                checked => checked.map_err(unproven)?,
+            };
             let (at, time) = (authentic.state().block, authentic.state().time());
             if at.stamp < from {
                 return Err(prover.unproven("it is of an earlier state than was asked for"));
@@ -266,7 +281,7 @@ impl Verifier {
                     });
                 }
                 Err(Fault::RetiredKeys { .. } | Fault::OutdatedKeys(_)) if tries_left > 0 => {
-                    from = at.stamp.after(Span(1));
+                    from = next_after(&proof);
                 }
                 Err(fault) => return Err(unproven(fault)),
             }
@@ -361,17 +376,20 @@ impl Verifier {
         let ledger = state.state().ledger;
         let ask = async |peer: LedgerId| {
             let mut from = self.earliest(peer);
-            // Its newest state may be from just before the link came back.
+            // Its newest state may be from just before the link came back, or grow too old on its way.
             for _ in 0..2 {
                 let proof = self.provers[peer.index()].state_proof(from, Selection::None);
                 let Ok(proof) = proof.await else { break };
-                let witness = self.check(&proof, peer).ok().filter(|it| self.recall(it).is_ok());
-                let Some(witness) = witness else { break };
+                from = from.max(next_after(&proof));
+                let witness = match self.check(&proof, peer) {
+                    Ok(witness) if self.recall(&witness).is_ok() => witness,
+                    Err(Fault::TooOld { .. }) => continue,
+                    _ => break,
+                };
                 let time = state.confirmed_at(&witness, Span(u64::MAX))?;
                 if time.is_some_and(|time| self.is_recent_news(ledger, time)) {
                     return Ok(time);
                 }
-                from = witness.state().block.stamp.after(Span(1));
             }
             Ok(None)
         };
@@ -543,13 +561,24 @@ fn assets_of(proven: &[certified::AssetCount], told: &[ListedAsset]) -> Vec<List
     each.collect()
 }
 
-/// The `proven` figures, and those that depend on orders as they were `told`. While a collateral price is
-/// `in_doubt` the venue may give less credit than the records show.
-fn margin_of(proven: Margin, told: Margin, in_doubt: bool) -> Margin {
-    let withheld = match in_doubt {
-        true => proven.credit - told.credit.clamp(Usd::ZERO, proven.credit),
-        false => Usd::ZERO,
-    };
+/// The `proven` figures, and those that depend on orders as they were `told`. The venue may withhold
+/// any of the credit that is `in_doubt`, but no other.
+fn margin_of(proven: Margin, told: Margin, in_doubt: Usd) -> Margin {
+    let withheld = proven.credit - told.credit.clamp(proven.credit - in_doubt, proven.credit);
     let (credit, equity) = (proven.credit - withheld, proven.equity - withheld);
     Margin { credit, equity, initial: told.initial, free: told.free, ..proven }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gateway_can_lower_only_the_credit_that_is_in_doubt() {
+        let margin =
+            |credit| Margin { credit: Usd(credit), equity: Usd(credit + 5), ..Margin::default() };
+        for (told, in_doubt, taken) in [(0, 30, 70), (80, 30, 80), (200, 30, 100), (0, 0, 100)] {
+            assert_eq!(margin_of(margin(100), margin(told), Usd(in_doubt)), margin(taken));
+        }
+    }
 }

@@ -207,6 +207,19 @@ fn a_price_that_returns_suspect_closes_no_leg_of_a_hedge() {
 }
 
 #[test]
+fn two_legs_that_return_suspect_apart_come_into_force_together() {
+    let mut desk = usual().with_long(USD, "3300", "100", DAY);
+    desk.cross_in(SOL, 'B', 'A', "100");
+    desk.marks = vec![n("48")];
+    desk.block_after(minutes(1), vec![]);
+    desk.wait(Span::seconds(2));
+    desk.marks.push(n("48"));
+    desk.wait(Span::seconds(62));
+    assert_eq!(desk.account('A').positions.len(), 2, "a leg was closed");
+    assert_eq!((desk.btc(), desk.margin('A').balance), ((n("48"), None), n("0")));
+}
+
+#[test]
 fn a_wrong_unit_holds_the_others_up_once_and_for_80_seconds_at_most() {
     let mut desk = hedge_after_an_outage("1");
     let mut halted = desk.clone();
@@ -220,6 +233,21 @@ fn a_wrong_unit_holds_the_others_up_once_and_for_80_seconds_at_most() {
     desk.marks[BTC.index()] = n("56");
     desk.block_after(minutes(1), vec![]);
     assert_eq!(desk.btc(), (n("56"), None));
+}
+
+#[test]
+fn the_wait_for_a_suspect_leg_outlasts_a_second_outage() {
+    for (before, silence) in [(0, 1), (40, 1), (40, 12)] {
+        let mut desk = hedge_after_an_outage("48");
+        desk.wait(Span::seconds(before));
+        desk.reporting = false;
+        desk.block_after(Span::seconds(5), vec![]);
+        desk.wait(Span::seconds(silence));
+        desk.reporting = true;
+        desk.wait(Span::seconds(62));
+        assert_eq!(desk.account('A').positions.len(), 2, "a leg was closed");
+        assert_eq!((desk.btc(), desk.margin('A').balance), ((n("55"), None), n("700")));
+    }
 }
 
 #[test]
