@@ -73,3 +73,7 @@ These are in [One set of keys](one-set-of-keys.md#limits-that-stay).
 | Three old folders | It holds: the five cannot tell | A linked ledger or a standby may have seen a later block. Asking them could reveal the loss, though not always |
 | Two followers of 0.2.0 | The reports alone are the same. The test assumes that, by setting one flag for both | The leader knows whether clients reach it, and upgraded followers could try its port. This is a fair choice, as it costs only a handover, but not an impossibility |
 | A restore loses refusals | It is rightly called an open bug | The minute's bar could cover only payments and orders that open risk, and spare cancels, closes and top-ups. Its test resends a cancel that ran, so it shows no lost refusal. Use a payment that was refused |
+
+## What followed
+
+The edits to the tests of rejoining and of clocks were made, and the first two to the guarantees. The others were not. The last two promises stand, and their gaps are known issues.
