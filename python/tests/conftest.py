@@ -99,6 +99,7 @@ class Cluster:
         self.up = subprocess.Popen([PROGRAM, *arguments], stdout=subprocess.PIPE, text=True)
         self.url = json.loads(self.up.stdout.readline())["http"]
         self.stopping = threading.Event()
+        self.reporting = threading.Lock()
         self.oracle = threading.Thread(target=self.report)
 
     def client(self, key=None, **options):
@@ -136,7 +137,7 @@ class Cluster:
         while not self.stopping.wait(0.2):
             marks = {it.market.name: "100" for it in trading(listings)} | self.marks
             for reporter in reporters:
-                with suppress(TidewaterError):
+                with self.reporting, suppress(TidewaterError):
                     reporter.report({name: mark for name, mark in marks.items() if mark} | assets)
 
     def trader(self, free=0, locked=0, life="24h"):

@@ -1,6 +1,8 @@
 """Price reports, in the form that the venue takes and without their bad prices."""
 
+import json
 import time
+from urllib.request import urlopen
 
 import pytest
 
@@ -50,6 +52,11 @@ def test_a_bad_price_stops_no_other(cluster, bad):
 
 def test_the_receipt_names_a_number_that_is_not_listed(cluster):
     report = PLAIN | {"markets": [{"market": 999, "price": "5"}]}
-    with pytest.warns(PriceSkipped, match="market 999"):
+    # The cluster's oracle has the same key, and a later report of its own would overtake this one.
+    with cluster.reporting, pytest.warns(PriceSkipped, match="market 999"):
+        with urlopen(cluster.url + VERSIONS) as answer:
+            at = json.load(answer)["at"]
+        echo = {"term": at["term"], "stamp": at["stamp"]}
+        report |= {"type": "timed_report", "echo": echo, "clock": time.time_ns() // 1_000}
         done = cluster.client(cluster.key("reporter-0")).execute(0, report)
     assert done == {"type": "partly_reported", "skipped": [{"type": "market", "market": 999}]}
