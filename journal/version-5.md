@@ -30,3 +30,20 @@ exhausted budgets, doubts and repairs. Each changed rule then got a case from th
 | A replica's peak memory, MB | 1,744, 1,838, 1,760 | 1,939, 1,849, 1,860 |
 
 Medians rose by 2 to 3 ms in every pair. The slowest locks waited longer for their commit and for the venue's feed, though the ranges overlap. Which fix costs that was not traced.
+
+**The later fixes**, up to 8f201349, were compared in the same way. All six audits were clean. The second and third pairs passed, but **both runs of the first pair failed**, missing `served_min` (99%).
+The host was busy during that pair: the machine's threads waited for it 330 and 294 s in all, against about 1 s in each other run.
+
+| | 7ec0a142 | 8f201349 |
+| --- | --- | --- |
+| Passed | **No**, yes, yes | **No**, yes, yes |
+| Lock, median, ms | 30.2, 12.9, 12.7 | 45.1, 13.5, 13.2 |
+| Lock, p99, ms | 210, 49, 42 | 154, 42, 43 |
+| Order, median, ms | 35.8, 13.0, 12.3 | 58.1, 12.9, 12.5 |
+| Order, p99, ms | 807, 78, 54 | 762, 60, 59 |
+| Orders served, % | 91.02, 100, 100 | 89.44, 100, 100 |
+| Cores | 16.1, 16.0, 16.2 | 15.7, 16.2, 16.2 |
+| A replica's peak memory, MB | 1,705, 1,821, 1,874 | 1,638, 1,838, 1,956 |
+
+In the two quiet pairs a lock's median rose by about 0.5 ms, an order's barely moved, and the p99s overlap. The earlier rise of 2 to 3 ms did not recur there, but two pairs cannot settle a small cost.
+In the busy pair the medians rose by 15 and 22 ms, which cannot be told apart from the host's effect.
