@@ -14,6 +14,8 @@ use crate::target::Target;
 
 /// A report that the oracle had already drawn up can undo ours, but not this many times over.
 const TRIES_MAX: usize = 8;
+/// A price that no walk moves counts as set after this many looks, which take five seconds.
+const STILL_LOOKS: usize = 10;
 /// Meanwhile the walk moves the price by less than one part in this many.
 const NEAR: u64 = 1_000;
 /// How long a market's quotes are given to follow its price.
@@ -77,7 +79,8 @@ async fn impose(
 ) -> Outcome {
     let (venue, prices) = (reporters.client.venue(), Prices::from([(name.to_owned(), price)]));
     let mut listings = reporters.listings().await?;
-    for _ in 0..TRIES_MAX {
+    let mut looks = Looks::default();
+    while looks.undone < TRIES_MAX {
         if let Some((_, of, _)) = listings.suspects().find(|it| it.0.eq_ignore_ascii_case(name)) {
             let confirm = venue.sign_operation(operators, Operation::ConfirmPrice { of, price });
             // It is refused if another price is being held, which the next report replaces.
@@ -86,12 +89,31 @@ async fn impose(
         reporters.report(&listings, &prices).await?;
         sleep(REPORT_EVERY * 5 / 2).await;
         listings = reporters.listings().await?;
-        if walk::opening_prices(&listings)[name].0.abs_diff(price.0) <= price.0 / NEAR {
+        if looks.is_set(price, walk::opening_prices(&listings)[name]) {
             return Ok(());
         }
     }
     let why = format!("an oracle keeps putting {name} back; run it without --still or --replay");
     Err(Failure::new("price_held", why))
+}
+
+/// What has become of a price after each report of it.
+#[derive(Default)]
+struct Looks {
+    undone: usize,
+    still: usize,
+}
+
+impl Looks {
+    /// Only a step from `wanted` shows that the walk has read it, and has no older report left to send.
+    fn is_set(&mut self, wanted: Price, seen: Price) -> bool {
+        if seen.0.abs_diff(wanted.0) > wanted.0 / NEAR {
+            (self.undone, self.still) = (self.undone + 1, 0);
+            return false;
+        }
+        self.still += 1;
+        seen != wanted || self.still >= STILL_LOOKS
+    }
 }
 
 /// Waits until a market order would find quotes around `price`, unless the book is empty.
@@ -104,4 +126,14 @@ async fn quotes_follow(client: &Client, market: MarketId, price: Price) -> clien
         }
         sleep(REPORT_EVERY / 4).await;
     }
+}
+
+#[test]
+fn a_price_is_set_only_once_the_walk_goes_on_from_it_or_it_has_long_stood() {
+    let looks_until_set = |seen: &[u64]| {
+        let mut looks = Looks::default();
+        seen.iter().position(|it| looks.is_set(Price::whole(110_000), Price::whole(*it)))
+    };
+    assert_eq!(looks_until_set(&[110_000, 110_000, 99_000, 110_000, 110_007]), Some(4));
+    assert_eq!(looks_until_set(&[110_000; 20]), Some(STILL_LOOKS - 1));
 }
