@@ -55,6 +55,12 @@ changes! {
         CancelsBarEarlierOrders,
         /// Only an order's signer can revoke it.
         OnlySignersRevoke,
+        /// Revoking an agent cancels every order that it placed.
+        AgentsTakeTheirOrders,
+        /// Orders that were cancelled or have expired keep no taker from the book.
+        VoidOrdersBlockNobody,
+        /// A move gives its target the units that it names, once, and touches no others.
+        MovesArrive,
 
         // Seizures.
         /// Units whose price is unsure pay only what sound claims cannot.
@@ -65,6 +71,12 @@ changes! {
         SealedClaims,
         /// No lien goes home while a debt rests on a doubtful seizure elsewhere.
         DoubtfulSeizuresAreCovered,
+        /// A lock backs new risk once a report from after it has vouched for its price.
+        LocksAwaitReports,
+        /// A retirement pays debts from the collateral that it retires.
+        RetiredUnitsPayFirst,
+        /// Idle locks keep no newcomer out of a supply cap.
+        CapsAreShared,
 
         // Links and clocks.
         /// Any echo of the current term that lowers the bound on a ledger's height is taken.
@@ -85,6 +97,10 @@ changes! {
         KeysStayProvable,
         /// A draw can take the last units of a cheap asset, so that a retirement ends.
         RetirementsEnd,
+        /// A restored venue pays nothing out until it has heard from every ledger that it was linked to.
+        RestoresAwaitEveryLedger,
+        /// A command that lost blocks may have refused does not run after a restore.
+        RestoresBarOldCommands,
 
         // Losses and the fund.
         /// A repayment that has begun reaches every account.
@@ -101,6 +117,8 @@ changes! {
         WriteDownsTakeOnlyGains,
         /// A cash transfer opens a parent's account, and a long sweep seizes no solvent account's loss before it ends.
         SweepsSettleOnce,
+        /// A rebate is at most what the taker can pay.
+        RebatesArePaidFor,
 
         // Funding.
         /// Only orders that others could trade with move the funding rate.
