@@ -70,6 +70,4 @@ These were only reasoned about.
 ## Limits
 
 - The audit does not save what it knows of options. After it resumes, it checks those of later orders only.
-- The history has each leg, each move and each cause of an order's end, but its reports do not repeat the options.
-- Revoking an agent cancels its groups, and not its plain orders. Orders do not name their signer, and a key in each would make every order larger.
 - The frozen rules of version 3 matched instructions without a wildcard, and needed one arm that none of their blocks can reach.

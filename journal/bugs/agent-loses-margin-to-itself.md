@@ -14,4 +14,4 @@
 
 **Test.** It is a [known limit](../../docs/guarantees.md#money), and `an_agent_can_lose_only_locked_margin_and_at_most_the_band_on_each_trade` shows its bound.
 
-**An independent check of this argument.** It holds while the agent is approved, as the venue cannot tell an accomplice from a stranger. It leaves out two things. The band bounds one trade and not their number, so all locked margin can go. And revocation did not end the loss: an [expired agent's groups](revoking-an-expired-agent-cancels-nothing.md) stayed, which is fixed, and orders outside groups still do, since an order does not record its signer. An owner must follow a revocation with `cancel_all`. `revoking_an_agent_cancels_its_plain_orders` shows that, and is expected to fail.
+**An independent check of this argument.** It holds while the agent is approved, as the venue cannot tell an accomplice from a stranger. It leaves out two things. The band bounds one trade and not their number, so all locked margin can go. And revocation did not end the loss: an [expired agent's groups](revoking-an-expired-agent-cancels-nothing.md) stayed, and so did [orders outside groups](revoked-agent-leaves-its-plain-orders.md). Both are fixed. `an_agent_cannot_pass_margin_to_an_account_of_its_own` shows what is left, and is expected to fail. An owner bounds it by giving the agent a sub-account.

@@ -11,4 +11,4 @@ Buying that way and selling with plain orders piled them up. At twice the deposi
 
 **Test.** `an_entry_that_cannot_rest_still_needs_room_for_its_legs`.
 
-**Second fix.** From version 5 each open entry's legs count toward its account's limit and deposit. A partly filled entry counts them twice, since a cancelled leg comes back with the next fill. The venue's own limit counts only open legs. The test is `resting_entries_need_a_deposit_for_their_legs`.
+**Second fix.** From version 5 each open entry's legs count toward its account's limit and deposit. A partly filled entry counts them twice, since a cancelled leg comes back with the next fill. [So does the venue's limit](reserved-legs-pass-the-venues-limit.md). The test is `resting_entries_need_a_deposit_for_their_legs`.

@@ -14,6 +14,6 @@
 **Cost.** Liquidation can start up to 30 s later, so an account may go bankrupt meanwhile.
 
 **Later.** A trader who was in breach when the dispute ended was liquidated before her stop fired. In that block stops now go first, as `a_stop_that_waited_for_the_clocks_fires_before_its_owner_is_liquidated` shows.
-Those beyond one block's budget can still lose the race.
+[So do those beyond one block's budget](late-stop-loses-to-liquidation.md).
 
 **Test.** `liquidation_waits_as_a_stop_does_while_the_clocks_disagree`, `liquidation_fills_no_order_whose_switch_ran_out_in_a_disputed_outage`, `a_disagreement_puts_off_liquidation_for_no_more_than_30_seconds`, and the audit's `a_liquidation_may_wait_only_while_the_reporters_disagree`.

@@ -8,6 +8,6 @@
 
 **Fix:** From version 5 it is taken off every switch, of an account or a group, that ran through the outage. Under a second is ignored.
 
-**Cost:** The block after an outage lists all switches, and the one that times it moves them. The time is not given back if the venue's clocks are set right later, so a switch that is not renewed then fires early.
+**Cost:** The block after an outage lists all switches, and the one that times it moves them. At first the time was [not given back](switch-fires-early-once-clocks-are-set-right.md) if the venue's clocks were set right later.
 
 **Test:** `a_switch_counts_once_all_the_time_that_the_clocks_lost`.

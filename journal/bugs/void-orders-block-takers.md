@@ -17,6 +17,9 @@ in batches, 128,000 that were placed singly, 64,000 of a group or that have expi
 **Cost.** A level's size can leave out a void order whose `order` event has yet to come. The audit and the tests' model of feeds had to learn that groups and expiries do this too.
 
 **Still open.** More than that still turns a taker away. With no limit, ten million would stop the whole venue for most of a second.
+That is a limit, and not only of this layout. Feeds announce each price that empties, and a fill behind it must not show first, so a taker's work grows with the void prices in its way, and one command can void any number.
+A block must either be unbounded, which anyone could then use to hold up liquidation, or turn the taker away. The refusal is true and may be retried, and each try clears its share.
+`a_taker_gets_past_void_orders_at_any_number_of_prices` is expected to fail.
 
 **The stall beside it.** When 30 accounts cancelled 100,000 orders each, one block took 0.29 s, against 0.03 in version 3. Two steps took time in proportion to an account's orders,
 and accounts that take turns reach them in the same block. The first write after a cut copied the account's two indexes, 4 MB in all. And an account that was down to an eighth of its room moved

@@ -8,9 +8,9 @@ use std::time::Duration;
 use host::shed_orders::ShedOrders;
 use tokio::time::Instant;
 use wire::stream::Request;
-use wire::{Key, OVERTAKEN_MAX, Refusal};
+use wire::{Key, OVERTAKEN_MAX, Refusal, ShedOrder};
 
-use crate::overtaking::{Cancel, Shed};
+use crate::overtaking::Cancel;
 
 const WAIT_MAX: Duration = Duration::from_micros(host::shedding::WAIT_MAX);
 
@@ -19,15 +19,15 @@ const WAIT_MAX: Duration = Duration::from_micros(host::shedding::WAIT_MAX);
 pub(crate) struct Trade {
     pub signer: Key,
     /// If it may be shed.
-    pub order: Option<Shed>,
+    pub order: Option<ShedOrder>,
     /// If it takes orders back: which, and the shed ones that it has overtaken so far.
-    pub overtaken: Option<(Cancel, Vec<Shed>)>,
+    pub overtaken: Option<(Cancel, Vec<ShedOrder>)>,
     /// A signer's only command may wait twice as long, and so outlasts a flood.
     pub is_alone: bool,
 }
 
 #[derive(Default)]
-pub(crate) struct Congestion(ShedOrders<Shed>);
+pub(crate) struct Congestion(ShedOrders<ShedOrder>);
 
 impl Congestion {
     /// Sheds the trade of call `id`, or returns any request that must go just ahead of it.
@@ -46,7 +46,7 @@ impl Congestion {
         }
         let Some((cancel, earlier)) = overtaken else { return Ok(None) };
         let here = self.0.take_before(&signer.0, id, OVERTAKEN_MAX, |it| cancel.bars(it));
-        let orders = Vec::from_iter(here.iter().chain(&earlier).map(|it| it.order));
+        let orders = Vec::from_iter(here.into_iter().chain(earlier));
         Ok((!orders.is_empty()).then_some(Request::Shed { signer, orders }))
     }
 }

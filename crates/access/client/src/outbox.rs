@@ -15,11 +15,11 @@ use host::shed_orders::ShedOrders;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use wire::stream::Response;
-use wire::{Action, Command, CommandKind, Key, OVERTAKEN_MAX};
+use wire::{Action, Command, CommandKind, Key, OVERTAKEN_MAX, ShedOrder};
 
 use crate::Connection;
 use crate::congestion::Trade;
-use crate::overtaking::{Cancel, Shed};
+use crate::overtaking::Cancel;
 
 #[derive(Default)]
 pub(crate) struct Outbox(Mutex<Queue>);
@@ -34,7 +34,7 @@ struct Queue {
     connection: Option<Connection>,
     /// The last command that `connection` has carried.
     sent_through: u64,
-    shed: ShedOrders<Shed>,
+    shed: ShedOrders<ShedOrder>,
 }
 
 struct Queued {
@@ -65,7 +65,7 @@ pub(crate) struct Place<'a> {
 
 impl Outbox {
     /// Notes an order that was shed before it could join.
-    pub fn note_shed(&self, signer: &Key, order: Shed) {
+    pub fn note_shed(&self, signer: &Key, order: ShedOrder) {
         self.0.lock().note_shed(signer, order);
     }
 
@@ -79,7 +79,7 @@ impl Outbox {
         let trade =
             (is_for_leader && matches!(command.action, Action::Trade { .. })).then(|| Trade {
                 signer: command.signer,
-                order: Shed::of(command),
+                order: ShedOrder::of(command),
                 overtaken: command
                     .action
                     .takes_orders_back()
@@ -97,7 +97,7 @@ impl Outbox {
 }
 
 impl Queue {
-    fn note_shed(&mut self, signer: &Key, order: Shed) {
+    fn note_shed(&mut self, signer: &Key, order: ShedOrder) {
         self.last_number += 1;
         self.shed.add(&signer.0, self.last_number, order);
     }
@@ -108,7 +108,7 @@ impl Queue {
 }
 
 impl Queued {
-    fn send(&mut self, number: u64, shed: &mut ShedOrders<Shed>, connection: &Connection) {
+    fn send(&mut self, number: u64, shed: &mut ShedOrders<ShedOrder>, connection: &Connection) {
         if let Some(Trade { signer, overtaken: Some((cancel, orders)), .. }) = &mut self.trade {
             let most = OVERTAKEN_MAX - orders.len();
             orders.extend(shed.take_before(&signer.0, number, most, |it| cancel.bars(it)));

@@ -6,14 +6,14 @@
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use client::overtaking::{Cancel, Shed};
+use client::overtaking::Cancel;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use host::Host;
 use host::shed_orders::ShedOrders;
 use tokio::time::Instant;
-use wire::{CommandKind, Key, OVERTAKEN_MAX, Receipt, Refusal, Signed};
+use wire::{CommandKind, Key, OVERTAKEN_MAX, Receipt, Refusal, ShedOrder, Signed};
 
 use crate::Upstream;
 use crate::backlog::Backlog;
@@ -30,7 +30,7 @@ struct Arrival {
     ticket: Ticket,
     number: u64,
     signer: Key,
-    order: Option<Shed>,
+    order: Option<ShedOrder>,
 }
 
 pub struct Submissions {
@@ -40,7 +40,7 @@ pub struct Submissions {
     checks: Checks<Arrival>,
     last_number: u64,
     /// These may be forged, so only a cancel on this connection takes them along.
-    shed: ShedOrders<Shed>,
+    shed: ShedOrders<ShedOrder>,
     forwarded: FuturesUnordered<BoxFuture<'static, (Ticket, Result<Receipt, Refusal>)>>,
 }
 
@@ -76,7 +76,7 @@ impl Submissions {
             ticket: (id, bytes),
             number: self.last_number,
             signer: signed.command.signer,
-            order: Shed::of(&signed.command),
+            order: ShedOrder::of(&signed.command),
         };
         let admitted = self.backlog.admit(bytes, CommandKind::of(&signed.command.action));
         admitted.inspect_err(|_| self.note_shed(&arrival))?;

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use client::overtaking::Shed;
 use client::{At, Ledger};
 use host::shed_orders::ShedOrders;
 use host::shedding::Shedding;
@@ -46,7 +45,7 @@ pub struct Upstream {
     /// How long orders may wait for their signature checks here.
     pub(crate) shedding: Arc<Mutex<Shedding>>,
     /// The room that connections share for the orders that they shed unchecked.
-    pub(crate) shed: ShedOrders<Shed>,
+    pub(crate) shed: ShedOrders<ShedOrder>,
     quota: Quota,
     queries: Arc<Semaphore>,
     /// By encoded request.
@@ -120,7 +119,7 @@ impl Upstream {
     ) -> Result<Receipt, Refusal> {
         let _room =
             quota.take(CommandKind::of(&command.command().action), bytes).inspect_err(|_| {
-                if let Some(order) = Shed::of(command.command()) {
+                if let Some(order) = ShedOrder::of(command.command()) {
                     self.leader.note_shed(&command.command().signer, order);
                 }
             })?;

@@ -680,7 +680,8 @@ impl<R: Rules> Ledger<R> {
         if self.gate.ledger != LedgerId::VENUE {
             return Err(Refusal::WrongLedger);
         }
-        let is_replica = self.replicas.iter().any(|it| it.identity == signer);
+        let is_replica = self.replicas.iter().any(|it| it.identity == signer)
+            || self.overtaken.was_just_replaced(signer);
         if is_replica && self.version.has(Change::CancelsBarEarlierOrders) {
             self.overtaken.add(orders, self.last.stamp);
         } else if self.version.has(Change::OnlySignersRevoke) {
@@ -738,6 +739,9 @@ impl<R: Rules> Ledger<R> {
             Refusal::unless(!self.changes.unseated.contains(&with.identity), cause)?;
             Arc::make_mut(&mut self.changes.unseated)
                 .extend((leaving != with.identity).then_some(leaving));
+        }
+        if self.version >= Version::V5 {
+            self.overtaken.note_replacement(leaving, self.last.stamp);
         }
         self.replicas = replicas;
         Ok(())

@@ -5,8 +5,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    Command, CommandId, REVOCATION_LIFE_MAX, REVOCATION_LIFE_SHORT, Refusal, Revocation, Stamp,
-    Verified, Version,
+    Command, CommandId, DEADLINE_MAX, Key, REVOCATION_LIFE_MAX, REVOCATION_LIFE_SHORT, Refusal,
+    Revocation, ShedOrder, Stamp, Verified, Version,
 };
 
 use crate::stored::{read_map, write_map};
@@ -77,13 +77,26 @@ impl Revoked {
 
 /// The orders that a leader revoked, because they were shed and their signer's cancel then ran.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Overtaken(Revoked);
+pub(crate) struct Overtaken {
+    orders: Revoked,
+    /// The identities that were just replaced, and until when each may still revoke.
+    replaced: Vec<(Key, Stamp)>,
+}
 
 impl Overtaken {
+    /// A leader goes on proposing blocks until it has heard of its own replacement.
+    pub fn note_replacement(&mut self, identity: Key, now: Stamp) {
+        self.replaced.push((identity, now.after(DEADLINE_MAX)));
+    }
+
+    pub fn was_just_replaced(&self, identity: Key) -> bool {
+        self.replaced.iter().any(|(key, _)| *key == identity)
+    }
+
     /// A cancel is never refused, so a full list drops the most distant deadlines.
     pub fn add(&mut self, orders: &[Revocation], now: Stamp) {
-        self.0.forget(orders.len(), now);
-        let Revoked(kept) = &mut self.0;
+        self.orders.forget(orders.len(), now);
+        let Revoked(kept) = &mut self.orders;
         kept.extend(orders.iter().filter(|it| it.deadline >= now).map(|it| (*it, ())));
         while let Some(&(last, ())) = kept.get_max().filter(|_| kept.len() > REVOKED_MAX) {
             kept.remove(&last);
@@ -91,12 +104,16 @@ impl Overtaken {
     }
 
     pub fn advance(&mut self, now: Stamp) {
-        self.0.advance(now);
+        self.orders.advance(now);
+        self.replaced.retain(|(_, until)| now < *until);
     }
 
     pub fn bars(&self, command: &Verified) -> bool {
-        self.0.contains(Revocation::of(command.command().deadline, command.request()))
-            && command.command().action.has_orders()
+        let (command, Revoked(kept)) = (command.command(), &self.orders);
+        // Naming an order takes hashes, and a new one's deadline is nearly always past all of these.
+        kept.get_max().is_some_and(|(last, ())| command.deadline <= last.deadline)
+            && ShedOrder::of(command)
+                .is_some_and(|it| kept.contains_key(&it.revocation(command.signer)))
     }
 }
 
@@ -106,7 +123,7 @@ fn a_flood_of_distant_deadlines_displaces_no_near_one() {
     let mut overtaken = Overtaken::default();
     overtaken.add(&Vec::from_iter((1..=REVOKED_MAX).map(at)), Stamp(0));
     overtaken.add(&[at(0)], Stamp(0));
-    assert!(overtaken.0.contains(at(0)) && !overtaken.0.contains(at(REVOKED_MAX)));
+    assert!(overtaken.orders.contains(at(0)) && !overtaken.orders.contains(at(REVOKED_MAX)));
 }
 
 #[test]

@@ -85,7 +85,13 @@ pub(crate) struct Queues {
     #[borsh(skip)]
     pub switches_in_outage: Option<SwitchesInOutage>,
     pub trails: Trails,
-    /// Those that may have void orders, or those of a cancelled group, to remove.
+    /// The legs that all open entries could yet open.
+    #[borsh(skip)]
+    pub reserved_legs: u32,
+    /// Whether stops that a disputed outage held up may still be waiting. [`stored`](crate::stored) saves it.
+    #[borsh(skip)]
+    pub has_late_stops: bool,
+    /// Those that may have void orders, or those of a cancelled group or a revoked agent, to remove.
     pub voiding: Queue,
     /// Those whose cash a write-down takes last. [`stored`](crate::stored) saves it.
     #[borsh(skip)]

@@ -25,12 +25,16 @@ impl Venue {
         );
         let before = self.reporting.clocks.uncounted();
         self.reporting.follow_term(now, context.downtime);
+        if context.downtime == Downtime::Measured && elapsed > self.shared.terms.price_age_max {
+            self.traders.begin_jump(&self.shared, elapsed, &self.reporting.clocks);
+        }
         for command in commands {
             if let Action::TimedReport { echo, clock, .. } = command.action
                 && reporters.contains(&command.signer)
                 && self.reporting.is_recent(echo, now, self.shared.terms.price_age_max)
             {
                 let lead = Lead::of(clock, echo, now.stamp);
+                self.traders.judge_jump(&self.shared, now.stamp, command.signer, lead);
                 self.reporting.clocks.hear(
                     command.signer,
                     lead,
@@ -43,9 +47,9 @@ impl Venue {
         self.reporting.clocks.time_outage(reporters, patience);
         let after = self.reporting.clocks.uncounted();
         if context.downtime != Downtime::Measured && self.shared.has(Change::OutagesNeedAgreement) {
-            self.traders.note_switches_in_outage();
+            self.traders.note_switches_in_outage(&self.shared, now.stamp);
         } else if !self.reporting.clocks.has_outage() {
-            self.traders.queues.switches_in_outage = None;
+            self.traders.forget_switches_in_outage();
         }
         if after > before {
             self.traders.shorten_switches(&self.shared, now.stamp, after);

@@ -34,6 +34,7 @@ impl BorshSerialize for Venue {
             (&shared.old_prices, &traders.queues.proceeds).serialize(writer)?;
             (&treasury.settlement.sampling, &traders.queues.switches_in_outage)
                 .serialize(writer)?;
+            traders.queues.has_late_stops.serialize(writer)?;
         }
         Ok(())
     }
@@ -54,6 +55,7 @@ impl BorshDeserialize for Venue {
                 BorshDeserialize::deserialize_reader(reader)?;
             (venue.treasury.settlement.sampling, venue.traders.queues.switches_in_outage) =
                 BorshDeserialize::deserialize_reader(reader)?;
+            venue.traders.queues.has_late_stops = bool::deserialize_reader(reader)?;
         }
         Ok(venue)
     }

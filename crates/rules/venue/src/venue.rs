@@ -151,6 +151,7 @@ impl Rules for Venue {
             by_market == [markets.len(); 2] && self.treasury.assets.len() == assets.len();
         table::require(is_whole, "the venue's parts differ in their markets or assets")?;
         self.traders.claims.rare.provisional = self.treasury.index_provisional();
+        self.traders.count_reserved_legs();
         thread::scope(|scope| {
             let others = [
                 scope.spawn(|| self.traders.claims.reindex()),
@@ -239,6 +240,7 @@ impl Venue {
             it.custody().write_down(context, prices, budget);
         });
         self.pause_if_unfinished(context);
+        self.traders.queues.has_late_stops |= was_disputed;
         if self.shared.pause.is_none() {
             if was_disputed && self.shared.has(Change::OutagesNeedAgreement) {
                 // The stops that waited would have fired before their owners were in breach.
@@ -343,6 +345,8 @@ impl Venue {
             self.run_task(Task::Triggers, |it, budget| {
                 it.exchange().fire_triggers(context, budget)
             });
+            let has_late = &mut self.traders.queues.has_late_stops;
+            *has_late = *has_late && self.books.has_triggers_due(&self.shared);
         }
     }
 

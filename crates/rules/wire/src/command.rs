@@ -194,6 +194,11 @@ impl Action {
         }
     }
 
+    /// Only a trade has any.
+    pub fn instructions(&self) -> &[Instruction] {
+        if let Action::Trade { instructions, .. } = self { instructions } else { &[] }
+    }
+
     /// The steps of work that it takes, apart from the resting orders that it meets.
     pub fn steps(&self) -> usize {
         let items = match self {

@@ -48,20 +48,69 @@ pub struct Revocation {
 pub struct ShedOrder {
     pub request: RequestId,
     pub deadline: Stamp,
+    /// What a cancel may call it. Any cancel stops one that opens risk.
+    pub names: OrderNames,
+}
+
+/// A Bloom filter of markets, groups and client ids. A change here changes the rules.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OrderNames(u128);
+
+impl OrderNames {
+    pub const NONE: Self = Self(0);
+    pub const ALL: Self = Self(u128::MAX);
+
+    pub fn market(id: MarketId) -> Self {
+        Self::one(b"market", &id.0.to_le_bytes())
+    }
+
+    pub fn group(id: GroupId) -> Self {
+        Self::one(b"group", &[id.0])
+    }
+
+    pub fn client_id(id: ClientOrderId) -> Self {
+        Self::one(b"client id", &id.0)
+    }
+
+    fn one(kind: &[u8], id: &[u8]) -> Self {
+        Self(Hash::of(&[kind, id]).0[..8].iter().fold(0, |bits, it| bits | 1 << (it % 128)))
+    }
+
+    fn of(instruction: &Instruction) -> [Option<Self>; 3] {
+        let (order, group) = match instruction {
+            Instruction::Place { order } => (order, None),
+            Instruction::PlaceWith { order, options } => (order, options.group),
+            _ => return [None; 3],
+        };
+        [
+            Some(Self::market(order.market)),
+            order.client_id.map(Self::client_id),
+            group.map(Self::group),
+        ]
+    }
+
+    pub fn may_have(self, names: Self) -> bool {
+        names.0 & !self.0 == 0
+    }
 }
 
 impl ShedOrder {
     /// `None` unless a cancel must stop such a command.
     pub fn of(command: &Command) -> Option<Self> {
-        let Command { request, deadline, .. } = *command;
-        command.action.has_orders().then_some(Self { request, deadline })
+        let Command { request, deadline, ref action, .. } = *command;
+        let each = action.instructions().iter().flat_map(OrderNames::of).flatten();
+        let names = match action.opens_risk() {
+            true => OrderNames::ALL,
+            false => OrderNames(each.fold(0, |all, it| all | it.0)),
+        };
+        action.has_orders().then_some(Self { request, deadline, names })
     }
 
     /// How a leader names it. This needs no hash of the whole order, and fits no other signer's.
+    /// A leader cannot check what a gateway says of an order, but with false `names` this fits none.
     pub fn revocation(self, signer: Key) -> Revocation {
-        let Self { request, deadline } = self;
-        let id = CommandId { signer, request, deadline, digest: Hash([0; 32]) };
-        Revocation::of(deadline, id.request_hash())
+        let Self { request, deadline, names } = self;
+        Revocation::of(deadline, Hash::of(&[&signer.0, &request.0, &names.0.to_le_bytes()]))
     }
 }
 

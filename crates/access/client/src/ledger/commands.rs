@@ -9,7 +9,6 @@ use super::outcomes::{Fate, is_harmful_twice, is_inadmissible, leaves_undone};
 use super::time::CONFIRMATION_TIME_MAX;
 use crate::backoff::Backoff;
 use crate::outbox::Place;
-use crate::overtaking::Shed;
 use crate::unsent::OtherCopies;
 use crate::{Error, Result};
 
@@ -117,7 +116,7 @@ impl Ledger {
 
     /// Notes someone else's order that was shed and not [passed on](Self::forward_command). The venue
     /// will bar it when it runs that `signer`'s next cancel of it.
-    pub fn note_shed(&self, signer: &Key, order: Shed) {
+    pub fn note_shed(&self, signer: &Key, order: ShedOrder) {
         self.0.outbox.note_shed(signer, order);
     }
 

@@ -11,6 +11,7 @@ pub(crate) mod log;
 mod origin;
 mod reading;
 pub(crate) mod recent;
+mod stored;
 pub(crate) mod tracker;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -24,8 +25,7 @@ use self::origin::Origin;
 use crate::progress::Progress;
 
 /// An order, and what has become of it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct OrderReport {
     pub id: OrderId,
     /// As it was last amended, with `size` counting what has filled.
@@ -45,6 +45,10 @@ pub struct OrderReport {
     /// Whether the history missed some of its life. Then `placed` is when it was first seen, the
     /// totals count only the fills that were, and the terms are the last that were.
     pub partial: bool,
+    /// Those that it was placed with, if it had any and the history saw that.
+    pub options: Option<OrderOptions>,
+    /// If it is a leg of a bracket: the order whose fills it closes.
+    pub entry: Option<OrderId>,
     #[serde(skip)]
     origin: Origin,
 }
@@ -77,6 +81,8 @@ impl OrderReport {
             updated: stamp,
             block,
             partial: false,
+            options: None,
+            entry: None,
             origin: Origin::new(block),
         }
     }

@@ -77,10 +77,9 @@ impl<'a> Tracker<'a> {
     pub fn record(&mut self, record: &Record, missed: Option<Stamp>) {
         (self.now, self.missed) = ((record.number, record.block.stamp), missed);
         let mut immediate = vec![];
-        for (account, open, left) in placements(record) {
-            let order = OrderReport::new(open, record.number, record.block.stamp);
+        for (account, order, left) in placements(record) {
             self.follow(account, order);
-            immediate.extend((left == Size::ZERO).then_some((account, open.id)));
+            immediate.extend((left == Size::ZERO).then_some((account, order.id)));
         }
         let last_amendments = HashMap::from_iter(last_amendments(record));
         // In a whole record, an event with the order's terms follows its fill. A summary has none.
@@ -88,7 +87,7 @@ impl<'a> Tracker<'a> {
         let mut leg = None;
         for event in &record.effects.events {
             match *event {
-                Event::BracketLeg { order, .. } => leg = Some(order),
+                Event::BracketLeg { order, entry, .. } => leg = Some((order, entry)),
                 Event::Fill { account, fill: ref fill @ Fill { order: Some(id), .. } } => {
                     match self.touch(account, id) {
                         Some(order) => order.count(fill, 1),
@@ -97,8 +96,9 @@ impl<'a> Tracker<'a> {
                 }
                 Event::Order { account, order, change } => {
                     // No command places a bracket's leg, so its first event is its placing.
-                    if leg.take() == Some(order.id) {
-                        self.follow(account, OrderReport::new(order, block, stamp));
+                    if let Some((_, entry)) = leg.take().filter(|(id, _)| *id == order.id) {
+                        let report = OrderReport::new(order, block, stamp);
+                        self.follow(account, OrderReport { entry: Some(entry), ..report });
                     } else if self.touch(account, order.id).is_none() {
                         self.adopt(account, order, &mut strays);
                     }
@@ -188,14 +188,16 @@ impl<'a> Tracker<'a> {
 }
 
 /// The orders that a block accepted: whose each is, as it was sent, and how much of it was left open.
-fn placements(record: &Record) -> impl Iterator<Item = (Key, OpenOrder, Size)> {
-    instructions(record).filter_map(|it| match it {
-        (
-            account,
-            &(Instruction::Place { order } | Instruction::PlaceWith { order, .. }),
-            &InstructionResult::Placed { order: id, open, .. },
-        ) => Some((account, OpenOrder { id, order }, open)),
-        _ => None,
+fn placements(record: &Record) -> impl Iterator<Item = (Key, OrderReport, Size)> {
+    instructions(record).filter_map(|(account, instruction, result)| {
+        let InstructionResult::Placed { order: id, open, .. } = *result else { return None };
+        let (order, options) = match *instruction {
+            Instruction::Place { order } => (order, None),
+            Instruction::PlaceWith { order, options } => (order, Some(options)),
+            _ => return None,
+        };
+        let report = OrderReport::new(OpenOrder { id, order }, record.number, record.block.stamp);
+        Some((account, OrderReport { options, ..report }, open))
     })
 }
 

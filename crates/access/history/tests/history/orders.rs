@@ -416,3 +416,30 @@ fn a_restore_takes_back_an_amendment() {
         assert_eq!(find(&writer, by_id(1)), Some(whole(1, Cancelled, size, 0)));
     }
 }
+
+#[test]
+fn a_report_keeps_an_orders_options_and_a_legs_entry() {
+    let (folder, mut writer) = open();
+    let [entry, leg] = [5, 6].map(|id| TestOrder::new(ADA, id, 10));
+    let bracket =
+        Bracket { take_profit: None, stop_loss: Some(Price::whole(90)), slippage: Rate::ONE };
+    let options =
+        OrderOptions { bracket: Some(bracket), group: Some(GroupId(3)), ..Default::default() };
+    let (ledger, mut record) = entry.takes(10).and(leg.left(10, OrderChange::Opened)).in_block(1);
+    let Action::Trade { instructions, .. } = &mut record.block.commands[0].command.action else {
+        unreachable!()
+    };
+    instructions[0] = Instruction::place(*instructions[0].new_order().unwrap(), options);
+    record
+        .effects
+        .events
+        .insert(1, Event::BracketLeg { account: ADA, order: OrderId(6), entry: OrderId(5) });
+    writer.store(&[(ledger, record)]).unwrap();
+    drop(writer);
+    let writer = Writer::open(folder.path(), &deployment(1)).unwrap();
+    let reports = [5, 6].map(|id| writer.history().order(ADA, by_id(id)).unwrap().unwrap());
+    assert_eq!(
+        reports.map(|it| (it.options, it.entry)),
+        [(Some(options), None), (None, Some(OrderId(5)))]
+    );
+}

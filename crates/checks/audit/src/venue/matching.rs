@@ -23,6 +23,12 @@ impl Venue {
         for ((&instruction, result), mut arrival) in instructions.iter().zip(results).zip(arrivals)
         {
             self.options.expect((signer, account), &instruction, result, self.now.stamp);
+            if let InstructionResult::Placed { order, .. } = *result
+                && !crate::family::owns(signer, account)
+                && self.version >= Change::AgentsTakeTheirOrders.since()
+            {
+                self.agents.orders.sign(order, account, signer);
+            }
             let &InstructionResult::Placed { order: id, filled, notional, open, .. } = result
             else {
                 continue;

@@ -253,11 +253,11 @@ impl Venue {
         others.filter(|it| !it.void).map(|it| (entry, it)).collect()
     }
 
-    /// Lets others get past an order that has expired or whose group is cancelled, and returns whether it is
+    /// Lets others get past an order that has expired or ended with its group or agent, and returns whether it is
     /// one. An order whose options were never seen is taken to be, and must then never fill or change.
     pub(super) fn set_aside_if_ended(&mut self, id: OrderId, out: &mut Findings) -> bool {
         let (model, now) = (&self.options, self.now.stamp);
-        let Some(Open { account, .. }) = self.orders.get(id).filter(|_| self.is_v4()) else {
+        let Some(open @ Open { account, .. }) = self.orders.get(id).filter(|_| self.is_v4()) else {
             return false;
         };
         let has_ended = |&Asked { options, joined, .. }: &Asked| {
@@ -269,7 +269,8 @@ impl Venue {
                 || options.group.is_some_and(is_cancelled)
         };
         let is_unseen = model.first_seen.is_none_or(|first| id < first);
-        let has_ended = model.asked.get(&id).map_or(is_unseen, has_ended);
+        let has_ended = model.asked.get(&id).map_or(is_unseen, has_ended)
+            || self.agents.orders.is_revoked(id) && !open.is_protective();
         if has_ended {
             out.count().unchecked += u64::from(is_unseen);
             self.orders.set_aside(id);
@@ -280,6 +281,9 @@ impl Venue {
     fn check_not_ended(&mut self, account: Key, id: OrderId, fill: &Fill, out: &mut Findings) {
         let was_passed = self.orders.is_set_aside(id);
         require!(out, !was_passed, WrongMatch, "order {id} filled after others had got past it");
+        let is_revoked = self.agents.orders.was_revoked_earlier(id)
+            && self.orders.get(id).is_some_and(|it| !it.is_protective());
+        require!(out, !is_revoked, WrongMatch, "order {id} filled after its agent was revoked");
         let (model, now) = (&mut self.options, self.now.stamp);
         let Some(&Asked { options, joined, .. }) = model.asked.get(&id) else {
             if fill.maker && model.first_seen.is_none_or(|first| id < first) {
@@ -320,6 +324,9 @@ impl Venue {
     ) {
         let is_revived = order.size > Size::ZERO && self.orders.is_set_aside(id);
         require!(out, !is_revived, WrongMatch, "order {id} changed after others had got past it");
+        if order.size == Size::ZERO {
+            self.agents.orders.forget(id);
+        }
         let (model, old) = (&mut self.options, || self.orders.get(id));
         let is_venues = |model: &Options| match change {
             OrderChange::Amended => {
@@ -375,6 +382,7 @@ impl Venue {
 
     /// Checks that every leg has followed the block's fills, and every group its commands.
     pub(super) fn close_options(&mut self, out: &mut Findings) {
+        self.agents.orders.end_block(|id| self.orders.get(id).is_some());
         let model = &mut self.options;
         for id in model.placed.drain(..).filter(|id| self.orders.get(*id).is_none()) {
             model.asked.remove(&id);

@@ -120,12 +120,17 @@ fn an_expired_command_need_be_in_no_block_but_must_have_expired_without_running(
 
 #[test]
 fn an_order_that_ran_after_it_was_revoked() {
-    let (mut world, owner) = (World::found(Span::seconds(3_600)), trader("owner"));
+    run_after_revoking(Version::V4, |id| Revocation::of(id.deadline, id.digest));
+    run_after_revoking(Version::CURRENT, fixtures::secret_of);
+}
+
+fn run_after_revoking(version: Version, name: fn(&CommandId) -> Revocation) {
+    let (mut world, owner) = (World::found_with(version, |_| {}), trader("owner"));
     let kind = OrderKind::Limit { price: Price::whole(100) };
     let order = NewOrder::new(MARKET, Side::Buy, Size::whole(1), kind);
     let trade = Action::Trade { account: None, instructions: vec![Instruction::Place { order }] };
     let order = fixtures::revocable(world.sign(VENUE, &owner, trade), &owner);
-    let orders = vec![fixtures::secret_of(&order.command.id())];
+    let orders = vec![name(&order.command.id())];
     world.run(VENUE, &trader("gateway"), Action::Revoke { orders }).unwrap();
     assert_eq!(world.submit(vec![order]), Err(Refusal::Overloaded));
     assert!(world.tape.audit().violations.is_empty());

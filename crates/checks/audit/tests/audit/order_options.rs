@@ -193,3 +193,29 @@ fn one_that_lets_a_buyer_past_orders_that_have_not_ended() {
         assert!(report.violations.iter().any(|it| it.detail.contains(fault)), "{report}");
     }
 }
+
+#[test]
+fn one_that_fills_an_order_of_a_revoked_agent() {
+    let (mut world, owner) = (long_and_short(Version::CURRENT, |_| {}), trader("short"));
+    world.lock(&trader("buyer"), DOLLARS, 50_000, Span::hours(1));
+    world.pass(2);
+    let approve = |name, life| Action::ApproveAgent { agent: trader(name).public(), life };
+    for name in ["revoked", "kept"] {
+        world.run(VENUE, &owner, approve(name, Some(Span::hours(1)))).unwrap();
+        let instructions = vec![Instruction::Place { order: limit(Side::Sell, 1, 100) }; 5];
+        let offers = Action::Trade { account: Some(owner.public()), instructions };
+        world.run(VENUE, &trader(name), offers).unwrap();
+    }
+    let instructions = vec![Instruction::Place { order: limit(Side::Buy, 1, 100) }];
+    let bid = world.sign(VENUE, &trader("buyer"), Action::Trade { account: None, instructions });
+    let revocation = world.sign(VENUE, &owner, approve("revoked", None));
+    world.submit(vec![revocation, bid]).unwrap();
+    world.place(&trader("buyer"), limit(Side::Buy, 1, 100)).unwrap();
+    catches(&world, Check::WrongMatch, "after its agent was revoked", |tape| {
+        for signed in tape.of(VENUE).flat_map(|record| &mut record.block.commands) {
+            if signed.command.action == approve("revoked", None) {
+                signed.command.action = approve("kept", None);
+            }
+        }
+    });
+}

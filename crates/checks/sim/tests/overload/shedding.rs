@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use client::overtaking::Shed;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use wire::Side::{Buy, Sell};
@@ -199,7 +198,7 @@ fn an_order_that_a_gateway_shed_is_barred_only_by_its_own_signers_later_cancel()
         let [ann, bob] = [&traders[0], &traders[1]];
         let orders = rig.sign([ann, bob, ann].map(|it| (it, trade(1, LOW_BID)))).await;
         let shed = |Signed { command, .. }: &Signed| {
-            rig.venue.note_shed(&command.signer, Shed::of(command).unwrap());
+            rig.venue.note_shed(&command.signer, ShedOrder::of(command).unwrap());
         };
         orders[..2].iter().for_each(shed);
         rig.prepare([(ann, trade(1, CANCEL_ALL))]).await;
@@ -217,7 +216,7 @@ fn a_shed_cancel_and_close_does_not_bar_itself() {
         let Action::Trade { instructions, .. } = &mut action else { unreachable!() };
         instructions.push(taking(Sell, 1, true));
         let signed = rig.sign([(&traders[0], action)]).await.remove(0);
-        rig.venue.note_shed(&signed.command.signer, Shed::of(&signed.command).unwrap());
+        rig.venue.note_shed(&signed.command.signer, ShedOrder::of(&signed.command).unwrap());
         assert_eq!(rig.venue.submit(signed).await.unwrap().outcome.err(), None);
     });
 }
@@ -239,7 +238,7 @@ fn a_shed_close_is_barred_only_by_a_cancel_that_could_remove_it() {
         });
         for last in own.map(Some).into_iter().chain([Some(CANCEL_ALL), None]) {
             let signed = rig.sign([(ann, close.clone())]).await.remove(0);
-            rig.venue.note_shed(&signed.command.signer, Shed::of(&signed.command).unwrap());
+            rig.venue.note_shed(&signed.command.signer, ShedOrder::of(&signed.command).unwrap());
             let cancels = others.into_iter().chain(last).map(|it| (ann, trade(1, it)));
             for cancel in rig.sign(cancels).await {
                 rig.venue.submit(cancel).await.unwrap();
@@ -248,6 +247,35 @@ fn a_shed_close_is_barred_only_by_a_cancel_that_could_remove_it() {
             assert_eq!(refusal, last.map(|_| Refusal::Overloaded), "{last:?}");
         }
     });
+}
+
+/// Checks that a close runs after a gateway, which has held back an earlier `cancel`, says that it shed
+/// the close. The gateway tries the close's own names, and those that any cancel would match.
+fn runs_after_an_earlier(cancel: Instruction) {
+    simulate(async move |rig, traders| {
+        let actions = [cancel, taking(Sell, 1, true)].map(|it| (&traders[0], trade(1, it)));
+        let [cancel, close]: [Signed; 2] = rig.sign(actions).await.try_into().unwrap();
+        let own = ShedOrder::of(&close.command).unwrap();
+        for claim in [own, ShedOrder { names: OrderNames::ALL, ..own }] {
+            rig.venue.note_shed(&close.command.signer, claim);
+        }
+        rig.venue.submit(cancel).await.unwrap();
+        let outcome = rig.venue.submit(close).await.unwrap().outcome;
+        assert!(outcome.is_ok(), "the gateway stopped the close");
+    });
+}
+
+#[test]
+fn a_gateway_cannot_stop_a_close_with_a_cancel_of_something_else() {
+    runs_after_an_earlier(Instruction::Cancel { order: OrderRef::Id(OrderId(1)) });
+    runs_after_an_earlier(Instruction::CancelGroup { group: GroupId(1) });
+}
+
+/// A limit: `journal/bugs/carrier-of-a-cancel-stops-a-close.md`.
+#[test]
+#[should_panic = "the gateway stopped the close"]
+fn a_gateway_cannot_stop_a_close_with_an_earlier_cancel_of_all() {
+    runs_after_an_earlier(CANCEL_ALL);
 }
 
 #[test]

@@ -125,7 +125,8 @@ fn a_leader_bars_the_orders_and_exits_that_a_cancel_overtook_and_nothing_else() 
     let [entry, exit, later] = [false, true, false].map(|it| order(&mut venue, it));
     let name = |signed: &Signed| {
         let Command { signer, request, deadline, .. } = signed.command;
-        ShedOrder { request, deadline }.revocation(signer)
+        let any = ShedOrder { request, deadline, names: OrderNames::ALL };
+        ShedOrder::of(&signed.command).unwrap_or(any).revocation(signer)
     };
     let orders = [&entry, &exit, &cancel].map(name).into();
     venue.run(&fixtures::founder(0).1, Action::Revoke { orders }).unwrap();
@@ -134,6 +135,23 @@ fn a_leader_bars_the_orders_and_exits_that_a_cancel_overtook_and_nothing_else() 
     restart(&mut venue);
     let refusals = [entry, exit, cancel, later].map(|it| venue.submit(it).err());
     assert_eq!(refusals, [Some(Refusal::Overloaded), Some(Refusal::Overloaded), None, None]);
+}
+
+#[test]
+fn a_replaced_leader_bars_orders_in_its_last_blocks_and_not_later() {
+    let (mut venue, _) = pair();
+    let identity = SecretKey::from_phrase("successor").public();
+    let with = ReplicaInfo { identity, generation: 1, ..venue.ledger.replicas()[0].clone() };
+    venue.operate(Operation::ReplaceReplica { replica: ReplicaId(0), with }).unwrap();
+    restart(&mut venue);
+    let refusals = [Span::seconds(1), DEADLINE_MAX].map(|wait| {
+        venue.wait(wait);
+        let entry = order(&mut venue, false);
+        let orders = vec![ShedOrder::of(&entry.command).unwrap().revocation(entry.command.signer)];
+        venue.run(&fixtures::founder(0).1, Action::Revoke { orders }).unwrap();
+        venue.submit(entry).err()
+    });
+    assert_eq!(refusals, [Some(Refusal::Overloaded), None]);
 }
 
 /// An open bug: `journal/bugs/stranger-fills-the-room-for-revocations.md`.

@@ -158,7 +158,7 @@ impl Venue {
     fn serve_closing(&mut self, context: &mut Context, budget: &mut Budget) {
         let mut steps_each = None;
         while !budget.is_spent() && !self.traders.queues.trouble.closing.is_empty() {
-            let trouble = &mut self.traders.queues.trouble;
+            let trouble = &self.traders.queues.trouble;
             let excess = trouble.in_breach.saturating_sub(WAITING_MAX) as usize;
             let is_crowded = excess > 0;
             let count = budget
@@ -166,12 +166,33 @@ impl Venue {
                 .div_ceil(steps_each.unwrap_or(STEPS_PER_TURN[usize::from(is_crowded)]));
             // Only as many as make it a crowd lose their wait for the book.
             let count = if is_crowded { count.min(excess) } else { count };
-            let ids = Vec::from_iter(std::iter::from_fn(|| trouble.closing.pop()).take(count));
+            let ids = self.next_to_close(context, count, budget);
             let (count, before) = (ids.len(), budget.spent());
             self.run_round(context, ids, is_crowded, budget);
             steps_each =
                 Some(((budget.spent() - before) as usize).div_ceil(count).max(STEPS_PER_TURN[0]));
         }
+    }
+
+    /// Takes up to `count` accounts off the closing queue. Their stops fire first, if a dispute held those up.
+    fn next_to_close(
+        &mut self,
+        context: &mut Context,
+        count: usize,
+        budget: &mut Budget,
+    ) -> Vec<AccountId> {
+        let mut ids = vec![];
+        while ids.len() < count
+            && !budget.is_spent()
+            && let Some(id) = self.traders.queues.trouble.closing.pop()
+        {
+            if self.traders.queues.has_late_stops && self.shared.permits().rely_on_links {
+                self.custody().reckon();
+                self.exchange().fire_triggers_of(context, id, budget);
+            }
+            ids.push(id);
+        }
+        ids
     }
 
     fn run_round(

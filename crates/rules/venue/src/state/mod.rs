@@ -29,6 +29,7 @@ macro_rules! indexed_by {
 pub(crate) use indexed_by;
 
 pub(crate) mod account;
+mod agents_orders;
 pub(crate) mod awaited;
 pub(crate) mod before_fall;
 pub(crate) mod book;

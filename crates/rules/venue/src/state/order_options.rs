@@ -1,10 +1,14 @@
 //! The options and groups of one account's orders. They are kept beside the orders, so that a plain
 //! order is no larger for them, and an account that has none keeps only a null pointer.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{GroupId, Key, OrderChange, OrderId, OrderOptions, Price, Protection, Stamp, Usd};
 
+use super::agents_orders::AgentsOrders;
 use super::collections::Sorted;
+use super::orders::Order;
 
 /// What an order itself says of its options. It fits in the order's padding.
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -14,8 +18,7 @@ pub(crate) struct Tags {
     pub is_attached: bool,
 }
 
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-#[borsh(init = count_reserved_legs)]
+#[derive(Clone, Default)]
 pub(crate) struct Options {
     pub attached: Sorted<OrderId, Attachment>,
     /// Each entry with each of its legs.
@@ -26,8 +29,50 @@ pub(crate) struct Options {
     pub trailing_stops: u32,
     pub groups: Vec<Group>,
     /// The legs of all brackets in `attached`. Each entry's next fill may open them.
-    #[borsh(skip)]
     pub reserved_legs: u32,
+    pub of_agents: AgentsOrders,
+}
+
+/// Set in the stored count of trailing stops if agents' orders follow. Without them, the bytes are those of version 4.
+const HAS_AGENTS_ORDERS: u32 = 1 << 31;
+
+impl BorshSerialize for Options {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self {
+            attached,
+            legs,
+            expiries,
+            expiry_alarm,
+            trailing_stops,
+            groups,
+            reserved_legs: _,
+            of_agents,
+        } = self;
+        let of_agents = (!of_agents.is_empty()).then_some(of_agents);
+        let count = trailing_stops | of_agents.map_or(0, |_| HAS_AGENTS_ORDERS);
+        (attached, legs, expiries, expiry_alarm, count, groups).serialize(writer)?;
+        of_agents.map_or(Ok(()), |it| it.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Options {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let attached: Sorted<_, _> = BorshDeserialize::deserialize_reader(reader)?;
+        let (legs, expiries, expiry_alarm) = BorshDeserialize::deserialize_reader(reader)?;
+        let (count, groups): (u32, _) = BorshDeserialize::deserialize_reader(reader)?;
+        let of_agents =
+            (count & HAS_AGENTS_ORDERS != 0).then(|| AgentsOrders::deserialize_reader(reader));
+        Ok(Self {
+            reserved_legs: attached.values().map(Attachment::legs).sum(),
+            trailing_stops: count & !HAS_AGENTS_ORDERS,
+            of_agents: of_agents.transpose()?.unwrap_or_default(),
+            attached,
+            legs,
+            expiries,
+            expiry_alarm,
+            groups,
+        })
+    }
 }
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -77,12 +122,11 @@ impl Attachment {
 }
 
 impl Options {
-    fn count_reserved_legs(&mut self) {
-        self.reserved_legs = self.attached.values().map(Attachment::legs).sum();
-    }
-
     pub fn is_empty(&self) -> bool {
-        self.attached.is_empty() && self.groups.is_empty() && self.expiry_alarm.is_none()
+        self.attached.is_empty()
+            && self.groups.is_empty()
+            && self.expiry_alarm.is_none()
+            && self.of_agents.is_empty()
     }
 
     pub fn group(&self, id: GroupId) -> Option<&Group> {
@@ -102,19 +146,30 @@ impl Options {
         self.legs.range((entry, OrderId(0))..=(entry, OrderId(u64::MAX))).map(|(key, ())| key.1)
     }
 
-    /// Why an order can no longer fill, if it has expired or its group was cancelled.
-    pub fn why_ended(&self, id: OrderId, tags: Tags, now: Stamp) -> Option<OrderChange> {
+    /// Why an order can no longer fill, if it has expired, or ended with its group or its agent.
+    pub fn why_ended(&self, order: &Order, now: Stamp) -> Option<OrderChange> {
+        let Order { id, tags, .. } = *order;
         let is_past = |at: Option<Stamp>| at.is_some_and(|at| at <= now);
         let with_group = tags.group.and_then(|group| self.group(group)).and_then(|group| {
             let switch = is_past(group.cancel_at).then_some(OrderChange::DeadMansSwitch);
             group.why_cancelled(id).or(switch)
         });
-        with_group.or(self.has_expired(id, tags, now).then_some(OrderChange::Expired))
+        with_group
+            .or(self.is_revoked(order).then_some(OrderChange::Cancelled))
+            .or(self.has_expired(id, tags, now).then_some(OrderChange::Expired))
     }
 
-    pub fn is_cancelled_or_expired(&self, id: OrderId, tags: Tags, now: Stamp) -> bool {
+    pub fn is_cancelled_or_expired(&self, order: &Order, now: Stamp) -> bool {
+        let Order { id, tags, .. } = *order;
         let group = tags.group.and_then(|group| self.group(group));
-        group.is_some_and(|it| it.why_cancelled(id).is_some()) || self.has_expired(id, tags, now)
+        group.is_some_and(|it| it.why_cancelled(id).is_some())
+            || self.is_revoked(order)
+            || self.has_expired(id, tags, now)
+    }
+
+    /// An order that protects a position outlives its agent.
+    pub fn is_revoked(&self, order: &Order) -> bool {
+        self.of_agents.is_revoked(order.id) && !order.purpose().is_protective()
     }
 
     fn has_expired(&self, id: OrderId, tags: Tags, now: Stamp) -> bool {

@@ -69,12 +69,17 @@ impl Lead {
         let over = |stamp: Stamp| i128::from(clock.0) - i128::from(stamp.0);
         Self { least: over(now), most: over(echo.stamp) }
     }
+
+    /// The least that it has fallen since it was at least `before`.
+    pub fn fall_from(self, before: i128) -> Span {
+        Span((before - self.most).clamp(0, LIEN_LIFE_MAX.0.into()) as u64)
+    }
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Clocks {
     /// The least lead that each reporter's last report showed.
-    leads: Sorted<Key, i128>,
+    pub leads: Sorted<Key, i128>,
     outage: Option<Outage>,
     /// For how long the venue has run with a majority heard and some link that has yet to answer.
     timed_for: Span,
@@ -123,7 +128,7 @@ impl Length {
     }
 }
 
-fn majority(reporters: &[Key]) -> usize {
+pub(crate) fn majority(reporters: &[Key]) -> usize {
     reporters.len() / 2 + 1
 }
 

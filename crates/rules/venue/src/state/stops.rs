@@ -346,7 +346,7 @@ impl Stops {
         ((*owner, *kind) == (account, wait)).then_some((*place, held.id))
     }
 
-    fn enqueue(&mut self, account: AccountId) {
+    pub fn enqueue(&mut self, account: AccountId) {
         if self.queue.insert(account, ()).is_none() {
             WAITS.into_iter().for_each(|wait| self.unindex(account, wait));
         }

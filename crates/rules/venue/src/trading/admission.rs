@@ -10,7 +10,7 @@ use wire::{
     OrderId, OrderRef, Outcome, Price, Refusal, Side, Size, Stamp, Usd,
 };
 
-use super::agents::no_account;
+use super::agents::{AgentsAmendment, no_account};
 use super::amendment::{Changes, Resize};
 use super::backlog::Backlog;
 use super::clearing::Grant;
@@ -43,6 +43,7 @@ pub(super) struct Round {
     /// and for all others.
     pub arrivals: u64,
     pub places: u32,
+    /// The orders at the venue, with the legs that entries could yet open.
     pub kept: u64,
     /// A later round finds its accounts in the cache.
     pub is_first: bool,
@@ -60,6 +61,7 @@ pub(super) struct Admitted {
     pub grants: Vec<Grant>,
     /// One for each order with options that cannot rest, and so may never be recorded.
     pub sequels: Vec<(AccountId, Sequel)>,
+    pub agents_amendments: Vec<AgentsAmendment>,
     pub added_orders: i64,
 }
 
@@ -108,7 +110,7 @@ pub(super) struct Admission<'a, 'b> {
     round: &'a Round,
     pub out: &'a mut Admitted,
     pub in_flight: InFlight,
-    source: Source,
+    pub source: Source,
     /// The markets in which the current command replaces quotes.
     pub replacing: Markets,
     /// What backs its new risk, and what it is worth. No instruction changes those before it settles.
@@ -147,7 +149,7 @@ impl From<Refusal> for NotNow {
 }
 
 impl Admitted {
-    /// Keeps its room. Its outcomes, grants and sequels must have been taken.
+    /// Keeps its room. Its outcomes, grants, amendments and sequels must have been taken.
     pub fn emptied(mut self) -> Self {
         if self.requests.list.capacity() > KEPT_MAX {
             return Self::default();
@@ -261,7 +263,7 @@ impl<'a, 'b> Admission<'a, 'b> {
     ) -> Answer {
         self.owner.fire_switch_if_due(self.context);
         match *instruction {
-            Instruction::Place { order } => self.place(order, Tags::default()),
+            Instruction::Place { order } => self.place(signer, order, Tags::default()),
             Instruction::PlaceWith { order, ref options } => {
                 self.place_with(signer, order, options)
             }
@@ -276,10 +278,12 @@ impl<'a, 'b> Admission<'a, 'b> {
                 Ok(InstructionResult::Cancelled { orders: 1 })
             }
             Instruction::CancelAll { market } => self.cancel_all(market),
-            Instruction::Amend { order, price, size } => self.amend(order, price, size),
-            Instruction::Modify { order, price, total, trigger } => {
-                self.modify(order, Changes { price, total, trigger })
+            Instruction::Amend { order, price, size } => {
+                self.amend(order, price, size).inspect(|_| self.note_amendment(signer))
             }
+            Instruction::Modify { order, price, total, trigger } => self
+                .modify(order, Changes { price, total, trigger })
+                .inspect(|_| self.note_amendment(signer)),
         }
     }
 
@@ -340,7 +344,7 @@ impl<'a, 'b> Admission<'a, 'b> {
         self.out.removals.push((self.source.command, budget.spent()));
     }
 
-    pub fn place(&mut self, order: NewOrder, tags: Tags) -> Answer {
+    pub fn place(&mut self, signer: &Key, order: NewOrder, tags: Tags) -> Answer {
         let market = self.owner.shared.listings.market(order.market)?;
         check_form(&order, market)?;
         self.owner.account.key.require_market(order.market)?;
@@ -362,6 +366,9 @@ impl<'a, 'b> Admission<'a, 'b> {
             self.forward(ticket, None, None, Usd::ZERO, [false; 2]);
         } else {
             self.send(ticket, None)?;
+        }
+        if (order.trigger.is_some() || can_rest(&order)) && self.notes_orders_of(signer) {
+            self.owner.options().of_agents.set(id, *signer);
         }
         Ok(placed(&ticket, &Taken::default()))
     }

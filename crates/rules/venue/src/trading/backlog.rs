@@ -113,10 +113,7 @@ impl<'a> Backlog<'a> {
     #[inline]
     pub fn instructions(&self, round: &Round) -> impl Iterator<Item = (&'a Instruction, OrderId)> {
         self.commands.iter().flat_map(|it| {
-            let instructions = match it.action {
-                Action::Trade { instructions, .. } => instructions.as_slice(),
-                _ => &[],
-            };
+            let instructions = it.action.instructions();
             instructions.iter().zip(it.place..).map(|(it, place)| (it, round.id_at(place)))
         })
     }

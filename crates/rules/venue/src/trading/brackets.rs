@@ -14,7 +14,7 @@ use super::form::{check_form, trigger_mark};
 use super::matcher::Matcher;
 use super::options::Sequel;
 use super::requests::Edit;
-use crate::parts::Shared;
+use crate::parts::{Shared, Traders};
 use crate::scopes::Exchange;
 use crate::state::account::{Account, AccountId};
 use crate::state::listings::{MarketState, is_within};
@@ -104,12 +104,30 @@ impl Matcher<'_> {
     }
 }
 
+impl Shared {
+    /// How many of the `reserved` legs count toward deposits and limits.
+    #[inline]
+    pub(super) fn counted_legs(&self, reserved: u32) -> u32 {
+        if self.has(Change::LegsAreReserved) { reserved } else { 0 }
+    }
+}
+
+impl Traders {
+    pub(crate) fn count_reserved_legs(&mut self) {
+        let accounts = (0..self.accounts.len()).map(|id| &self.accounts[AccountId(id)]);
+        self.queues.reserved_legs = accounts.map(Account::reserved_legs).sum();
+    }
+}
+
 impl Account {
     /// Its open orders, and the legs that its entries could yet open.
     #[inline]
     pub(crate) fn orders_with_legs(&self, shared: &Shared) -> u32 {
-        let legs = self.options.as_ref().map(|it| it.reserved_legs);
-        self.open_orders + legs.filter(|_| shared.has(Change::LegsAreReserved)).unwrap_or(0)
+        self.open_orders + shared.counted_legs(self.reserved_legs())
+    }
+
+    fn reserved_legs(&self) -> u32 {
+        self.options.as_ref().map_or(0, |it| it.reserved_legs)
     }
 
     /// Whatever voids one leg voids all, so the open ones are the newest.

@@ -53,7 +53,7 @@ impl AccountMut<'_> {
             self.account.agents = vec![].into();
         }
         if is_short(
-            self.account.groups().len().max(self.account.preferences().initial_margins.len()),
+            self.groups_in_use().count().max(self.account.preferences().initial_margins.len()),
         ) {
             let kept = (2 * worth.0 / DEPOSIT.0) as usize;
             self.reset_groups(context, kept);

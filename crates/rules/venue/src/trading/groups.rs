@@ -66,10 +66,10 @@ impl Admission<'_, '_> {
     /// A new one that `is_kept` afterwards needs room and a deposit.
     pub(super) fn use_group(&mut self, group: GroupId, is_kept: bool) -> Result<(), Refusal> {
         self.owner.fire_group_switch_if_due(self.context, group);
-        if !is_kept || self.owner.account.group(group).is_some() {
+        if !is_kept || self.owner.groups_in_use().any(|it| it.id == group) {
             return Ok(());
         }
-        let count = self.owner.account.groups().len() + 1;
+        let count = self.owner.groups_in_use().count() + 1;
         Refusal::unless_within("groups", count, GROUPS_MAX)?;
         check_deposit(count, self.worth())
     }
@@ -103,6 +103,16 @@ impl Admission<'_, '_> {
 }
 
 impl AccountMut<'_> {
+    /// Leaves out those that are kept only because their switch has just run out.
+    pub(super) fn groups_in_use(&self) -> impl Iterator<Item = &Group> {
+        self.account.groups().iter().filter(|it| {
+            it.has_members()
+                || it.protection.is_some()
+                || it.cancel_at.is_none_or(|at| self.shared.now < at)
+                || !self.shared.has(Change::CancelsBarEarlierOrders)
+        })
+    }
+
     pub(super) fn join_group(&mut self, group: GroupId, order: OrderId, signer: &Key) {
         let is_agent = !signer.owns(&self.account.key);
         let joined = self.options().group_mut(group);
@@ -153,7 +163,7 @@ impl AccountMut<'_> {
 
     /// Ends the switches and protections of its groups, but for the first few that are `kept`.
     pub(super) fn reset_groups(&mut self, context: &mut Context, kept: usize) {
-        let extra = self.account.groups().iter().skip(kept).filter(|it| it.has_settings());
+        let extra = self.groups_in_use().skip(kept).filter(|it| it.has_settings());
         for group in Vec::from_iter(extra.map(|it| it.id)) {
             self.move_alarm(Some(group), None);
             self.protect_group(context, group, None);

@@ -223,7 +223,7 @@ impl<'a> Matcher<'a> {
     /// Notes that an account's order, which was `old` if it had it, is now `new`. The book is not told.
     #[inline]
     pub(super) fn put_order(&mut self, account: AccountId, old: Option<&Order>, new: Order) {
-        if new.tags.any() && new.terms.size.0 == 0 {
+        if new.terms.size.0 == 0 && self.traders.accounts[account].keeps_more_of(&new) {
             self.sheet.sequels.push((account, Sequel::Left(new.ticket())));
         }
         let place = self.join(account);

@@ -26,7 +26,7 @@ pub(super) enum Sequel {
     LegFilled(LegFill),
     /// The position that orders on this side would reduce has closed or flipped.
     Closed(MarketId, Side),
-    /// An order with options may be gone.
+    /// An order with options, or of an agent, may be gone.
     Left(Ticket),
     /// A stop has become reduce-only, and so is in its group no more.
     LeftGroup(OrderId, GroupId),
@@ -64,7 +64,7 @@ impl Admission<'_, '_> {
         }
 
         let is_attached = OrderOptions { group: None, ..*options } != OrderOptions::default();
-        let result = self.place(order, Tags { group: options.group, is_attached })?;
+        let result = self.place(signer, order, Tags { group: options.group, is_attached })?;
         let InstructionResult::Placed { order: id, .. } = result else {
             unreachable!("an order that is not refused is placed")
         };
@@ -83,10 +83,13 @@ impl Account {
     /// Why an order that is not void can no longer fill. It stays open until it is removed.
     #[inline]
     pub(super) fn why_ended(&self, order: &Order, now: Stamp) -> Option<OrderChange> {
-        if !order.tags.any() {
-            return None;
-        }
-        self.options.as_ref()?.why_ended(order.id, order.tags, now)
+        self.options.as_ref()?.why_ended(order, now)
+    }
+
+    /// Whether it has anything to [forget](AccountMut::detach) once an order is gone.
+    #[inline]
+    pub(super) fn keeps_more_of(&self, order: &Order) -> bool {
+        order.tags.any() || self.options.as_ref().is_some_and(|it| it.of_agents.contains(order.id))
     }
 
     pub(super) fn attachment(&self, id: OrderId) -> Option<&Attachment> {
@@ -140,11 +143,15 @@ impl AccountMut<'_> {
             self.note(move |queues, account| queues.trails.add(trail, account));
         }
         attachment.options.expires_at.inspect(|at| self.expire_at(id, *at));
+        if let legs @ 1.. = attachment.legs() {
+            self.note(move |queues, _| queues.reserved_legs += legs);
+        }
     }
 
     /// Forgets the options of an order that is gone, unless that has been done.
     pub(super) fn detach(&mut self, &Ticket { id, ref order, tags, .. }: &Ticket) {
         let Some(options) = &mut self.account.options else { return };
+        options.of_agents.forget(id);
         tags.group.inspect(|group| options.group_mut(*group).leave(id));
         if let Some(attachment) = options.attached.remove(&id) {
             options.reserved_legs -= attachment.legs();
@@ -154,6 +161,9 @@ impl AccountMut<'_> {
                 options.trailing_stops -= 1;
                 let trail = Trail::new(id, order, attachment.best_mark);
                 self.note(move |queues, _| queues.trails.remove(&trail));
+            }
+            if let legs @ 1.. = attachment.legs() {
+                self.note(move |queues, _| queues.reserved_legs -= legs);
             }
         }
         self.drop_unused_options();

@@ -243,7 +243,7 @@ impl AccountMut<'_> {
         change: OrderChange,
     ) {
         let order = self.shrink_order(requests, slot, Size::ZERO);
-        if order.tags.any() {
+        if self.account.keeps_more_of(&order) {
             self.detach(&order.ticket());
         }
         context.emit(Event::Order { account: self.account.key, order: order.view(), change });

@@ -67,8 +67,9 @@ impl Venue {
                 self.run_others(context, commands, &mut backlogs);
             }
             let counts = &mut self.traders.orders;
-            let round =
-                Round { ids, arrivals: counts.arrivals, places, kept: counts.kept, is_first };
+            let kept = counts.kept
+                + u64::from(self.shared.counted_legs(self.traders.queues.reserved_legs));
+            let round = Round { ids, arrivals: counts.arrivals, places, kept, is_first };
             counts.arrivals += 3 * u64::from(places);
             backlogs = self.exchange().run_round(context, &round, commands, &mut backlogs);
             is_first = false;
@@ -238,11 +239,12 @@ impl Exchange<'_> {
         };
         let mut shards = self.traders.in_shards(context, self.shared, backlogs, admit);
 
-        let (mut jobs, mut grants) = (vec![], vec![]);
+        let (mut jobs, mut grants, mut amendments) = (vec![], vec![], vec![]);
         jobs.reserve(shards.iter().map(|it| it.requests.list.len()).sum());
         for shard in &mut shards {
             self.traders.orders.add(shard.added_orders);
             grants.append(&mut shard.grants);
+            amendments.append(&mut shard.agents_amendments);
             shard.requests.route(&mut jobs);
             for (command, outcome) in shard.outcomes.drain(..) {
                 let command = &mut commands[command as usize];
@@ -273,6 +275,10 @@ impl Exchange<'_> {
                 *kept = result;
             }
             command.steps += steps;
+        }
+        for it in &amendments {
+            let Source { command, instruction } = it.source;
+            self.follow_amendment(it, &commands[command as usize].results()[instruction as usize]);
         }
         backlogs.iter().filter(|it| !it.is_empty()).map(Backlog::shortened).collect()
     }

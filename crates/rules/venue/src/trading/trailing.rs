@@ -6,8 +6,8 @@ use std::collections::VecDeque;
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
 use wire::{
-    Event, MarketId, NewOrder, OrderChange, OrderId, OrderKind, OrderRef, Price, Rate, Refusal,
-    Side, Stamp, Trigger,
+    Change, Event, MarketId, NewOrder, OrderChange, OrderId, OrderKind, OrderRef, Price, Rate,
+    Refusal, Side, Stamp, Trigger,
 };
 
 use super::form::trigger_mark;
@@ -136,7 +136,7 @@ impl Exchange<'_> {
         self.traders.queues.trails.is_behind = !markets.is_empty();
     }
 
-    /// One that has fired or is void trails no more.
+    /// One that has fired or is void trails no more. An entry ends rather than move to where its stop-loss would fire.
     fn move_stop(&mut self, context: &mut Context, id: AccountId, order: OrderId, mark: Price) {
         self.traders.orders.arrivals += 1;
         let arrival = self.traders.orders.arrivals;
@@ -150,6 +150,13 @@ impl Exchange<'_> {
             attachment.best_mark = mark;
             let NewOrder { market, side, trigger, .. } = old.terms;
             let moved = attachment.options.trail.map(|trail| trailed(side, trigger, mark, trail));
+            let stop_loss = attachment.options.bracket.and_then(|it| it.stop_loss);
+            if let (Some(level), Some(stop_loss)) = (moved.map(trigger_mark), stop_loss)
+                && merit(side, level) >= merit(side, stop_loss)
+                && owner.shared.has(Change::OneCheckOfOrders)
+            {
+                return owner.cancel_order(context, requests, slot, OrderChange::Cancelled);
+            }
             owner
                 .note(move |queues, id| queues.trails.add(Trail::new(order, &old.terms, mark), id));
             if moved != trigger {

@@ -1,12 +1,12 @@
 //! Stops and take-profits. One that has fired is tried again and again, until it is filled, rests on
 //! the book or is cancelled, or its position is gone.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use ledger::Context;
 use wire::{
-    Change, NewOrder, OrderChange, OrderId, OrderKind, Price, Rate, Refusal, Side, Size, Stamp,
-    Trigger, Usd,
+    Change, MarketId, NewOrder, OrderChange, OrderId, OrderKind, Price, Rate, Refusal, Side, Size,
+    Stamp, Trigger, Usd,
 };
 
 use super::form::limit_for;
@@ -28,6 +28,8 @@ use crate::{MAKERS_ASSURED, MAKERS_MAX};
 
 /// A turn moves an order between several indexes, apart from the makers that it meets.
 const TURN_STEPS: usize = 2;
+/// An account has at most this many orders tried out of turn, so that many cannot put off its liquidation.
+const OUT_OF_TURN_MAX: u32 = 64;
 
 impl Books {
     pub(crate) fn has_triggers_due(&self, shared: &Shared) -> bool {
@@ -66,17 +68,46 @@ impl Exchange<'_> {
             }
         }
     }
+
+    /// Fires out of turn what is due in the markets where an account has a position.
+    pub(crate) fn fire_triggers_of(
+        &mut self,
+        context: &mut Context,
+        id: AccountId,
+        budget: &mut Budget,
+    ) {
+        self.follow_up(context);
+        let (account, mut tries) = (&self.traders.accounts[id], Budget::new(OUT_OF_TURN_MAX));
+        let is_held = |it: &MarketId| {
+            account.net(*it).size != Size::ZERO && self.shared.listings[*it].is_open()
+        };
+        for market in BTreeSet::from_iter(account.quotes().map(|it| it.market).filter(is_held)) {
+            let due = Due::at(self.shared.listings[market].mark(), self.shared.now);
+            while self.books[market].stops.due_order(id, due, |_| true).is_some() && tries.step() {
+                self.books[market].stops.enqueue(id);
+                self.in_market(context, market, |matcher| matcher.serve(id, due, budget));
+                self.follow_up(context);
+                self.books.note_stops(market);
+            }
+        }
+    }
 }
 
 impl Matcher<'_> {
     /// The market must be alone.
     fn serve_turn(&mut self, budget: &mut Budget) {
         let due = Due::at(self.market.mark(), self.shared.now);
-        let Some(id) = self.book.stops.begin_turn(due) else { return };
+        if let Some(id) = self.book.stops.begin_turn(due) {
+            self.serve(id, due, budget);
+        }
+    }
+
+    /// The account must be in the queue.
+    fn serve(&mut self, id: AccountId, due: Due, budget: &mut Budget) {
         budget.spend(TURN_STEPS);
         self.book.stops.unpark_one(id, self.sides_to_unpark(id));
-        if let Some(order) = self.due_order(id, due) {
-            let order = self.order(id, order).expect("its owner has it");
+        let order = self.due_order(id, due).map(|it| self.order(id, it).expect("its owner has it"));
+        if let Some(order) = order {
             match self.why_void(id, &order) {
                 Some(change) => self.cancel_order(id, &order, change),
                 None if self.awaits_position(id, &order) => {
@@ -85,8 +116,14 @@ impl Matcher<'_> {
                 None => self.try_held(id, &order, due, budget),
             }
         }
+        // Only its next turn shows whether an entry that has ended was its last.
+        let has_ended_entry = order.is_some_and(|it| {
+            !it.terms.reduce_only && self.order(id, it.id).is_none_or(|now| now.terms.reduce_only)
+        });
+        let sides =
+            if has_ended_entry { &[Side::Buy, Side::Sell] } else { self.sides_to_unpark(id) };
         // An empty queue would forget the levels that its parked stops have yet to fire by.
-        if !self.wake_exits(id, self.sides_to_unpark(id)) && self.due_order(id, due).is_none() {
+        if !self.wake_exits(id, sides) && self.due_order(id, due).is_none() {
             self.book.stops.dequeue(id);
         }
     }

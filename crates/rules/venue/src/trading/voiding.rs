@@ -129,6 +129,7 @@ impl Exchange<'_> {
                 budget.lend(REMOVALS_PER_TURN, |turn| {
                     owner.remove_void(context, requests, turn)
                         && owner.remove_cancelled_groups(context, requests, turn)
+                        && owner.remove_revoked_orders(context, requests, turn)
                 })
             });
             if !is_done {
@@ -183,7 +184,7 @@ impl Matcher<'_> {
         let order = self.order(account, id).expect("its owner has it");
         let options = self.traders.accounts[account].options.as_ref();
         self.why_voided(account, &order).is_some()
-            || options.is_some_and(|it| it.is_cancelled_or_expired(id, order.tags, self.shared.now))
+            || options.is_some_and(|it| it.is_cancelled_or_expired(&order, self.shared.now))
             || self.has_tripped(account, order.tags.group)
     }
 

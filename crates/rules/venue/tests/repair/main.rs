@@ -1,5 +1,6 @@
 //! A real venue and a real collateral ledger, through freezes, restores and repairs.
 
+mod extremes;
 mod freezes;
 mod held;
 mod histories;

@@ -102,7 +102,12 @@ impl Scene {
     /// Ann is long 400 with a stop at 94, and Bob bids for it all under a switch of two hours. The clocks
     /// then disagree on a power cut, while the link is fresh and the mark falls until she is in breach.
     fn disputed_breach(missed: i64) -> Self {
+        Self::disputed_breach_after(missed, |_| {})
+    }
+
+    fn disputed_breach_after(missed: i64, prepare: impl FnOnce(&mut World)) -> Self {
         let mut world = World::new();
+        prepare(&mut world);
         world.ann_buys(300);
         let mut scene = Self::of(world, [Some(0); 3]);
         scene.move_mark([98, 96, 95]);
@@ -532,5 +537,56 @@ fn a_switch_that_is_set_after_an_outage_does_not_count_it() {
         scene.leads[2] = Some(3 * HOUR);
         scene.relay();
         assert_eq!(scene.world.account(ANN).orders.len(), 1);
+    }
+}
+
+#[test]
+fn a_stop_that_waited_for_the_clocks_fires_first_although_others_fill_the_budget() {
+    let mut scene = Scene::disputed_breach_after(0, |world| {
+        let kind = OrderKind::Limit { price: Price::whole(50) };
+        let order = NewOrder {
+            trigger: Some(Trigger::TakeProfit { mark: Price::whole(94) }),
+            ..NewOrder::new(MarketId(0), Side::Buy, Size::whole(1), kind)
+        };
+        let instructions = vec![Instruction::Place { order }];
+        world.at_venue(BOB, Action::Trade { account: None, instructions }).unwrap();
+    });
+    let mut kinds = vec![];
+    for _ in 0..10 {
+        let report = scene.report(2, 0);
+        let venue = &mut scene.world.venue;
+        let block = Block { allowance: 0, ..venue.block(vec![], vec![report]) };
+        kinds.extend(venue.commit_block(block).events.into_iter().filter_map(|it| match it {
+            Event::Trade { kind, .. } => Some(kind),
+            _ => None,
+        }));
+    }
+    assert_eq!((kinds, scene.anns_size()), (vec![FillKind::Order], Size::ZERO));
+}
+
+#[test]
+fn a_switch_gets_missed_time_back_only_if_the_venues_clocks_are_set_right() {
+    const MISSED: i64 = 3 * HOUR / 2;
+    for group in [None, Some(GroupId(1))] {
+        // The stamps jump in each case. In the last two the venue stood still, and one reporter may lie.
+        for (leads, orders) in [([0; 3], 1), ([MISSED; 3], 0), ([0, MISSED, MISSED], 0)] {
+            let mut scene = Scene::new();
+            rest_under_either_switch(&mut scene, group);
+            scene.power_cut(Estimated, MISSED);
+            scene.wait(1);
+            scene.relay();
+            scene.wait(60);
+            scene.world.venue.wait(Span::seconds(MISSED as u64));
+            scene.leads = [None; 3];
+            scene.wait(2);
+            scene.leads = leads.map(Some);
+            scene.wait(1);
+            assert_eq!(scene.world.account(ANN).orders.len(), orders);
+            for (minutes, orders) in [(28, orders), (1, 0)] {
+                scene.world.venue.wait(Span::seconds(60 * minutes));
+                scene.wait(1);
+                assert_eq!(scene.world.account(ANN).orders.len(), orders);
+            }
+        }
     }
 }

@@ -5,6 +5,7 @@ mod entries;
 mod fired_switches;
 mod group_endings;
 mod mixed;
+mod revoked_agents;
 
 use tidewater_venue::{ACCOUNT_ORDERS_MAX, AGENTS_MAX};
 use wire::Side::{Buy, Sell};

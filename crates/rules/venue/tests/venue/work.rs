@@ -260,23 +260,34 @@ fn a_taker_gets_past_the_void_orders_of_several_full_accounts() {
     assert!(desk.work.matching < 140, "it would get past a million");
 }
 
-#[test]
-fn a_taker_gets_past_void_orders_at_thousands_of_prices() {
+fn take_past_void_prices(hundreds: u64) {
     let mut desk = Desk::with(|it| it.markets[BTC.index()].tick = n("0.0001"));
     ['A', 'B', 'C'].into_iter().for_each(|name| _ = desk.lock(name, USD, "1000000"));
     let ask = |ticks: u64| {
         let kind = OrderKind::Limit { price: Price(100_000_000 + 100 * ticks) };
         Instruction::Place { order: NewOrder::new(BTC, Sell, n("1"), kind) }
     };
-    for hundred in 0..30 {
+    for hundred in 0..hundreds {
         desk.run('C', trade((100 * hundred..100 * (hundred + 1)).map(ask))).unwrap();
     }
-    desk.place('B', limit(Sell, "2", "101")).unwrap();
-    assert_eq!(desk.risk().open_orders, 3_001);
+    desk.place('B', limit(Sell, "2", "103")).unwrap();
+    assert_eq!(desk.risk().open_orders, 100 * hundreds + 1);
     desk.allowance = 1;
     desk.run('C', trade([CANCEL_ALL])).unwrap();
     assert_eq!(code(desk.place('A', market_order(Buy, "1"))), "ok", "the taker was shut out");
-    assert_eq!(desk.book(BTC).asks, [Level { price: n("101"), size: n("1") }]);
+    assert_eq!(desk.book(BTC).asks, [Level { price: n("103"), size: n("1") }]);
+}
+
+#[test]
+fn a_taker_gets_past_void_orders_at_thousands_of_prices() {
+    take_past_void_prices(30);
+}
+
+/// A limit: `journal/bugs/void-orders-block-takers.md`.
+#[test]
+#[should_panic = "the taker was shut out"]
+fn a_taker_gets_past_void_orders_at_any_number_of_prices() {
+    take_past_void_prices(250);
 }
 
 #[test]

@@ -5,7 +5,7 @@
 
 use std::cell::LazyCell;
 
-use client::overtaking::{Cancel, Shed};
+use client::overtaking::Cancel;
 use wire::*;
 
 use super::pipeline::Ready;
@@ -25,10 +25,10 @@ impl Overtaken {
         // Anyone can replay an old cancel.
         (action.takes_orders_back() && *deadline >= now).then_some(())?;
         let cancel = LazyCell::new(|| Cancel::of(command.command()));
-        let bars = |it: &Shed| cancel.bars(it);
+        let bars = |it: &ShedOrder| cancel.bars(it);
         let shed =
             reply.connection.shed.lock().take_before(&signer.0, *number, OVERTAKEN_MAX, bars);
-        let live = shed.iter().map(|it| it.order).filter(|it| it.deadline >= now);
+        let live = shed.iter().filter(|it| it.deadline >= now);
         self.0.extend(live.map(|it| it.revocation(*signer)));
         (!shed.is_empty()).then_some(self.0.len() - before)
     }

@@ -7,7 +7,6 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use client::overtaking::Shed;
 use futures::FutureExt;
 use host::Stream;
 use host::frame::FrameReader;
@@ -217,7 +216,7 @@ impl Session {
             Request::Shed { signer, orders } => {
                 for order in orders.into_iter().take(OVERTAKEN_MAX).rev() {
                     let number = self.next_number();
-                    self.connection.shed.lock().add(&signer.0, number, Shed::for_any_cancel(order));
+                    self.connection.shed.lock().add(&signer.0, number, order);
                 }
             }
             Request::Cursor { source, lane } => self.deliveries.cursor(reply, source, lane).await,

@@ -212,3 +212,59 @@ fn a_parked_exit_waits_no_longer_than_its_last_entry() {
         assert_eq!(open(&desk).len(), 0);
     }
 }
+
+#[test]
+fn a_trailing_entry_ends_before_it_passes_its_stop_loss() {
+    for (side, stop_loss, marks) in [(Buy, "98", ["98", "97"]), (Sell, "102", ["103", "104"])] {
+        let mut desk = traders();
+        let bracket =
+            Bracket { take_profit: None, stop_loss: Some(n(stop_loss)), slippage: n("0.05") };
+        let options =
+            OrderOptions { bracket: Some(bracket), trail: Some(n("0.01")), ..Default::default() };
+        desk.instruct('A', Instruction::place(market_order(side, "1"), options)).unwrap();
+        let left = marks.map(|mark| {
+            desk.mark(mark);
+            open(&desk).len()
+        });
+        assert_eq!(left, [1, 0]);
+    }
+}
+
+/// Ten million orders take too long to place, so this raises their count in a snapshot with no trades.
+fn leave_room_for(desk: &mut Desk, orders: u64) {
+    let (mut state, open) = (encode(&desk.venue), desk.risk().open_orders);
+    let is_counts = |it: &[u8]| {
+        decode(it).is_ok_and(|[ids, arrivals, trades, kept]: [u64; 4]| {
+            (ids, trades, kept) == (open, 0, open) && (ids + 1..1_000).contains(&arrivals)
+        })
+    };
+    let start = state.windows(32).position(is_counts).unwrap() + 24;
+    state[start..][..8]
+        .copy_from_slice(&encode(&(tidewater_venue::VENUE_ORDERS_MAX as u64 - orders)));
+    desk.venue = decode(&state).unwrap();
+    desk.venue.reindex().unwrap();
+    desk.shadow = None;
+}
+
+#[test]
+fn the_legs_of_open_entries_count_toward_the_venues_limit_on_orders() {
+    let (mut desk, entry) = (traders(), bracketed(limit(Buy, "1", "99"), "103", "98"));
+    desk.run('A', trade([entry; 7])).unwrap();
+    leave_room_for(&mut desk, 7 * 2 + 3);
+    desk.instruct('B', entry).unwrap();
+    assert_eq!(code(desk.place('C', limit(Buy, "1", "99"))), "past_limit");
+    desk.instruct('B', Instruction::CancelAll { market: None }).unwrap();
+    desk.instruct('C', entry).unwrap();
+}
+
+#[test]
+fn a_parked_exit_ends_with_a_stop_entry_that_is_refused() {
+    let mut desk = traders();
+    desk.place('A', stop("103", market_order(Buy, "5000"))).unwrap();
+    desk.place('A', stop("101", reducing(market_order(Sell, "5000")))).unwrap();
+    desk.finish_work();
+    assert_eq!(open(&desk).len(), 2);
+    desk.mark("103");
+    desk.mark("100");
+    assert_eq!(open(&desk), [""; 0]);
+}

@@ -59,3 +59,32 @@ fn a_power_cut_does_not_fire_a_fired_switch_again() {
         desk.instruct('A', quote(BTC, Buy, "99")).unwrap();
     }
 }
+
+fn group_switches(groups: std::ops::Range<u8>, after: Span) -> Action {
+    trade(groups.map(|id| Instruction::GroupSwitch { group: GroupId(id), after: Some(after) }))
+}
+
+#[test]
+fn groups_whose_switches_have_fired_leave_room_for_others() {
+    for allowance in [0, 1_024] {
+        let mut desk = traders();
+        desk.run('A', group_switches(0..32, DELAY)).unwrap();
+        desk.allowance = allowance;
+        desk.wait(DELAY);
+        desk.run('A', group_switches(32..64, DAY)).unwrap();
+        desk.finish_work();
+        assert_eq!(desk.account('A').groups.len(), 32);
+        assert_eq!(code(placed(desk.run('A', group_switches(0..1, DAY)))), "past_limit");
+    }
+}
+
+#[test]
+fn groups_whose_switches_have_fired_take_no_deposit_from_a_live_one() {
+    let mut desk = Desk::new();
+    let lien = desk.lock('A', USD, "10");
+    desk.run('A', group_switches(0..20, DELAY)).unwrap();
+    desk.run('A', group_switches(20..21, DAY)).unwrap();
+    desk.wait(DELAY);
+    desk.release('A', lien, Some("9")).unwrap();
+    assert_eq!(Vec::from_iter(desk.account('A').groups.iter().map(|it| it.id)), [GroupId(20)]);
+}

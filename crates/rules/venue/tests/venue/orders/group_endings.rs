@@ -41,16 +41,6 @@ fn revoking_an_agent_that_has_expired_cancels_its_groups() {
 }
 
 #[test]
-#[should_panic = "a revoked agent's order filled"]
-fn revoking_an_agent_cancels_its_plain_orders() {
-    let mut desk = traders();
-    desk.run('A', approve(0, Some(DAY))).unwrap();
-    desk.run_as(agent(0), place(limit(Buy, "1", "105")).on_behalf_of(key('A'))).unwrap();
-    desk.run('A', approve(0, None)).unwrap();
-    assert!(desk.place('B', market_order(Sell, "1")).is_err(), "a revoked agent's order filled");
-}
-
-#[test]
 fn a_stop_that_becomes_reduce_only_leaves_its_group() {
     let mut desk = Desk::long(USD, "10000", "1");
     desk.instruct('A', in_group(GROUP.0, stop("98", market_order(Sell, "1")))).unwrap();

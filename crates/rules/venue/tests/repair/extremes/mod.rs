@@ -1,0 +1,276 @@
+//! Random commands, reports and proofs with extreme values, on a venue and two collateral ledgers.
+//!
+//! `VENUE_SEEDS=5000 cargo test -p tidewater-venue extremes` runs more of them.
+
+mod commands;
+mod values;
+
+use std::collections::BTreeSet;
+
+use collateral::Collateral;
+use fixtures::{Solo, key, saved};
+use ledger::{Ledger, Rules};
+use tidewater_venue::Versioned;
+use wire::*;
+
+use self::commands::Parties;
+use self::values::Values;
+use crate::world::{VENUE, secret};
+
+const BLOCKS: usize = 200;
+
+/// The names of the commands that were accepted, of the events, and of the kinds of fill.
+type Seen = BTreeSet<String>;
+
+fn name_of(it: &impl std::fmt::Debug) -> String {
+    format!("{it:?}").chars().take_while(char::is_ascii_alphabetic).collect()
+}
+
+struct Run {
+    values: Values,
+    deployment: Deployment,
+    venue: Solo<Versioned>,
+    homes: [Solo<Collateral>; 2],
+    traders: [SecretKey; 3],
+    /// Those of the two markets, and then of the two assets.
+    prices: [Price; 4],
+    /// Whether each link's relay is stopped, and whether the reporters are.
+    is_stopped: [bool; 3],
+    seen: Seen,
+}
+
+/// Commits a block, now and then also on a copy that has restarted from a snapshot.
+fn commit<R: Rules>(solo: &mut Solo<R>, mut block: Block, values: &mut Values, seen: &mut Seen) {
+    block.allowance = values.pick(&[0, 3, 50, Block::ALLOWANCE_USUAL]);
+    let restarted = values.one_in(8).then(|| {
+        let mut twin = solo.clone();
+        twin.ledger = Ledger::load(&mut &saved(&solo.ledger)[..]).unwrap();
+        (twin.commit_block(block.clone()), saved(&twin.ledger))
+    });
+    let effects = solo.commit_block(block.clone());
+    assert_eq!(effects.receipts.len(), block.commands.len());
+    for (Signed { command, .. }, receipt) in block.commands.iter().zip(&effects.receipts) {
+        if let Ok(Done::Traded { results }) = &receipt.outcome {
+            assert_eq!(results.len(), command.action.steps());
+        }
+        seen.extend(receipt.outcome.is_ok().then(|| name_of(&command.action)));
+    }
+    seen.extend(effects.events.iter().map(|event| match event {
+        Event::Trade { kind, .. } => name_of(kind),
+        _ => name_of(event),
+    }));
+    assert!(
+        restarted.is_none_or(|it| it == (effects, saved(&solo.ledger))),
+        "a restart changed a block"
+    );
+}
+
+/// What a relay carries: the true proofs, some of them after a false copy or twice.
+fn carry<A: Rules, B: Rules>(from: &Solo<A>, to: &Solo<B>, values: &mut Values) -> Vec<Proof> {
+    let mut proofs = vec![];
+    for proof in (0..lanes_from(from.id()) as u8).flat_map(|lane| from.proofs_for(to, lane)) {
+        proofs.extend(values.one_in(4).then(|| values.mutated(proof.clone())));
+        proofs.push(proof);
+    }
+    proofs
+}
+
+impl Run {
+    fn new(version: Version, seed: u64) -> Self {
+        let mut values = Values::new(seed);
+        let deployment = values.deployment();
+        let traders = ["ann", "bob", "cat"].map(secret);
+        let homes = [0, 1].map(|asset| {
+            let mut home = Solo::found(&deployment, LedgerId(asset + 1));
+            home.version = version;
+            let amount = values.pick(&[Amount::whole(1_000), Amount(Amount::MAX.0 / 3)]);
+            let grants = traders.iter().map(|it| Grant { to: it.public(), amount }).collect();
+            let mint = Action::Mint { asset: AssetId(asset), grants };
+            home.run(&key("issuer", home.id(), 0), mint).unwrap();
+            home
+        });
+        let mut venue = Solo::found(&deployment, VENUE);
+        venue.version = version;
+        for asset in [0, 1].map(AssetId).into_iter().filter(|_| !values.one_in(6)) {
+            venue.operate(Operation::SetSupplyCap { asset, cap: Amount::MAX }).unwrap();
+        }
+        let (prices, is_stopped) = ([(); 4].map(|()| values.price()), [false; 3]);
+        Self { values, deployment, venue, homes, traders, prices, is_stopped, seen: Seen::new() }
+    }
+
+    fn parties(&mut self) -> (SecretKey, Parties) {
+        let place = self.values.below(3);
+        let [owner, other] = [place, (place + 1) % 3].map(|it| self.traders[it].public());
+        let subs = [SubAccount::numbered(u16::MAX), SubAccount::isolated(MarketId(0))];
+        let sub = self.values.pick(&subs).key(&owner);
+        let (account, relative) = if self.values.one_in(3) { (sub, owner) } else { (owner, sub) };
+        let other = self.values.pick(&[other, self.traders[(place + 2) % 3].public()]);
+        (self.traders[place].clone(), Parties { account, relative, other })
+    }
+
+    fn account(&self, account: Key) -> Account {
+        let view = self.venue.ledger.query(&Query::Account { account });
+        let Ok(View::Account(account)) = view else { panic!("{view:?}") };
+        *account
+    }
+
+    fn maybe_mutated(&mut self, action: Action) -> Action {
+        if self.values.one_in(8) { self.values.mutated(action) } else { action }
+    }
+
+    /// Returns what the venue knows of the time that has passed.
+    fn pass_time(&mut self) -> Downtime {
+        let span = match self.values.below(150) {
+            0 => self.values.pick(&[Span::seconds(12), Span::hours(1), LIEN_LIFE_MAX]),
+            _ => Span::millis(self.values.pick(&[100, 300, 600])),
+        };
+        self.venue.wait(span);
+        self.homes.iter_mut().for_each(|it| it.wait(span));
+        for is_stopped in &mut self.is_stopped {
+            *is_stopped ^= self.values.one_in(if *is_stopped { 20 } else { 150 });
+        }
+        if !self.values.one_in(150) {
+            return Downtime::Measured;
+        }
+        self.venue.now.term += 1;
+        self.values.pick(&[Downtime::Measured, Downtime::Estimated, Downtime::Unknown])
+    }
+
+    /// The operators confirm most jumps.
+    fn reports(&mut self) -> Vec<Signed> {
+        let mut signed = vec![];
+        for (place, price) in (0..).zip(&mut self.prices) {
+            let of = match place {
+                0..2 => Priced::Market { market: MarketId(place) },
+                _ => Priced::Asset { asset: AssetId(place - 2) },
+            };
+            if self.values.one_in(8) {
+                signed
+                    .push(self.venue.sign_operation(Operation::ConfirmPrice { of, price: *price }));
+            } else if self.values.one_in(80) {
+                *price = self.values.price();
+            } else if self.values.one_in(4) {
+                *price = self.values.near(*price, 4);
+            }
+        }
+        for seat in 0..if self.is_stopped[2] { 1 } else { 3 } {
+            let markets = (0..2).map(MarketId).zip(self.prices);
+            let assets = (0..2).map(AssetId).zip(self.prices.into_iter().skip(2));
+            let is_wrong = self.values.one_in(10);
+            let report = Action::TimedReport {
+                markets: markets.map(|(market, price)| MarketPrice { market, price }).collect(),
+                assets: assets.map(|(asset, price)| AssetPrice { asset, price }).collect(),
+                echo: self.venue.now.echo(),
+                clock: if is_wrong {
+                    Stamp(self.values.pick(&[0, u64::MAX]))
+                } else {
+                    self.venue.now.stamp
+                },
+            };
+            let report = self.maybe_mutated(report);
+            signed.push(self.venue.sign(&key("reporter", VENUE, seat), report));
+        }
+        signed
+    }
+
+    /// An instruction, and often another account's order that could meet it.
+    fn trades(&mut self) -> Vec<(SecretKey, Action)> {
+        let sides = [(); 2].map(|()| self.parties());
+        let held = sides.each_ref().map(|it| self.account(it.1.account));
+        let market = self.values.pick(&self.deployment.markets);
+        let (mark, now) = (self.prices[market.id.index()], self.venue.now.stamp);
+        let free = held[0].margin.free.min(held[1].margin.free);
+        let mut order = commands::order(&mut self.values, &market, mark, free);
+        let mut trades = vec![];
+        for ((signer, parties), held) in
+            sides.into_iter().zip(held).take(self.values.pick(&[1, 2, 2]))
+        {
+            let instructions =
+                vec![commands::instruction(&mut self.values, order, &held, mark, now)];
+            trades.push((signer, Action::Trade { account: Some(parties.account), instructions }));
+            order.side = order.side.opposite();
+        }
+        trades
+    }
+
+    fn venue_block(&mut self, downtime: Downtime) {
+        let (mut signed, mut actions) = (self.reports(), [self.trades(), self.trades()].concat());
+        for _ in 0..2 {
+            let (signer, parties) = self.parties();
+            let held = self.account(parties.account);
+            actions.push((signer, commands::at_venue(&mut self.values, parties, &held)));
+        }
+        for (signer, action) in actions {
+            let action = self.maybe_mutated(action);
+            _ = self
+                .venue
+                .ledger
+                .query(&Query::Preview { account: signer.public(), action: action.clone() });
+            signed.push(self.venue.sign(&signer, action));
+        }
+        let running = self.homes.iter().zip(self.is_stopped).filter(|it| !it.1);
+        let proofs = running.flat_map(|(home, _)| carry(home, &self.venue, &mut self.values));
+        let block = Block { downtime, ..self.venue.block(proofs.collect(), signed) };
+        commit(&mut self.venue, block, &mut self.values, &mut self.seen);
+        let room = Query::Room { account: self.parties().1.account, asset: AssetId(1) };
+        let book = Query::Book { market: MarketId(0), depth: u32::MAX };
+        for query in [Query::Risk, Query::Listings, Query::Claims { from: 0 }, room, book] {
+            _ = self.venue.ledger.query(&query);
+        }
+    }
+
+    fn home_block(&mut self, place: usize) {
+        let mut signed = vec![];
+        for _ in 0..2 {
+            let (signer, parties) = self.parties();
+            let view = self.homes[place].ledger.query(&Query::Holdings { owner: parties.account });
+            let Ok(View::Holdings(held)) = view else { panic!("{view:?}") };
+            let action = commands::at_home(&mut self.values, parties, AssetId(place as u16), &held);
+            let action = self.maybe_mutated(action);
+            signed.push(self.homes[place].sign(&signer, action));
+        }
+        let home = &mut self.homes[place];
+        let proofs = (!self.is_stopped[place]).then(|| carry(&self.venue, home, &mut self.values));
+        let block = home.block(proofs.unwrap_or_default(), signed);
+        commit(home, block, &mut self.values, &mut self.seen);
+        let Ok(View::Supply(all)) = home.ledger.query(&Query::Supply) else { panic!() };
+        assert_eq!(all[0].minted, all[0].free + all[0].locked + all[0].pool);
+    }
+
+    fn blocks(&mut self, count: usize) {
+        for _ in 0..count {
+            let downtime = self.pass_time();
+            self.venue_block(downtime);
+            (0..2).for_each(|place| self.home_block(place));
+        }
+    }
+}
+
+/// Runs most blocks on `version`, and the rest on the newest.
+fn run_from(version: Version) {
+    let mut seen = Seen::new();
+    for seed in 0..std::env::var("VENUE_SEEDS").map_or(12, |count| count.parse().unwrap()) {
+        println!("seed {seed}");
+        let mut run = Run::new(version, seed);
+        run.blocks(BLOCKS);
+        run.venue.version = Version::CURRENT;
+        run.blocks(BLOCKS / 8);
+        run.homes.iter_mut().for_each(|it| it.version = Version::CURRENT);
+        run.blocks(BLOCKS / 8);
+        seen.append(&mut run.seen);
+    }
+    let expected = "Transfer Lock TopUp Extend Release ReleaseWithLimits FundPool ApproveKeeper Keep ActFor \
+        FundSubAccount MoveCollateral TransferCash PayDebt Payout Paid Prefer ApproveAgent DeadMansSwitch \
+        Funding Bankruptcy Liquidation Lapse Takeover Deleverage SeizureSettled WriteDown Doubt";
+    assert_eq!(Vec::from_iter(expected.split(' ').filter(|it| !seen.contains(*it))), [""; 0]);
+}
+
+#[test]
+fn extreme_values_stop_no_ledger() {
+    run_from(Version::CURRENT);
+}
+
+#[test]
+fn extreme_values_stop_no_ledger_on_version_4_or_after_its_upgrade() {
+    run_from(Version::V4);
+}

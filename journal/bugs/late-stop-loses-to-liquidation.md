@@ -1,0 +1,13 @@
+# A stop that a dispute had held up lost to liquidation if others filled the budget
+
+**Found by:** reading [an earlier fix](liquidation-in-a-disputed-outage.md). No release had it.
+
+**How it showed:** In blocks with room for one stop, the second trader was liquidated.
+
+**Cause:** Stops went first only in the dispute's last block, within its budget, and not at all if that block was paused.
+
+**Fix:** Until no stop is due any more, an account has its own due stops fired just before each turn at liquidation. Holding all liquidation until then was rejected, since anyone could prolong that with more stops.
+
+**Cost:** Up to 64 tries for each such turn, which may overdraw the budget once in a block.
+
+**Test:** `a_stop_that_waited_for_the_clocks_fires_first_although_others_fill_the_budget`.
