@@ -133,3 +133,42 @@ fn no_flipped_bit_and_no_lost_row_hides_a_receipt_an_order_a_candle_a_mark_or_a_
         is_refused(&damaged, &format!("byte {at}"));
     }
 }
+
+/// A lien whose head cannot be found looks new, so its next receipt would start a second list.
+#[test]
+fn no_flipped_bit_in_a_liens_head_hides_a_receipt_before_or_after_its_next_one() {
+    let (folder, mut writer) = open();
+    writer.store(&[drops(1, &[7]), drops(2, &[7])]).unwrap();
+    writer.save().unwrap();
+    drop(writer);
+    let database = rusqlite::Connection::open(folder.path().join("history.sqlite")).unwrap();
+    database.execute_batch("PRAGMA journal_mode = DELETE").unwrap();
+    let root = "SELECT rootpage FROM sqlite_master WHERE name = 'lien_heads'";
+    let root: u32 = database.query_row(root, [], |it| it.get(0)).unwrap();
+    let start = (root as usize - 1) * SCHEMA_BYTES;
+    let sound = fs::read(folder.path().join("history.sqlite")).unwrap();
+
+    let has_all_receipts = |bytes: &[u8], change: &str| -> Result<(), Error> {
+        let copy = tempfile::tempdir().unwrap();
+        fs::write(copy.path().join("history.sqlite"), bytes).unwrap();
+        let mut writer = Writer::open(copy.path(), &deployment(1))?;
+        let liens = [LienId { serial: 7, ..LIEN }].into();
+        let receipts = |writer: &Writer| writer.history().receipts_of(&liens, Paging::default());
+        assert_eq!(receipts(&writer)?.items.len(), 2, "{change}");
+        writer.store(&[drops(3, &[7])])?;
+        assert_eq!(receipts(&writer)?.items.len(), 3, "{change}");
+        Ok(())
+    };
+    has_all_receipts(&sound, "none").unwrap();
+    let is_used = |at: &usize| sound[at - 8..].iter().take(16).any(|byte| *byte != 0);
+    let mut refused = 0;
+    for at in (start..start + SCHEMA_BYTES).filter(is_used) {
+        for bit in 0..8 {
+            let mut damaged = sound.clone();
+            damaged[at] ^= 1 << bit;
+            let change = format!("bit {bit} of byte {at}");
+            refused += usize::from(has_all_receipts(&damaged, &change).is_err());
+        }
+    }
+    assert!(refused > 100, "only {refused} flips struck the head");
+}
