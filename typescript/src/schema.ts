@@ -3040,11 +3040,13 @@ export interface components {
              */
             block: number;
             change?: components["schemas"]["OrderChange"] | null;
+            entry?: components["schemas"]["OrderId"] | null;
             fee: components["schemas"]["Usd"];
             filled: components["schemas"]["Size"];
             id: components["schemas"]["OrderId"];
             /** @description What `filled` cost, or fetched. */
             notional: components["schemas"]["Usd"];
+            options?: components["schemas"]["OrderOptions"] | null;
             /** @description As it was last amended, with `size` counting what has filled. */
             order: components["schemas"]["NewOrder"];
             /**
@@ -3143,11 +3145,13 @@ export interface components {
                  */
                 block: number;
                 change?: components["schemas"]["OrderChange"] | null;
+                entry?: components["schemas"]["OrderId"] | null;
                 fee: components["schemas"]["Usd"];
                 filled: components["schemas"]["Size"];
                 id: components["schemas"]["OrderId"];
                 /** @description What `filled` cost, or fetched. */
                 notional: components["schemas"]["Usd"];
+                options?: components["schemas"]["OrderOptions"] | null;
                 /** @description As it was last amended, with `size` counting what has filled. */
                 order: components["schemas"]["NewOrder"];
                 /**
