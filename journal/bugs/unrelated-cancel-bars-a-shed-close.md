@@ -11,3 +11,7 @@
 **Cost:** Up to about 25 MB more at a gateway or leader in overload, and a hash for each cancel. A cancel spares only its signer's newest 64, which bounds its work. The names are in a Bloom filter, so an unrelated cancel may still bar a batch with dozens of client ids.
 
 **Test:** `a_shed_close_is_barred_only_by_a_cancel_that_could_remove_it`.
+
+**Second fix:** An independent test of a record of requests found that a sub-account's `cancel_all` barred its parent's stops. The account is now one of the names, as `a_cancel_for_another_account_bars_no_shed_close` shows.
+
+**Still open:** The filter of a batch with dozens of client ids matches most cancels. A list of short hashes would not, if it took room by its length. That has not been tried, and `a_cancel_of_another_client_id_bars_no_large_batch_of_closes` is expected to fail.

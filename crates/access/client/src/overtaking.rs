@@ -28,9 +28,16 @@ impl Cancel {
             Instruction::CancelGroup { group } => Some(OrderNames::group(group)),
             _ => None,
         };
+        let account = OrderNames::account_of(command);
         Self {
             own: (command.request, command.deadline),
-            targets: command.action.instructions().iter().filter_map(target).collect(),
+            targets: command
+                .action
+                .instructions()
+                .iter()
+                .filter_map(target)
+                .map(|it| it.and(account))
+                .collect(),
         }
     }
 

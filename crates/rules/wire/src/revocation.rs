@@ -52,13 +52,17 @@ pub struct ShedOrder {
     pub names: OrderNames,
 }
 
-/// A Bloom filter of markets, groups and client ids. A change here changes the rules.
+/// A Bloom filter of an account and its markets, groups and client ids. A change here changes the rules.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct OrderNames(u128);
 
 impl OrderNames {
     pub const NONE: Self = Self(0);
     pub const ALL: Self = Self(u128::MAX);
+
+    pub fn account_of(command: &Command) -> Self {
+        Self::one(b"account", &command.action.account(&command.signer).0)
+    }
 
     pub fn market(id: MarketId) -> Self {
         Self::one(b"market", &id.0.to_le_bytes())
@@ -89,6 +93,10 @@ impl OrderNames {
         ]
     }
 
+    pub fn and(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
     pub fn may_have(self, names: Self) -> bool {
         names.0 & !self.0 == 0
     }
@@ -101,7 +109,7 @@ impl ShedOrder {
         let each = action.instructions().iter().flat_map(OrderNames::of).flatten();
         let names = match action.opens_risk() {
             true => OrderNames::ALL,
-            false => OrderNames(each.fold(0, |all, it| all | it.0)),
+            false => each.fold(OrderNames::account_of(command), OrderNames::and),
         };
         action.has_orders().then_some(Self { request, deadline, names })
     }

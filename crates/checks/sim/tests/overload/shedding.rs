@@ -249,6 +249,62 @@ fn a_shed_close_is_barred_only_by_a_cancel_that_could_remove_it() {
     });
 }
 
+/// Whether a command of so many closes, which was shed, runs after a `cancel` by its signer.
+async fn closes_run_after(rig: &Rig, signer: &SecretKey, count: u8, cancel: Action) -> bool {
+    let close = |id| {
+        let order = *taking(Sell, 1, true).new_order().unwrap();
+        Instruction::Place { order: NewOrder { client_id: Some(ClientOrderId([id; 16])), ..order } }
+    };
+    let closes = Action::Trade { account: None, instructions: (0..count).map(close).collect() };
+    let [closes, cancel]: [Signed; 2] =
+        rig.sign([(signer, closes), (signer, cancel)]).await.try_into().unwrap();
+    rig.venue.note_shed(&signer.public(), ShedOrder::of(&closes.command).unwrap());
+    rig.venue.submit(cancel).await.unwrap();
+    rig.venue.submit(closes).await.unwrap().outcome.is_ok()
+}
+
+#[test]
+fn a_cancel_for_another_account_bars_no_shed_close() {
+    simulate(async |rig, traders| {
+        let ann = traders[0].public();
+        for (account, runs) in [(SubAccount::numbered(1).key(&ann), true), (ann, false)] {
+            let cancel = Action::Trade { account: Some(account), instructions: vec![CANCEL_ALL] };
+            assert_eq!(closes_run_after(rig, &traders[0], 1, cancel).await, runs);
+        }
+    });
+}
+
+/// An open bug: `journal/bugs/unrelated-cancel-bars-a-shed-close.md`.
+#[test]
+#[should_panic = "the batch was barred"]
+fn a_cancel_of_another_client_id_bars_no_large_batch_of_closes() {
+    simulate(async |rig, traders| {
+        let order = OrderRef::ClientId(ClientOrderId([200; 16]));
+        let cancel = trade(1, Instruction::Cancel { order });
+        assert!(closes_run_after(rig, &traders[0], 100, cancel).await, "the batch was barred");
+    });
+}
+
+/// An open bug: `journal/bugs/failed-cancel-forgets-a-shed-order.md`.
+#[test]
+#[should_panic = "the order ran after its cancel"]
+fn a_cancel_that_fails_leaves_a_shed_order_for_the_next_to_bar() {
+    simulate(async |rig, traders| {
+        let actions = [LOW_BID, CANCEL_ALL].map(|it| (&traders[0], trade(1, it)));
+        let [order, mut cancel]: [Signed; 2] = rig.sign(actions).await.try_into().unwrap();
+        rig.venue.note_shed(&order.command.signer, ShedOrder::of(&order.command).unwrap());
+        cancel.signature.0[0] ^= 1;
+        rig.venue.forward_command(cancel).await.unwrap_err();
+        for to in [0, 1].map(ReplicaId) {
+            rig.operate(Operation::HandOver { to }).await;
+            sleep(millis(500)).await;
+        }
+        rig.prepare([(&traders[0], trade(1, CANCEL_ALL))]).await;
+        let outcome = rig.venue.submit(order).await.unwrap().outcome;
+        assert!(outcome.is_err(), "the order ran after its cancel");
+    });
+}
+
 /// Checks that a close runs after a gateway, which has held back an earlier `cancel`, says that it shed
 /// the close. The gateway tries the close's own names, and those that any cancel would match.
 fn runs_after_an_earlier(cancel: Instruction) {
