@@ -6,7 +6,7 @@ Found by an independent test of the clients.
 
 **Cause.** `set_leverage`, `seize_first` and `release_all` read before they took a place in line.
 
-**Fix.** They take it first, and `release_all` keeps it for all its releases. `extend_all` still takes none while it reads, since a renewal must not fail to let another command go first.
+**Fix.** They take it first, and `release_all` keeps it for all its releases. `extend_all` [came later](python-calls-overtake-extend-all.md).
 
 **Cost.** An order waits for an earlier `release_all`, for at most half its deadline. The remaining releases then fail unsent.
 

@@ -6,7 +6,7 @@ A call joins its ledger's line as it begins, and leaves it when its command is i
 import asyncio
 import itertools
 from collections import OrderedDict, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 
 from .errors import unsent
@@ -57,6 +57,13 @@ class Step(Call):
     async def turn(self, expires: float) -> None:
         assert self.line is not None
         await self.line.turn(self._whole, (expires - uptime()) / 2, reads_on=True)
+
+
+class Escorted(Call):
+    """A command whose turn is held for it by a call that sends many."""
+
+    async def turn(self, expires: float) -> None:
+        pass
 
 
 class _Line:
@@ -133,3 +140,16 @@ class CallOrder:
             await call.turn(expires)
             call.leave()
             self._lines.get()[ledger].join(call)
+
+    @contextmanager
+    def split(self, call: Call, ledgers: Iterable[int]) -> Iterator[dict[int, Call]]:
+        """Replaces `call`, whose turn it is in the common line, by one in each ledger's."""
+        parts = {ledger: Call(call.began) for ledger in ledgers}
+        for ledger, part in parts.items():
+            self._lines.get()[ledger].join(part)
+        call.leave()
+        try:
+            yield parts
+        finally:
+            for part in parts.values():
+                part.leave()

@@ -6,7 +6,6 @@ import os
 import time
 from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
 from decimal import Decimal
-from functools import partial
 from ssl import SSLContext
 from typing import Any, Literal, Self, TypeVar
 from urllib.parse import quote, urlencode
@@ -14,7 +13,7 @@ from urllib.parse import quote, urlencode
 import aiohttp
 
 from . import feeds, models, proofs, risk, sub_accounts, treasury
-from .calls import VENUE, Call, Releases, Step
+from .calls import VENUE, Call, Escorted, Releases, Step
 from .clocks import Clocks
 from .commands import Commands
 from .directory import Directory
@@ -136,11 +135,11 @@ class AsyncClient:
     async def top_up(self, lien: str, amount: Number, life: Duration | None = None) -> models.Lien:
         """Adds to a lien, and with `life` makes it last at least that much longer."""
         fields = {"amount": decimal_text(amount), "life": _optional(duration_text, life)}
-        return await self._change(lien, {"type": "top_up", **fields}, uptime())
+        return await self._change(lien, {"type": "top_up", **fields}, Call())
 
     async def extend(self, lien: str, life: Duration) -> models.Lien:
         """Moves a lien's expiry to `life` from now."""
-        return await self._extend(life, lien, uptime())
+        return await self._extend(life, lien, Call())
 
     async def release(
         self, lien: str, amount: Number | None = None, *, seize_max: Number | None = None
@@ -172,11 +171,24 @@ class AsyncClient:
 
         If a ledger does not answer, this extends the others' liens and then raises `Unreachable`.
         """
-        called = uptime()
-        held = None if asset is None else await self._directory.held_asset(asset)
-        collateral, called = await self._survey(called)
-        liens = [it.id for it in treasury.select(collateral, held.id if held else None) if it.lien]
-        outcomes = await treasury.extend_each(liens, partial(self._extend, life), called)
+        order, outcomes = self._commands.order, treasury.Outcomes[models.Lien]()
+
+        async def extend(lien: str, since: float) -> models.Lien:
+            return await self._extend(life, lien, Escorted(since))
+
+        async def extend_on(ledger: int, part: Call) -> None:
+            await self._commands.turn(part)
+            await outcomes.add(liens[ledger], extend, called, treasury.IN_FLIGHT_MAX)
+            part.leave()
+
+        with order.place(None) as call:
+            # Having had its turn, it cannot lose its place while it reads.
+            await self._commands.turn(call)
+            held = None if asset is None else await self._directory.held_asset(asset)
+            collateral, called = await self._survey(call.began)
+            liens = treasury.by_ledger(treasury.select(collateral, held.id if held else None))
+            with order.split(call, liens) as parts:
+                await asyncio.gather(*(extend_on(*it) for it in parts.items()))
         homes = [held.ledger] if held else range(1, len(collateral.ledgers))
         if errors := treasury.errors_of(collateral, homes):
             done = f"{len(outcomes.done)} on other ledgers were, and {len(outcomes.failed)} failed"
@@ -694,13 +706,13 @@ class AsyncClient:
             action = self._kept(action) if kind == "lock" else action
             return await self.execute(found.ledger, action, call=call)
 
-    async def _change(self, lien: str, upkeep: Json, called: float) -> models.Lien:
+    async def _change(self, lien: str, upkeep: Json, call: Call) -> models.Lien:
         action = self._kept({**upkeep, "lien": lien})
-        done = await self.execute(lien_parts(lien)[0], action, call=Call(called))
+        done = await self.execute(lien_parts(lien)[0], action, call=call)
         return models.Lien.model_validate(done["lien"])
 
-    async def _extend(self, life: Duration, lien: str, called: float) -> models.Lien:
-        return await self._change(lien, {"type": "extend", "life": duration_text(life)}, called)
+    async def _extend(self, life: Duration, lien: str, call: Call) -> models.Lien:
+        return await self._change(lien, {"type": "extend", "life": duration_text(life)}, call)
 
     async def _release(
         self, lien: str, seize_max: Number | None, call: Call, amount: Number | None = None

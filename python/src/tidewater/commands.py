@@ -104,6 +104,10 @@ class Commands:
             unknown.runs_until = time.monotonic() + expires - uptime()
             raise
 
+    async def turn(self, call: Call) -> None:
+        """Waits for the calls before one that will send many commands."""
+        await call.turn(call.began + self._deadline / 1e6)
+
     async def resend(self, signed: Json) -> Json:
         with self.order.place(ledger := signed["command"]["ledger"]) as call:
             waits_until = call.began + self._deadline / 1e6

@@ -12,7 +12,7 @@ import aiohttp
 
 from .encoding import lien_parts
 from .errors import Refused, TidewaterError, Unreachable
-from .models import Collateral, Lien, LienWhereabouts, Model, Released, Seizure
+from .models import Collateral, LienWhereabouts, Model, Released, Seizure
 from .transport import Incomplete, read_json
 from .uptime import uptime
 from .values import Json
@@ -110,16 +110,13 @@ def select(collateral: Collateral, asset: int | None) -> list[LienWhereabouts]:
     return sorted(liens, key=lambda it: it.time_left or timedelta())
 
 
-async def extend_each(
-    liens: Sequence[str], extend: Callable[[str, float], Awaitable[Lien]], called: float
-) -> Outcomes[Lien]:
-    """Each ledger's by themselves, so that a silent one holds up no other."""
-    outcomes, by_ledger = Outcomes[Lien](), defaultdict(list)
-    for lien in liens:
-        by_ledger[lien_parts(lien)[0]].append(lien)
-    adding = (outcomes.add(it, extend, called, IN_FLIGHT_MAX) for it in by_ledger.values())
-    await asyncio.gather(*adding)
-    return outcomes
+def by_ledger(liens: Sequence[LienWhereabouts]) -> dict[int, list[str]]:
+    """The ids of those that their own ledgers list."""
+    grouped = defaultdict(list)
+    for it in liens:
+        if it.lien:
+            grouped[lien_parts(it.id)[0]].append(it.id)
+    return grouped
 
 
 async def release_each(
