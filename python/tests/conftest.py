@@ -11,7 +11,6 @@ import time
 import urllib.request
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from unittest.mock import patch
 
 import pytest
 
@@ -57,21 +56,6 @@ def patiently(call, *arguments):
     return eventually(attempt)[0]
 
 
-@contextmanager
-def patient_orders():
-    """Sends every client's orders `patiently`, such as those inside a CCXT exchange."""
-
-    def repeating(send):
-        def repeat(*arguments, call=None):
-            calls = iter([call])  # A call's deadline and its place in the order serve only once.
-            return patiently(lambda: send(*arguments, call=next(calls, None)))
-
-        return repeat
-
-    with patch.multiple(Client, order=repeating(Client.order), trade=repeating(Client.trade)):
-        yield
-
-
 def pytest_terminal_summary(terminalreporter):
     for test, retries in stale_retries.items():
         terminalreporter.write_line(f"{retries} retries of stale refusals in {test}")
@@ -90,10 +74,10 @@ def age(folder, founding):
 
 
 class Cluster:
-    def __init__(self, folder):
+    def __init__(self, folder, *founding):
         self.folder, self.clients = folder, []
         self.marks = {}
-        founding = ["--ledgers", "2"]
+        founding = ["--ledgers", "2", *founding]
         self.added = age(folder, founding) if AGED else None
         arguments = ["up", "--json", "--data", folder, "--no-oracle", "--no-maker", *founding]
         self.up = subprocess.Popen([PROGRAM, *arguments], stdout=subprocess.PIPE, text=True)
@@ -196,8 +180,8 @@ class Cluster:
 
 
 @contextmanager
-def running_cluster(tmp_path_factory):
-    cluster = Cluster(tmp_path_factory.mktemp("cluster") / "data")
+def running_cluster(tmp_path_factory, *founding):
+    cluster = Cluster(tmp_path_factory.mktemp("cluster") / "data", *founding)
     cluster.oracle.start()
     try:
         cluster.wait_until_healthy()
@@ -211,6 +195,15 @@ def running_cluster(tmp_path_factory):
         cluster.up.communicate()
         if cluster.added:
             cluster.added.communicate()
+
+
+@contextmanager
+def steady_cluster(tmp_path_factory):
+    """One whose links and prices outlast a busy machine's pauses, so each order is sent once."""
+    with running_cluster(tmp_path_factory, "--stale-after", "60s") as cluster:
+        cluster.propose("terms", "price_age_max=60s")
+        cluster.wait_until_healthy()
+        yield cluster
 
 
 @pytest.fixture(scope="session", autouse=True)

@@ -8,21 +8,16 @@ import tomllib
 import ccxt
 import pytest
 
-from conftest import ROOT, eventually, patient_orders, running_cluster
+from conftest import ROOT, eventually, steady_cluster
 from tidewater.ccxt import AsyncTidewater, Tidewater
 
 BTC, ETH, SOL = (f"{name}/USD:USD" for name in ("BTC", "ETH", "SOL"))
-TOUR = """
-import conftest, runpy
-with conftest.patient_orders():
-    runpy.run_path("../examples/ccxt_tour.py", run_name="__main__")
-"""
 
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with running_cluster(tmp_path_factory) as cluster, patient_orders():
-        cluster.propose("terms", "settlement_interval=3s", "price_age_max=60s")
+    with steady_cluster(tmp_path_factory) as cluster:
+        cluster.propose("terms", "settlement_interval=3s")
         yield cluster
 
 
@@ -54,7 +49,7 @@ def quote(maker, symbol, bid=99, ask=100):
 def test_a_script_of_unified_calls_reads_places_fetches_and_cancels(cluster, trader, tmp_path):
     quote(trader(), BTC)
     trader()
-    command = [sys.executable, "-c", TOUR, cluster.url, tmp_path / "trader.key"]
+    command = [sys.executable, "../examples/ccxt_tour.py", cluster.url, tmp_path / "trader.key"]
     said = subprocess.check_output(command, cwd=ROOT / "python/tests", text=True)
     assert said.splitlines() == [
         "market swap USD 0.01",

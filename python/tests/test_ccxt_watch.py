@@ -7,7 +7,7 @@ import ccxt
 import ccxt.pro
 import pytest
 
-from conftest import patient_orders, running_cluster
+from conftest import steady_cluster
 from tidewater import Client, Snapshot, Unreachable
 from tidewater.ccxt import AsyncTidewater, Tidewater, register
 
@@ -16,8 +16,7 @@ BTC, ETH, SOL = (f"{name}/USD:USD" for name in ("BTC", "ETH", "SOL"))
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with running_cluster(tmp_path_factory) as cluster, patient_orders():
-        cluster.propose("terms", "price_age_max=60s")
+    with steady_cluster(tmp_path_factory) as cluster:
         yield cluster
 
 

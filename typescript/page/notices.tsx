@@ -88,10 +88,12 @@ export function useSender({ client, unsettled }: Session): Sender {
   }
 
   useEffect(() => {
-    for (const signed of unsettled.all()) {
-      const lost = () => Promise.reject(new OutcomeUnknown(signed, "the page was reloaded"));
+    unsettled.adopt((signed) => {
+      const due = new Date(signed.command.deadline / 1_000).toLocaleString();
+      const cause = `its page was closed or reloaded, and its deadline was ${due}`;
+      const lost = () => Promise.reject(new OutcomeUnknown(signed, cause));
       void run(titleOf(signed.command.action, client.deployment), outcomeOf(lost));
-    }
+    });
   }, []);
 
   const isBusy = (title: string) => busy.has(title);
@@ -115,7 +117,7 @@ function orderIn(action: Action) {
   return first?.type === "place" || first?.type === "place_with" ? first.order : undefined;
 }
 
-/** Names a command from before a reload. */
+/** Names a command that an earlier page sent. */
 function titleOf(action: Action, { market = [], later }: Deployment): string {
   if (action.type !== "trade") return "Renew a lien";
   const order = orderIn(action);

@@ -5,7 +5,7 @@ import { readFile } from "node:fs/promises";
 import { after, test } from "node:test";
 import { SCHEMA_FILE, schemaOf } from "../scripts/schema.js";
 import { type Refused, SecretKey, type Signed, orders } from "../src/index.js";
-import { Cluster, eventually, patiently } from "./cluster.js";
+import { Cluster, eventually } from "./cluster.js";
 
 const cluster = await Cluster.start();
 after(() => cluster.stop());
@@ -24,21 +24,21 @@ test("a trader locks, trades, amends, closes and releases", async () => {
   const { client, lien } = await cluster.trader();
   const [btc, price] = [client.market("btc"), await restingBid()];
   const buy = orders.market(btc, "buy", "0.01");
-  await patiently(() => client.order(buy));
+  await client.order(buy);
   assert.equal((await client.preview([buy])).before.positions[0]?.size, "0.01");
 
-  const bid = await patiently(() => client.order(orders.limit(btc, "buy", "0.01", price)));
+  const bid = await client.order(orders.limit(btc, "buy", "0.01", price));
   assert.ok(bid.type === "placed");
-  await patiently(() => client.order(orders.modify(bid.order, { total: "0.02" })));
+  await client.order(orders.modify(bid.order, { total: "0.02" }));
   assert.ok((await client.book(btc)).bids.some((it) => it.price === price && it.size === "0.02"));
   await client.order(orders.cancel(bid.order));
   await assert.rejects(
-    patiently(() => client.order(orders.limit(btc, "buy", "50", price))),
+    client.order(orders.limit(btc, "buy", "50", price)),
     { code: "margin_short" },
   );
 
-  await patiently(() => client.order(orders.market(btc, "sell", "0.01", { reduce_only: true })));
-  await patiently(() => client.execute(0, { type: "release", lien }));
+  await client.order(orders.market(btc, "sell", "0.01", { reduce_only: true }));
+  await client.execute(0, { type: "release", lien });
   await eventually(async () => !(await client.collateral()).liens.length);
 });
 
@@ -46,8 +46,8 @@ test("a group is protected, armed and cancelled apart from a trailing stop", asy
   const [{ client }, price] = [await cluster.trader(), await restingBid()];
   const protection = { window: "1s", gross_max: "5000", net_max: null, freeze: "2s" };
   await client.trade([orders.protectGroup(0, protection), orders.groupSwitch(0, "1h")]);
-  await patiently(() => client.order(orders.limit(0, "buy", "0.01", price, { group: 0 })));
-  await patiently(() => client.order(orders.market(0, "sell", "0.01", { trail: "0.5" })));
+  await client.order(orders.limit(0, "buy", "0.01", price, { group: 0 }));
+  await client.order(orders.market(0, "sell", "0.01", { trail: "0.5" }));
   assert.deepEqual(await client.order(orders.cancelGroup(0)), { type: "cancelled", orders: 1 });
   const { groups, order_options } = await client.account();
   assert.deepEqual(
@@ -123,13 +123,13 @@ test("no cancel overtakes its order, and the feed has no gap, when a gateway is 
       orders.cancel({ client_id }),
     ];
     const [placed] = (await Promise.all(instructions.map((it) => client.trade([it])))).flat();
-    return placed?.type === "placed" ? [`opened ${placed.order}`, `cancelled ${placed.order}`] : [];
+    assert.ok(placed?.type === "placed", JSON.stringify(placed));
+    return [`opened ${placed.order}`, `cancelled ${placed.order}`];
   };
-  // On a busy machine some are refused as stale.
-  await eventually(async () => {
+  for (let round = 0; round < 2; round++) {
     const burst = await Promise.all(Array.from({ length: 50 }, (_, id) => placeAndCancel(id)));
-    return expected.push(...burst.flat()) > 200;
-  });
+    expected.push(...burst.flat());
+  }
   assert.deepEqual((await client.account()).orders, []);
   await eventually(() => changes.length >= expected.length);
   assert.deepEqual(changes, expected);

@@ -9,7 +9,7 @@ import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
 import { promisify } from "node:util";
-import { Client, type Options, Refused, SecretKey } from "../src/index.js";
+import { Client, type Options, SecretKey } from "../src/index.js";
 import { sleep } from "../src/time.js";
 
 export const PROGRAM = resolve(
@@ -22,19 +22,6 @@ export async function eventually<T>(probe: () => T | Promise<T>): Promise<NonNul
     if (found) return found;
   }
   assert.fail(`it never happened: ${probe.toString()}`);
-}
-
-/**
- * Repeats a call while it is refused as stale, as it may be on a busy machine. The maker's quotes are
- * then refused too, which leaves the book empty until its next round.
- */
-export function patiently<T>(call: () => Promise<T>): Promise<NonNullable<T>> {
-  return eventually(() =>
-    call().catch((error: unknown) => {
-      if (!(error instanceof Refused && /_stale$|no_liquidity/.test(error.code))) throw error;
-      return undefined;
-    }),
-  );
 }
 
 async function firstResult(child: ChildProcess): Promise<Record<string, string>> {
@@ -54,11 +41,23 @@ export class Cluster {
     this.#where = { cwd: folder, env: { ...process.env, XDG_STATE_HOME: folder } };
   }
 
+  /** Its links and prices outlast a busy machine's pauses, so a test sends each order once. */
   static async start(): Promise<Cluster> {
     const cluster = new Cluster(await mkdtemp(join(tmpdir(), "tidewater-")));
-    const up = cluster.spawn("up", "--ledgers", "1", "--relays", "1");
+    const up = cluster.spawn("up", "--ledgers", "1", "--relays", "1", "--stale-after", "60s");
     cluster.url = (await firstResult(up)).http!;
     cluster.fingerprint = (await cluster.run("init", "fingerprint")).fingerprint!;
+    await cluster.shell(`keys=tidewater-data/keys/operator-tidewater
+      tidewater operator propose --ledger tidewater --key $keys-0.key --out change terms price_age_max=60s
+      for it in 1 2; do tidewater operator sign change --key $keys-$it.key; done
+      tidewater operator submit change`);
+    const reader = await cluster.client();
+    await eventually(async () => {
+      const { markets, assets } = await reader.listings();
+      const books = await Promise.all(markets.map((it) => reader.book(it.market.id)));
+      const isQuoted = books.every((it) => it.bids.length && it.asks.length);
+      return isQuoted && [...markets, ...assets].every((it) => it.fresh);
+    });
     return cluster;
   }
 

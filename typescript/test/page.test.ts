@@ -19,7 +19,7 @@ import {
   orders,
   subAccountKey,
 } from "../src/index.js";
-import { Cluster, eventually, patiently } from "./cluster.js";
+import { Cluster, eventually } from "./cluster.js";
 
 const executablePath = process.env.CHROMIUM ?? execSync("command -v chromium").toString().trim();
 const [cluster, browser] = await Promise.all([
@@ -64,13 +64,13 @@ async function signIn(page: Page): ReturnType<Cluster["trader"]> {
   return owner;
 }
 
-/** What the page says of a command. It is repeated as `patiently` repeats a call. */
+/** What the page says of a command. It is repeated only if a busy machine made it miss its deadline. */
 function resultOf(page: Page, act: () => Promise<void>): Promise<string> {
   return eventually(async () => {
     await act();
     const text = await page.getByRole("log").locator("p").innerText();
     await button(page, "Dismiss").click();
-    return /stale|fresh|deadline|nothing on the book/i.test(text) ? undefined : text;
+    return /Not done: .*deadline/.test(text) ? undefined : text;
   });
 }
 
@@ -219,7 +219,7 @@ test("a second click does not reach the row that has moved under it", async (con
   };
   await button(page, "Stop").click();
   for (const market of [0, 1])
-    await patiently(() => client.order(orders.market(market, "buy", "0.1")));
+    await client.order(orders.market(market, "buy", "0.1"));
   await button(page, "Positions (2)").click();
   assert.match(await clickTwice(page, inRow("BTC", "Close")), /Filled 0.1/);
   assert.equal((await placeStop("800000")).positions.length, 1);
@@ -304,6 +304,27 @@ test("an outcome that a reload interrupts is found out unasked, with what did no
   await page.reload();
   await button(page, "Buy BTC").waitFor();
   assert.equal(await button(page, "Dismiss").count(), 0);
+});
+
+test("an unknown outcome passes to another tab once its own is closed", async (context) => {
+  const page = await visit(context);
+  const { client } = await signIn(page);
+  const doomed = await page.context().newPage();
+  await doomed.routeWebSocket(/feeds/, (socket) => {
+    socket.connectToServer().onMessage((it) => it.includes('"result"') || socket.send(it));
+  });
+  await doomed.goto(page.url());
+  await button(doomed, "Stop").click();
+  await field(doomed, "Trigger").fill("900000");
+  await buy(doomed, "0.1");
+  await eventually(async () => (await client.account()).orders.length);
+  await page.reload();
+  await button(page, "Open orders (1)").waitFor();
+  assert.equal(await button(page, "Dismiss").count(), 0);
+  await doomed.close();
+  // On a slow machine the venue may have forgotten the result, and the warning then stays.
+  await see(page.getByRole("log"), /Buy BTC (0.1 is open|Do not repeat it yet)/);
+  assert.equal((await client.account()).orders.length, 1);
 });
 
 test("withheld credit is said to hold off liquidation only if it is enough", async (context) => {
@@ -430,7 +451,7 @@ test("a long list and a phone's width cut nothing off, and the chart draws", asy
   const low = (0.97 * Number((await client.listings()).markets[0]!.mark)).toFixed(0);
   await Promise.all(
     Array.from({ length: 60 }, () =>
-      patiently(() => client.order(orders.limit(0, "buy", "0.001", low))),
+      client.order(orders.limit(0, "buy", "0.001", low)),
     ),
   );
   await button(page, "Open orders (60)").click();

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { orders, subAccountKey } from "../src/index.js";
-import { Cluster, eventually, patiently } from "./cluster.js";
+import { Cluster, eventually } from "./cluster.js";
 
 const cluster = await Cluster.start();
 after(() => cluster.stop());
@@ -26,14 +26,14 @@ test("a parent moves collateral to an isolated sub-account, and trades for it", 
   assert.equal(own.owner, account);
   assert.deepEqual(await parent.subAccounts(), [account]);
 
-  await patiently(() => sub.order(orders.market(btc, "buy", "0.01")));
+  await sub.order(orders.market(btc, "buy", "0.01"));
   assert.equal((await sub.account()).positions[0]?.size, "0.01");
   assert.deepEqual((await parent.account()).positions, []);
   await assert.rejects(
-    patiently(() => sub.transferCash(key.publicKey, "5")),
+    sub.transferCash(key.publicKey, "5"),
     { code: "cash_short" },
   );
   await eventually(async () => (await sub.account()).claims.length === 2);
-  const done = await patiently(() => sub.execute(0, { type: "release", lien: own.id }));
+  const done = await sub.execute(0, { type: "release", lien: own.id });
   assert.equal(done.type, "dropped");
 });

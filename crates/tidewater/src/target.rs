@@ -34,7 +34,7 @@ pub struct Target {
     #[arg(long, env = "TIDEWATER_CLOCK_SKEW_MAX", value_name = "DURATION", display_order = 802)]
     #[arg(default_value_t = Options::default().clock_skew_max)]
     clock_skew_max: Span,
-    /// Through a gateway: take its word for accounts, liens and balances, and ask for no proof
+    /// Through a gateway: take its word for accounts, liens and balances, and that a command ran
     // It is off because a gateway could then misreport them. It saves up to a second a read, so turn it
     // on for a gateway that you run: journal/certified-state.md.
     #[arg(long, env = "TIDEWATER_UNPROVEN", display_order = 803)]

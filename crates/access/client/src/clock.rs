@@ -2,11 +2,26 @@
 
 use std::sync::Arc;
 
+use host::Host;
 use parking_lot::Mutex;
 use wire::{Span, Stamp};
 
 /// How long a reading is trusted. Clocks that differ by 0.1% part by 0.3 s in this time.
 const READING_KEPT: Span = Span::seconds(300);
+
+/// When a user called. Unlike an `Instant`, it ages while the machine sleeps.
+#[derive(Clone, Copy)]
+pub(crate) struct Called(u64);
+
+impl Called {
+    pub fn now(host: &Host) -> Self {
+        Self(host.clock.boot_micros())
+    }
+
+    pub fn age(self, host: &Host) -> Span {
+        Span(host.clock.boot_micros().saturating_sub(self.0))
+    }
+}
 
 pub(crate) struct LedgerClock {
     own: Arc<dyn host::Clock>,

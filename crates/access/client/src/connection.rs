@@ -25,6 +25,8 @@ use crate::driver::{Activity, Delivery, Driver, Mark, OWN_CALL, Outgoing, Shared
 
 /// How long connecting, TLS and the greeting may take together.
 const OPENING_MAX: Duration = Duration::from_secs(4);
+/// How opening fails if the server does not know the ledger.
+pub(crate) const LACKS_LEDGER: io::ErrorKind = io::ErrorKind::Unsupported;
 /// A probe's answer may take this much longer than a greeting did.
 const PROBE_TIME_SPARE: Duration = Duration::from_millis(500);
 /// A greeting that took longer has mostly waited for a cut to heal.
@@ -150,7 +152,11 @@ impl Connection {
             if let Err(Refusal::Invalid { .. }) = greeted {
                 greeted = greet(host, endpoint, leader, hello(Dialect::V2)).await?;
             }
-            greeted.map_err(|why| io::Error::other(format!("{}: {why}", endpoint.address)))
+            greeted.map_err(|why| {
+                let is_lacking = matches!(why, Refusal::UnknownLedger { .. });
+                let kind = if is_lacking { LACKS_LEDGER } else { io::ErrorKind::Other };
+                io::Error::new(kind, format!("{}: {why}", endpoint.address))
+            })
         };
         let began = Instant::now();
         let greeted = timeout(OPENING_MAX, greeting).await;
@@ -250,6 +256,10 @@ impl Connection {
         self.send(Outgoing::Probe(
             PROBE_TIME_SPARE + fresh.0.greeting_time.min(GREETING_COUNTED_MAX),
         ));
+    }
+
+    pub(crate) fn greeting_time(&self) -> Duration {
+        self.0.greeting_time
     }
 
     pub(crate) fn through(&self) -> Option<&Endpoint> {

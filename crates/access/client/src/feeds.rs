@@ -8,7 +8,7 @@ use wire::Topic;
 use wire::stream::Resume;
 
 use crate::driver::Mark;
-use crate::feed::{Place, Race};
+use crate::feed::{Place, Race, Step};
 use crate::resumable::Resumable;
 use crate::{FeedItem, Ledger, Map, Overflow, Result};
 
@@ -89,7 +89,7 @@ impl Feeds {
             let main = self.open_group(group, ledger.clone(), Origin::Main);
             self.groups.push(Entrance { ledger, main, spare: None });
         }
-        let place = Place { topic, position: None };
+        let place = Place::new(topic, None);
         self.groups[group].main.send((index, place)).expect("a group never ends");
     }
 
@@ -141,7 +141,7 @@ impl Feeds {
         let ledger = self.groups[group].ledger.spare_for(topic)?;
         let spare = self.groups[group].spare.take();
         let spare = spare.unwrap_or_else(|| self.open_group(group, ledger, Origin::Spare));
-        let place = Place { topic, position: Some(position) };
+        let place = Place::new(topic, Some(position));
         self.groups[group].spare.insert(spare).send((index, place)).expect("a group never ends");
         Some(Race::after(position))
     }
@@ -173,12 +173,13 @@ impl Group {
                 (index, response) = self.source.next(resume) => (index as usize, response),
             };
             match self.places[index].as_mut().map(|place| place.advance(response)) {
-                Some(Ok(Some(item))) => return (index, Ok(item)),
+                Some(Ok(Step::Item(item))) => return (index, Ok(item)),
                 Some(Err(error)) => {
                     self.places[index] = None;
                     return (index, Err(error));
                 }
-                Some(Ok(None)) => self.source.restart(),
+                Some(Ok(Step::Gap)) => self.source.restart(),
+                Some(Ok(Step::Behind)) => self.source.restart_later().await,
                 None => {}
             }
         }

@@ -107,7 +107,8 @@ pub struct Options {
     pub trusts_gateway: bool,
     /// Check a gateway's answers about accounts, margin and holdings against proofs, and give what is
     /// proven in their place. It is off because such a read takes up to a second while anything changes,
-    /// so turn it on where a person or a slow loop reads (journal/certified-state.md).
+    /// so turn it on where a person or a slow loop reads (journal/certified-state.md). A replica must
+    /// then also sign that a command ran, unless it is a price report or the gateway is trusted.
     pub proves_reads: bool,
     /// How old a proven state may be, by this machine's clock.
     pub proof_age_max: Span,

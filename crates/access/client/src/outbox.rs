@@ -4,10 +4,13 @@
 //! its own command: it first sends every earlier one that the present connection has not carried.
 //! A call that is not being polled therefore holds up no other.
 //!
+//! A gateway may still pass on a command whose call has ended. So such a command keeps its place
+//! until its deadline, and a new connection carries it ahead of later ones.
+//!
 //! Each copy of a cancel tells the leader which of its signer's earlier orders were shed.
 
-use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -15,7 +18,7 @@ use host::shed_orders::ShedOrders;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use wire::stream::Response;
-use wire::{Action, Command, CommandKind, Key, OVERTAKEN_MAX};
+use wire::{Action, Command, CommandKind, Key, OVERTAKEN_MAX, Stamp};
 
 use crate::Connection;
 use crate::congestion::Trade;
@@ -35,6 +38,10 @@ struct Queue {
     /// The last command that `connection` has carried.
     sent_through: u64,
     shed: ShedOrders<Shed>,
+    /// The deadlines and numbers of the commands that stay although their calls have ended.
+    abandoned: BTreeSet<(Stamp, u64)>,
+    /// What `last_number` was when a gateway last had a command run in time.
+    last_number_at_run: u64,
 }
 
 struct Queued {
@@ -61,12 +68,24 @@ pub(crate) struct Place<'a> {
     number: u64,
     signer: Key,
     is_cancel: bool,
+    /// Its deadline, if it goes to a gateway.
+    stays_until: Option<Stamp>,
 }
 
 impl Outbox {
     /// Notes an order that was shed before it could join.
     pub fn note_shed(&self, signer: &Key, order: Shed) {
         self.0.lock().note_shed(signer, order);
+    }
+
+    pub fn drop_expired(&self, now: Stamp) {
+        let queue = &mut *self.0.lock();
+        while let Some(&(deadline, number)) = queue.abandoned.first()
+            && deadline < now
+        {
+            queue.abandoned.pop_first();
+            queue.commands.remove(&number);
+        }
     }
 
     /// Queues `request`, which submits `command`.
@@ -92,7 +111,8 @@ impl Outbox {
         if is_cancel {
             signer.last_cancel = number;
         }
-        Place { outbox: self, number, signer: command.signer, is_cancel }
+        let stays_until = (!is_for_leader).then_some(command.deadline);
+        Place { outbox: self, number, signer: command.signer, is_cancel, stays_until }
     }
 }
 
@@ -159,8 +179,8 @@ impl Place<'_> {
         overtaken.rev().for_each(|it| queue.note_shed(&self.signer, it));
     }
 
-    /// The ledger says that no copy has run, or can.
-    pub fn none_ran(&self) {
+    /// The ledger has given its final word, so no copy is in doubt.
+    pub fn settled(&self) {
         self.outbox.0.lock().queued(self).copies = 0;
     }
 
@@ -178,17 +198,25 @@ impl Place<'_> {
         !self.is_cancel && self.outbox.0.lock().signers[&self.signer].last_cancel > self.number
     }
 
-    /// Stops any further copy, and says whether an earlier one may have entered the log.
+    /// Says whether a copy may have entered the log. If none can have, no other is ever sent.
     pub fn leave(self) -> bool {
-        let removed = self.outbox.0.lock().commands.remove(&self.number);
-        removed.is_some_and(|it| it.copies > 0)
+        let queue = &mut *self.outbox.0.lock();
+        let in_doubt = queue.queued(&self).copies > 0;
+        if !in_doubt {
+            queue.commands.remove(&self.number);
+        }
+        in_doubt
     }
 }
 
 impl Drop for Place<'_> {
     fn drop(&mut self) {
         let queue = &mut *self.outbox.0.lock();
-        queue.commands.remove(&self.number);
+        let is_live = |it: &Queued| it.copies > 0 && !it.is_shed;
+        match self.stays_until.filter(|_| queue.commands.get(&self.number).is_some_and(is_live)) {
+            Some(deadline) => _ = queue.abandoned.insert((deadline, self.number)),
+            None => _ = queue.commands.remove(&self.number),
+        }
         if let Entry::Occupied(mut signer) = queue.signers.entry(self.signer) {
             signer.get_mut().queued -= 1;
             if signer.get().queued == 0 {

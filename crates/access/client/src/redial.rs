@@ -13,6 +13,7 @@ use wire::{Refusal, Role};
 
 use crate::backoff::Backoff;
 use crate::clock::LedgerClock;
+use crate::connection::LACKS_LEDGER;
 use crate::driver::Activity;
 use crate::finder::{Dialer, Finder};
 use crate::lateness::{LAG_MAX, Moves, earlier_follower, lag_max, mark_gap};
@@ -70,6 +71,8 @@ struct State {
     connection: watch::Sender<Option<Connection>>,
     clock: LedgerClock,
     gateway_trouble: Mutex<Option<String>>,
+    /// Since when every greeting has been refused because the gateway does not know the ledger.
+    lacked_since: watch::Sender<Option<Instant>>,
     /// The follower that was last chosen.
     seat: watch::Sender<Option<usize>>,
     /// That of the main connection, if this is a spare.
@@ -86,6 +89,7 @@ impl Redialer {
             access,
             connection: watch::Sender::new(None),
             gateway_trouble: Mutex::default(),
+            lacked_since: watch::Sender::new(None),
             seat: watch::Sender::new(None),
             avoided: OnceLock::new(),
             spare_seat: OnceLock::new(),
@@ -140,6 +144,17 @@ impl Redialer {
         true
     }
 
+    /// Returns once the gateway has said for this long that it does not know the ledger.
+    pub async fn lacks_ledger_for(&self, time: Duration) {
+        let mut since = self.state.lacked_since.subscribe();
+        _ = since.wait_for(|it| it.is_some_and(|it| it.elapsed() >= time)).await;
+    }
+
+    /// Dials again if the server took longer than this to greet.
+    pub fn leave_if_slower_than(&self, time: Duration) {
+        self.state.current().filter(|it| it.greeting_time() > time).inspect(Connection::close);
+    }
+
     pub fn clock(&self) -> &LedgerClock {
         &self.state.clock
     }
@@ -176,6 +191,9 @@ impl State {
     async fn stay_with_gateway(&self, gateway: &Endpoint) {
         let opened = self.dialer.open(gateway).await;
         *self.gateway_trouble.lock() = opened.as_ref().err().map(ToString::to_string);
+        let is_lacking = opened.as_ref().is_err_and(|it| it.kind() == LACKS_LEDGER);
+        self.lacked_since
+            .send_modify(|it| *it = is_lacking.then(|| it.unwrap_or_else(Instant::now)));
         if let Ok(connection) = opened {
             self.adopt(&connection);
             tokio::select! {

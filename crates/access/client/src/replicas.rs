@@ -106,7 +106,8 @@ impl Ledger {
     }
 
     /// For a replica of a linked ledger: leaves `notice` with each of this one's that answers.
-    pub fn announce(&self, notice: Notice) -> impl Future<Output = ()> + use<> {
+    /// Tells whether any refused it within that time.
+    pub fn announce(&self, notice: Notice, within: Duration) -> impl Future<Output = bool> + use<> {
         let (ledger, request) = (self.clone(), Request::Announce(Box::new(notice)));
         async move {
             let mut keepers = ledger.endpoints();
@@ -117,7 +118,8 @@ impl Ledger {
             }
             let dialer = ledger.redialer().dialer();
             let tell = async |at: Endpoint| dialer.open(&at).await.ok()?.call(&request).await;
-            join_all(keepers.into_iter().map(tell)).await;
+            let answers = join_all(keepers.into_iter().map(|at| timeout(within, tell(at)))).await;
+            answers.iter().any(|it| matches!(it, Ok(Some(Response::Refused(_)))))
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use wire::Refusal;
 use wire::stream::{Request, Response};
 
@@ -15,6 +15,8 @@ const DOUBLINGS_MAX: u32 = 3;
 const SILENCES_BEFORE_DETOUR: u32 = 2;
 /// How long a follower stands in for it.
 const DETOUR_TIME: Duration = Duration::from_secs(30);
+/// How long a server whose snapshot was too old has to catch up, before it is asked again.
+const CATCH_UP_TIME: Duration = Duration::from_millis(250);
 
 /// A subscription that reconnects and resumes by itself, for as long as it is read.
 pub(crate) struct Resumable {
@@ -67,7 +69,18 @@ impl Resumable {
             let Some(subscription) = &mut self.subscription else {
                 let connection = match quiet_max.filter(|_| self.detour.is_some()) {
                     Some(quiet) => timeout(quiet, ledger.connection()).await.ok(),
-                    None => Some(ledger.connection().await),
+                    None => tokio::select! {
+                        biased;
+                        connection = ledger.connection() => Some(connection),
+                        () = ledger.redialer().lacks_ledger_for(ledger.patience()) => {
+                            let first = resume(self.read_through).into_iter().next();
+                            if let Some((tag, Request::Subscribe { .. } | Request::Resume { .. })) = first {
+                                let refusal = Refusal::UnknownLedger { ledger: ledger.id() };
+                                return (tag, Response::Refused(refusal));
+                            }
+                            Some(ledger.connection().await)
+                        }
+                    },
                 };
                 let Some(connection) = connection else {
                     self.leave_silent_server();
@@ -123,6 +136,12 @@ impl Resumable {
         self.silences = DOUBLINGS_MAX.min(self.silences + 1);
         let is_due = self.detour.is_none() && self.silences >= SILENCES_BEFORE_DETOUR;
         self.detour = is_due.then(|| (self.ledger.follower(), Instant::now()));
+    }
+
+    /// [Restarts](Self::restart), and gives a server that is behind some time.
+    pub async fn restart_later(&mut self) {
+        self.restart();
+        Box::pin(sleep(CATCH_UP_TIME)).await;
     }
 
     /// Drops whatever is on its way, so that the next read subscribes again.

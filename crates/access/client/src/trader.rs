@@ -1,8 +1,8 @@
 //! What one key can do, with each action sent to the ledger that it belongs on.
 
-use tokio::time::Instant;
 use wire::*;
 
+use crate::clock::Called;
 use crate::{AccountFollower, Client, Error, Result};
 
 /// A key and a client. Each method returns once its command has committed.
@@ -13,7 +13,7 @@ pub struct Trader {
     /// The account that this key acts for, as an agent or a keeper.
     principal: Option<Key>,
     /// When its commands' deadlines began, if that was before each call.
-    called: Option<Instant>,
+    called: Option<Called>,
 }
 
 /// An order that was placed or amended. `filled` traded at once, and `open` is still waiting.
@@ -48,7 +48,7 @@ impl Trader {
 
     /// Counts deadlines from now, for a caller that has something to read before its one command.
     pub fn starting_now(self) -> Self {
-        Self { called: Some(Instant::now()), ..self }
+        Self { called: Some(Called::now(self.client.venue().host())), ..self }
     }
 
     /// The same key with a client that is [without proofs](Client::without_proofs).
@@ -71,7 +71,7 @@ impl Trader {
 
     /// Runs any action on its ledger. A release is asked for at the venue, which answers at once.
     pub async fn execute(&self, action: Action) -> Result<Done> {
-        let called = self.called.unwrap_or_else(Instant::now);
+        let called = self.called.unwrap_or_else(|| Called::now(self.client.venue().host()));
         let ledger = match *action.inner() {
             Action::Mint { asset, .. }
             | Action::Transfer { asset, .. }

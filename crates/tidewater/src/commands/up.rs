@@ -38,6 +38,9 @@ pub struct Up {
     /// How long before expiry a lien stops counting, fixed at founding [default: 30m]
     #[arg(long, value_name = "DURATION")]
     seizure_window: Option<Span>,
+    /// How old a link's last round trip may be while it backs new risk, fixed at founding [default: 2s]
+    #[arg(long, value_name = "DURATION")]
+    stale_after: Option<Span>,
     /// How many relays to run
     #[arg(long, value_name = "N", default_value_t = 2)]
     relays: u8,
@@ -72,17 +75,20 @@ impl Up {
             plan.collateral_ledgers = self.ledgers.unwrap_or(plan.collateral_ledgers);
             plan.protocol.seizure_window =
                 self.seizure_window.unwrap_or(plan.protocol.seizure_window);
+            plan.protocol.stale_after = self.stale_after.unwrap_or(plan.protocol.stale_after);
             return Ok(Cluster::found(&self.data, &plan, &program)?);
         }
         let cluster = Cluster::open(&self.data, &program)?;
         let founded = cluster.site().deployment();
         let (ledgers, window) = (founded.founders() - 1, founded.protocol.seizure_window);
+        let stale_after = founded.protocol.stale_after;
         if self.ledgers.is_some_and(|it| usize::from(it) != ledgers)
             || self.seizure_window.is_some_and(|it| it != window)
+            || self.stale_after.is_some_and(|it| it != stale_after)
         {
             let why = format!(
-                "{} was founded with --ledgers {ledgers} --seizure-window '{window}'; \
-                 to change them, choose another folder with --data",
+                "{} was founded with --ledgers {ledgers} --seizure-window '{window}' \
+                 --stale-after '{stale_after}'; to change them, choose another folder with --data",
                 self.data.display()
             );
             return Err(Failure::bad_input("bad_config", why));

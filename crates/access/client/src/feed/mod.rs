@@ -49,6 +49,17 @@ struct Reader {
 pub(crate) struct Place {
     pub topic: Topic,
     pub position: Option<Resume>,
+    /// The block of the last item.
+    shown: Option<BlockInfo>,
+}
+
+/// What a response means to a reader.
+pub(crate) enum Step {
+    Item(FeedItem),
+    /// Updates were lost, so the next item must be a snapshot.
+    Gap,
+    /// It is a snapshot from before the last item.
+    Behind,
 }
 
 impl Ledger {
@@ -59,11 +70,21 @@ impl Ledger {
 
     /// A feed that continues from `position` if it can, and otherwise starts with a snapshot.
     pub fn resume_feed(&self, topic: Topic, position: Option<Resume>) -> Feed {
-        Feed { main: Reader::new(self.clone(), Place { topic, position }), spare: None }
+        Feed { main: Reader::new(self.clone(), Place::new(topic, position)), spare: None }
     }
 }
 
 impl Place {
+    pub fn new(topic: Topic, position: Option<Resume>) -> Self {
+        Self { topic, position, shown: None }
+    }
+
+    /// A restored ledger's blocks may have lower numbers, but they have a later term.
+    fn is_past(&self, at: BlockInfo) -> bool {
+        self.shown
+            .is_some_and(|it| at.number < it.number && at.stamp <= it.stamp && at.term <= it.term)
+    }
+
     /// Moves up to a mark that came after all that has been read. A feed that has yet to start holds
     /// the mark at or below the block that it asked for, so this never vouches for an undone block.
     fn pass(&mut self, Mark { sent_through, newest, .. }: Mark) {
@@ -81,22 +102,24 @@ impl Place {
         }
     }
 
-    /// Moves past `response`. After a gap there is no item, and the next must be a snapshot.
-    pub fn advance(&mut self, response: Response) -> Result<Option<FeedItem>> {
+    /// Moves past `response`.
+    pub fn advance(&mut self, response: Response) -> Result<Step> {
         let item = match response {
+            Response::Snapshot { at, .. } if self.is_past(at) => return Ok(Step::Behind),
             Response::Snapshot { sequence, at, view } => FeedItem::Snapshot { sequence, at, view },
             Response::Update { sequence, at, events } => {
                 if self.position.take().and_then(|it| it.sequence.checked_add(1)) != Some(sequence)
                 {
-                    return Ok(None);
+                    return Ok(Step::Gap);
                 }
                 FeedItem::Update { sequence, at, events }
             }
             Response::Refused(refusal) => return Err(refusal.into()),
             _ => return Err(Error::Protocol { expected: "a snapshot or an update" }),
         };
-        self.position = Some(item.position());
-        Ok(Some(item))
+        let (FeedItem::Snapshot { at, .. } | FeedItem::Update { at, .. }) = item;
+        (self.position, self.shown) = (Some(item.position()), Some(at));
+        Ok(Step::Item(item))
     }
 }
 
@@ -109,8 +132,9 @@ impl Reader {
         loop {
             let (_, response) = self.source.next(|read| [(0, self.place.request(read))]).await;
             match self.place.advance(response).inspect_err(|_| self.source.restart())? {
-                Some(item) => return Ok(item),
-                None => self.source.restart(),
+                Step::Item(item) => return Ok(item),
+                Step::Gap => self.source.restart(),
+                Step::Behind => self.source.restart_later().await,
             }
         }
     }
@@ -134,7 +158,7 @@ impl Feed {
         }
         let (first, topic) = (self.main.next().await?, self.main.place.topic);
         self.spare = self.main.source.ledger.spare_for(topic).map(|ledger| {
-            let place = Place { topic, position: Some(first.position()) };
+            let place = Place::new(topic, Some(first.position()));
             Box::new((Reader::new(ledger, place), Race::after(first.position())))
         });
         Ok(first)

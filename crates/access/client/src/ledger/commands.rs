@@ -1,13 +1,15 @@
 //! Sending commands: in the order submitted, and never called refused while a copy may have run.
 
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use wire::stream::{Request, Response};
 use wire::*;
 
 use super::Ledger;
+use super::leaving::leave_if_nothing_runs;
 use super::outcomes::{Fate, is_harmful_twice, is_inadmissible, leaves_undone};
 use super::time::CONFIRMATION_TIME_MAX;
 use crate::backoff::Backoff;
+use crate::clock::Called;
 use crate::outbox::Place;
 use crate::overtaking::Shed;
 use crate::unsent::OtherCopies;
@@ -68,18 +70,23 @@ impl Ledger {
     /// command was out of time and never ran, signs it once more. It never does so on a gateway's
     /// word, since both commands could then run. A report whose echo was outdated is signed again too.
     pub async fn execute(&self, key: &SecretKey, action: Action) -> Result<Done> {
-        self.execute_as_of(Instant::now(), key, action).await
+        self.execute_as_of(Called::now(self.host()), key, action).await
     }
 
     /// The same, with a deadline that counts from when the user `called`.
     pub(crate) async fn execute_as_of(
         &self,
-        called: Instant,
+        called: Called,
         key: &SecretKey,
         action: Action,
     ) -> Result<Done> {
         let run = async |action| {
             let signed = self.sign_as_of(called, key, action).await?;
+            if self.uses_gateway() && !self.has_time(&signed.command) {
+                self.0.unsent.forget(&signed.command);
+                self.redialer().leave_if_slower_than(self.life_of(&signed.command.action).into());
+                return Err(Refusal::DeadlinePassed.into());
+            }
             Ok(self.settle(signed.into(), Holder::ThisCall).await?.outcome?)
         };
         let is_cured_by_signing = |refusal: &Refusal| match refusal {
@@ -89,7 +96,7 @@ impl Ledger {
         match run(action.clone()).await {
             Err(Error::Refused(refusal))
                 if is_cured_by_signing(&refusal)
-                    && Span::from(called.elapsed()) < self.life_of(&action) =>
+                    && called.age(self.host()) < self.life_of(&action) =>
             {
                 run(action).await
             }
@@ -152,6 +159,10 @@ impl Ledger {
                 && Box::pin(self.is_revoked(&signed.command)).await)
         {
             answer = Box::pin(self.confirm(&signed, refusal)).await;
+        } else if matches!(answer, Ok(Response::Receipt(Receipt { outcome: Ok(_), .. })))
+            && self.confirms_success_of(&signed.command.action)
+        {
+            answer = Box::pin(self.confirm_success(&signed)).await;
         } else if let Err(Failure { refusal: Some(refusal), in_doubt }) = &mut answer {
             // The caller still has the bytes.
             *in_doubt |= holder == Holder::Caller && is_too_new(&signed.command.action, refusal);
@@ -259,6 +270,29 @@ impl Ledger {
         Err(Failure { refusal: Some(Refusal::invalid(cause)), in_doubt: true })
     }
 
+    fn confirms_success_of(&self, action: &Action) -> bool {
+        let options = &self.0.options;
+        self.uses_gateway()
+            && options.proves_reads
+            && !options.trusts_gateway
+            && !action.is_report()
+    }
+
+    /// The receipt that a replica gives in place of a gateway's word that a command ran.
+    async fn confirm_success(&self, signed: &Signed) -> Result<Response, Failure> {
+        if let Some(_turn) = self.inquiry().await {
+            if let Some(receipt) = self.signed_receipt(&signed.command).await {
+                return Ok(Response::Receipt(receipt));
+            }
+            if let Some(Ok(receipt)) = self.without_gateway().second_opinion(signed).await {
+                return Ok(receipt);
+            }
+        }
+        let cause =
+            "the gateway says that it ran, but no replica in the deployment file confirms that";
+        Err(Failure { refusal: Some(Refusal::invalid(cause)), in_doubt: true })
+    }
+
     /// Holds back a `refusal` of one copy until a replica signs that the gateway's cannot run either.
     async fn outwait_copies(
         &self,
@@ -307,11 +341,18 @@ impl Ledger {
         request: Vec<u8>,
         holder: Holder,
     ) -> Result<Response, Failure> {
+        if self.uses_gateway()
+            && let Some(now) = self.redialer().clock().now()
+        {
+            self.0.outbox.drop_expired(now);
+        }
         let (place, mut refusal) =
             (self.0.outbox.join(command, request.into(), !self.uses_gateway()), None);
         let sending = self.keep_sending(command, &place, holder, &mut refusal);
         let answer = timeout(self.0.options.patience, sending).await.ok().flatten();
-        answer.ok_or_else(|| Failure { refusal, in_doubt: place.leave() })
+        answer
+            .inspect(|_| place.settled())
+            .ok_or_else(|| Failure { refusal, in_doubt: place.leave() })
     }
 
     /// Repeats a command until it is answered or refused for good, and keeps the `last` refusal.
@@ -336,9 +377,15 @@ impl Ledger {
             }
             let Some(answer) = place.send(&connection) else { continue };
             is_shed = false;
+            let tests_gateway = self.uses_gateway() && self.has_time(command);
             let refusal = match answer.await {
                 Ok(Response::Refused(refusal)) => last.insert(refusal),
-                Ok(response) => return Some(response),
+                Ok(response) => {
+                    if tests_gateway {
+                        leave_if_nothing_runs(&connection, place, &response);
+                    }
+                    return Some(response);
+                }
                 Err(_) => continue,
             };
             // A leader that is deposed with a command in its log refuses it in these same words.
@@ -357,7 +404,7 @@ impl Ledger {
             }
             match Box::pin(self.await_earlier_copies(command)).await {
                 Some(Fate::NeverRuns) => {
-                    place.none_ran();
+                    place.settled();
                     return None;
                 }
                 Some(Fate::Decided(receipt)) => return Some(Response::Receipt(receipt)),

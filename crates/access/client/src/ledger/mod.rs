@@ -1,6 +1,7 @@
 //! One ledger: signing commands for it, and getting calls answered through whatever goes wrong.
 
 mod commands;
+mod leaving;
 mod numbers;
 mod outcomes;
 mod reports;
@@ -13,11 +14,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use host::Host;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use wire::stream::{Request, Response};
 use wire::*;
 
 use crate::backoff::Backoff;
+use crate::clock::Called;
 use crate::directory::Directory;
 use crate::finder::{Dialer, Finder};
 use crate::meanings::Meanings;
@@ -214,10 +216,10 @@ impl Ledger {
     /// Signs `action` as a new command. Its deadline counts from this call, even if the ledger's
     /// clock cannot be read until an outage is over. A report is signed in the form that the venue takes.
     pub async fn sign(&self, key: &SecretKey, action: Action) -> Result<Signed> {
-        self.sign_as_of(Instant::now(), key, action).await
+        self.sign_as_of(Called::now(self.host()), key, action).await
     }
 
-    async fn sign_as_of(&self, called: Instant, key: &SecretKey, action: Action) -> Result<Signed> {
+    async fn sign_as_of(&self, called: Called, key: &SecretKey, action: Action) -> Result<Signed> {
         if let Action::Report { .. } = action {
             return Ok(Box::pin(self.report_as_of(called, key.public(), action)).await?.sign(key));
         }
@@ -225,9 +227,9 @@ impl Ledger {
         Ok(self.command(key.public(), action, self.stamp_at(called).await?).sign(key))
     }
 
-    async fn stamp_at(&self, moment: Instant) -> Result<Stamp> {
+    async fn stamp_at(&self, called: Called) -> Result<Stamp> {
         let now = self.now().await?;
-        Ok(Stamp(now.0.saturating_sub(Span::from(moment.elapsed()).0)))
+        Ok(Stamp(now.0.saturating_sub(called.age(self.host()).0)))
     }
 
     /// The identities of the replicas, by the deployment file and their own latest news.
@@ -247,7 +249,7 @@ impl Ledger {
             return Box::pin(self.submit(signed.clone())).await.map(Response::Receipt);
         }
         let mut refusal = None;
-        let trying = self.keep_trying(encode(request).into(), &mut refusal);
+        let trying = self.keep_trying(request, &mut refusal);
         let answer = timeout(self.0.options.patience, trying).await;
         answer.ok().flatten().ok_or_else(|| self.error(refusal))
     }
@@ -315,14 +317,20 @@ impl Ledger {
     }
 
     /// Repeats `request` until it is answered or refused for good, and keeps the `last` refusal.
-    async fn keep_trying(&self, request: Bytes, last: &mut Option<Refusal>) -> Option<Response> {
+    async fn keep_trying(&self, request: &Request, last: &mut Option<Refusal>) -> Option<Response> {
+        let may_leave = self.uses_gateway() && matches!(request, Request::Query { .. });
+        let request = Bytes::from(encode(request));
         let mut backoff = Backoff::default();
         loop {
             let connection = self.connection().await;
-            let refusal = match connection.call_encoded(request.clone()).await {
-                Ok(Response::Refused(refusal)) => last.insert(refusal),
-                Ok(response) => return Some(response),
-                Err(_) => continue,
+            let answer = match may_leave {
+                true => Box::pin(leaving::read_or_leave(&connection, request.clone())).await,
+                false => connection.call_encoded(request.clone()).await.ok(),
+            };
+            let refusal = match answer {
+                Some(Response::Refused(refusal)) => last.insert(refusal),
+                Some(response) => return Some(response),
+                None => continue,
             };
             let waits_out =
                 self.0.options.resend_when_overloaded && *refusal == Refusal::Overloaded;

@@ -11,6 +11,7 @@ use wire::stream::Response;
 use wire::*;
 
 use super::Ledger;
+use crate::clock::Called;
 use crate::{At, Error, Result};
 
 /// How long a block serves as the echo. A report's age counts from it.
@@ -53,7 +54,7 @@ impl Ledger {
     /// The command for a plain report whose prices the user had when it `called`.
     pub(super) async fn report_as_of(
         &self,
-        called: Instant,
+        called: Called,
         signer: Key,
         report: Action,
     ) -> Result<Command> {
@@ -64,10 +65,11 @@ impl Ledger {
         if let Some((version, echo)) = venue {
             let earlier = |stamp: u64, by| Stamp(stamp.saturating_sub(Span::from(by).0));
             // The prices are no newer for having waited for this block.
-            let echo = Echo { stamp: earlier(echo.stamp.0, at.duration_since(called)), ..echo };
+            let age = Duration::from(called.age(self.host()));
+            let echo =
+                Echo { stamp: earlier(echo.stamp.0, age.saturating_sub(at.elapsed())), ..echo };
             let wall = self.redialer().dialer().host.clock.wall_micros();
-            command.action =
-                command.action.timed_for(version, echo, earlier(wall, called.elapsed()));
+            command.action = command.action.timed_for(version, echo, earlier(wall, age));
             command.request = command.request.marked();
         }
         self.0.unsent.add(&command);

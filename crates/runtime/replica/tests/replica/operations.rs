@@ -383,11 +383,10 @@ async fn it_does_so_even_if_all_five_have_moved() {
     find_after_a_repair_and_replacements(KEYS, &[HOME, VENUE]).await;
 }
 
-/// An open bug: `journal/bugs/founding-file-after-repair.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the ledger was not found: Unreachable")]
 async fn it_does_so_even_between_the_repairs_halves() {
     find_after_a_repair_and_replacements(KEYS, &[VENUE]).await;
+    find_after_a_repair_and_replacements(KEYS, &[HOME]).await;
 }
 
 async fn find_after_a_repair_and_replacements(replaced: usize, halves: &[LedgerId]) {
@@ -404,7 +403,7 @@ async fn find_after_a_repair_and_replacements(replaced: usize, halves: &[LedgerI
     home.run(&alice(), add(me, 3)).await;
     for seat in 0..replaced {
         replace(&mut home, seat).await;
-        if !halves.contains(&HOME) {
+        if halves.len() == 1 {
             refresh_file(&mut home);
         }
     }

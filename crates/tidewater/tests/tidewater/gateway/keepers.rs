@@ -326,17 +326,17 @@ async fn on_a_dark_link_liens_are_renewed() {
     }
 }
 
-/// An open limit: `journal/bugs/keeper-renews-nothing-on-a-dark-link.md`.
 #[tokio::test]
-#[should_panic(expected = "no balance was shown")]
 async fn on_a_dark_link_collateral_is_shown() {
     let remote = Remote::with(|_| {}, |_| {}, |_| false).await;
     remote.darken_links().await;
-    let shown = remote.kept.shell.run(&remote.as_owner("collateral --json")).await.stdout;
-    // A failed test keeps its cluster's folder.
-    drop(remote);
-    let shown: Value = serde_json::from_slice(&shown).unwrap();
-    assert_eq!(shown["free"][0]["free"], "1000", "no balance was shown");
+    becomes((json!("1000"), Some(1), true), async || {
+        let output = remote.kept.shell.run(&remote.as_owner("collateral --json")).await;
+        let shown: Value = serde_json::from_slice(&output.stdout).unwrap();
+        let is_marked = shown["ledgers"][1]["error"].to_string().contains("were not confirmed");
+        (shown["free"][0]["free"].clone(), output.status.code(), is_marked)
+    })
+    .await;
 }
 
 #[tokio::test]

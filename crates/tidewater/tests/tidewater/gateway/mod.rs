@@ -1,7 +1,10 @@
 //! A gateway in front of a real cluster.
 
+mod balancer;
 mod command_line;
 mod depth;
+mod failover_cases;
+mod false_success;
 mod feeds;
 mod guards;
 pub mod history;

@@ -11,6 +11,8 @@ use serde::Deserialize;
 use wire::stream::*;
 use wire::*;
 
+use super::balancer::gateway_key;
+
 #[derive(Deserialize)]
 struct Table {
     actions: BTreeMap<String, Action>,
@@ -74,10 +76,6 @@ impl Body {
 
 fn trader() -> SecretKey {
     SecretKey::from_phrase("trader")
-}
-
-fn gateway_key() -> SecretKey {
-    SecretKey::from_phrase("gateway")
 }
 
 impl Gateway {
