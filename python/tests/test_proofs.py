@@ -113,6 +113,22 @@ def test_a_statement_from_before_a_change_of_keys_is_asked_for_again(monkeypatch
     assert answers == []
 
 
+@pytest.mark.parametrize(
+    ("numbers", "verdict"), [([13, 0], "backed"), ([13] * (reads.TRIES + 1), "unproven")]
+)
+def test_a_statement_from_before_its_links_were_fresh_is_asked_for_again(
+    numbers: list[int], verdict: str, monkeypatch
+) -> None:
+    reader, answers = replaying(13, 1, monkeypatch), list(numbers)
+
+    async def get(_: str) -> bytes:
+        return bytes.fromhex(VECTORS["statements"][answers.pop(0)]["bytes"])
+
+    monkeypatch.setattr(reader, "_get", get)
+    monkeypatch.setattr(reads, "SHARED_SECONDS", 0)
+    assert (asyncio.run(reader.backing(False, None)).verdict, answers) == (verdict, [])
+
+
 def test_only_a_repair_after_a_restore_may_use_an_epoch_again(monkeypatch) -> None:
     reader, lost, new = replaying(11, 1, monkeypatch), venue_of(11), venue_of(11)
 

@@ -32,10 +32,9 @@ test("a trader locks, trades, amends, closes and releases", async () => {
   await client.order(orders.modify(bid.order, { total: "0.02" }));
   assert.ok((await client.book(btc)).bids.some((it) => it.price === price && it.size === "0.02"));
   await client.order(orders.cancel(bid.order));
-  await assert.rejects(
-    client.order(orders.limit(btc, "buy", "50", price)),
-    { code: "margin_short" },
-  );
+  await assert.rejects(client.order(orders.limit(btc, "buy", "50", price)), {
+    code: "margin_short",
+  });
 
   await client.order(orders.market(btc, "sell", "0.01", { reduce_only: true }));
   await client.execute(0, { type: "release", lien });

@@ -218,8 +218,7 @@ test("a second click does not reach the row that has moved under it", async (con
     return client.account();
   };
   await button(page, "Stop").click();
-  for (const market of [0, 1])
-    await client.order(orders.market(market, "buy", "0.1"));
+  for (const market of [0, 1]) await client.order(orders.market(market, "buy", "0.1"));
   await button(page, "Positions (2)").click();
   assert.match(await clickTwice(page, inRow("BTC", "Close")), /Filled 0.1/);
   assert.equal((await placeStop("800000")).positions.length, 1);
@@ -450,9 +449,7 @@ test("a long list and a phone's width cut nothing off, and the chart draws", asy
   const { client } = await signIn(page);
   const low = (0.97 * Number((await client.listings()).markets[0]!.mark)).toFixed(0);
   await Promise.all(
-    Array.from({ length: 60 }, () =>
-      client.order(orders.limit(0, "buy", "0.001", low)),
-    ),
+    Array.from({ length: 60 }, () => client.order(orders.limit(0, "buy", "0.001", low))),
   );
   await button(page, "Open orders (60)").click();
   await button(page, "Show more of 60").click();

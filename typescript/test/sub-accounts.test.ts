@@ -29,10 +29,7 @@ test("a parent moves collateral to an isolated sub-account, and trades for it", 
   await sub.order(orders.market(btc, "buy", "0.01"));
   assert.equal((await sub.account()).positions[0]?.size, "0.01");
   assert.deepEqual((await parent.account()).positions, []);
-  await assert.rejects(
-    sub.transferCash(key.publicKey, "5"),
-    { code: "cash_short" },
-  );
+  await assert.rejects(sub.transferCash(key.publicKey, "5"), { code: "cash_short" });
   await eventually(async () => (await sub.account()).claims.length === 2);
   const done = await sub.execute(0, { type: "release", lien: own.id });
   assert.equal(done.type, "dropped");

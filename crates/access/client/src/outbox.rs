@@ -184,6 +184,16 @@ impl Place<'_> {
         self.outbox.0.lock().queued(self).copies = 0;
     }
 
+    pub fn note_run(&self) {
+        let queue = &mut *self.outbox.0.lock();
+        queue.last_number_at_run = queue.last_number;
+    }
+
+    /// Whether any command has been answered in time since this one was submitted.
+    pub fn has_another_run(&self) -> bool {
+        self.outbox.0.lock().last_number_at_run >= self.number
+    }
+
     pub fn may_have_run(&self) -> bool {
         self.outbox.0.lock().queued(self).copies > 0
     }

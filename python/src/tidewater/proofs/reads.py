@@ -98,7 +98,11 @@ class ProvenReads:
     async def backing(self, full: bool, account: str | None) -> Report:
         for _ in range(TRIES):
             with suppress(RetiredKeys):
-                return await self._backing(full, account)
+                report = await self._backing(full, account)
+                # Its states may be from just before a link was fresh. A full one is kept longer.
+                is_early = any(it.doubt == "keys_unconfirmed" for it in report.ledgers)
+                if full or report.verdict != "unproven" or not is_early:
+                    return report
             await asyncio.sleep(SHARED_SECONDS)
         return await self._backing(full, account)
 
