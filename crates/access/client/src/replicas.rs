@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use tokio::time::timeout;
-use wire::stream::Request;
+use wire::stream::{Request, Response};
 use wire::{KEYS, Notice, ReplicaInfo, ReplicaStatus};
 
 use crate::redial::Access;

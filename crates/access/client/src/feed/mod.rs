@@ -97,8 +97,8 @@ impl Place {
     pub fn request(&mut self, read_through: Mark) -> Request {
         self.pass(read_through);
         match *self {
-            Self { topic, position: Some(from) } => Request::Resume { topic, from },
-            Self { topic, position: None } => Request::Subscribe { topic, resume: None },
+            Self { topic, position: Some(from), .. } => Request::Resume { topic, from },
+            Self { topic, position: None, .. } => Request::Subscribe { topic, resume: None },
         }
     }
 
