@@ -386,6 +386,10 @@ async fn it_does_so_even_if_all_five_have_moved() {
 #[tokio::test(start_paused = true)]
 async fn it_does_so_even_between_the_repairs_halves() {
     find_after_a_repair_and_replacements(KEYS, &[VENUE]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_does_so_if_the_ledgers_own_half_came_first() {
     find_after_a_repair_and_replacements(KEYS, &[HOME]).await;
 }
 
@@ -393,9 +397,12 @@ async fn find_after_a_repair_and_replacements(replaced: usize, halves: &[LedgerI
     let (mut home, me) = (Group::home().await, alice().public());
     let venue = Group::start(&home.world, VENUE, Options::default()).await;
     let ends = [(&home, HOME, VENUE), (&venue, VENUE, HOME)];
-    for (group, own, peer) in ends.into_iter().filter(|(_, own, _)| halves.contains(own)) {
+    // Either half names both ledgers' new keys, so the replicas make those first.
+    for (group, own, _) in ends {
         (0..KEYS)
             .for_each(|seat| group.seats[seat].ring.0.lock().unwrap().push(key("new", own, seat)));
+    }
+    for (group, own, peer) in ends.into_iter().filter(|(_, own, _)| halves.contains(own)) {
         let (own_keys, peer_keys) = (key_set("new", own), key_set("new", peer));
         let repair = Box::new(Repair { peer, epoch: 1, own_keys, peer_keys, cash_max: Usd::ZERO });
         assert_eq!(group.operate(Operation::RepairLink { repair }).await, Ok(Done::Accepted));

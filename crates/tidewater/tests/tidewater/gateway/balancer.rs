@@ -93,6 +93,14 @@ impl Balancer {
             .then(|| format!("{}: {steps}, and {heard:?} were heard", self.case["name"]))
     }
 
+    /// Sends the next connection to the venue where the last one went.
+    pub fn stay(&self) {
+        let (mut uses, greetings) = (self.uses.lock().unwrap(), ("greetings", 0));
+        if let Some(turn @ 1..) = uses.remove(&greetings) {
+            uses.insert(greetings, turn - 1);
+        }
+    }
+
     fn count(&self, script: &'static str, of: usize) -> usize {
         *self.uses.lock().unwrap().entry((script, of)).and_modify(|it| *it += 1).or_default()
     }

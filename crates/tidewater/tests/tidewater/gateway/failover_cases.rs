@@ -134,6 +134,7 @@ async fn run_in_a_shell(case: &Value) -> Option<String> {
         let line = line_for(step).unwrap();
         let line = format!("{line} --json --deployment deployment.toml --gateway {address}");
         let output = shell.run(&line).await;
+        balancer.stay();
         let printed = if output.status.success() { output.stdout } else { output.stderr };
         let printed = String::from_utf8(printed).unwrap();
         let said: Value = serde_json::from_str(printed.lines().last().unwrap()).unwrap();
