@@ -6,13 +6,13 @@ import threading
 import pytest
 
 from stand_in import ACCOUNT, KEY, collateral, lien, with_a_market
-from tidewater import AsyncClient, Refused, orders
+from tidewater import AsyncClient, Client, Refused, calls, orders
 
 BID, CANCEL = orders.place(0, "buy", 1, 1), orders.cancel_all()
 RELEASES = ["release_with_limits"] * 2
 
 
-def sent_around(gateway, slow, story, order_deadline="1h"):
+def sent_around(gateway, slow, story, order_deadline="1h", failures=0):
     """Runs `story` while `release_all` waits at the `slow` route, then the tasks it returns."""
     with_a_market(gateway)
     gateway.answers["/v1/commands"]["done"]["amount"] = "1"
@@ -29,7 +29,7 @@ def sent_around(gateway, slow, story, order_deadline="1h"):
                 tasks = await story(client) or []
             finally:
                 may_answer.set()
-            assert not (await releasing).failed
+            assert len((await releasing).failed) == failures
             await asyncio.gather(*tasks)
 
     asyncio.run(run())
@@ -47,9 +47,50 @@ def test_a_cancel_passes_release_all_but_not_an_order_behind_it(gateway):
     assert sent == ["cancel_all", *RELEASES, "place", "cancel_all"]
 
 
-def test_an_order_does_not_cut_off_release_all(gateway):
+@pytest.mark.parametrize("slow", [f"{ACCOUNT}/collateral", "/v1/commands"])
+def test_no_order_cuts_off_release_all_while_it_reads_or_sends(gateway, slow):
     async def story(client):
         with pytest.raises(Refused, match="deadline_passed"):
             await client.trade(BID)
 
-    assert sent_around(gateway, "/v1/commands", story, order_deadline="200ms") == RELEASES
+    assert sent_around(gateway, slow, story, order_deadline="200ms") == RELEASES
+
+
+def test_an_order_behind_release_all_makes_way_for_a_cancel(gateway, monkeypatch):
+    async def story(client):
+        bidding = asyncio.create_task(client.trade(BID))
+        await asyncio.create_task(client.trade(CANCEL))
+        with pytest.raises(Refused, match="unavailable"):
+            await bidding
+
+    monkeypatch.setattr(calls, "CANCELS_SHARE", 0, raising=False)
+    assert sent_around(gateway, f"{ACCOUNT}/collateral", story) == ["cancel_all", *RELEASES]
+
+
+def test_release_all_makes_way_for_an_exit_that_holds_up_a_switch(gateway, monkeypatch):
+    async def story(client):
+        exit = orders.place(0, "sell", 1, 1, reduce_only=True)
+        await asyncio.gather(client.trade(exit), client.dead_mans_switch("5s"))
+
+    monkeypatch.setattr(calls, "CANCELS_SHARE", 0, raising=False)
+    sent = sent_around(gateway, f"{ACCOUNT}/collateral", story, failures=2)
+    assert sent == ["place", "dead_mans_switch"]
+
+
+@pytest.mark.parametrize(("released", "failed"), [("1", ["1-1"]), ("10", [])])
+def test_a_top_up_that_a_release_missed_is_reported(gateway, released, failed):
+    claim = {
+        "lien": "1-1",
+        "asset": 0,
+        "amount": "1",
+        "expiry": 1,
+        "stage": "backing",
+        "credit": "1",
+    }
+    in_flight = {"seizing": "0", "locking": "9", "releasing": "0", "extension": False}
+    topped_up = lien("1-1", 1) | {"claim": claim, "in_flight": in_flight}
+    gateway.answers[f"{ACCOUNT}/collateral"] = collateral(None, liens=[topped_up])
+    gateway.answers["/v1/commands"] = {"done": {"amount": released}}
+    with Client(gateway.url, KEY, deadline="1h") as client:
+        outcomes = client.release_all()
+    assert (list(outcomes.done), list(outcomes.failed)) == (["1-1"], failed)

@@ -9,21 +9,28 @@ export async function attempt(
   request: Request,
 ): Promise<{ response: Response; json?: unknown }> {
   const silence = new AbortController();
-  const unlessSilent = <T>(next: Promise<T>) => {
-    const timer = setTimeout(() => silence.abort(new Error("it did not answer")), ATTEMPT_MS);
-    return next.finally(() => clearTimeout(timer));
-  };
+  // Node can lose an abort once it has collected the request, so the wait does not depend on one.
+  const unlessSilent = <T>(next: Promise<T>, stop: () => unknown) =>
+    new Promise<T>((resolve, reject) => {
+      const timer = setTimeout(() => {
+        reject(new Error("it did not answer"));
+        stop();
+      }, ATTEMPT_MS);
+      void next.then(resolve, reject).finally(() => clearTimeout(timer));
+    });
   const { method, headers } = request;
   const body = method === "GET" ? null : await request.text();
   const head = await unlessSilent(
     fetch(url, { method, headers, body, redirect: "error", signal: silence.signal }),
+    () => silence.abort(),
   );
   const reader = head.body?.getReader();
   const chunks =
     reader &&
     new ReadableStream<Uint8Array>({
       async pull(stream) {
-        const { done, value } = await unlessSilent(reader.read()).catch((cause: unknown) => {
+        const stop = () => reader.cancel().catch(() => {});
+        const { done, value } = await unlessSilent(reader.read(), stop).catch((cause: unknown) => {
           throw new Unreachable(`its answer broke off: ${messageOf(cause)}`, { cause });
         });
         if (done) stream.close();

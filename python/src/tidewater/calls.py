@@ -14,6 +14,8 @@ from .loops import PerLoop
 from .uptime import uptime
 
 VENUE = 0
+CANCELS_SHARE = 0.05
+"""How much of its patience a cancel spends behind calls that wait for releases."""
 
 
 class Call:
@@ -40,10 +42,10 @@ class Call:
 
 
 class Releases(Call):
-    """A call that releases many liens. That touches no order, so a cancel may pass it."""
+    """A call that releases many liens. That touches no order, so a cancel may pass it.
 
-    is_sending = False
-    """Once it is, an order that opens risk waits for it and cannot take its place."""
+    An order that opens risk waits for it, and cannot take its place.
+    """
 
 
 class Step(Call):
@@ -52,7 +54,6 @@ class Step(Call):
     def __init__(self, whole: Releases, began: float) -> None:
         super().__init__(began)
         self._whole, self.line = whole, whole.line
-        whole.is_sending = True
 
     async def turn(self, expires: float) -> None:
         assert self.line is not None
@@ -87,13 +88,16 @@ class _Line:
         if number is not None and call not in self._due():
             loop = asyncio.get_running_loop()
             turn = self._turns[call] = loop.create_future()
-            timer = loop.call_later(patience, self._drop_readers_before, number, call)
+            timers = [loop.call_later(patience, self._drop_readers_before, number, call)]
+            if call.only_cancels:
+                timers.append(loop.call_later(patience * CANCELS_SHARE, self._clear_way, call))
             try:
                 await asyncio.wait_for(turn, 2 * patience if call.opens_risk else None)
             except TimeoutError:
                 raise unsent("deadline_passed", "the calls before it took too long") from None
             finally:
-                timer.cancel()
+                for timer in timers:
+                    timer.cancel()
         if number is None or call not in self._turns:
             raise unsent("unavailable", "a later command could not wait for what it had to read")
 
@@ -105,9 +109,19 @@ class _Line:
             if not isinstance(call, Releases):
                 return
 
+    def _clear_way(self, cancel: Call) -> None:
+        """Drops the orders that hold up a cancel behind releases, or failing that the releases."""
+        if cancel not in self._turns or not isinstance(next(iter(self._turns)), Releases):
+            return
+        ahead = list(itertools.takewhile(lambda it: it is not cancel, self._turns))
+        releases = [it for it in ahead if isinstance(it, Releases)]
+        others = [it for it in ahead if not (isinstance(it, Releases) or it.only_cancels)]
+        for it in others if all(it.opens_risk for it in others) else releases:
+            self.leave(it)
+
     def _drop_readers_before(self, number: int, call: Call) -> None:
         for it in list(itertools.takewhile(lambda it: self._reading[it] < number, self._reading)):
-            if not (call.opens_risk and isinstance(it, Releases) and it.is_sending):
+            if not (call.opens_risk and isinstance(it, Releases)):
                 self.leave(it)
 
 

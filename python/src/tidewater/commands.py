@@ -89,13 +89,14 @@ class Commands:
 
     async def execute(self, ledger: int, action: Json, call: Call | None) -> Json:
         with self.order.place(ledger, call) as call:
+            call.opens_risk = _opens_risk(action)
             expires = call.began + self._life_of(action) / 1e6
             await self.order.route(call, ledger, expires)
             gateway, asked = self._transport.url, uptime()
             signed = await self.sign(ledger, action, call.began)
             if uptime() - asked > expires - call.began:
                 self._transport.leave(gateway)
-            call.only_cancels, call.opens_risk = _only_cancels(action), opens_risk(action)
+            call.only_cancels = _only_cancels(action)
             await call.turn(expires)
         # Nothing is awaited from here until the command is in the outbox, which keeps its place.
         try:
@@ -213,11 +214,7 @@ class Commands:
     def _life_of(self, action: Json) -> int:
         if action.get("type") in REPORT_TYPES:
             return min(self._deadline, REPORT_LIFE_MAX)
-        # Signing says what is wrong with an action that is malformed.
-        with suppress(AttributeError, LookupError, TypeError):
-            if opens_risk(action):
-                return min(self._deadline, self._order_deadline)
-        return self._deadline
+        return min(self._deadline, self._order_deadline) if _opens_risk(action) else self._deadline
 
     def _check_account(self, action: Json) -> None:
         """An action that names no account acts on its signer's, which is not the one meant."""
@@ -234,6 +231,13 @@ async def _read_done(signed: Json, url: str, response: aiohttp.ClientResponse) -
     done = (await read_json(response, "done"))["done"]
     require_readable(signed["command"], done)
     return url, done
+
+
+def _opens_risk(action: Json) -> bool:
+    # Signing says what is wrong with an action that is malformed.
+    with suppress(AttributeError, LookupError, TypeError):
+        return opens_risk(action)
+    return False
 
 
 def _only_cancels(action: Json) -> bool:

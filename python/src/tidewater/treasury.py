@@ -127,7 +127,16 @@ async def release_each(
 ) -> Outcomes[Released]:
     """One at a time, since what each seizes comes off the next one's `seize_max`."""
     outcomes, left = Outcomes[Released](), seize_max
-    unproven = {it.id for it in liens if it.in_flight and it.in_flight.locking}
+    # What the venue claimed of each lien that had a lock on its way.
+    unproven = {
+        it.id: it.claim.amount if it.claim else 0
+        for it in liens
+        if it.in_flight and it.in_flight.locking
+    }
+
+    def stays_locked(lien: str) -> Refused:
+        message = f"the venue has no proof yet of a lock on lien {lien}, so that stays locked"
+        return Refused({"code": "unavailable", "message": message}, True)
 
     async def send(lien: str, since: float) -> Released:
         nonlocal left
@@ -135,9 +144,10 @@ async def release_each(
             done = await release(lien, left, since)
         except Refused as refusal:
             if lien in unproven and refusal.code == "unknown_lien":
-                message = f"the venue has no proof of lien {lien} yet, so it stays locked"
-                raise Refused({"code": "unavailable", "message": message}, True) from refusal
+                raise stays_locked(lien) from refusal
             raise
+        if lien in unproven and done <= unproven[lien]:
+            outcomes.failed[lien] = stays_locked(lien)
         if left is not None:
             left = max(left - sum(it.value for it in done.seizures), Decimal(0))
         return done
