@@ -9,8 +9,9 @@
 **Fix.** A client then takes the link's present keys from three replicas of the linked ledger. It believes a holder under those only if a listed replica of
 the ledger names it too, or the ledger's operators have signed for it, and three listed replicas do not contradict it.
 The first fix lacked the operators' signatures, so simulator seed 6844 later hung with all five founders gone.
+Between a repair's halves, the linked ledger refuses the usual notice. A replica then asks which keys it accepts, and signs with its one of those if it holds it.
 
-**Cost.** A file that lists fewer than three running replicas of the ledger still fails between a repair's halves, when no notice is accepted. One that lists none
+**Cost.** A file that lists fewer than three running replicas of the ledger still fails between a repair's halves if fewer than three hold such a key, or if the ledger was restored and has not run its half. One that lists none
 also fails after a repair if the replacements predate version 3. Three replicas of the linked ledger can mislead a client if they also hold the keys of three retired
 operators in its file, as they already could with three retired link keys.
 
@@ -24,4 +25,4 @@ When that call was given up after 5 s, as an experiment, the seed passed. So the
 
 **Test.** `a_client_with_the_founding_file_finds_a_ledger_that_has_moved_since_a_repair` in the replica crate.
 Also `it_does_so_even_if_all_five_have_moved` and `a_linked_ledger_that_makes_up_a_repair_leads_no_client_astray`.
-`it_does_so_even_between_the_repairs_halves` is expected to fail.
+`it_does_so_even_between_the_repairs_halves` and `it_does_so_if_the_ledgers_own_half_came_first` cover the halves.

@@ -16,5 +16,9 @@ The same run passes if the trader and the relays are started with a refreshed fi
 **What failed on the way.** Requiring three would strand every client once both ledgers had moved three seats. Taking the operators' signatures from the one replica that answers would find the ledger, and was dropped on paper:
 one liar with three retired operators' keys gives the same answers, which is this bug again.
 
+Asking for one list in place of two was then tried. It finds the ledger, but two replaced machines could then lead a client anywhere.
+No check can tell the cases apart. All that such a client can verify rests on keys in its file, and any of those may have been retired since. Two replaced machines with retired keys can send exactly what two honest ones would, for a false list.
+A rule that accepts the one accepts the other, so the client waits for a refreshed file.
+
 **Test.** `two_replicas_of_a_linked_ledger_and_retired_keys_lead_no_client_astray` in the replica crate, and `one_replica_of_the_linked_ledger_says_nothing_of_where_it_is` in the client crate.
 `a_client_finds_a_ledger_through_one_listed_replica_of_it_and_one_of_a_linked_ledger` in the replica crate shows the cost, and is expected to fail.
