@@ -54,6 +54,7 @@ pub(crate) struct Place {
 }
 
 /// What a response means to a reader.
+#[expect(clippy::large_enum_variant, reason = "nearly every step is an item, and none is stored")]
 pub(crate) enum Step {
     Item(FeedItem),
     /// Updates were lost, so the next item must be a snapshot.
