@@ -383,20 +383,26 @@ async fn it_does_so_even_if_all_five_have_moved() {
     find_after_a_repair_and_replacements(KEYS, &[HOME, VENUE]).await;
 }
 
-/// An open bug: `journal/bugs/founding-file-after-repair.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the ledger was not found: Unreachable")]
 async fn it_does_so_even_between_the_repairs_halves() {
     find_after_a_repair_and_replacements(KEYS, &[VENUE]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_does_so_if_the_ledgers_own_half_came_first() {
+    find_after_a_repair_and_replacements(KEYS, &[HOME]).await;
 }
 
 async fn find_after_a_repair_and_replacements(replaced: usize, halves: &[LedgerId]) {
     let (mut home, me) = (Group::home().await, alice().public());
     let venue = Group::start(&home.world, VENUE, Options::default()).await;
     let ends = [(&home, HOME, VENUE), (&venue, VENUE, HOME)];
-    for (group, own, peer) in ends.into_iter().filter(|(_, own, _)| halves.contains(own)) {
+    // Either half names both ledgers' new keys, so the replicas make those first.
+    for (group, own, _) in ends {
         (0..KEYS)
             .for_each(|seat| group.seats[seat].ring.0.lock().unwrap().push(key("new", own, seat)));
+    }
+    for (group, own, peer) in ends.into_iter().filter(|(_, own, _)| halves.contains(own)) {
         let (own_keys, peer_keys) = (key_set("new", own), key_set("new", peer));
         let repair = Box::new(Repair { peer, epoch: 1, own_keys, peer_keys, cash_max: Usd::ZERO });
         assert_eq!(group.operate(Operation::RepairLink { repair }).await, Ok(Done::Accepted));
@@ -404,7 +410,7 @@ async fn find_after_a_repair_and_replacements(replaced: usize, halves: &[LedgerI
     home.run(&alice(), add(me, 3)).await;
     for seat in 0..replaced {
         replace(&mut home, seat).await;
-        if !halves.contains(&HOME) {
+        if halves.len() == 1 {
             refresh_file(&mut home);
         }
     }
