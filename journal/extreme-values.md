@@ -32,6 +32,6 @@ Relays stop and forge, reporters give absurd clocks, the venue loses power, and 
 Nothing may panic, in blocks, reads or previews. Each instruction has one result, each supply adds up, and a restart from a snapshot changes no block.
 The test also fails unless it has reached payouts, funding, liquidation, lapses, takeovers, deleveraging and write-downs. A twin starts on version 4 and upgrades the venue first.
 
-SEEDS passed, of 250 blocks on each ledger. The usual run has 12 for each.
+400 seeds of each passed on the rules of `bc9e977c`, with 250 blocks on each ledger. The usual run has 12.
 
 It does not cover repairs, restores or delistings, which only operators can start, nor `revoke`, large states or a linked ledger whose quorum lies.

@@ -41,7 +41,7 @@ impl Congestion {
         if let Some(order) = order
             && queued_at.elapsed() > WAIT_MAX * (1 + u32::from(is_alone))
         {
-            self.0.add(&signer.0, id, order);
+            self.0.add(&signer.0, id, order.weight(), order);
             return Err(Refusal::Overloaded);
         }
         let Some((cancel, earlier)) = overtaken else { return Ok(None) };

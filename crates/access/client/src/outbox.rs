@@ -37,16 +37,21 @@ struct Queue {
     connection: Option<Connection>,
     /// The last command that `connection` has carried.
     sent_through: u64,
-    shed: ShedOrders<ShedOrder>,
+    shed: ShedOrders<Numbered>,
     /// The deadlines and numbers of the commands that stay although their calls have ended.
     abandoned: BTreeSet<(Stamp, u64)>,
     /// What `last_number` was when a gateway last had a command run in time.
     last_number_at_run: u64,
 }
 
+/// A shed order, with its place among the commands.
+type Numbered = (u64, ShedOrder);
+
 struct Queued {
     request: Bytes,
     trade: Option<Trade>,
+    /// The shed orders that it is to bar. They go back unless it gets a receipt.
+    taken: Vec<Numbered>,
     /// The answer to the latest copy, until its own call takes it.
     answer: Option<oneshot::Receiver<Response>>,
     /// The copies that were sent and may have entered the log.
@@ -105,7 +110,8 @@ impl Outbox {
                     .then(|| (Cancel::of(command), vec![])),
                 is_alone: signer.queued == 0,
             });
-        let queued = Queued { request, trade, answer: None, copies: 0, is_shed: false };
+        let queued =
+            Queued { request, trade, taken: vec![], answer: None, copies: 0, is_shed: false };
         queue.commands.insert(number, queued);
         (signer.queued, signer.last_command) = (signer.queued + 1, number);
         if is_cancel {
@@ -119,7 +125,17 @@ impl Outbox {
 impl Queue {
     fn note_shed(&mut self, signer: &Key, order: ShedOrder) {
         self.last_number += 1;
-        self.shed.add(&signer.0, self.last_number, order);
+        self.keep_shed(signer, (self.last_number, order));
+    }
+
+    fn keep_shed(&mut self, signer: &Key, (number, order): Numbered) {
+        self.shed.add(&signer.0, number, order.weight(), (number, order));
+    }
+
+    /// Leaves to its signer's next cancel whatever a command was to bar.
+    fn give_back(&mut self, place: &Place) {
+        let taken = self.commands.get_mut(&place.number).map(|it| std::mem::take(&mut it.taken));
+        taken.into_iter().flatten().rev().for_each(|it| self.keep_shed(&place.signer, it));
     }
 
     fn queued(&mut self, place: &Place) -> &mut Queued {
@@ -128,12 +144,14 @@ impl Queue {
 }
 
 impl Queued {
-    fn send(&mut self, number: u64, shed: &mut ShedOrders<ShedOrder>, connection: &Connection) {
-        if let Some(Trade { signer, overtaken: Some((cancel, orders)), .. }) = &mut self.trade {
-            let most = OVERTAKEN_MAX - orders.len();
-            orders.extend(shed.take_before(&signer.0, number, most, |it| cancel.bars(it)));
+    fn send(&mut self, number: u64, shed: &mut ShedOrders<Numbered>, connection: &Connection) {
+        let mut trade = self.trade.clone();
+        if let Some(Trade { signer, overtaken: Some((cancel, orders)), .. }) = &mut trade {
+            let most = OVERTAKEN_MAX - self.taken.iter().map(|it| it.1.weight()).sum::<usize>();
+            self.taken.extend(shed.take_before(&signer.0, number, most, |it| cancel.bars(&it.1)));
+            orders.extend(self.taken.iter().map(|it| it.1.clone()));
         }
-        self.answer = Some(connection.submit_encoded(self.request.clone(), self.trade.clone()));
+        self.answer = Some(connection.submit_encoded(self.request.clone(), trade));
         self.copies += 1;
     }
 }
@@ -173,15 +191,17 @@ impl Place<'_> {
     /// It was shed. So its signer's next cancel must bar it, and whatever it was to bar itself.
     pub fn note_shed(&self) {
         let queue = &mut *self.outbox.0.lock();
-        let Some(Trade { order, overtaken, .. }) = queue.queued(self).trade.clone() else { return };
-        order.inspect(|it| queue.shed.add(&self.signer.0, self.number, *it));
-        let overtaken = overtaken.into_iter().flat_map(|(_, orders)| orders);
-        overtaken.rev().for_each(|it| queue.note_shed(&self.signer, it));
+        queue.give_back(self);
+        if let Some(order) = queue.queued(self).trade.as_ref().and_then(|it| it.order.clone()) {
+            queue.keep_shed(&self.signer, (self.number, order));
+        }
     }
 
     /// The ledger has given its final word, so no copy is in doubt.
     pub fn settled(&self) {
-        self.outbox.0.lock().queued(self).copies = 0;
+        let queue = &mut *self.outbox.0.lock();
+        let own = queue.queued(self);
+        (own.copies, own.taken) = (0, vec![]);
     }
 
     pub fn note_run(&self) {
@@ -213,6 +233,7 @@ impl Place<'_> {
         let queue = &mut *self.outbox.0.lock();
         let in_doubt = queue.queued(&self).copies > 0;
         if !in_doubt {
+            queue.give_back(&self);
             queue.commands.remove(&self.number);
         }
         in_doubt
@@ -222,6 +243,7 @@ impl Place<'_> {
 impl Drop for Place<'_> {
     fn drop(&mut self) {
         let queue = &mut *self.outbox.0.lock();
+        queue.give_back(self);
         let is_live = |it: &Queued| it.copies > 0 && !it.is_shed;
         match self.stays_until.filter(|_| queue.commands.get(&self.number).is_some_and(is_live)) {
             Some(deadline) => _ = queue.abandoned.insert((deadline, self.number)),

@@ -3,13 +3,13 @@
 //! It bars all that open risk, since no client resends those. A close or a stop is resent, so it is
 //! barred only by a cancel that could have removed it.
 
-use wire::{Command, Instruction, OrderNames, OrderRef, RequestId, ShedOrder, Stamp};
+use wire::{Command, Instruction, OrderName, OrderRef, OrderScope, RequestId, ShedOrder, Stamp};
 
 /// What one command cancels or changes.
 #[derive(Clone)]
 pub struct Cancel {
     own: (RequestId, Stamp),
-    targets: Vec<OrderNames>,
+    targets: Vec<OrderName>,
 }
 
 impl Cancel {
@@ -17,33 +17,27 @@ impl Cancel {
         let target = |instruction: &Instruction| match *instruction {
             Instruction::Cancel { order }
             | Instruction::Amend { order, .. }
-            | Instruction::Modify { order, .. } => Some(match order {
-                OrderRef::ClientId(id) => OrderNames::client_id(id),
+            | Instruction::Modify { order, .. } => match order {
+                OrderRef::ClientId(id) => Some(OrderScope::ClientId(id)),
                 // An order that has not run has no such id.
-                OrderRef::Id(_) => OrderNames::ALL,
-            }),
+                OrderRef::Id(_) => None,
+            },
             Instruction::CancelAll { market } => {
-                Some(market.map_or(OrderNames::NONE, OrderNames::market))
+                Some(market.map_or(OrderScope::All, OrderScope::Market))
             }
-            Instruction::CancelGroup { group } => Some(OrderNames::group(group)),
+            Instruction::CancelGroup { group } => Some(OrderScope::Group(group)),
             _ => None,
         };
-        let account = OrderNames::account_of(command);
+        let scopes = command.action.instructions().iter().filter_map(target);
         Self {
             own: (command.request, command.deadline),
-            targets: command
-                .action
-                .instructions()
-                .iter()
-                .filter_map(target)
-                .map(|it| it.and(account))
-                .collect(),
+            targets: scopes.map(|it| it.name_in(command)).collect(),
         }
     }
 
     /// A command never bars an earlier copy of itself.
-    pub fn bars(&self, shed: &ShedOrder) -> bool {
-        (shed.request, shed.deadline) != self.own
-            && self.targets.iter().any(|it| shed.names.may_have(*it))
+    pub fn bars(&self, ShedOrder { request, deadline, names }: &ShedOrder) -> bool {
+        (*request, *deadline) != self.own
+            && (names.is_empty() || self.targets.iter().any(|it| names.binary_search(it).is_ok()))
     }
 }

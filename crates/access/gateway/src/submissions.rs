@@ -85,8 +85,8 @@ impl Submissions {
     }
 
     fn note_shed(&mut self, arrival: &Arrival) {
-        if let Some(order) = arrival.order {
-            self.shed.add(&arrival.signer.0, arrival.number, order);
+        if let Some(order) = &arrival.order {
+            self.shed.add(&arrival.signer.0, arrival.number, order.weight(), order.clone());
         }
     }
 

@@ -44,61 +44,45 @@ pub struct Revocation {
 }
 
 /// An order that was shed, as its signer's later cancel names it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ShedOrder {
     pub request: RequestId,
     pub deadline: Stamp,
-    /// What a cancel may call it. Any cancel stops one that opens risk.
-    pub names: OrderNames,
+    /// What a cancel may call it, in order. One that opens risk has none, since any cancel stops it.
+    pub names: Vec<OrderName>,
 }
 
-/// A Bloom filter of an account and its markets, groups and client ids. A change here changes the rules.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct OrderNames(u128);
+/// A short hash of an account, or of one of its markets, groups or client ids. A change here changes the rules.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct OrderName([u8; 4]);
 
-impl OrderNames {
-    pub const NONE: Self = Self(0);
-    pub const ALL: Self = Self(u128::MAX);
+/// Some of an account's orders.
+#[derive(BorshSerialize)]
+pub enum OrderScope {
+    All,
+    Market(MarketId),
+    Group(GroupId),
+    ClientId(ClientOrderId),
+}
 
-    pub fn account_of(command: &Command) -> Self {
-        Self::one(b"account", &command.action.account(&command.signer).0)
-    }
-
-    pub fn market(id: MarketId) -> Self {
-        Self::one(b"market", &id.0.to_le_bytes())
-    }
-
-    pub fn group(id: GroupId) -> Self {
-        Self::one(b"group", &[id.0])
-    }
-
-    pub fn client_id(id: ClientOrderId) -> Self {
-        Self::one(b"client id", &id.0)
-    }
-
-    fn one(kind: &[u8], id: &[u8]) -> Self {
-        Self(Hash::of(&[kind, id]).0[..8].iter().fold(0, |bits, it| bits | 1 << (it % 128)))
+impl OrderScope {
+    /// Its name in the account that `command` is for.
+    pub fn name_in(self, command: &Command) -> OrderName {
+        let hash = Hash::of(&[&command.action.account(&command.signer).0, &encode(&self)]);
+        OrderName(*hash.0.first_chunk().expect("a hash is longer"))
     }
 
     fn of(instruction: &Instruction) -> [Option<Self>; 3] {
         let (order, group) = match instruction {
             Instruction::Place { order } => (order, None),
             Instruction::PlaceWith { order, options } => (order, options.group),
-            _ => return [None; 3],
+            _ => return Default::default(),
         };
         [
-            Some(Self::market(order.market)),
-            order.client_id.map(Self::client_id),
-            group.map(Self::group),
+            Some(Self::Market(order.market)),
+            order.client_id.map(Self::ClientId),
+            group.map(Self::Group),
         ]
-    }
-
-    pub fn and(self, other: Self) -> Self {
-        Self(self.0 | other.0)
-    }
-
-    pub fn may_have(self, names: Self) -> bool {
-        names.0 & !self.0 == 0
     }
 }
 
@@ -106,19 +90,26 @@ impl ShedOrder {
     /// `None` unless a cancel must stop such a command.
     pub fn of(command: &Command) -> Option<Self> {
         let Command { request, deadline, ref action, .. } = *command;
-        let each = action.instructions().iter().flat_map(OrderNames::of).flatten();
-        let names = match action.opens_risk() {
-            true => OrderNames::ALL,
-            false => each.fold(OrderNames::account_of(command), OrderNames::and),
-        };
-        action.has_orders().then_some(Self { request, deadline, names })
+        let mut names = action.has_orders().then(Vec::new)?;
+        if !action.opens_risk() {
+            let scopes = action.instructions().iter().flat_map(OrderScope::of).flatten();
+            names.extend(scopes.chain([OrderScope::All]).map(|it| it.name_in(command)));
+            names.sort_unstable();
+            names.dedup();
+            names.shrink_to_fit();
+        }
+        Some(Self { request, deadline, names })
+    }
+
+    /// How many orders it counts as toward a limit. Eight names take about as many bytes as the rest.
+    pub fn weight(&self) -> usize {
+        1 + self.names.len() / 8
     }
 
     /// How a leader names it. This needs no hash of the whole order, and fits no other signer's.
     /// A leader cannot check what a gateway says of an order, but with false `names` this fits none.
-    pub fn revocation(self, signer: Key) -> Revocation {
-        let Self { request, deadline, names } = self;
-        Revocation::of(deadline, Hash::of(&[&signer.0, &request.0, &names.0.to_le_bytes()]))
+    pub fn revocation(&self, signer: Key) -> Revocation {
+        Revocation::of(self.deadline, Hash::of(&[&signer.0, &encode(self)]))
     }
 }
 

@@ -17,9 +17,10 @@ const SPARED_MAX: usize = 64;
 type Place = (u64, u64);
 
 pub struct ShedOrders<T> {
-    orders: BTreeMap<Place, T>,
+    /// Each with its weight, which is how many orders it counts as.
+    orders: BTreeMap<Place, (usize, T)>,
     /// Oldest first. Each holds room, even if its order has been taken.
-    places: VecDeque<Place>,
+    places: VecDeque<(Place, usize)>,
     room: Share,
 }
 
@@ -44,14 +45,14 @@ impl<T> ShedOrders<T> {
     }
 
     /// Keeps the connection's command of this `number`. Past its share of the room, its oldest goes.
-    pub fn add(&mut self, signer: &[u8; 32], number: u64, order: T) {
-        while !self.room.take(1) {
-            let Some(oldest) = self.places.pop_front() else { return };
+    pub fn add(&mut self, signer: &[u8; 32], number: u64, weight: usize, order: T) {
+        while !self.room.take(weight) {
+            let Some((oldest, held)) = self.places.pop_front() else { return };
             self.orders.remove(&oldest);
-            self.room.give_back(1);
+            self.room.give_back(held);
         }
-        self.orders.insert(place(signer, number), order);
-        self.places.push_back(place(signer, number));
+        self.orders.insert(place(signer, number), (weight, order));
+        self.places.push_back((place(signer, number), weight));
     }
 
     /// Takes at `most` so many of the orders that came before the command of this `number`, newest first.
@@ -60,16 +61,20 @@ impl<T> ShedOrders<T> {
         &mut self,
         signer: &[u8; 32],
         number: u64,
-        most: usize,
+        mut most: usize,
         bars: impl Fn(&T) -> bool,
     ) -> Vec<T> {
         let earlier = self.orders.range(place(signer, 0)..place(signer, number));
         let mut spared = 0..SPARED_MAX;
-        let barred = earlier.rev().filter(|(_, it)| bars(it) || spared.next().is_none());
-        let newest = Vec::from_iter(barred.take(most).map(|(place, _)| *place));
-        let taken = newest.iter().filter_map(|it| self.orders.remove(it)).collect();
-        while self.places.pop_front_if(|it| !self.orders.contains_key(it)).is_some() {
-            self.room.give_back(1);
+        let barred = earlier.rev().filter(|(_, (_, it))| bars(it) || spared.next().is_none());
+        let newest = Vec::from_iter(barred.map_while(|(place, (weight, _))| {
+            most = most.checked_sub(*weight)?;
+            Some(*place)
+        }));
+        let taken = newest.iter().filter_map(|it| Some(self.orders.remove(it)?.1)).collect();
+        while let Some((_, held)) = self.places.pop_front_if(|it| !self.orders.contains_key(&it.0))
+        {
+            self.room.give_back(held);
         }
         taken
     }
@@ -80,9 +85,9 @@ fn a_cancel_takes_only_its_signers_earlier_orders_and_a_flood_displaces_only_its
     let (mut quiet, [ann, bob]) = (ShedOrders::default(), [[1; 32], [2; 32]]);
     let mut flooder = quiet.sibling();
     let last = KEPT_MAX as u64;
-    (0..=last).for_each(|number| flooder.add(&ann, number, number));
+    (0..=last).for_each(|number| flooder.add(&ann, number, 1, number));
     for (signer, number) in [(ann, 2), (ann, 1), (bob, 3), (ann, 5)] {
-        quiet.add(&signer, number, number);
+        quiet.add(&signer, number, 1, number);
     }
     assert_eq!(
         [4, 4, 6].map(|it| quiet.take_before(&ann, it, 9, |_| true)),
@@ -91,4 +96,13 @@ fn a_cancel_takes_only_its_signers_earlier_orders_and_a_flood_displaces_only_its
     assert!(flooder.take_before(&ann, 1, 9, |_| true).is_empty());
     assert_eq!(flooder.take_before(&ann, u64::MAX, 2, |_| true), [last, last - 1]);
     assert_eq!(flooder.take_before(&ann, u64::MAX, 1, |_| false), [last - 2 - SPARED_MAX as u64]);
+}
+
+#[test]
+fn a_heavy_order_counts_as_several() {
+    let (mut orders, ann) = (ShedOrders::default(), [1; 32]);
+    (0..3).for_each(|number| orders.add(&ann, number, 4, number));
+    assert_eq!(orders.take_before(&ann, 9, 11, |_| true), [2, 1]);
+    orders.add(&ann, 3, KEPT_MAX + 1, 3);
+    assert!(orders.take_before(&ann, 9, usize::MAX, |_| true).is_empty());
 }

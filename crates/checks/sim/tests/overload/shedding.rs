@@ -274,9 +274,7 @@ fn a_cancel_for_another_account_bars_no_shed_close() {
     });
 }
 
-/// An open bug: `journal/bugs/unrelated-cancel-bars-a-shed-close.md`.
 #[test]
-#[should_panic = "the batch was barred"]
 fn a_cancel_of_another_client_id_bars_no_large_batch_of_closes() {
     simulate(async |rig, traders| {
         let order = OrderRef::ClientId(ClientOrderId([200; 16]));
@@ -285,9 +283,7 @@ fn a_cancel_of_another_client_id_bars_no_large_batch_of_closes() {
     });
 }
 
-/// An open bug: `journal/bugs/failed-cancel-forgets-a-shed-order.md`.
 #[test]
-#[should_panic = "the order ran after its cancel"]
 fn a_cancel_that_fails_leaves_a_shed_order_for_the_next_to_bar() {
     simulate(async |rig, traders| {
         let actions = [LOW_BID, CANCEL_ALL].map(|it| (&traders[0], trade(1, it)));
@@ -312,7 +308,7 @@ fn runs_after_an_earlier(cancel: Instruction) {
         let actions = [cancel, taking(Sell, 1, true)].map(|it| (&traders[0], trade(1, it)));
         let [cancel, close]: [Signed; 2] = rig.sign(actions).await.try_into().unwrap();
         let own = ShedOrder::of(&close.command).unwrap();
-        for claim in [own, ShedOrder { names: OrderNames::ALL, ..own }] {
+        for claim in [ShedOrder { names: vec![], ..own }, own] {
             rig.venue.note_shed(&close.command.signer, claim);
         }
         rig.venue.submit(cancel).await.unwrap();

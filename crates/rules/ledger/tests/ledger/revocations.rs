@@ -125,7 +125,7 @@ fn a_leader_bars_the_orders_and_exits_that_a_cancel_overtook_and_nothing_else() 
     let [entry, exit, later] = [false, true, false].map(|it| order(&mut venue, it));
     let name = |signed: &Signed| {
         let Command { signer, request, deadline, .. } = signed.command;
-        let any = ShedOrder { request, deadline, names: OrderNames::ALL };
+        let any = ShedOrder { request, deadline, names: vec![] };
         ShedOrder::of(&signed.command).unwrap_or(any).revocation(signer)
     };
     let orders = [&entry, &exit, &cancel].map(name).into();

@@ -66,7 +66,7 @@ impl Reply {
     /// Refuses the connection's command of this `number` because of overload.
     pub fn shed(&self, command: &Command, number: u64) {
         if let Some(order) = ShedOrder::of(command) {
-            self.connection.shed.lock().add(&command.signer.0, number, order);
+            self.connection.shed.lock().add(&command.signer.0, number, order.weight(), order);
         }
         self.refuse(Refusal::Overloaded);
     }
