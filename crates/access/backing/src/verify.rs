@@ -2,7 +2,7 @@
 
 use certified::{AssetCount, Fault, Record, Valuation};
 use wire::stream::Selection;
-use wire::{AssetId, Deployment, Height, LedgerId, Stamp, Usd};
+use wire::{AssetId, Deployment, Height, LedgerId, Rate, Stamp, Usd};
 
 use crate::cover::{AssetSums, Sums};
 use crate::home::{Basis, records_in};
@@ -124,7 +124,13 @@ impl Check<'_> {
             Form::Account => false,
             Form::Short | Form::Full => !it.retired,
         };
-        let surplus = cover.map_or(totals.fund_value, |it| it.surplus);
+        // The full form leaves out what it cannot compare, and the venue's own figure counts it.
+        let unproven = self.worth_unproven()?;
+        let (least, most) = match cover {
+            _ if form == Form::Account => (Usd::ZERO, Usd::ZERO),
+            Some(it) => (it.surplus, it.surplus + unproven),
+            None => (Usd(totals.fund_value.0.saturating_sub(unproven.0)), totals.fund_value),
+        };
         let verdict = match self.problems.count {
             // Retired keys must not be able to accuse the venue either.
             _ if self.ledgers[LedgerId::VENUE.index()].doubt.is_some() => Verdict::Unproven,
@@ -132,7 +138,8 @@ impl Check<'_> {
             0 if self.ledgers.iter().any(|it| it.doubt.is_some() && matters(it)) => {
                 Verdict::Unproven
             }
-            0 if form != Form::Account && surplus < Usd::ZERO => Verdict::Deficit,
+            0 if most < Usd::ZERO => Verdict::Deficit,
+            0 if least < Usd::ZERO => Verdict::Unproven,
             0 => Verdict::Backed,
         };
         Ok(Report {
@@ -149,6 +156,16 @@ impl Check<'_> {
             problem_count: self.problems.count,
             does_not_prove: form.does_not_prove(),
         })
+    }
+
+    /// What the venue counts in the pools and seizures of the ledgers that cannot be compared. Only a
+    /// retired ledger gets this far, and what was owed on its claims was seized as they lapsed.
+    fn worth_unproven(&self) -> Result<Usd, Fault> {
+        let assets = self.valuation.totals.assets.iter();
+        assets
+            .filter(|it| self.ledgers[it.ledger.index()].doubt.is_some())
+            .map(|it| it.worth(it.pool.wide() + it.in_flight.wide(), Rate::ZERO))
+            .sum()
     }
 
     fn asset(

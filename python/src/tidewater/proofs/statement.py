@@ -105,12 +105,17 @@ class Check:
         ledgers = [self._ledger(it) for it in range(len(self.venue.links) + 1)]
         needed = {VENUE} | {it.ledger for it in assets if it.credited}
         needed |= {it.ledger for it in ledgers if self.form != "account" and not it.retired}
-        surplus = cover.surplus if cover else self.venue.fund_value
+        # The full form leaves out what it cannot compare, and the venue's own figure counts it.
+        unseen = (it for it in self.venue.assets if it.ledger in self.doubts)
+        unproven = decimal(sum(it.worth(it.pool + it.in_flight) for it in unseen))
+        most = cover.surplus + unproven if cover else decimal(self.venue.fund_value)
+        is_short = self.form != "account" and most < 0
+        may_be_short = self.form != "account" and 0 <= most < unproven
         verdicts = {
             # Retired keys must not be able to accuse the venue either.
             "unbacked": self.problems and VENUE not in self.doubts,
-            "unproven": needed & self.doubts.keys(),
-            "deficit": self.form != "account" and surplus < 0,
+            "unproven": needed & self.doubts.keys() or may_be_short,
+            "deficit": is_short,
             "backed": True,
         }
         report: dict[str, Any] = {

@@ -352,3 +352,30 @@ fn no_choice_of_honest_states_is_called_unbacked_across_repairs_and_rotations() 
     }
     assert!(compared > 200, "{compared}");
 }
+
+/// Ledger 2 is retired, and its pool has the loss that a winner is owed.
+pub fn with_a_retired_pool() -> World {
+    let mut world: World = World::new();
+    let lien = world.lock(1, &trader(0), 2_000, LIFE);
+    world.lock(0, &trader(1), 2_000, LIFE);
+    world.settle();
+    world.trade(&trader(0), &trader(1), 100);
+    world.mark = Price::whole(98);
+    world.settle();
+    world.trade(&trader(1), &trader(0), 100);
+    world.venue.run(&trader(0), Action::PayDebt { lien, value: None }).unwrap();
+    world.venue.operate(Operation::RetireLedger { ledger: LedgerId(2) });
+    world.settle();
+    world
+}
+
+#[test]
+fn a_retired_ledger_that_is_down_leaves_the_verdict_open_if_winners_need_its_pool() {
+    let mut world = with_a_retired_pool();
+    for records in [Selection::All, Selection::None] {
+        let mut statement = world.statement_now(records);
+        assert_eq!(statement.verify(&deployment()).unwrap().verdict, Verdict::Backed);
+        statement.homes[1] = None;
+        assert_eq!(statement.verify(&deployment()).unwrap().verdict, Verdict::Unproven);
+    }
+}

@@ -8,7 +8,7 @@ use wire::stream::Selection;
 use wire::*;
 
 use crate::forgeries::forged_in_the_dark;
-use crate::honest::with_a_retired_ledger_left_behind;
+use crate::honest::{with_a_retired_ledger_left_behind, with_a_retired_pool};
 use crate::planted::{ONE_UNIT_MORE, Planted, with_released_liens};
 use crate::world::{VENUE, World, attest, deployment, forms, trader};
 
@@ -35,7 +35,7 @@ fn each_published_statement_has_its_published_report() {
         let bytes = hex::decode(vector["bytes"].as_str().unwrap()).unwrap();
         assert_eq!(outcome(&bytes, &deployment), vector["report"], "{}", vector["name"]);
     }
-    assert_eq!(statements.len(), 15);
+    assert_eq!(statements.len(), 17);
 }
 
 #[test]
@@ -73,6 +73,11 @@ fn write_the_vectors() {
 
     let dark =
         |ledger, seconds| forged_in_the_dark(ledger, Span::seconds(seconds), Selection::None).0;
+    let down = |records| {
+        let mut statement = with_a_retired_pool().statement_now(records);
+        statement.homes[1] = None;
+        statement
+    };
     let statements = [
         ("short, with messages in flight", short),
         ("an account, with messages in flight", account),
@@ -95,6 +100,8 @@ fn write_the_vectors() {
         ("the venue's keys, retired a second ago in the dark", dark(VENUE, 1)),
         ("the venue's keys, retired three seconds ago in the dark", dark(VENUE, 3)),
         ("a collateral ledger's keys, retired three seconds ago in the dark", dark(LedgerId(1), 3)),
+        ("short, without a retired ledger whose pool is needed", down(Selection::None)),
+        ("full, without a retired ledger whose pool is needed", down(Selection::All)),
     ];
     let lines = statements.map(|(name, statement)| {
         let bytes = statement.to_bytes();
