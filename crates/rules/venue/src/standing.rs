@@ -32,7 +32,7 @@ pub(crate) struct Standing {
     unreliable: Usd,
     /// The most that the end of a grace or of a doubt can add to that.
     pub may_turn_unreliable: Usd,
-    /// The part of `lapsed_credit` and `overdue` that a grace excuses.
+    /// The part of `lapsed_credit` and `overdue` that a grace or a retirement excuses.
     pub excused: Usd,
     /// What seizing every claim would raise at the last accepted prices.
     pub fetch: Usd,
@@ -204,6 +204,9 @@ impl AccountRef<'_> {
                 standing.excused += asset.credit(self.excused_claims(holding));
                 if self.link(holding).excuses == Excuse::All {
                     standing.excused += overdue;
+                } else if self.shared.is_retiring(asset.terms.ledger) {
+                    standing.excused +=
+                        overdue - holding.seal().map_or(Usd::ZERO, |it| it.overdue_cash);
                 }
             }
             if !self.shared.links[asset.terms.ledger].is_fresh() {

@@ -313,6 +313,14 @@ impl Venue {
             && unconfirmed.all(|(it, _)| it.asset != late.asset || it.id >= late.id)
     }
 
+    /// From version 5, no record is settled while its owner has an unconfirmed hold of that asset.
+    fn awaits_a_hold(&self, record: &HeldSeizure) -> bool {
+        let mut unconfirmed = self.book(record.account).seizures.iter();
+        self.version.has(Change::UnsureCashIsHeld)
+            && unconfirmed
+                .any(|(it, _)| (it.asset, it.reason) == (record.asset, SeizureReason::Held))
+    }
+
     /// A late result leaves nothing to hold.
     pub(super) fn confirm_held(&mut self, id: SeizureId, executed: bool) {
         let own = self.held.remove(id);
@@ -370,6 +378,12 @@ impl Venue {
         if !self.block.after_statement.contains_key(&home) || self.reported_fall(asset).is_some() {
             self.require_running("the settling of held units", out);
             self.require_fresh(Priced::Asset { asset }, "the settling of held units", out);
+            require!(
+                out,
+                !self.awaits_a_hold(&it),
+                UnbackedPayout,
+                "seizure {id} was settled while a hold for {account} was unconfirmed"
+            );
         }
         let [least, most] = [self.highest_accepted(asset), self.lowest_reported(asset)]
             .map(|price| self.units_to_keep(&it, price));
@@ -452,6 +466,7 @@ impl Venue {
         let due = self.held.by_id.values().find(|it| {
             self.doubts.of(Priced::Asset { asset: it.asset }).is_none()
                 && !self.seized_from.contains_key(&it.id)
+                && !self.awaits_a_hold(it)
         });
         let due = due.map(|it| (it.asset, wide(it.paid) + wide(it.amount)));
         let Some((asset, units)) = due.filter(|_| self.sweep.pause.is_none()) else {

@@ -82,8 +82,11 @@ impl Venue {
                 }
             }
         }
-        for &(Seizure { lien, value, .. }, expiry) in &book.seizures {
-            if scene.may_have_expired(lien, expiry) && !counted(lien, expiry) {
+        for it @ &(Seizure { lien, value, .. }, expiry) in &book.seizures {
+            if scene.may_have_expired(lien, expiry)
+                && !counted(lien, expiry)
+                && !self.is_from_retiring(it, lean)
+            {
                 credit -= wide(value);
             }
         }

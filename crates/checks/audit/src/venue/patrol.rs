@@ -290,7 +290,9 @@ impl Venue {
         if !book.has_positions() || !now.is_in_breach(book, slack) {
             return false;
         }
-        let may_wait = self.may_be_in_grace() || self.awaits_top_ups(Lean::Maybe);
+        let may_wait = self.may_be_in_grace()
+            || self.awaits_top_ups(Lean::Maybe)
+            || book.seizures.iter().any(|it| self.is_from_retiring(it, Lean::Maybe));
         if self.is_v3() && (may_wait || !self.is_freshly_priced(book)) {
             return self.must_close_now(book, &self.outlook(book, Lean::Maybe));
         }

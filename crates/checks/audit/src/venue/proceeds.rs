@@ -14,6 +14,8 @@ use crate::wide::{Wide, ZERO};
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Proceeds {
     known: Map<Key, Wide>,
+    /// For each of those accounts, the open loss that other cash has paid for.
+    paid_losses: Map<Key, Wide>,
     is_complete: bool,
     /// The owners whose cash this block has changed.
     #[borsh(skip)]
@@ -29,6 +31,13 @@ impl Proceeds {
 
     pub fn note_cash_change(&mut self, account: Key) {
         self.changed.extend(self.known.get(&account).map(|_| account));
+    }
+
+    fn set(&mut self, account: Key, sum: Wide, paid_loss: Wide) {
+        for (all, own) in [(&mut self.known, sum), (&mut self.paid_losses, paid_loss)] {
+            all.remove(&account);
+            all.extend((sum > ZERO).then_some((account, own)));
+        }
     }
 
     pub fn of(&self, account: Key) -> Wide {
@@ -49,12 +58,14 @@ impl Venue {
     pub(super) fn follow_proceeds(&mut self, account: Key, reason: CashReason, change: Wide) {
         let book = self.book(account);
         let is_last = |id| self.unconfirmed(id).is_some_and(|it| it.reason == SeizureReason::Lapse);
-        let surplus = || self.world.now().standing(book).balance().min(change).max(ZERO);
+        let balance = || self.world.now().standing(book).balance();
+        let surplus = || balance().min(change).max(ZERO);
         let added = match reason {
             _ if account == Key::FUND || !self.version.has(Change::WriteDownsTakeOnlyGains) => {
                 return;
             }
             CashReason::Seizure { seizure } if is_last(seizure) => surplus(),
+            CashReason::Seizure { .. } => ZERO,
             CashReason::Restated { .. } if change > ZERO => surplus(),
             CashReason::LateSeizure { .. }
             | CashReason::Payout { .. }
@@ -63,27 +74,34 @@ impl Venue {
             | CashReason::Transfer { .. } => change.min(ZERO),
             _ => return,
         };
+        let paid_loss = match self.proceeds.paid_losses.get(&account) {
+            Some(paid) => *paid + change - added,
+            None if added > ZERO => (book.cash - balance()).max(ZERO),
+            None => return,
+        };
         if added > ZERO {
             let rounding = book.rounding();
             self.proceeds.rounding += rounding;
         }
-        let sum = self.proceeds.known.remove(&account).unwrap_or(ZERO) + added;
-        self.proceeds.known.extend((sum > ZERO).then_some((account, sum)));
+        self.proceeds.set(account, self.proceeds.of(account) + added, paid_loss);
     }
 
-    /// A block that changes an account's cash leaves it no more proceeds than the greater of its cash
-    /// and its balance, with what write-downs owe it.
+    /// A block that changes an account's cash leaves it no more proceeds than its balance, with
+    /// any open loss that it has not paid for and what write-downs owe it.
     pub(super) fn drop_lost_proceeds(&mut self) {
         for account in std::mem::take(&mut self.proceeds.changed) {
             let book = self.book(account);
             let rounding = book.rounding();
-            let left = book.cash.max(self.world.now().standing(book).balance())
-                + self.write_downs.given_by(account);
-            let Some(sum) = self.proceeds.known.remove(&account) else { continue };
+            let Some(&paid_loss) = self.proceeds.paid_losses.get(&account) else { continue };
+            let (sum, balance) =
+                (self.proceeds.of(account), self.world.now().standing(book).balance());
+            let open_loss = (book.cash - balance).max(ZERO);
+            let paid_loss = paid_loss.min(open_loss);
+            let left = balance + open_loss - paid_loss + self.write_downs.given_by(account);
             if left < sum + rounding {
                 self.proceeds.rounding += rounding;
             }
-            self.proceeds.known.extend((left > ZERO).then_some((account, sum.min(left))));
+            self.proceeds.set(account, sum.min(left), paid_loss);
         }
     }
 

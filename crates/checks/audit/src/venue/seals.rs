@@ -108,6 +108,15 @@ impl Venue {
         }
     }
 
+    /// Whether a seizure's cash counts although its ledger is retired, since that ledger still answers.
+    pub(super) fn is_from_retiring(&self, it: &(Seizure, Height), lean: Lean) -> bool {
+        let ledger = it.0.lien.ledger;
+        self.world.scene.bound(ledger).is_retired()
+            && self.version.has(Change::RetiredUnitsPayFirst)
+            && !self.is_dark(ledger, lean.opposite())
+            && !self.is_from_sealed(it, lean.opposite())
+    }
+
     /// The unconfirmed cash from sealed claims whose liens cannot have expired yet.
     pub(super) fn sealed_cash(&self, book: &Book, lean: Lean) -> Wide {
         let sealed = book.seizures.iter().filter(|it| {
@@ -146,6 +155,7 @@ impl Venue {
                 || lean == Lean::Maybe && book.is_uncertain()
                 || self.world.scene.may_have_expired(lien, expiry)
                     && !self.is_excused(lien, expiry, lean.opposite())
+                    && !self.is_from_retiring(it, lean.opposite())
                     && (lean == Lean::Maybe || has_no_turn(lien.ledger))
         };
         let seizures = book.seizures.iter().filter(|it| self.seals_claims() && among(&it.0));

@@ -270,6 +270,10 @@ impl Venue {
             SeizedTooMuch,
             "a short pool took {lien}, which backs no new risk"
         );
+        let pays_first = |it: &Held| {
+            self.world.scene.bound(it.lien.ledger).is_retired()
+                && self.version.has(Change::RetiredUnitsPayFirst)
+        };
         // Version 2 leaves until last the prices in doubt and the liens that may be gone, and
         // version 3 the dark links as well. Version 5 does so with sealed claims, in an order of their own.
         let turn = |it: &Held, lean| {
@@ -279,7 +283,7 @@ impl Venue {
                 in_doubt,
                 self.is_sealed(it, Lean::Surely),
                 self.is_v3() && self.is_dark(it.lien.ledger, lean),
-                left == 0 && !self.is_v1(),
+                left == 0 && !self.is_v1() && !pays_first(it),
                 self.waits_for_preferred(account, it),
                 left,
             )

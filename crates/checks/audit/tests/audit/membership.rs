@@ -302,8 +302,39 @@ fn a_draw_takes_the_last_units_of_a_cheap_asset_from_version_5() {
     }
 }
 
+/// Ann owes $1,000, which is more than her coins fetch, and has just enough dollars for the rest and
+/// her margin. The coins' ledger is retired, and has yet to hear of their seizure.
+fn retire_under_a_large_debt() -> World {
+    let mut world = World::found(Span::hours(1));
+    open_positions(&mut world);
+    world.lock(&trader("ann"), DOLLARS, 400, DAY);
+    world.pass(2);
+    world.trade(&trader("ann"), &trader("bob"), 30);
+    world.marks[0] = Price::whole(75);
+    world.pass(3);
+    assert_eq!(account(&world, "ann").claims.len(), 2);
+    world.relayed[1] = (false, true);
+    world.operate(VENUE, Operation::RetireLedger { ledger: SECOND }).unwrap();
+    world.pass(15);
+    world
+}
+
 #[test]
-#[should_panic = "the replacement paid the debt"]
+fn cash_from_a_retired_ledger_backs_a_position_only_while_that_ledger_answers() {
+    for answers in [true, false] {
+        let mut world = retire_under_a_large_debt();
+        let ann = account(&world, "ann");
+        assert_eq!(Vec::from_iter(ann.seizures.iter().map(|it| it.amount)), [Amount::whole(100)]);
+        assert_eq!(ann.positions[0].size, Size::whole(40));
+        world.relayed[1] = (answers, true);
+        world.pass(25);
+        let size: Size = account(&world, "ann").positions.iter().map(|it| it.size).sum();
+        assert_eq!(size, Size::whole(if answers { 40 } else { 0 }));
+        assert_eq!(world.tape.audit().violations, []);
+    }
+}
+
+#[test]
 fn a_retirement_pays_debts_from_the_retired_collateral_and_not_its_replacement() {
     let mut world = World::found(Span::hours(1));
     open_positions(&mut world);

@@ -45,6 +45,8 @@ struct Trader {
     excused: f64,
     /// The seizures that were made at a price which was not known to be true, less what was returned.
     bought: BTreeMap<SeizureId, Seizure>,
+    /// The assets in which a further or a late hold has shared out what its seizures paid.
+    shared: BTreeSet<AssetId>,
     /// For each asset whose last report is too high and not yet old: the most debt that it has backed.
     backed: BTreeMap<AssetId, f64>,
 }
@@ -191,10 +193,16 @@ impl TruePrices {
                     {
                         trader.bought.insert(seizure.id, seizure);
                     }
+                    let is_further = seizure.reason == SeizureReason::Held
+                        && !trader.bought.contains_key(&SeizureId(seizure.id.0 - 1));
+                    trader.shared.extend(is_further.then_some(asset));
                 }
                 Event::SeizureSettled { seizure, executed: false, .. } => {
                     if let Some(late) = trader.bought.remove(&seizure.id) {
                         trader.excused += real(late.amount.wide()) * self.now[&late.asset];
+                        trader
+                            .shared
+                            .extend((late.reason == SeizureReason::Held).then_some(late.asset));
                     }
                 }
                 Event::HeldSettled { account, seizure, asset, kept, .. }
@@ -205,7 +213,12 @@ impl TruePrices {
                             .is_some_and(|it| it.reason == SeizureReason::Held) =>
                 {
                     let record = change.before.held.iter().find(|it| it.id == seizure);
-                    let (paid, raised) = record.map(|it| share_of(it, change)).unwrap_or_default();
+                    // If the first was late, nothing is kept.
+                    let first = trader.bought.get(&SeizureId(seizure.0 - 1));
+                    let (paid, raised) = match trader.shared.contains(&asset) {
+                        true => record.map(|it| share_of(it, change)).unwrap_or_default(),
+                        false => first.map(|it| (it.amount, it.value)).unwrap_or_default(),
+                    };
                     trader.bought.entry(seizure).and_modify(|it| it.amount = kept);
                     let taken = books.worth(asset, (paid + kept).max(Amount(1)) - Amount(1))
                         * after_fee(change.before, asset);

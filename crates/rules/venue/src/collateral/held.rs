@@ -161,11 +161,10 @@ impl Changing<'_> {
 
 impl Custody<'_> {
     pub(crate) fn settle_held_units(&mut self, context: &mut Context, budget: &mut Budget) {
-        while let Some(asset) = self.treasury.asset_to_settle(self.shared)
+        while let Some(held) = self.treasury.next_to_settle(self.shared)
             && budget.step()
         {
-            let oldest = self.treasury[asset].held.pooled().next();
-            self.settle_held(context, oldest.expect("the asset has one to settle"));
+            self.settle_held(context, held);
         }
         self.reckon();
     }
@@ -216,12 +215,15 @@ impl Custody<'_> {
 }
 
 impl Treasury {
-    /// An asset whose price is known again, and whose pool has units that are still held.
-    fn asset_to_settle(&self, shared: &Shared) -> Option<AssetId> {
-        let mut assets = self.listed(shared);
-        let (asset, _) =
-            assets.find(|(asset, it)| it.held.has_pooled() && !asset.pricing.in_doubt())?;
-        Some(asset.terms.id)
+    /// A seizure in a pool whose price is known again. It waits while its owner has a hold in flight,
+    /// since its units must cover that hold's share if the result is late.
+    fn next_to_settle(&self, shared: &Shared) -> Option<HeldSeizure> {
+        let mut assets = (self.listed(shared))
+            .filter(|(asset, it)| it.held.has_pooled() && !asset.pricing.in_doubt());
+        assets.find_map(|(_, it)| match shared.has(Change::UnsureCashIsHeld) {
+            true => it.held.oldest_ready(),
+            false => it.held.pooled().next(),
+        })
     }
 
     /// What settling an asset's seizures at the price in force would give the fund.
@@ -240,7 +242,7 @@ impl Treasury {
 
     /// While this is so, the fund's value is about to change.
     pub(crate) fn has_held_units_to_settle(&self, shared: &Shared) -> bool {
-        self.asset_to_settle(shared).is_some()
+        self.next_to_settle(shared).is_some()
     }
 
     pub(crate) fn index_provisional(&self) -> Provisional {

@@ -8,8 +8,9 @@
 //! A claim is sealed when its turn has been served, and not at a set height. So after an outage of
 //! the venue, a lapsed claim still pays for the prices that moved meanwhile.
 
-use wire::{Amount, Change, Height, Seizure, Span, Stage, Usd};
+use wire::{Amount, Change, Height, LedgerId, Seizure, Span, Stage, Usd};
 
+use crate::parts::Shared;
 use crate::scopes::{AccountMut, AccountRef};
 use crate::state::claims::Place;
 use crate::state::holding::Holding;
@@ -19,6 +20,16 @@ use crate::state::seal::Seal;
 
 /// The time that a seizure is given to land. It is at most a third of the seizure window.
 const LANDING: Span = Span::seconds(10);
+
+impl Shared {
+    /// Whether a ledger is retired and still answers. Its bound says that any lien may have expired,
+    /// but a claim that is not sealed has lapsed only now, and so a seizure will reach it.
+    pub(crate) fn is_retiring(&self, ledger: LedgerId) -> bool {
+        self.links.bound(ledger).is_retired()
+            && !self.links[ledger].is_dark()
+            && self.has(Change::RetiredUnitsPayFirst)
+    }
+}
 
 impl AccountRef<'_> {
     pub(crate) fn is_sealed(&self, place: Place) -> bool {
@@ -41,10 +52,12 @@ impl AccountRef<'_> {
     }
 
     /// The unconfirmed cash of `holding` on which no loss may rest: what came from sealed claims, and
-    /// from liens that may have expired. Those still count while such a lien is excused or has its turn.
+    /// from liens that may have expired. Those still count while such a lien is excused or has its turn,
+    /// or its ledger is retiring.
     pub(crate) fn unreliable_cash(&self, holding: &Holding) -> Usd {
         let has_turn = holding[Phase::Overdue].claimed > self.sealed_claims(holding);
-        match has_turn || self.link(holding).excuses == Excuse::All {
+        let is_retiring = self.shared.is_retiring(self.asset(holding).terms.ledger);
+        match has_turn || is_retiring || self.link(holding).excuses == Excuse::All {
             true => holding.seal().map_or(Usd::ZERO, |it| it.cash),
             false => holding[Phase::Overdue].seized_value + holding.sealed_cash(),
         }

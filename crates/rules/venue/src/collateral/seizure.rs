@@ -176,7 +176,8 @@ impl AccountRef<'_> {
         let link_is_dark = self.shared.links[place.ledger].is_dark();
         let waits = self.account.preferences().seize_first.is_some_and(|it| it != place.asset)
             && self.shared.links.stage(place.ledger, place.expiry) == wire::Stage::Backing;
-        let (is_sealed, may_have_expired) = (self.is_sealed(place), life <= 0);
+        let is_sealed = self.is_sealed(place);
+        let may_have_expired = life <= 0 && (is_sealed || !self.shared.is_retiring(place.ledger));
         let life = if is_sealed { -life } else { life };
         Priority { price_in_doubt, is_sealed, link_is_dark, may_have_expired, waits, life }
     }

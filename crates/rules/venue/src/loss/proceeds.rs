@@ -10,7 +10,7 @@ use crate::state::collections::Sorted;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Proceeds {
-    by_account: Sorted<AccountId, Usd>,
+    by_account: Sorted<AccountId, Own>,
     /// Whether the write-down that is under way has taken all gains, and so takes proceeds.
     pub(super) are_taken: bool,
     /// Whether it has left gains that are in doubt, and so takes no proceeds.
@@ -20,10 +20,21 @@ pub(crate) struct Proceeds {
     changed: Vec<AccountId>,
 }
 
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct Own {
+    proceeds: Usd,
+    /// The open loss that other cash has paid for. That cash cannot also bear a realised loss.
+    paid_loss: Usd,
+}
+
 impl Proceeds {
     /// The part of an account's balance that a write-down leaves alone.
     pub(super) fn spared(&self, id: AccountId) -> Usd {
-        self.by_account.get(&id).copied().filter(|_| !self.are_taken).unwrap_or_default()
+        self.by_account
+            .get(&id)
+            .map(|it| it.proceeds)
+            .filter(|_| !self.are_taken)
+            .unwrap_or_default()
     }
 
     /// Returns whether any were being spared.
@@ -37,10 +48,23 @@ impl Proceeds {
         self.changed.extend(self.by_account.get(&id).map(|_| id));
     }
 
-    fn add(&mut self, id: AccountId, change: Usd) {
-        let sum = self.by_account.remove(&id).unwrap_or_default() + change;
-        self.by_account.extend((sum > Usd::ZERO).then_some((id, sum)));
+    /// `first` is what an account starts from, if it has no proceeds.
+    fn change(&mut self, id: AccountId, first: Own, change: impl FnOnce(&mut Own)) {
+        let mut own = self.by_account.remove(&id).unwrap_or(first);
+        change(&mut own);
+        self.by_account.extend((own.proceeds > Usd::ZERO).then_some((id, own)));
+    }
+
+    fn add(&mut self, id: AccountId, change: Usd, open_loss: Usd) {
+        let first = Own { proceeds: Usd::ZERO, paid_loss: open_loss };
+        self.change(id, first, |it| it.proceeds += change);
         self.note_cash_change(id);
+    }
+
+    fn note_paid_debt(&mut self, id: AccountId, paid: Usd) {
+        if let Some(own) = self.by_account.get_mut(&id) {
+            own.paid_loss += paid;
+        }
     }
 }
 
@@ -50,11 +74,13 @@ impl Custody<'_> {
     pub(crate) fn drop_lost_proceeds(&mut self) {
         for id in std::mem::take(&mut self.traders.queues.proceeds.changed) {
             let owner = self.account(id);
-            let left = owner.account.cash.max(owner.last_standing().balance)
-                + self.treasury.write_downs.owed_to(id);
-            let all = &mut self.traders.queues.proceeds.by_account;
-            let kept = all.remove(&id).unwrap_or_default().min(left);
-            all.extend((kept > Usd::ZERO).then_some((id, kept)));
+            let balance = owner.last_standing().balance;
+            let open_loss = (owner.account.cash - balance).max(Usd::ZERO);
+            let left = balance + open_loss + self.treasury.write_downs.owed_to(id);
+            self.traders.queues.proceeds.change(id, Own::default(), |it| {
+                it.paid_loss = it.paid_loss.min(open_loss);
+                it.proceeds = it.proceeds.min(left - it.paid_loss);
+            });
         }
     }
 }
@@ -62,17 +88,23 @@ impl Custody<'_> {
 impl AccountMut<'_> {
     /// Must be called once the account has the seizure's cash.
     pub(crate) fn count_proceeds(&mut self, seizure: &Seizure) {
-        if seizure.reason == SeizureReason::Lapse {
-            self.add_proceeds(seizure.value);
+        match seizure.reason {
+            SeizureReason::Lapse => self.add_proceeds(seizure.value),
+            _ => self.note_paid_debt(seizure.value),
         }
     }
 
+    fn note_paid_debt(&mut self, paid: Usd) {
+        self.note(move |queues, id| queues.proceeds.note_paid_debt(id, paid));
+    }
+
     fn add_proceeds(&mut self, raised: Usd) {
-        if let surplus = raised.min(self.read().last_standing().balance)
-            && surplus > Usd::ZERO
-            && self.shared.has(Change::WriteDownsTakeOnlyGains)
-        {
-            self.note(move |queues, id| queues.proceeds.add(id, surplus));
+        let balance = self.read().last_standing().balance;
+        let surplus = raised.min(balance).max(Usd::ZERO);
+        self.note_paid_debt(raised - surplus);
+        if surplus > Usd::ZERO && self.shared.has(Change::WriteDownsTakeOnlyGains) {
+            let open_loss = (self.account.cash - balance).max(Usd::ZERO);
+            self.note(move |queues, id| queues.proceeds.add(id, surplus, open_loss));
         }
     }
 
@@ -89,7 +121,7 @@ impl AccountMut<'_> {
                 | Transfer { .. }
         );
         if leaves && change < Usd::ZERO {
-            self.note(move |queues, id| queues.proceeds.add(id, change));
+            self.note(move |queues, id| queues.proceeds.add(id, change, Usd::ZERO));
         } else {
             if matches!(reason, Restated { .. }) && self.id != FUND {
                 self.add_proceeds(change);

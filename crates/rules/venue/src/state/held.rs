@@ -10,6 +10,7 @@ use super::totals::AssetTotals;
 use crate::math::{amount_ceil, worth_floor};
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[borsh(init = reindex)]
 pub(crate) struct Held {
     in_flight: Seizures,
     pooled: Seizures,
@@ -17,6 +18,50 @@ pub(crate) struct Held {
     /// The sum for all the seizures, at the last price and conversion fee that were remembered.
     #[borsh(skip)]
     owed: Option<((Price, Rate), Owed)>,
+    #[borsh(skip)]
+    index: Index,
+}
+
+/// Finds the pooled seizures whose owners have no hold in flight.
+#[derive(Clone, Default)]
+struct Index {
+    holds_in_flight: Sorted<(Key, SeizureId)>,
+    pooled: Sorted<(Key, SeizureId)>,
+    ready: Sorted<SeizureId>,
+}
+
+fn ids_of(owner: Key, all: &Sorted<(Key, SeizureId)>) -> impl Iterator<Item = SeizureId> {
+    all.range((owner, SeizureId(0))..=(owner, SeizureId(u64::MAX))).map(|((_, id), ())| *id)
+}
+
+impl Index {
+    fn waits(&self, owner: Key) -> bool {
+        ids_of(owner, &self.holds_in_flight).next().is_some()
+    }
+
+    fn add_in_flight(&mut self, &HeldSeizure { id, account, amount, .. }: &HeldSeizure) {
+        if amount > Amount::ZERO {
+            if !self.waits(account) {
+                ids_of(account, &self.pooled).for_each(|id| _ = self.ready.remove(&id));
+            }
+            self.holds_in_flight.add((account, id));
+        }
+    }
+
+    fn add_pooled(&mut self, &HeldSeizure { id, account, .. }: &HeldSeizure) {
+        self.pooled.add((account, id));
+        if !self.waits(account) {
+            self.ready.add(id);
+        }
+    }
+
+    fn remove(&mut self, &HeldSeizure { id, account, .. }: &HeldSeizure) {
+        self.pooled.remove(&(account, id));
+        self.ready.remove(&id);
+        if self.holds_in_flight.remove(&(account, id)).is_some() && !self.waits(account) {
+            ids_of(account, &self.pooled).for_each(|id| self.ready.add(id));
+        }
+    }
 }
 
 /// What the fund gets if seizures are settled at some price.
@@ -66,12 +111,18 @@ impl Seizures {
 }
 
 impl Held {
+    fn reindex(&mut self) {
+        self.in_flight.by_id.values().for_each(|it| self.index.add_in_flight(it));
+        self.pooled.by_id.values().for_each(|it| self.index.add_pooled(it));
+    }
+
     /// Records a seizure that has just been issued.
     pub fn add(&mut self, seizure: HeldSeizure) {
         if seizure.amount > Amount::ZERO {
             *self.by_owner.entry(seizure.account).or_default() += seizure.amount;
         }
         self.in_flight.insert(seizure);
+        self.index.add_in_flight(&seizure);
         self.count(&seizure, Owed::plus);
     }
 
@@ -79,12 +130,15 @@ impl Held {
     pub fn confirm(&mut self, id: SeizureId) {
         if let Some(seizure) = self.in_flight.remove(id) {
             self.pooled.insert(seizure);
+            self.index.remove(&seizure);
+            self.index.add_pooled(&seizure);
         }
     }
 
     pub fn remove(&mut self, id: SeizureId) {
         if let Some(seizure) = self.in_flight.remove(id).or_else(|| self.pooled.remove(id)) {
             self.take_from_owner(&seizure);
+            self.index.remove(&seizure);
             self.count(&seizure, Owed::minus);
         }
     }
@@ -121,6 +175,11 @@ impl Held {
 
     pub fn has_pooled(&self) -> bool {
         !self.pooled.by_id.is_empty()
+    }
+
+    /// The oldest seizure in the pool whose owner has no hold in flight.
+    pub fn oldest_ready(&self) -> Option<HeldSeizure> {
+        self.pooled.by_id.get(&self.index.ready.first()?).copied()
     }
 
     /// The seizures that have reached the pool, oldest first.

@@ -1,5 +1,6 @@
 //! Two doubts at once cost no more than each does, and neither hides the other.
 
+use ledger::Rules;
 use wire::*;
 
 use crate::desk::*;
@@ -205,16 +206,18 @@ fn a_late_further_hold_leaves_its_share_to_the_units_in_the_pool() {
     assert_eq!(returned(&desk).0 / 1_000, 553);
 }
 
-/// A known issue: pooled units are settled without waiting for a further hold's result.
 #[test]
-#[should_panic = "the units went home"]
 fn held_units_stay_until_a_further_hold_has_its_result() {
-    let mut desk = with_a_second_further_hold();
-    desk.price(ETH, "195");
-    desk.wait(minutes(31));
-    desk.confirm('A', false);
-    desk.tick();
-    assert_eq!(desk.margin('A').balance.0 / MICRO, 0, "the units went home");
+    for executed in [false, true] {
+        let mut desk = with_a_second_further_hold();
+        desk.price(ETH, "195");
+        desk.venue = reload(&desk.venue);
+        desk.wait(minutes(if executed { 1 } else { 31 }));
+        assert_eq!((returned(&desk), desk.venue.has_work()), (n("0"), false));
+        desk.confirm('A', executed);
+        assert!(returned(&desk) > n("0"));
+        assert_eq!(desk.margin('A').balance.0 / MICRO, 0, "the units went home");
+    }
 }
 
 /// `A` is long `BTC` and short `SOL`, which return from an outage at 55 and `sol`.

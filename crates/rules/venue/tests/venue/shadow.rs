@@ -22,6 +22,8 @@ pub struct Shadow {
     held: BTreeMap<AssetId, i128>,
     /// The part of those that is held for its owners, each with the seizure that it follows unless that was late.
     for_owners: BTreeMap<SeizureId, (Seizure, Option<Seizure>)>,
+    /// The venue's own records of those, after the last block.
+    records: Vec<HeldSeizure>,
     /// When each asset's last accepted price was reported.
     reported: BTreeMap<AssetId, Stamp>,
     /// The last reported prices that have yet to be accepted, and when they came.
@@ -110,16 +112,38 @@ impl Shadow {
     /// A hold that follows no seizure shares out what earlier ones paid, and so does a late one.
     /// The audit checks those shares.
     fn follow_further_holds(&mut self, desk: &Desk) {
-        let is_further = |it: &Event| {
-            matches!(it, Event::Seizure { seizure, .. }
-                if self.for_owners.get(&seizure.id).is_some_and(|it| it.1.is_none()))
-                || matches!(it, Event::SeizureSettled { seizure, executed: false, .. }
-                    if seizure.reason == SeizureReason::Held)
+        let Ok(View::HeldSeizures(records)) = desk.query(Query::HeldSeizures { after: None })
+        else {
+            return;
         };
-        if desk.events.iter().any(is_further)
-            && let Ok(View::HeldSeizures(records)) = desk.query(Query::HeldSeizures { after: None })
-        {
-            for HeldSeizure { id, paid: amount, raised: value, .. } in records {
+        let before = std::mem::replace(&mut self.records, records);
+        let (mut shared, mut changed) = (BTreeSet::new(), BTreeSet::new());
+        for event in &desk.events {
+            match *event {
+                Event::Seizure { account, seizure, .. }
+                | Event::SeizureSettled { account, seizure, executed: false } => {
+                    if seizure.reason != SeizureReason::Held {
+                        changed.insert((account, seizure.asset));
+                    } else if self.for_owners.get(&seizure.id).is_none_or(|it| it.1.is_none()) {
+                        shared.insert((account, seizure.asset));
+                    }
+                }
+                Event::HeldSettled { account, asset, .. } => _ = changed.insert((account, asset)),
+                _ => {}
+            }
+        }
+        for sale in shared {
+            let is_own = |it: &&HeldSeizure| (it.account, it.asset) == sale;
+            let sums = |records: &[HeldSeizure]| -> (Amount, Usd) {
+                let own = records.iter().filter(is_own);
+                (own.clone().map(|it| it.paid).sum(), own.map(|it| it.raised).sum())
+            };
+            if !changed.contains(&sale) {
+                assert_eq!(sums(&self.records), sums(&before), "sharing changed what was paid");
+            }
+            for &HeldSeizure { id, paid: amount, raised: value, .. } in
+                self.records.iter().filter(is_own)
+            {
                 let entry = self.for_owners.entry(id);
                 entry.and_modify(|it| it.1 = Some(Seizure { amount, value, ..it.0 }));
             }

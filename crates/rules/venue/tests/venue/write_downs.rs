@@ -226,3 +226,31 @@ fn a_loss_uses_up_gains_and_then_that_margin() {
         assert_eq!(own / MICRO, other / 195 / MICRO, "after {results:?}");
     }
 }
+
+#[test]
+fn a_paid_open_loss_hides_no_loss_of_that_margin() {
+    // The open loss alone uses up none of it.
+    for (loss, mark, gain) in [(8_000, "88", 1_000), (0, "100", 1_000 + 1_600)] {
+        let mut desk = with_kept_margin(USD);
+        desk.set_status(SOL, MarketStatus::Open);
+        let lien = desk.lock('A', USD, "500000");
+        desk.lock('C', USD, "500000");
+        desk.report_marks(&["100", "88"]);
+        if loss > 0 {
+            desk.cross('A', 'C', "1000");
+            desk.report_marks(&["92"]);
+        }
+        desk.run('A', Action::PayDebt { lien, value: None }).unwrap();
+        desk.confirm('A', true);
+        if loss > 0 {
+            desk.cross('C', 'A', "1000");
+        }
+        desk.venue = reload(&desk.venue);
+        desk.report_marks(&["100", mark]);
+        hand_over(&mut desk, 'C', 'A', 1_000);
+        let mut desk = desk.with_a_pool_of_ferro();
+        desk.price(FERRO, "0.6");
+        let [own, other] = ['A', 'E'].map(|it| desk.account(it).written_down.0);
+        assert_eq!(own / MICRO, other * gain / 195_000 / MICRO, "after a loss of {loss}");
+    }
+}
