@@ -190,12 +190,11 @@ impl Venue {
     }
 
     /// During a reported fall only a last seizure may be made. If the owner's claims in that asset
-    /// could pay all that is `owed` at the reported price, it takes enough of them for that.
+    /// could pay all that is owed at the reported price, it takes enough of them for that.
     pub(super) fn check_seizure_in_fall(
         &self,
         account: Key,
         (claim, seizure): (&Held, &Seizure),
-        owed: Wide,
         later: &[Event],
         out: &mut Findings,
     ) {
@@ -211,6 +210,9 @@ impl Venue {
         let book = self.book(account);
         let claims = book.claims.iter().filter(|it| it.asset == asset);
         let claimed: Wide = claims.map(|it| wide(it.amount)).sum();
+        // Paying it all would take more units than this share does, and so more credit.
+        let owed =
+            self.seizable_debt(account, claim, &Seizure { amount: claim.amount, ..*seizure });
         let needed = |value| self.units_to_raise(asset, value, reported);
         require!(
             out,

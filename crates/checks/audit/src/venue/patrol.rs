@@ -260,8 +260,10 @@ impl Venue {
             let counted = |lien: LienId, expiry| {
                 self.is_excused(lien, expiry, Lean::Maybe) && self.is_dark(lien.ledger, Lean::Maybe)
             };
-            let overdue = now.doubtful_cash(book, Counting::Credit);
-            self.outlook_with(book, Lean::Maybe, counted).equity() + overdue
+            // The venue can do no more than issue a seizure.
+            let unconfirmed =
+                now.doubtful_cash(book, Counting::Credit) + self.sealed_cash(book, Lean::Surely);
+            self.outlook_with(book, Lean::Maybe, counted).equity() + unconfirmed
         };
         // A claim in doubt pays no margin unless it was used, which the audit can never be sure of.
         let must_pay =

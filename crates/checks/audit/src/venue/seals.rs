@@ -76,7 +76,8 @@ impl Venue {
             let highest = self.seals.highest_prices.entry(asset).or_default();
             *highest = self.world.scene.price(asset).max(*highest);
         }
-        let waits = self.is_disturbed() || self.may_await_a_price();
+        // A close for a lapse stops at a maker that is spared, and the seal waits for that close.
+        let waits = self.is_disturbed() || self.may_await_a_price() || self.may_be_briefly_stale();
         self.seals.idle_blocks +=
             u64::from(idle && !waits && self.watch.is_up_to_date(self.world.now()));
         if self.seals.idle_blocks >= blocks_max {
@@ -186,6 +187,16 @@ impl Venue {
         }
         if !is_sealed {
             self.note_loss(account, self.highest_worth(it.asset, it.amount) - wide(it.value));
+        }
+    }
+
+    /// The cash from a lien that is renewed past its lapse can be relied on again.
+    pub(super) fn unseal_seizures(&mut self, owner: Key, lien: LienId, expiry: Height) {
+        if self.world.now().stage(lien, expiry) != Stage::Lapsed {
+            let seizures = self.accounts.get(&owner).into_iter().flat_map(|it| &it.seizures);
+            for (it, _) in seizures.filter(|(it, known)| it.lien == lien && *known != expiry) {
+                self.seals.seizures.remove(&it.id);
+            }
         }
     }
 

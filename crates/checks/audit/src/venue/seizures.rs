@@ -42,7 +42,7 @@ impl Venue {
         } else {
             let owed = self.seizable_debt(account, &claim, &seizure);
             self.check_amount_seized(account, owed, &seizure, out);
-            self.check_seizure_in_fall(account, (&claim, &seizure), owed, later, out);
+            self.check_seizure_in_fall(account, (&claim, &seizure), later, out);
             self.check_added_seized(account, &seizure, out);
             self.check_unreported_seized(account, &seizure, out);
             self.check_lien_seized(account, &claim, seizure.reason, out);
@@ -92,7 +92,7 @@ impl Venue {
     }
 
     /// The most that a seizure may raise.
-    fn seizable_debt(&self, account: Key, claim: &Held, seizure: &Seizure) -> Wide {
+    pub(super) fn seizable_debt(&self, account: Key, claim: &Held, seizure: &Seizure) -> Wide {
         let Seizure { reason, asset, amount, .. } = *seizure;
         let book = self.book(account);
         let owed = -self.world.now().standing(book).balance();
@@ -227,6 +227,7 @@ impl Venue {
 
     /// A seizure's lien has a new proven expiry.
     pub(super) fn move_seizures(&mut self, owner: Key, lien: LienId, expiry: Height) {
+        self.unseal_seizures(owner, lien, expiry);
         let seizures = self.accounts.get_mut(&owner).into_iter().flat_map(|it| &mut it.seizures);
         seizures.filter(|(it, _)| it.lien == lien).for_each(|(_, known)| *known = expiry);
     }

@@ -21,6 +21,7 @@ mod repaired_money;
 mod repairs;
 mod reports;
 mod saved;
+mod seals;
 mod stops;
 mod story;
 mod sub_accounts;

@@ -168,3 +168,34 @@ fn shutting_newcomers_out_ties_up_half_a_cap_until_operators_raise_it() {
     desk.lock('N', USD, "1000");
     assert_eq!(desk.claimed('N'), n("1000"));
 }
+
+#[test]
+fn a_moment_between_those_two_outages_collects_the_debt() {
+    let mut desk = Desk::new();
+    desk.lock_for('A', USD, "10000", minutes(50));
+    desk.lose('A', 1_000);
+    desk.wait(minutes(19));
+    // Another link keeps the grace running.
+    desk.set_link(ETH, false);
+    desk.block_after(minutes(29), vec![]);
+    desk.confirm('A', true);
+    desk.set_link(USD, false);
+    desk.wait(minutes(29));
+    assert_eq!((desk.margin('A').balance, desk.account('A').seizures), (n("0"), vec![]));
+}
+
+#[test]
+#[should_panic = "a trader who had renewed was closed out"]
+fn a_renewal_that_a_dark_link_hides_keeps_its_position() {
+    let mut desk = usual().with_long(USD, "20000", "1000", minutes(46));
+    let lien = desk.account('A').claims[0].lien;
+    desk.set_link(USD, false);
+    desk.queue_top_up('A', lien, "0", DAY);
+    let undelivered = std::mem::take(&mut desk.inbox);
+    desk.wait(minutes(17));
+    desk.set_link(USD, true);
+    desk.inbox = undelivered;
+    desk.tick();
+    assert_eq!(desk.margin('A').balance, n("0"));
+    assert_eq!(desk.position('A'), n("1000"), "a trader who had renewed was closed out");
+}
