@@ -95,7 +95,7 @@ fn a_lapse_in_a_fall_pays_its_share_of_the_credit_that_a_later_lock_would_lose()
     world.pass(225);
     world.coin_price = Price::whole(2);
     world.pass(2);
-    world.lock(&trader("long"), COINS, 200, HOUR);
+    world.lock(&trader("long"), COINS, 199, HOUR);
     world.pass(20);
     assert_eq!(Vec::from_iter(long(&world).claims.iter().map(|it| it.stage)), [Stage::Backing]);
     assert_eq!(world.tape.audit().violations, []);
