@@ -29,3 +29,4 @@ In each row the venue gets the same blocks in both cases, so it must treat them 
 | A short cut with right clocks | A long cut that the venue's and most reporters' clocks lost | Keep positions for half a window. Closing them would make every power cut with a late relay close every trader | `no_position_outlives_its_lien_although_every_clock_lost_the_outage` |
 
 The first row holds for dead-man's switches on any link, since a ledger that shows no time passed may have been stopped too.
+The second needs the other ledgers to be dark too, or to have stopped. If two kept running, their heights would show the lost time. That would narrow the case, and has not been built.

@@ -77,3 +77,4 @@ These are in [One set of keys](one-set-of-keys.md#limits-that-stay).
 ## What followed
 
 The edits to the tests of rejoining and of clocks were made, and the first two to the guarantees. The others were not. The last two promises stand, and their gaps are known issues.
+The shadow's `follow_further_holds` and the search's `follow_seizures` were tightened later.

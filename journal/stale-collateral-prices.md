@@ -16,7 +16,7 @@ An honest top-up and a worthless one give the same blocks, so one of the two mus
 | Count them at zero once the price has been old for 60 s | Modelled. A lock 11 s after the feed dies, and a 30% fall in 40 s, still cost $180,000. It also needs a stored timer |
 | No solvency from the moment that the price is old | **Chosen.** They still put off a liquidation, since the sweep closes the account where its other collateral runs out |
 | The same, for units locked once the last report is a quarter of `price_age_max` old | **Chosen too.** Otherwise a lock 9 s after the feed dies keeps the old price for as long as it stays dead |
-| No margin from any lock until the next report | Not built. It would close the last seconds too, but add a report's interval to every lock's wait for margin |
+| No margin from any lock until the next report | [Built, and taken out](bugs/lock-just-after-a-feed-dies.md). It closes the last seconds too, but refuses the first order after every lock |
 
 An independent check broke the third option twice. At first any newer majority vouched for such a lock, so one late reporter was enough, by making the old majority
 a moment newer. Each owner's last lock now has a stamp, which the majority must come near. And such a lock backed new risk, so an honest newcomer could open a

@@ -15,6 +15,8 @@ defeated it, and a stranger's lock then pushed out an honest trader who had yet 
 of the cap for small locks with many small locks.
 
 No rule can do better. At a full cap the venue must refuse the newcomer, take credit from a holder, or pass the bound. Keys cost nothing, so one party can look
-exactly like many honest holders with spare margin, or like many honest newcomers.
+exactly like many honest holders with spare margin, or like many honest newcomers. Half a cap is enough only because the rest is kept for holders' top-ups.
+Giving that up would double the price of the attack, and let it block those top-ups too.
 
 **Test.** It is a [known limit](../../docs/guarantees.md#money), and `shutting_newcomers_out_ties_up_half_a_cap_until_operators_raise_it` shows its bound.
+`idle_locks_shut_no_newcomer_out` is expected to fail.

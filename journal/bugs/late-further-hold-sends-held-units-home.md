@@ -6,8 +6,10 @@
 
 **Cause.** A further hold takes its share of the debt when it is issued. A late one kept that share with no units, and the older records returned their surplus.
 
-**Fix.** In part. A late hold passes its share to the owner's earlier held units, if those are all confirmed. The audit does the same.
+**Fix.** A late hold passes its share to the owner's earlier held units, if those are all confirmed. None of an owner's records in an asset is settled while it has a hold of that asset in flight, so those units are still there. The audit requires both.
 
-**What remains.** If the price is accepted before the late result arrives, the older records have already returned their surplus. A full fix must settle none of an owner's records while its further hold is unconfirmed. Further holds stay, since the loss that they prevent needs no fault of a link.
+**Cost.** On a dark link, the owner's provisional cash frees nothing until that link is back, even once the price is accepted. Nothing new is stored.
 
-**Test.** `a_late_further_hold_leaves_its_share_to_the_units_in_the_pool`. Expected to fail: `held_units_stay_until_a_further_hold_has_its_result`.
+**Not covered.** A repair settles all that is in the pool before it compares its statement, and does not wait for a hold. This is from reading, and was not run.
+
+**Test.** `a_late_further_hold_leaves_its_share_to_the_units_in_the_pool` and `held_units_stay_until_a_further_hold_has_its_result`.

@@ -6,8 +6,9 @@
 
 **Cause.** Proceeds are cut to the greater of cash and balance, and cash includes what was seized for an open loss.
 
-**Fix.** None yet.
+**Fix.** Beside an account's proceeds, the venue keeps the open loss that other cash has paid for, and leaves that cash out. It starts as the open loss when the proceeds arise, grows with each debt that is seized, and never exceeds the open loss after a change of cash.
+Ending the proceeds at any seizure for a debt would be simpler, but a passing price would then use them up.
 
-**Cost.** None.
+**Cost.** 16 bytes for each account with proceeds, and a look-up for each seizure.
 
-**Test.** None yet.
+**Test.** `a_paid_open_loss_hides_no_loss_of_that_margin`.

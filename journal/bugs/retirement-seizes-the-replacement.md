@@ -6,7 +6,9 @@
 
 **Cause:** A retired ledger's bound is past every expiry, so `priority` in `collateral/seizure.rs` ranks its liens last, as ones that may have expired.
 
-**Fix:** Open, and none was tried. By reading, a new order alone is not enough: cash from such a lien is left out of equity until the seizure is confirmed, so the position would still be closed.
-The venue, its certified valuation and the audit all need the link's true bound beside the retired one. Until then, traders should `pay-debt` from the retiring lien first.
+**Fix:** From version 5, while a retired ledger's link is not dark, its claims that are not sealed pay first, and their cash holds off closes and bankruptcy. Such a claim has only just lapsed, so the seal tells what the true bound would.
+A link on which seizures are withheld goes stale, and the cash then stops counting. A new order alone would have closed the position before the seizure was confirmed.
 
-**Test:** `a_retirement_pays_debts_from_the_retired_collateral_and_not_its_replacement` in the audit's `membership.rs`, which is expected to fail.
+**Cost:** Views and proofs leave that cash out of equity until it is confirmed, so a `breach` event can come with no close. If the link goes dark within that round trip, the position is closed as if the debt were unpaid.
+
+**Test:** `a_retirement_pays_debts_from_the_retired_collateral_and_not_its_replacement` and `cash_from_a_retired_ledger_backs_a_position_only_while_that_ledger_answers`, in the audit's `membership.rs`.

@@ -25,6 +25,7 @@ The wait for a link that was dark already was at first [too long](late-wait-igno
 
 **Still open.** Two sick leaders of one collateral ledger, with no round trip between them, are treated as a dead link after 4 s. The venue's blocks are the same in both cases,
 so no rule can tell them apart. Any longer time falls to one more sick leader, and with no limit one order on a dead link would block its market for good.
+That rules out only a longer wait. Taking such an order off the book until its link is back has not been tried. It needs a new state of an order in feeds and clients, and a rule for one that would cross on its return.
 
 **Test.** `two_sick_leaders_in_quick_succession_cost_no_maker_its_orders`, `the_links_that_a_sick_leader_of_the_venue_cut_off_are_awaited_by_the_next`,
 `an_election_at_the_venue_takes_no_time_from_a_ledger_that_is_replacing_a_sick_leader`. For the opposite error: `elections_cannot_keep_a_dead_link_awaited`,

@@ -20,3 +20,4 @@ No rule serves both, and margin must be backed.
 
 **Test.** `a_wrong_report_of_a_fall_does_not_bankrupt_a_trader_who_has_topped_up`, `a_debt_that_rests_on_it_waits_for_the_operators_and_costs_the_fund_nothing`.
 `a_top_up_that_is_too_small_at_a_wrong_report_costs_only_the_position` shows the limit's bound.
+The same argument holds for [a dead feed](../stale-collateral-prices.md), for which `a_top_up_on_a_dead_feed_prevents_a_bankruptcy` is expected to fail.

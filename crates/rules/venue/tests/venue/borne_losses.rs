@@ -65,6 +65,18 @@ fn a_lock_on_a_dead_feed_backs_new_risk_only_if_no_report_was_overdue() {
     }
 }
 
+/// Until the order, its blocks are those of a feed that has died.
+#[test]
+#[should_panic = "a lock on a live feed backed nothing"]
+fn a_lock_between_two_slow_reports_backs_new_risk() {
+    let mut desk = usual();
+    desk.reporting = false;
+    desk.wait(Span::seconds(3));
+    desk.lock('A', ETH, "500");
+    let outcome = code(desk.place('A', limit(Side::Buy, "100", "100")));
+    assert_eq!(outcome, "ok", "a lock on a live feed backed nothing");
+}
+
 #[test]
 #[should_panic = "a lock that no report followed backed an order"]
 fn a_lock_just_after_a_feed_dies_backs_no_new_risk() {
