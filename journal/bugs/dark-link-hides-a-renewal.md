@@ -1,6 +1,6 @@
 # A dark link hides a renewal, and the position is closed
 
-**Found by.** The independent review of the documented limits.
+**Found by.** It was a documented limit of 0.3.0.
 
 **How it showed.** A trader renewed its lien in time, but the link stayed dark until the old claim lapsed. Its position was closed, at the mark and with no fee.
 

@@ -1,6 +1,6 @@
 # A lock just after a feed dies is used at the last price
 
-**Found by.** The independent review of the documented limits. An independent test of lagging links found the opposite complaint, script `lag/lock-backs-nothing-between-timely-reports`.
+**Found by.** It was a documented limit of 0.3.0. An independent test of lagging links found the opposite complaint, script `lag/lock-backs-nothing-between-timely-reports`.
 
 **How it showed.** A lock within 2.5 s of a feed's last report backs new risk until the price is old. With reports every 8 s, an order on a later lock is refused for up to 5.5 s.
 

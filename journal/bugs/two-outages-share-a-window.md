@@ -1,6 +1,6 @@
 # An outage of the venue and one of a link share a seizure window
 
-**Found by.** An independent review of version 5's promises.
+**Found by.** It was noted as a cost of [sealed claims](../sealed-claims.md).
 
 **How it showed.** The venue was down for 16 minutes, and a debtor's link stayed dark for 16 more. The seizure was late, although neither outage lasted the window of 30.
 

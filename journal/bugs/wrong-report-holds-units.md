@@ -1,6 +1,6 @@
 # A wrong report of a fall holds units
 
-**Found by.** The independent review of the documented limits.
+**Found by.** It was a documented limit of 0.3.0.
 
 **How it showed.** A debtor's claim lapsed while most reporters showed a false fall. More units were seized than the debt needed, and came back only when the report was corrected.
 
