@@ -76,7 +76,8 @@ impl Venue {
             let highest = self.seals.highest_prices.entry(asset).or_default();
             *highest = self.world.scene.price(asset).max(*highest);
         }
-        let waits = self.is_disturbed() || self.may_await_a_price();
+        // A close for a lapse stops at a maker that is spared, and the seal waits for that close.
+        let waits = self.is_disturbed() || self.may_await_a_price() || self.may_be_briefly_stale();
         self.seals.idle_blocks +=
             u64::from(idle && !waits && self.watch.is_up_to_date(self.world.now()));
         if self.seals.idle_blocks >= blocks_max {
@@ -106,6 +107,15 @@ impl Venue {
             (known, Lean::Surely) => known == Some(&true),
             (known, Lean::Maybe) => known.is_some() || is_unknown(),
         }
+    }
+
+    /// Whether a seizure's cash counts although its ledger is retired, since that ledger still answers.
+    pub(super) fn is_from_retiring(&self, it: &(Seizure, Height), lean: Lean) -> bool {
+        let ledger = it.0.lien.ledger;
+        self.world.scene.bound(ledger).is_retired()
+            && self.version.has(Change::RetiredUnitsPayFirst)
+            && !self.is_dark(ledger, lean.opposite())
+            && !self.is_from_sealed(it, lean.opposite())
     }
 
     /// The unconfirmed cash from sealed claims whose liens cannot have expired yet.
@@ -146,6 +156,7 @@ impl Venue {
                 || lean == Lean::Maybe && book.is_uncertain()
                 || self.world.scene.may_have_expired(lien, expiry)
                     && !self.is_excused(lien, expiry, lean.opposite())
+                    && !self.is_from_retiring(it, lean.opposite())
                     && (lean == Lean::Maybe || has_no_turn(lien.ledger))
         };
         let seizures = book.seizures.iter().filter(|it| self.seals_claims() && among(&it.0));
@@ -176,6 +187,16 @@ impl Venue {
         }
         if !is_sealed {
             self.note_loss(account, self.highest_worth(it.asset, it.amount) - wide(it.value));
+        }
+    }
+
+    /// The cash from a lien that is renewed past its lapse can be relied on again.
+    pub(super) fn unseal_seizures(&mut self, owner: Key, lien: LienId, expiry: Height) {
+        if self.world.now().stage(lien, expiry) != Stage::Lapsed {
+            let seizures = self.accounts.get(&owner).into_iter().flat_map(|it| &it.seizures);
+            for (it, _) in seizures.filter(|(it, known)| it.lien == lien && *known != expiry) {
+                self.seals.seizures.remove(&it.id);
+            }
         }
     }
 
