@@ -46,11 +46,9 @@ impl Ledger {
             Some(query) => Some(self.query(query, Consistency::Linearizable).await?.value),
             None => None,
         };
-        Ok(operation.into_action(
-            answer.as_ref(),
-            &overview.value.restores,
-            Some(overview.at.number),
-        ))
+        let (restores, block) = (&overview.value.restores, Some(overview.at.number));
+        let action = operation.into_action(answer.as_ref(), restores, block);
+        Ok(action.with_ledger_count(self.ledger_count()))
     }
 
     /// Draws up an operation and signs it, for a caller that holds a quorum of `operators`.

@@ -145,6 +145,7 @@ impl Facts {
         for home in self.deployment.peers_of(LedgerId::VENUE) {
             findings.extend(links::check(self, home));
         }
+        findings.extend(links::differing_keys(self));
         findings.extend(self.forgotten_ledgers());
         findings.extend(venue::check(self));
         findings.sort_by_key(|finding| finding.severity);

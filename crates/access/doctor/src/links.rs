@@ -40,6 +40,20 @@ pub(super) fn check(facts: &Facts, home: LedgerId) -> Vec<Finding> {
     state.into_iter().chain(ends.backlogs()).chain(others.into_iter().flatten()).collect()
 }
 
+/// Readers follow one set of the venue's keys, so they can prove nothing while open links differ.
+pub(super) fn differing_keys(facts: &Facts) -> Option<Finding> {
+    let venue = facts.ledgers[LedgerId::VENUE.index()].view.as_ref()?;
+    let mut keys = venue.links.iter().filter(|it| it.frozen.is_none()).map(|it| it.own_keys);
+    let first = keys.next()?;
+    keys.any(|it| it != first).then(|| {
+        Finding::error(
+            "link_keys_differ",
+            "the venue signs its links with different keys, so `backing` cannot be proven",
+            "have the venue's operators propose `rotate-keys`",
+        )
+    })
+}
+
 impl Ends<'_> {
     /// Each end that answered, with the names of its ledger and of the other.
     fn each(&self) -> impl Iterator<Item = (&LinkView, &str, &str)> {

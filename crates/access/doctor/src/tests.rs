@@ -330,3 +330,17 @@ fn an_old_replica_holds_up_an_activation_and_is_an_error_after_it() {
     check(upgrade(Some(3), 4), &["upgrade_unfinished"]);
     check(upgrade(Some(4), 3), &["replica_not_upgraded"]);
 }
+
+#[test]
+fn open_links_with_different_keys_are_found() {
+    let add_link = |facts: &mut Facts, frozen| {
+        let links = &mut view(facts, 0).links;
+        let own_keys = fixtures::key_set("other", LedgerId::VENUE);
+        links.push(LinkView { own_keys, frozen, ..links[0].clone() });
+    };
+    check(|facts| add_link(facts, None), &["link_keys_differ"]);
+    check(
+        |facts| add_link(facts, Some(Freeze { cause: FreezeCause::Suspended, evidence: None })),
+        &[],
+    );
+}

@@ -48,6 +48,7 @@ impl Proposal {
                 return Err(Refusal::WrongDeployment);
             }
             deployment.ledger(command.ledger)?;
+            require_all_counted(&command.action, deployment)?;
             Verified::check(signed.clone()).map(drop)
         };
         check().map_err(cluster::bad_config(path))?;
@@ -157,4 +158,30 @@ impl Proposal {
         receipt.outcome.map_err(client::Error::Refused)?;
         Ok(receipt.block)
     }
+}
+
+/// Refuses the venue's half of a repair if it was drawn up from a file that lacks one of these ledgers.
+/// Only the venue can judge one with no count, which earlier versions take.
+fn require_all_counted(action: &Action, deployment: &Deployment) -> Result<(), Refusal> {
+    let count = action.ledger_count().filter(|it| *it > 0);
+    let Some(missing) = count.and_then(|it| deployment.ledgers.get(usize::from(it))) else {
+        return Ok(());
+    };
+    Err(Refusal::invalid(format!(
+        "it was drawn up from a deployment file that lacks {}; propose it again with the newest file",
+        missing.name
+    )))
+}
+
+#[test]
+fn a_half_from_a_file_with_fewer_ledgers_is_not_signed_or_submitted() {
+    let mut venue =
+        fixtures::Solo::<fixtures::Puppet>::found(&fixtures::deployment(1), LedgerId::VENUE);
+    let half = venue.plan_repair(LedgerId(1), 1, Usd::ZERO);
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("half.json");
+    files::create(&path, &files::to_json(&venue.sign_operation(half))).unwrap();
+    Proposal::read(&path, &fixtures::deployment(1)).unwrap();
+    let refusal = Proposal::read(&path, &fixtures::deployment(2)).unwrap_err().to_string();
+    assert!(refusal.contains("a deployment file that lacks ledger2"), "{refusal}");
 }

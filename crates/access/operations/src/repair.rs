@@ -217,6 +217,22 @@ pub async fn require_no_epoch_taken(
     Err(Refusal::invalid(cause).into())
 }
 
+/// Refuses to repair a venue that has forgotten a ledger, under rules that would then pay that ledger's
+/// payouts again.
+pub async fn require_hold_on_withdrawals(client: &Client, venue: &LedgerView) -> Result<()> {
+    let Some(forgotten) = client.deployment().ledgers.get(venue.links.len() + 1) else {
+        return Ok(());
+    };
+    let change = Change::RestoresAwaitEveryLedger;
+    let is_held = runs(client.venue(), change).await?;
+    let cause = format_args!(
+        "the venue has forgotten {}, and could pay cash twice; first propose `activate` up to version {}",
+        forgotten.name,
+        change.since().number()
+    );
+    Ok(Refusal::unless(is_held, cause)?)
+}
+
 /// Writes a half to a new file. It names its `ledger`.
 pub fn write_half(path: &Path, ledger: &Ledger, half: &Repair) -> Result<()> {
     let mut fields = serde_json::to_value(half).expect("every field has a JSON form");

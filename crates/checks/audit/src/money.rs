@@ -69,6 +69,14 @@ impl Money {
         self.venue.read_proceeds(bytes)
     }
 
+    pub fn repaired_accounts(&self) -> impl BorshSerialize {
+        self.venue.repaired_accounts()
+    }
+
+    pub fn read_repaired_accounts(&mut self, bytes: &mut &[u8]) -> std::io::Result<()> {
+        self.venue.read_repaired_accounts(bytes)
+    }
+
     pub fn all_preferences(&self) -> Vec<(Key, Preferences)> {
         self.venue.all_preferences()
     }

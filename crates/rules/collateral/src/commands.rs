@@ -2,7 +2,7 @@
 
 use ledger::Context;
 use wire::{
-    Action, Amount, Asset, AssetId, Basis, Change, Command, Done, Event, Height, Key,
+    Action, Amount, Asset, AssetId, Basis, Change, Command, DEADLINE_MAX, Done, Event, Height, Key,
     LIEN_LIFE_MAX, LedgerId, Lien, LienChange, LienId, Message, Operation, Outcome, Refusal, Span,
     Usd, Version,
 };
@@ -91,6 +91,7 @@ impl Collateral {
             }
             Action::Transfer { asset, to, amount } => {
                 self.require_restore_noticed(context)?;
+                require_sent_since_restore(context, by_deadline)?;
                 self.transfer(context, signer, to, asset, amount)?;
                 self.drop_keeper_if_empty(signer, asset);
             }
@@ -373,4 +374,15 @@ impl Collateral {
         context.require_open(LedgerId::VENUE)?;
         if self.is_backlogged(context) { Err(Refusal::Backlogged) } else { Ok(()) }
     }
+}
+
+/// Refuses a payment that the blocks which a restore lost may have refused, since its signer may then
+/// have paid in another way. No block takes a deadline that is over [`DEADLINE_MAX`] away.
+fn require_sent_since_restore(context: &Context, by_deadline: Span) -> Result<(), Refusal> {
+    if context.since_restore.is_some_and(|age| age.0 + by_deadline.0 <= DEADLINE_MAX.0)
+        && context.version.has(Change::RestoresBarOldCommands)
+    {
+        return Err(Refusal::LinkStale { ledger: LedgerId::VENUE });
+    }
+    Ok(())
 }

@@ -2,7 +2,7 @@
 //! keeps them until its repair.
 
 use link::Link;
-use wire::{Change, KeySet, LinkKeys, Refusal, Setting};
+use wire::{Change, KeySet, LinkKeys, Refusal, Setting, Version};
 
 use crate::ledger::UNSIGNED_HANDOVERS_MAX;
 use crate::{Ledger, Rules};
@@ -44,6 +44,17 @@ impl<R: Rules> Ledger<R> {
         let due = Vec::from_iter(self.links.iter().map(is_due));
         let links = self.links.iter_mut().zip(due).filter(|(_, is_due)| *is_due);
         links.for_each(|(link, _)| link.rotate(keys, &now, version));
+    }
+
+    /// Before version 5, repairs with separate cards left the open links with different keys.
+    pub(crate) fn unite_keys(&mut self, upgraded_from: Version) {
+        if upgraded_from < Change::KeysStayProvable.since()
+            && self.version >= Change::KeysStayProvable.since()
+            && let Some(keys) = self.latest_keys_of(|link| !link.is_frozen())
+            && self.require_unretired(&keys).is_ok()
+        {
+            self.hand_open_links_over(keys);
+        }
     }
 
     pub(crate) fn link_keys(&self) -> LinkKeys {

@@ -369,6 +369,9 @@ impl<R: Rules> Ledger<R> {
         if restored && self.version > Version::V1 {
             self.restore(&mut context, effects.previous);
         }
+        if let Some(from) = upgraded_from {
+            self.unite_keys(from);
+        }
         // A repair comes before the proofs, so that the rules never see messages of two epochs.
         let (verdicts, inbox);
         if self.version > Version::V1 {
@@ -716,7 +719,7 @@ impl<R: Rules> Ledger<R> {
             }
             Operation::RewindLink { .. } => Err(Refusal::ProposalOutdated),
             Operation::SuspendLink { peer } => self.suspend(context, *peer),
-            Operation::RepairLink { repair } => self.repair(context, repair),
+            Operation::RepairLink { repair } => self.repair(context, repair, command),
             Operation::AddLedger { ledger, info } => self.add_ledger(*ledger, info),
             Operation::RetireLedger { ledger } => self.retire_ledger(*ledger),
             _ => return None,

@@ -2,8 +2,8 @@
 
 use link::Link;
 use wire::{
-    Change, Command, Event, FreezeCause, LedgerId, Message, Payload, Refusal, Repair, Restore,
-    Setting, Stamp, Version,
+    COLLATERAL_LEDGERS_MAX, Change, Command, Event, FreezeCause, LedgerId, Message, Payload,
+    Refusal, Repair, Restore, Setting, Stamp, Version,
 };
 
 use crate::ledger::Ledger;
@@ -51,9 +51,15 @@ impl<R: Rules> Ledger<R> {
     }
 
     /// Restarts a link. The rules then make the statement, or begin to collect it.
-    pub(crate) fn repair(&mut self, context: &mut Context, repair: &Repair) -> Result<(), Refusal> {
+    pub(crate) fn repair(
+        &mut self,
+        context: &mut Context,
+        repair: &Repair,
+        command: &Command,
+    ) -> Result<(), Refusal> {
         Refusal::unless(repair.cash_max.0 >= 0, "the limit on cash cannot be negative")?;
         let index = self.link_index(repair.peer)?;
+        let forgotten = self.forgotten_ledgers(command)?;
         if self.version.has(Change::KeysRetireEverywhere) {
             self.require_unretired(&repair.own_keys)?;
         }
@@ -79,7 +85,26 @@ impl<R: Rules> Ledger<R> {
         }
         context.repairs.retain(|earlier| earlier.peer != repair.peer);
         context.repairs.push(*repair);
+        context.forgotten_ledgers.extend(forgotten);
         Ok(())
+    }
+
+    /// The ledgers that a restored venue has no link with, and that its `half` of a repair counts.
+    fn forgotten_ledgers(&self, half: &Command) -> Result<Vec<LedgerId>, Refusal> {
+        let count = half.action.ledger_count().filter(|_| {
+            !self.restores.is_empty() && self.version.has(Change::RestoresAwaitEveryLedger)
+        });
+        let Some(count) = count else { return Ok(vec![]) };
+        let known = self.links.len() as u16 + 1;
+        let cause = "this half leaves out some ledgers; propose it again, with the newest program and \
+                     deployment file";
+        Refusal::unless(count >= known, cause)?;
+        Refusal::unless_within(
+            "collateral ledgers",
+            usize::from(count - 1),
+            COLLATERAL_LEDGERS_MAX,
+        )?;
+        Ok((known..count).map(LedgerId).collect())
     }
 
     /// Tells each peer from where in the lanes the totals count, in the first block of version 2.

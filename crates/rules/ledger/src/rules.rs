@@ -137,6 +137,8 @@ pub struct Context {
     pub restored: bool,
     /// How long ago the first block after the last restore was, if there has been one.
     pub since_restore: Option<Span>,
+    /// The ledgers that this block's repairs count, and that a restored venue has no link with.
+    pub forgotten_ledgers: Vec<LedgerId>,
     /// Whether it is the first of its term, or comes over `stale_after / 2` after the last. Links
     /// may then be stale through no fault of theirs.
     pub interrupted: bool,

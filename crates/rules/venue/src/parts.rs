@@ -10,7 +10,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{AssetId, Change, Deployment, MarketId, Pause, Stamp, VenueTerms, Version};
+use wire::{AssetId, Change, Deployment, LedgerId, MarketId, Pause, Stamp, VenueTerms, Version};
 
 use crate::collateral::calls::Calls;
 use crate::collateral::requests::HomeReleases;
@@ -57,6 +57,10 @@ pub(crate) struct Shared {
     /// The assets whose prices are still a backup's. [`stored`](crate::stored) saves them.
     #[borsh(skip)]
     pub unreported_since_restore: Vec<AssetId>,
+    /// The ledgers whose lapsed claims stay, since the operators may yet charge their owners for a
+    /// shortfall. [`stored`](crate::stored) saves them.
+    #[borsh(skip)]
+    pub keeps_lapsed_on: Vec<LedgerId>,
     pub pause: Option<Pause>,
     pub current_move: Move,
     /// Liquidations charge no fee before this.
@@ -153,6 +157,7 @@ impl Shared {
             awaited_prices: AwaitedPrices::default(),
             old_prices: OldPrices::default(),
             unreported_since_restore: vec![],
+            keeps_lapsed_on: vec![],
             pause: None,
             current_move: Move::default(),
             free_until: Stamp(0),

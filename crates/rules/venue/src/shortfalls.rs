@@ -35,7 +35,8 @@ pub(crate) struct Shortfalls {
     /// What repairs and charges took from each account, less what others have been charged for it.
     recorded: Sorted<Key, Usd>,
     last_checked: Option<Key>,
-    /// The links with no statement since the venue was restored. Cash may have been paid there already.
+    /// The ledgers with no statement since the venue was restored, even those that it has forgotten.
+    /// Cash may have been paid there already.
     unrepaired: Vec<LedgerId>,
 }
 
@@ -58,6 +59,12 @@ impl Shortfalls {
 
     fn accounts_after(&self, last: Option<Key>) -> impl Iterator<Item = Key> {
         self.recorded.range((last.map_or(Unbounded, Excluded), Unbounded)).map(|(key, _)| *key)
+    }
+
+    fn await_statement(&mut self, ledger: LedgerId) {
+        if !self.unrepaired.contains(&ledger) {
+            self.unrepaired.push(ledger);
+        }
     }
 
     fn add(&mut self, account: Key, change: Usd) {
@@ -156,12 +163,12 @@ impl Custody<'_> {
             let freezes = |it: &Event| matches!(it, Event::Frozen { peer, .. } if *peer == ledger);
             let is_forgotten = self.shared.links.bound(ledger).upper.is_none()
                 && context.events.iter().any(freezes);
-            if (context.held || is_activation || is_forgotten)
-                && !self.has_left(ledger)
-                && !self.treasury.shortfalls.unrepaired.contains(&ledger)
-            {
-                self.treasury.shortfalls.unrepaired.push(ledger);
+            if (context.held || is_activation || is_forgotten) && !self.has_left(ledger) {
+                self.treasury.shortfalls.await_statement(ledger);
             }
+        }
+        for &ledger in &context.forgotten_ledgers {
+            self.treasury.shortfalls.await_statement(ledger);
         }
         if is_activation && !self.treasury.shortfalls.is_empty() {
             self.record_earlier_statements();
@@ -257,6 +264,10 @@ impl Venue {
         if self.shared.pause.is_none() {
             self.custody().end_covered_shortfalls(context);
         }
+        // A closed link carries no drop, and its repair claims the lien again.
+        let is_held = !self.treasury.shortfalls.is_empty();
+        let keeps = |ledger: &LedgerId| is_held && context.require_open(*ledger).is_ok();
+        self.shared.keeps_lapsed_on = self.shared.links.ledgers().filter(keeps).collect();
     }
 
     pub(crate) fn shortfall_page(&self, context: &Context, after: Option<Key>) -> ShortfallPage {
@@ -288,6 +299,10 @@ impl Venue {
     ) -> Result<(), Refusal> {
         self.shared.require_running()?;
         Refusal::unless(!self.treasury.shortfalls.is_empty(), "there is no shortfall to accept")?;
+        for &ledger in &self.treasury.shortfalls.unrepaired {
+            let cause = format_args!("the venue has forgotten ledger {ledger}; add it again first");
+            Refusal::unless(context.peer(ledger).is_some(), cause)?;
+        }
         let total: Usd = self.shortfalls_after(context, None).map(|it| it.value).sum();
         let cause =
             format_args!("the shortfalls come to ${total}, which is more than ${total_max}");

@@ -30,6 +30,7 @@ impl BorshSerialize for Venue {
         }
         (shared, traders, books, treasury, reporting, sweep, allowance).serialize(writer)?;
         if shared.version >= Version::V5 {
+            shared.keeps_lapsed_on.serialize(writer)?;
             (&treasury.shortfalls, &shared.unreported_since_restore).serialize(writer)?;
             (&shared.old_prices, &traders.queues.proceeds).serialize(writer)?;
             (&treasury.settlement.sampling, &traders.queues.switches_in_outage)
@@ -48,6 +49,7 @@ impl BorshDeserialize for Venue {
         let mut venue =
             Self { shared, traders, books, treasury, reporting, sweep, allowance, events, scratch };
         if venue.shared.version >= Version::V5 {
+            venue.shared.keeps_lapsed_on = BorshDeserialize::deserialize_reader(reader)?;
             (venue.treasury.shortfalls, venue.shared.unreported_since_restore) =
                 BorshDeserialize::deserialize_reader(reader)?;
             (venue.shared.old_prices, venue.traders.queues.proceeds) =

@@ -6,6 +6,9 @@
 //!
 //! A value can come back, so the last eight bytes of the digest give way to the number of the block
 //! at which the proposal was drawn up. The ledger compares that with its [`Setting`]'s last change.
+//!
+//! A half of a repair overwrites no value. In place of a digest, the first two bytes of the venue's
+//! half count the deployment's ledgers, since a restored venue may have forgotten some.
 
 use borsh::BorshSerialize;
 
@@ -77,6 +80,31 @@ impl Action {
         let Self::Propose { basis: Some(Hash(basis)), .. } = self else { return 0 };
         let block = u64::from_be_bytes(*basis.last_chunk().expect("it has 32 bytes"));
         if block <= now { block } else { 0 }
+    }
+
+    /// The same action. If it is the venue's half of a repair, it says that there are `count` ledgers.
+    pub fn with_ledger_count(mut self, count: usize) -> Self {
+        if self.is_venues_half()
+            && let Self::Propose { basis: Some(Hash(basis)), .. } = &mut self
+        {
+            basis[..2].copy_from_slice(&(count as u16).to_be_bytes());
+        }
+        self
+    }
+
+    /// How many ledgers the venue's half of a repair counts, with the venue. It is 0 if it does not
+    /// say, and `None` for any other action.
+    pub fn ledger_count(&self) -> Option<u16> {
+        self.is_venues_half().then(|| match *self {
+            Self::Propose { basis: Some(Hash([high, low, ..])), .. } => {
+                u16::from_be_bytes([high, low])
+            }
+            _ => 0,
+        })
+    }
+
+    fn is_venues_half(&self) -> bool {
+        matches!(self.operation(), Some(Operation::RepairLink { repair }) if repair.peer != LedgerId::VENUE)
     }
 }
 

@@ -38,6 +38,8 @@ pub struct Ledger(Arc<Inner>, Option<Arc<Verifier>>);
 struct Inner {
     name: String,
     pace: Span,
+    /// How many ledgers the deployment file lists.
+    ledger_count: usize,
     redialer: Redialer,
     options: Options,
     /// The same ledger without the gateway, if there is one.
@@ -73,6 +75,7 @@ impl Ledger {
             Arc::new(Inner {
                 name: info.name.clone(),
                 pace: deployment.protocol.pace,
+                ledger_count: deployment.ledgers.len(),
                 redialer: Redialer::new(dialer, Access::Replicas(finder, Wanted::Leader)),
                 options,
                 direct: None,
@@ -100,6 +103,7 @@ impl Ledger {
             Arc::new(Inner {
                 name: self.0.name.clone(),
                 pace: self.0.pace,
+                ledger_count: self.0.ledger_count,
                 redialer: Redialer::new(self.redialer().dialer().clone(), access),
                 options: self.0.options.clone(),
                 direct,
@@ -292,6 +296,10 @@ impl Ledger {
             .zip(&endpoints)
             .map(|(answer, it)| answer.unwrap_or(silent(it)))
             .collect()
+    }
+
+    pub(crate) fn ledger_count(&self) -> usize {
+        self.0.ledger_count
     }
 
     pub(crate) fn meanings(&self) -> &Meanings {

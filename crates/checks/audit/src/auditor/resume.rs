@@ -25,6 +25,7 @@ impl Model {
         }
         if !bytes.is_empty() {
             money.read_proceeds(bytes)?;
+            money.read_repaired_accounts(bytes)?;
         }
         Ok(Self(ledgers, money))
     }
@@ -67,6 +68,7 @@ impl Auditor {
             money.held_seizures(),
             money.all_preferences(),
             money.proceeds(),
+            money.repaired_accounts(),
         ))
     }
 

@@ -23,7 +23,7 @@ impl Venue {
         if self.now.number == 0 {
             let ledgers = (1..block.bounds.len() as u16).map(LedgerId);
             self.repairs.applied_epochs = ledgers.map(|ledger| (ledger, 0)).collect();
-            self.repairs.shortfalls.are_ruled_out = true;
+            self.repairs.shortfalls.rule_out();
         }
         self.follow_interruptions(block.record, passed);
         self.now = BlockInfo { number, term, stamp, height };
@@ -36,6 +36,7 @@ impl Venue {
         self.take_version(&block.record.block);
         self.pass_time(passed, out);
         self.follow_top_ups();
+        self.await_statements(block);
         self.follow_pause(&block.record.effects.events);
         self.block.unaccrued = Some(passed);
         let paying = block.record.effects.events.iter().filter_map(|event| match event {

@@ -227,7 +227,7 @@ impl Venue {
             && self.solvency_at_start(account) >= ZERO
             && !self.block.began_short.contains(&account);
         // A repair's debtor is closed at no better than the marks.
-        let may_keep_its_debt = self.may_follow_a_repair() && at_anchors <= rounding;
+        let may_keep_its_debt = self.may_have_a_shortfall(account) && at_anchors <= rounding;
         require!(
             out,
             !began_solvent || may_keep_its_debt || most + at_anchors >= -rounding,

@@ -5,7 +5,10 @@ use tidewater_audit::Check;
 use wire::*;
 
 use crate::repairs::{NO_LIMIT, reports};
+use crate::saved::resume_after;
+use crate::tape::change;
 use crate::world::*;
+use crate::wrong_venues::{catches, long_and_short};
 
 #[track_caller]
 fn check(history: fn(Version) -> World, finding: &str) {
@@ -106,4 +109,91 @@ fn a_charge_to_the_fund_for_units_that_are_in_the_pool_is_caught() {
         world
     };
     check(history, "is cut from 2000 to 1700, and holds 2000");
+}
+
+#[test]
+fn a_payout_before_every_ledger_has_made_its_statement_is_caught() {
+    let history = |version| {
+        let (mut world, _) = funded(version);
+        win(&mut world);
+        world.restore(&world.back_up(VENUE));
+        world.pass(2);
+        world.repair(FIRST, NO_LIMIT);
+        world.operate(VENUE, Operation::SuspendLink { peer: SECOND }).unwrap();
+        world.pass(100);
+        assert_eq!(pay_out(&mut world, DOLLARS).is_ok(), version == Version::V4);
+        world.repair(SECOND, NO_LIMIT);
+        world
+    };
+    check(history, "a payout went ahead, and ledger 2 has made no statement");
+}
+
+/// The winner has been paid $300 that the venue has forgotten it won, and has released its lien.
+fn with_a_shortfall(version: Version) -> World {
+    let (mut world, lien) = funded(version);
+    let backup = world.back_up(VENUE);
+    win(&mut world);
+    world.run(VENUE, &trader("winner"), Action::Release { lien, amount: None }).unwrap();
+    pay_out(&mut world, DOLLARS).unwrap();
+    restore_and_repair(&mut world, &backup);
+    world
+}
+
+#[test]
+fn a_lapsed_claim_that_goes_home_during_a_shortfall_is_caught() {
+    let history = |version| {
+        let mut world = with_a_shortfall(version);
+        world.lock(&trader("other"), DOLLARS, 100, Span::seconds(20));
+        world.pass(250);
+        world
+    };
+    check(history, "the drop of a lapsed claim went ahead");
+}
+
+#[test]
+fn a_price_in_doubt_excuses_no_charge_beyond_the_debt() {
+    let mut world = with_a_shortfall(Version::CURRENT);
+    world.lock(&trader("winner"), COINS, 1, Span::hours(1));
+    world.lock(&trader("payer"), DOLLARS, 1_000, Span::hours(1));
+    world.pass(2);
+    world.coin_price.0 /= 20;
+    world.pass(2);
+    let [payer, debtor] = ["payer", "winner"].map(|name| trader(name).public());
+    let charge = |whole| Operation::ChargeShortfalls {
+        charges: vec![Charge { debtor, payer, value: Usd::whole(whole) }],
+    };
+    world.operate(VENUE, charge(200)).unwrap();
+    assert_eq!(world.tape.audit().violations, []);
+    let is_charge = |it: &Event| *it == Event::Operated { operation: charge(200).into() };
+    for event in &mut world.tape.record_with(VENUE, is_charge).effects.events {
+        match event {
+            Event::Operated { operation } => **operation = charge(400),
+            Event::Cash { change, cash, reason: CashReason::Transfer { .. }, .. } => {
+                *cash += *change;
+                change.0 *= 2;
+            }
+            _ => {}
+        }
+    }
+    let report = world.tape.audit();
+    assert!(report.violations.iter().any(|it| it.detail.contains("is charged $400")), "{report}");
+}
+
+#[test]
+fn a_repair_or_a_resumed_audit_excuses_no_late_close_of_another_bankrupt() {
+    let mut world = long_and_short(Version::CURRENT, |_| {});
+    let backup = world.back_up(FIRST);
+    world.lock(&trader("other"), DOLLARS, 100, Span::hours(1));
+    world.pass(2);
+    restore_and_repair(&mut world, &backup);
+    world.pass(100);
+    let repaired = world.tape.records.len();
+    world.marks[0] = Price::whole(80);
+    world.pass(3);
+    let close_at_the_mark = |tape: &mut crate::tape::Tape| change!(tape, VENUE, Event::Bankruptcy { anchors, .. } => anchors[0].price = Price::whole(80).into());
+    let finding = "after its solvency ran out";
+    catches(&world, Check::WrongLoss, finding, close_at_the_mark);
+    close_at_the_mark(&mut world.tape);
+    let report = resume_after(&world.tape, repaired);
+    assert!(report.violations.iter().any(|it| it.detail.ends_with(finding)), "{report}");
 }

@@ -95,7 +95,8 @@ async fn plan(user: &User, home: LedgerId, attempt: usize) -> Option<Vec<(Ledger
     let half = |((ledger, peer), (restores, block)): (_, (Vec<_>, _))| {
         let (own_keys, peer_keys, cash_max) = (keys(ledger), keys(peer), NO_LIMIT);
         let repair = Box::new(Repair { peer, epoch, own_keys, peer_keys, cash_max });
-        (ledger, Operation::RepairLink { repair }.into_action(None, &restores, Some(block)))
+        let action = Operation::RepairLink { repair }.into_action(None, &restores, Some(block));
+        (ledger, action.with_ledger_count(user.stage.deployment.ledgers.len()))
     };
     Some(ends(home).into_iter().zip(bases).map(half).collect())
 }

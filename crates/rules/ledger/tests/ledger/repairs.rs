@@ -62,3 +62,22 @@ fn old_lanes_that_another_links_repair_hands_over_are_refused() {
         );
     }
 }
+
+#[test]
+fn activating_version_5_gives_one_set_of_keys_to_links_that_were_repaired_with_two() {
+    let [mut venue, mut home] = [VENUE, HOME].map(|id| Solo::<Puppet>::found(&deployment(2), id));
+    venue.version = Version::V4;
+    venue.commit(vec![], vec![]);
+    venue.restore(&venue.clone());
+    venue.commit(vec![], vec![]);
+    run_half(&mut venue, HOME, 10);
+    run_half(&mut home, VENUE, 10);
+    run_half(&mut venue, LedgerId(2), 20);
+    let latest = fixtures::key_set("repair 20", VENUE);
+    assert_ne!(venue.link(HOME).outbox().keys(), &latest);
+
+    venue.version = Version::V5;
+    venue.commit(vec![], vec![]);
+    round_trip(&mut venue, &mut home);
+    assert_eq!(home.link(VENUE).inbox().keys(), &latest);
+}

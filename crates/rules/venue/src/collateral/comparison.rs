@@ -282,17 +282,16 @@ impl Custody<'_> {
         let mut differences = vec![];
         for (own, theirs) in own.differences(&stated.totals) {
             let listed = self.asset_of(ledger, own.asset);
-            for (subject, booked, stated, units) in [
-                (
-                    Subject::Seized,
-                    own.seized,
-                    theirs.seized,
-                    count_between(own.seized, theirs.seized),
-                ),
-                (Subject::Paid, own.paid, theirs.paid, count_between(theirs.paid, own.paid)),
+            let (seized, unpaid) =
+                (count_between(own.seized, theirs.seized), count_between(theirs.paid, own.paid));
+            let unseized = clamp(-seized - unpaid.max(0));
+            let fee = listed.map_or(Usd::ZERO, |it| self.shared.fee_to_refund(it, unseized));
+            for (subject, booked, stated, units, refund) in [
+                (Subject::Seized, own.seized, theirs.seized, seized, fee),
+                (Subject::Paid, own.paid, theirs.paid, unpaid, Usd::ZERO),
             ] {
                 let (account, asset) = (own.owner, own.asset);
-                let cash = listed.map_or(Usd::ZERO, |listed| self.shared.value_of(listed, units));
+                let cash = listed.map_or(Usd::ZERO, |it| self.shared.value_of(it, units) + refund);
                 let difference = Difference { account, asset, subject, booked, stated, cash };
                 differences.extend((units != 0).then_some((difference, units)));
             }
@@ -376,6 +375,16 @@ impl Shared {
         match self.has(Change::RepairKeepsValues) {
             true => asset.pricing.accepted(),
             false => asset.pricing.accepted_low(),
+        }
+    }
+
+    /// The conversion fee on units whose seizure their ledger has forgotten. Their owner owes that debt
+    /// again, and the next seizure charges the fee anew.
+    fn fee_to_refund(&self, asset: &AssetState, units: Amount) -> Usd {
+        let worth = |fee| worth_floor(units, asset.pricing.accepted(), fee);
+        match units > Amount::ZERO && self.has(Change::RepairKeepsValues) {
+            true => worth(Rate::ZERO) - worth(asset.terms.conversion_fee),
+            false => Usd::ZERO,
         }
     }
 

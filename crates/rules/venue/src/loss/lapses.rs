@@ -84,10 +84,15 @@ impl AccountRef<'_> {
             && !self.has_unsealed_seizure_due(standing)
     }
 
+    /// Whether neither a grace nor a repair's shortfall keeps the lapsed claims of `holding`.
+    fn may_send_home(&self, holding: &Holding) -> bool {
+        self.link(holding).excuses == Excuse::Nothing
+            && !self.shared.keeps_lapsed_on.contains(&self.asset(holding).terms.ledger)
+    }
+
     /// Whether an account that needs nothing closed has lapsed claims that it can do without.
     pub(super) fn can_drop_lapsed(&self, standing: &Standing) -> bool {
-        let is_droppable =
-            |it: &Holding| it.lapsed() > Amount::ZERO && self.link(it).excuses == Excuse::Nothing;
+        let is_droppable = |it: &Holding| it.lapsed() > Amount::ZERO && self.may_send_home(it);
         if !standing.has_lapsed || !self.account.holdings.iter().any(is_droppable) {
             return false;
         }
@@ -111,7 +116,7 @@ impl Custody<'_> {
     ) {
         let (owner, links) = (self.account(id), &self.shared.links);
         let lapsed: Vec<_> = (owner.account.holdings.iter())
-            .filter(|holding| owner.link(holding).excuses == Excuse::Nothing)
+            .filter(|holding| owner.may_send_home(holding))
             .flat_map(|holding| {
                 let bound = links.bound(owner.asset(holding).terms.ledger);
                 let [_, unlapsed, _] = links.thresholds(bound.upper);

@@ -98,6 +98,7 @@ fn shared(old: &venue_v3::Venue) -> Shared {
     Shared {
         version: wire::Version::V4,
         unreported_since_restore: vec![],
+        keeps_lapsed_on: vec![],
         now: old.now,
         terms: old.terms.clone(),
         links: links(&old.links),

@@ -163,3 +163,16 @@ fn a_return_from_before_version_5_that_its_ledger_never_got_is_sent_again() {
     assert_eq!(world.cash(ANN), usd(0), "the held units were bought");
     assert_ann_has_her_units(&mut world);
 }
+
+/// A known issue: a statement gives the units that were seized, but not which of them were only held.
+#[test]
+#[should_panic = "the held units were bought"]
+fn held_units_whose_whole_seizure_the_venue_forgot_are_not_bought() {
+    let mut world = with_held_units(Version::CURRENT);
+    world.relay();
+    world.restore_venue(&before_the_last_seizure(Version::CURRENT));
+    world.salt_price = Price::whole(1);
+    world.repair(NO_LIMIT);
+    assert!(world.statement().0.applied);
+    assert_eq!(world.cash(ANN), usd(0), "the held units were bought");
+}

@@ -5,6 +5,7 @@ mod held;
 mod histories;
 mod moves;
 mod power_cuts;
+mod refusals;
 mod reporters_clocks;
 mod restores;
 mod results;

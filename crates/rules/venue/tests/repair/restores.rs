@@ -310,7 +310,10 @@ fn the_units_of_a_lost_lien_cannot_leave_while_they_back_new_risk() {
     let mut outcomes = vec![];
     for _ in 0..50 {
         let mut trial = world.clone();
-        let sent = code(trial.at_home("donor", transfer.clone()));
+        // With a nearer deadline, it would also be refused as one that the lost blocks may have had.
+        let command = trial.home.sign(&secret("donor"), transfer.clone()).command;
+        let deadline = trial.home.now.stamp.after(DEADLINE_MAX);
+        let sent = code(trial.home.submit(Command { deadline, ..command }.sign(&secret("donor"))));
         outcomes.push((sent, code(trial.order("donor", Side::Buy, 1, 100))));
         world.pass(Span::millis(100));
     }

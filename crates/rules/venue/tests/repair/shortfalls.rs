@@ -369,30 +369,90 @@ fn nothing_leaves_while_a_ledger_that_was_added_again_is_suspended() {
     }
 }
 
-/// A known issue: the venue cannot know of a ledger that its backup lacks.
-#[test]
-#[should_panic = "paid before the ledger was added again"]
-fn nothing_leaves_before_a_forgotten_ledger_is_added_again() {
+/// Bob has won $400, and the venue is restored from before the second ledger joined.
+fn with_a_forgotten_ledger() -> World {
     let mut world = World::new();
     world.ann_loses();
     let backup = world.clone();
     add_and_suspend_a_ledger(&mut world);
     world.restore_venue(&backup);
-    world.repair(0);
-    assert!(world.payout(BOB, 400).is_err(), "paid before the ledger was added again");
+    world
 }
 
-/// A known issue: a claim that the operators may yet charge is returned as it lapses.
 #[test]
-#[should_panic = "went home before its expiry"]
+fn nothing_leaves_before_a_forgotten_ledger_is_added_again() {
+    let mut world = with_a_forgotten_ledger();
+    world.repair(0);
+    world.reload_venue();
+    assert_eq!(code(world.payout(BOB, 400)), "awaiting_repair");
+    assert_eq!(code(accept(&mut world, usd(NO_LIMIT))), "invalid");
+
+    add_and_suspend_a_ledger(&mut world);
+    assert_eq!(code(world.payout(BOB, 400)), "awaiting_repair");
+    accept(&mut world, usd(0)).unwrap();
+    world.repair(0);
+    world.payout(BOB, 400).unwrap();
+}
+
+#[test]
+fn no_order_of_the_operators_steps_pays_before_a_forgotten_ledger_is_decided() {
+    let (start, mut decided) = (with_a_forgotten_ledger(), 0);
+    let (ledger, info) = (LedgerId(2), Box::new(terms(2).ledgers[2].clone()));
+    for seed in 0..40 {
+        let (mut world, mut random) = (start.clone(), ChaCha8Rng::seed_from_u64(seed));
+        for _ in 0..12 {
+            match random.random_range(0..10) {
+                0 | 1 => world.repair(0),
+                2 => world.begin_repair(0),
+                3 | 4 => {
+                    _ = world.operate_venue(Operation::AddLedger { ledger, info: info.clone() })
+                }
+                5 => _ = world.operate_venue(Operation::SuspendLink { peer: ledger }),
+                6 => _ = world.operate_venue(Operation::SuspendLink { peer: HOME }),
+                7 => world.restore_venue(&world.clone()),
+                _ => {
+                    if accept(&mut world, usd(0)).is_ok() && world.venue.ledger.links().len() == 2 {
+                        decided += 1;
+                        break;
+                    }
+                }
+            }
+            world.relay();
+            assert!(world.payout(BOB, 400).is_err(), "seed {seed}");
+            assert!(world.release(BOB, BOBS, 1).is_err(), "seed {seed}");
+        }
+    }
+    assert!(decided > 5, "only {decided} were decided");
+}
+
+#[test]
+fn a_restored_venue_refuses_a_half_that_miscounts_the_ledgers() {
+    let mut world = with_a_forgotten_ledger();
+    for (count, outcome) in [(0, "invalid"), (1, "invalid"), (60_000, "past_limit"), (3, "ok")] {
+        let half = world.venue.plan_repair(HOME, 10, Usd::ZERO);
+        let action = world.venue.sign_operation(half).command.action.with_ledger_count(count);
+        let signed = world.venue.sign_as_operators(action);
+        assert_eq!(code(world.venue.submit(signed)), outcome);
+    }
+}
+
+#[test]
 fn a_lapsed_claim_stays_during_a_shortfall() {
     let mut world = short_by_390();
     world.lock("donor", 100, Span::hours(2)).unwrap();
     for _ in 0..22 {
         world.pass(Span::seconds(300));
+        world.reload_venue();
         world.relay();
     }
     assert!(world.locked("donor") == salt(100), "it went home before its expiry");
+
+    charge(&mut world, &[(SUB, "donor", 60)]).unwrap();
+    world.relay();
+    assert_eq!((world.locked("donor"), world.cash("donor")), (salt(40), usd(0)));
+    accept(&mut world, usd(330)).unwrap();
+    world.relay();
+    assert_eq!((world.locked("donor"), world.risk().fund_value), (salt(0), usd(2_000 - 330)));
 }
 
 /// When withdrawals first resume, the sub-account can pay its whole debt at true prices.

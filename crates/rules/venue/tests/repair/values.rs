@@ -69,6 +69,25 @@ fn an_outage_just_before_the_statement_does_not_get_it_refused() {
     assert_eq!([world.cash(ANN), world.cash(BOB)], [usd(0); 2]);
 }
 
+#[test]
+fn a_seizure_that_its_ledger_forgot_costs_one_conversion_fee() {
+    let mut deployment = terms(1);
+    deployment.assets[0].conversion_fee = Rate(20_000);
+    let mut world = World::of(&deployment);
+    world.ann_loses();
+    let backup = world.clone();
+    let pay = |world: &mut World| {
+        world.at_venue(ANN, Action::PayDebt { lien: ANNS, value: None }).unwrap();
+        world.relay();
+        (world.locked(ANN), world.cash(ANN), world.risk().fund_value)
+    };
+    let once = pay(&mut world);
+    assert!(once.0 < salt(4_600));
+    world.restore_home(&backup);
+    world.repair(NO_LIMIT);
+    assert_eq!(pay(&mut world), once);
+}
+
 /// A known issue: only the lost blocks had the price of the seizure.
 #[test]
 #[should_panic = "part of the debt is back"]

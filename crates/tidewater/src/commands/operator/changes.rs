@@ -158,6 +158,9 @@ impl Change {
                 repair::require_unretired([ledger, client.ledger(half.peer)?], &half).await?;
                 repair::require_epoch_free(client, ledger.id(), &half).await?;
                 repair::require_no_epoch_taken(client, &view, &half).await?;
+                if ledger.id() == LedgerId::VENUE {
+                    repair::require_hold_on_withdrawals(client, &view).await?;
+                }
                 Operation::RepairLink { repair: Box::new(half) }
             }
         })

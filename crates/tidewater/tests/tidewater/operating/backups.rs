@@ -114,3 +114,14 @@ async fn a_replica_is_not_taken_for_the_backup_that_it_once_started_from() {
     fs::write(note, serde_json::to_string(&first).unwrap()).unwrap();
     assert_refused_as_replaced(rig, &folder).await;
 }
+
+/// A known issue: with the others down, the folder looks like the last copy of confirmed blocks.
+#[tokio::test]
+#[should_panic = "it kept a block that never committed"]
+async fn a_lone_survivors_backup_keeps_no_block_that_the_ledger_replaced() {
+    let rig = &Rig::start().await;
+    let (old, logged) = depose_a_leader(rig).await;
+    rig.cluster.kill_all((0..5).filter(|seat| *seat != old).map(|seat| replica(SALTMARSH, seat)));
+    let last = last_of(rig, &format!("{} --out alone", data(rig, old))).await;
+    assert_ne!(last, logged, "it kept a block that never committed");
+}

@@ -206,7 +206,7 @@ async fn a_venue_restored_from_before_a_ledger_joined_gets_its_liens_and_seizure
     let mut rig = Rig::start().await;
     assert!(rig.verdict().await.is_clean());
     let (rig, shell) = (&rig, &rig.shell);
-    let (bob, _) = rig.margined("bob", 10_000).await;
+    let (bob, bobs) = rig.margined("bob", 10_000).await;
     back_up(rig, VENUE).await;
     let _replicas = add_mossgate(rig).await;
     rig.cluster.stop([RELAY]).await;
@@ -237,6 +237,10 @@ async fn a_venue_restored_from_before_a_ledger_joined_gets_its_liens_and_seizure
     restore_and_start(rig, VENUE).await;
     becomes(true, async || findings(shell, "").await.contains(&"ledger_forgotten".into())).await;
     Repairing::begin(rig, 0).await.end(rig).await;
+    let release = || persist(|| bob.release(bobs, Some(Amount::whole(1))));
+    assert_eq!(release().await.unwrap_err().code(), "awaiting_repair");
+    let awaited = shell.text("operator shortfalls").await;
+    assert!(awaited.contains("forgotten payouts on mossgate"), "{awaited}");
     // An honest relay would soon freeze the new link, with a checkpoint that contradicts it.
     rig.cluster.stop([RELAY]).await;
     let mut section = runbook("Add a forgotten ledger again");
@@ -269,6 +273,7 @@ async fn a_venue_restored_from_before_a_ledger_joined_gets_its_liens_and_seizure
     assert_eq!((account.positions, account.margin.cash), (vec![], Usd::whole(4)));
     assert_eq!(free_moss(&ann).await, Amount::whole(400));
     becomes(vec!["repair_differences".to_owned()], || findings(shell, "")).await;
+    release().await.unwrap();
     assert_eq!(shell.json("audit").await["violations"], serde_json::json!([]));
 }
 

@@ -125,7 +125,11 @@ impl Venue {
             Some(stated) => self.check_differences(ledger, statement, stated, &differences, out),
             None => out.count().unchecked += 1,
         }
-        differences.iter().for_each(|it| self.check_correction(ledger, statement, it, out));
+        for own in
+            differences.chunk_by(|one, next| (one.account, one.asset) == (next.account, next.asset))
+        {
+            own.iter().for_each(|it| self.check_correction(ledger, statement, it, own, out));
+        }
         let behind = self.block.after_statement.remove(&ledger).unwrap_or_default();
         // A venue of version 3 remembers no epoch.
         match stated.as_ref().and_then(|it| it.epoch).filter(|_| self.version >= Version::V4) {
@@ -142,7 +146,7 @@ impl Venue {
         self.block.restated.insert(ledger, stated.is_some());
         let reseized = differences.iter().filter(|it| it.subject == Subject::Seized);
         let reseized = BTreeSet::from_iter(reseized.map(|it| it.account));
-        self.expect_shortfalls(&differences);
+        self.expect_shortfalls(ledger, statement.height, &differences);
         for difference in differences {
             out.lose(ledger, difference);
             self.book_difference(&difference);

@@ -1,12 +1,15 @@
 //! Bad debt that a repair creates. Another account may have that money again, so nothing may be paid
 //! or released until the debt is covered, or the operators have accepted it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use borsh::BorshDeserialize;
 use wire::*;
 
+use crate::money::Executed;
 use crate::report::{Findings, require};
 use crate::venue::Venue;
+use crate::venue::account::{Book, UNKNOWN_EXPIRY};
 use crate::venue::links::Lean;
 use crate::venue::margin::Counting;
 use crate::wide::{Wide, ZERO, wide};
@@ -16,15 +19,32 @@ const CENT: Wide = Wide(10_000);
 /// Each block looks at every debt that is followed, so only this many of the largest are.
 const FOLLOWED_MAX: usize = 256;
 
-/// A saved audit keeps none of this.
+/// A saved audit keeps only `changed`.
 #[derive(Default)]
 pub struct Shortfalls {
     /// The bad debt that accounts had before the statements of this block.
     before: BTreeMap<Key, Wide>,
     /// The least that repairs have surely added to it.
     added: BTreeMap<Key, Wide>,
-    /// Whether the venue is known to have none.
-    pub are_ruled_out: bool,
+    /// The accounts that statements and charges have changed since the last acceptance. No other can
+    /// have a shortfall. An exported state does not give them.
+    changed: Option<BTreeSet<Key>>,
+    /// Whether the venue has been restored, and has run no half of a repair since.
+    awaits_half: bool,
+    /// The ledgers that the first such half counted, and that have made no statement since.
+    unrepaired: BTreeSet<LedgerId>,
+}
+
+impl Shortfalls {
+    pub fn rule_out(&mut self) {
+        *self = Self { changed: Some(BTreeSet::new()), ..Self::default() };
+    }
+
+    fn note_changed(&mut self, accounts: impl IntoIterator<Item = Key>) {
+        if let Some(changed) = &mut self.changed {
+            changed.extend(accounts);
+        }
+    }
 }
 
 impl Venue {
@@ -48,16 +68,15 @@ impl Venue {
         (least, most)
     }
 
-    /// The most that an account may owe beyond what is sure. With a price in doubt, that has no bound here.
+    /// The most that an account may owe beyond what is sure.
     fn shortfall_max(&self, account: Key) -> Wide {
         let (book, valuer) = (self.book(account), self.world.now());
-        if book.prices().any(|it| self.is_in_doubt(it, Lean::Maybe)) {
-            return Wide(i128::MAX);
-        }
-        let mut most = self.bad_debt_range(account).1 + valuer.standing(book).unrealised.max(ZERO);
+        let unsure = valuer.standing(book).unrealised.max(self.loss_at_worse_marks(book));
+        let mut most = self.bad_debt_range(account).1 + unsure;
         for claim in book.claims.iter() {
             if valuer.credit(claim, Counting::Credit) == ZERO
                 || self.may_be_unreported(book, claim.asset)
+                || self.is_in_doubt(Priced::Asset { asset: claim.asset }, Lean::Maybe)
             {
                 most += self.world.fetches(claim.asset, claim.amount);
             }
@@ -67,22 +86,69 @@ impl Venue {
             + self.unreliable(account, Lean::Maybe)
     }
 
-    /// Whether a repair may have run since the operators last accepted the shortfalls.
-    pub(in crate::venue) fn may_follow_a_repair(&self) -> bool {
-        self.version >= Change::RepairNamesLosses.since() && !self.repairs.shortfalls.are_ruled_out
+    fn loss_at_worse_marks(&self, book: &Book) -> Wide {
+        let Some(mut worse) = self.worse_scene(book) else { return ZERO };
+        // A rise that was suspect still counts once its price has turned old.
+        for of in book.prices().filter(|it| book.is_short_of(*it) && self.doubts.of(*it).is_some())
+        {
+            let price = worse.price_mut(of);
+            *price = self.latest_reports(of).fold(*price, Price::max);
+        }
+        self.world.now().standing(book).balance()
+            - self.world.under(&worse).standing(book).balance()
+    }
+
+    pub(in crate::venue) fn may_have_a_shortfall(&self, account: Key) -> bool {
+        self.version >= Change::RepairNamesLosses.since()
+            && account != Key::FUND
+            && self.repairs.shortfalls.changed.as_ref().is_none_or(|it| it.contains(&account))
     }
 
     pub(in crate::venue) fn may_have_shortfalls(&self) -> bool {
-        let mut traders = self.accounts.keys().filter(|it| **it != Key::FUND);
-        self.may_follow_a_repair() && traders.any(|it| self.shortfall_max(*it) >= CENT)
+        let mut accounts = self.accounts.keys().filter(|it| self.may_have_a_shortfall(**it));
+        accounts.any(|it| self.shortfall_max(*it) >= CENT)
     }
 
-    /// Notes the accounts that a statement is about to change.
-    pub(super) fn expect_shortfalls(&mut self, differences: &[Difference]) {
+    pub fn repaired_accounts(&self) -> &Option<BTreeSet<Key>> {
+        &self.repairs.shortfalls.changed
+    }
+
+    pub fn read_repaired_accounts(&mut self, bytes: &mut &[u8]) -> std::io::Result<()> {
+        Option::deserialize(bytes).map(|it| self.repairs.shortfalls.changed = it)
+    }
+
+    /// Begins a block. A restored venue may have forgotten payouts on any ledger that is not retired.
+    pub(in crate::venue) fn await_statements(&mut self, block: &Executed) {
+        let shortfalls = &mut self.repairs.shortfalls;
+        if let Some(Event::Restored { .. }) = block.record.effects.events.first() {
+            shortfalls.awaits_half = self.version >= Change::RestoresAwaitEveryLedger.since();
+        }
+        if shortfalls.awaits_half
+            && let Some(count) =
+                block.accepted.iter().find_map(|it| it.0.command.action.ledger_count())
+        {
+            let is_in_use =
+                |it: &LedgerId| block.bounds.get(it.index()).is_none_or(|it| !it.is_retired());
+            shortfalls.unrepaired = (1..count).map(LedgerId).filter(is_in_use).collect();
+            shortfalls.awaits_half = false;
+        }
+    }
+
+    /// Notes the accounts that a statement of `ledger` at `height` is about to change.
+    pub(super) fn expect_shortfalls(
+        &mut self,
+        ledger: LedgerId,
+        height: Height,
+        differences: &[Difference],
+    ) {
+        let claims = self.unexpired_claims(ledger, Height(0));
+        let expired = claims.filter(|(_, it)| it.expiry <= height || it.expiry == UNKNOWN_EXPIRY);
+        let owners = Vec::from_iter(expired.map(|(owner, _)| owner));
+        self.repairs.shortfalls.note_changed(differences.iter().map(|it| it.account).chain(owners));
+        self.repairs.shortfalls.unrepaired.remove(&ledger);
         if !self.version.has(Change::RepairNamesLosses) {
             return;
         }
-        self.repairs.shortfalls.are_ruled_out = false;
         for &Difference { account, .. } in differences.iter().filter(|it| it.account != Key::FUND) {
             if !self.repairs.shortfalls.before.contains_key(&account) {
                 let (book, scene) = (self.book(account), &self.world.scene);
@@ -100,10 +166,10 @@ impl Venue {
         for charge in self.repairs.charges.drain(..) {
             out.violate(crate::Check::WrongRepair, format_args!("{charge:?} moved no cash"));
         }
-        let Shortfalls { before, added, are_ruled_out: false } = &mut self.repairs.shortfalls
-        else {
+        let Shortfalls { before, added, changed, unrepaired, .. } = &mut self.repairs.shortfalls;
+        if changed.as_ref().is_some_and(BTreeSet::is_empty) && unrepaired.is_empty() {
             return;
-        };
+        }
         let (before, mut added) = (std::mem::take(before), std::mem::take(added));
         for (account, before) in before {
             *added.entry(account).or_default() += self.bad_debt_range(account).0 - before;
@@ -124,8 +190,19 @@ impl Venue {
                 // One with no value returns held units.
                 Event::Payout { payout, .. } if payout.value > Usd::ZERO => "a payout",
                 Event::Claim { change: ClaimChange::Released, .. } if !is_capped => "a release",
+                Event::Claim { change: ClaimChange::Lapsed, claim, .. }
+                    if self.world.scene.bound(claim.lien.ledger).fresh =>
+                {
+                    "the drop of a lapsed claim"
+                }
                 _ => continue,
             };
+            if let Some(ledger) = self.repairs.shortfalls.unrepaired.first() {
+                out.violate(
+                    crate::Check::WrongRepair,
+                    format_args!("{what} went ahead, and ledger {ledger} has made no statement since the restore"),
+                );
+            }
             if let Some((debtor, debt)) = left.first() {
                 out.violate(
                     crate::Check::WrongRepair,
@@ -137,7 +214,7 @@ impl Venue {
     }
 
     fn accept_shortfalls(&mut self, left: &[(Key, Wide)], total_max: Usd, out: &mut Findings) {
-        self.repairs.shortfalls.are_ruled_out = true;
+        self.repairs.shortfalls.rule_out();
         let total: Wide = left.iter().map(|(_, it)| *it).sum();
         require!(
             out,
@@ -159,15 +236,18 @@ impl Venue {
         if crate::venue::take_first(&mut self.repairs.charges, is_it).is_none() {
             return false;
         }
-        let (owed, spare) = (self.shortfall_max(debtor), -self.bad_debt_range(payer).0);
+        let owed =
+            if self.may_have_a_shortfall(debtor) { self.shortfall_max(debtor) } else { ZERO };
+        let spare = -self.bad_debt_range(payer).0;
         let shortfalls = &mut self.repairs.shortfalls;
         require!(
             out,
-            value <= owed.min(spare) && !shortfalls.are_ruled_out,
+            value <= owed.min(spare),
             WrongRepair,
             "{payer}, with ${spare} to spare, is charged ${value} for {debtor}, who lacks ${owed}"
         );
         shortfalls.added.entry(debtor).and_modify(|it| *it -= value);
+        shortfalls.note_changed([payer]);
         true
     }
 }

@@ -8,7 +8,7 @@ use super::excess;
 use crate::report::{Findings, require};
 use crate::venue::Venue;
 use crate::venue::links::Lean;
-use crate::wide::{ZERO, wide};
+use crate::wide::{Wide, ZERO, wide};
 
 /// A paused venue accepts prices with no event, so the audit goes by the reports.
 #[derive(Default)]
@@ -51,7 +51,7 @@ impl Venue {
         }
     }
 
-    fn latest_reports(&self, of: Priced) -> impl Iterator<Item = Price> + use<> {
+    pub(super) fn latest_reports(&self, of: Priced) -> impl Iterator<Item = Price> + use<> {
         self.reports.range(of).into_iter().flat_map(<[Price; 2]>::from)
     }
 
@@ -118,6 +118,21 @@ impl Venue {
             })
     }
 
+    /// From version 5, the units that a ledger has forgotten seizing get their conversion fee back, but
+    /// for any that it has also forgotten paying out. Returns those units, and the fee.
+    fn fee_refund(&self, difference: &Difference, of_holding: &[Difference]) -> (Wide, Rate) {
+        let lost = |it: &Difference| (-excess(it.booked, it.stated)).max(ZERO);
+        let unpaid: Wide =
+            of_holding.iter().filter(|it| it.subject == Subject::Paid).map(lost).sum();
+        let terms = self.world.asset(difference.asset).filter(|_| {
+            difference.subject == Subject::Seized
+                && self.version >= Change::RepairKeepsValues.since()
+        });
+        terms.map_or((ZERO, Rate::ZERO), |it| {
+            ((lost(difference) - unpaid).max(ZERO), it.conversion_fee)
+        })
+    }
+
     /// A difference moves its account's cash by what it is worth at the last price. From version 4,
     /// that may be a lower one which a pause has kept out of force, and from version 5 a higher one.
     pub(super) fn check_correction(
@@ -125,6 +140,7 @@ impl Venue {
         ledger: LedgerId,
         statement: &Statement,
         difference: &Difference,
+        of_holding: &[Difference],
         out: &mut Findings,
     ) {
         let Difference { account, asset, subject, booked, stated, cash } = *difference;
@@ -151,11 +167,14 @@ impl Venue {
             true => since_restore.copied().unwrap_or_else(|| self.accepted_range(asset)),
             false => [lowest, price],
         };
-        let [one, other] = prices.map(|price| units.times(price));
+        let (refunded, fee) = self.fee_refund(difference, of_holding);
+        let [one, other] =
+            prices.map(|price| units.times(price) + refunded.times(price).times(fee));
+        let rounding = if refunded > ZERO && fee > Rate::ZERO { 3 } else { 1 };
         let due = wide(cash).clamp(one.min(other), one.max(other));
         require!(
             out,
-            wide(cash).is_near(due, 1) && (subject != Subject::Pool || account == Key::FUND),
+            wide(cash).is_near(due, rounding) && (subject != Subject::Pool || account == Key::FUND),
             WrongRepair,
             "{account}'s cash moves by ${cash} for its {subject:?} in asset {asset}, and ${due} is due"
         );
