@@ -56,13 +56,7 @@ fn restore_and_repair(world: &mut World, backup: &Backup) {
 #[test]
 fn money_that_leaves_before_a_shortfall_is_decided_is_caught() {
     let history = |version| {
-        let (mut world, lien) = funded(version);
-        let backup = world.back_up(VENUE);
-        win(&mut world);
-        world.run(VENUE, &trader("winner"), Action::Release { lien, amount: None }).unwrap();
-        pay_out(&mut world, DOLLARS).unwrap();
-        restore_and_repair(&mut world, &backup);
-
+        let mut world = with_a_shortfall(version);
         let [payer, debtor] = ["loser", "winner"].map(|name| trader(name).public());
         let draw = Operation::DrawFund { asset: DOLLARS, value: Usd::whole(1), to: payer };
         if world.operate(VENUE, draw.clone()).is_err() {
@@ -162,10 +156,15 @@ fn a_price_in_doubt_excuses_no_charge_beyond_the_debt() {
     let charge = |whole| Operation::ChargeShortfalls {
         charges: vec![Charge { debtor, payer, value: Usd::whole(whole) }],
     };
+    let too_much = world.venue.sign_operation(charge(400));
     world.operate(VENUE, charge(200)).unwrap();
     assert_eq!(world.tape.audit().violations, []);
     let is_charge = |it: &Event| *it == Event::Operated { operation: charge(200).into() };
-    for event in &mut world.tape.record_with(VENUE, is_charge).effects.events {
+    let record = world.tape.record_with(VENUE, is_charge);
+    let proposal =
+        record.block.commands.iter_mut().find(|it| it.command.action.operation().is_some());
+    *proposal.unwrap() = too_much;
+    for event in &mut record.effects.events {
         match event {
             Event::Operated { operation } => **operation = charge(400),
             Event::Cash { change, cash, reason: CashReason::Transfer { .. }, .. } => {
