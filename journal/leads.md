@@ -11,7 +11,6 @@ Money:
 - A sweep asks each holder only once, so one may keep some cents of gain while another pays.
 - A lapse may free a sound lien on the strength of a claim on a dark link.
 - After a rise, the fund's value counts a gain on provisional seizures that settling will hand to their owners.
-- A repair buys held units if the venue forgot their whole seizure, and may charge a conversion fee twice if the collateral ledger forgot it.
 - A provisional seizure's correction may land late with under a window of lag.
 - A trailing entry can drift past its stop-loss. The venue's limit on orders leaves out reserved legs.
 - A second power cut keeps a dispute's used-up time. A reporter that was not heard before a cut still counts toward the majority that times it.

@@ -18,6 +18,6 @@ Write-downs wait too, since one can liquidate a winner for a loss that a charge 
 
 Operators can now move a trader's cash. That is bounded by the shortfalls, which exist only after a repair that both parties signed.
 
-**What remains.** Nobody can be charged for units that are no longer locked. A claim that lapses still goes home, because its lien would expire anyway.
+**What remains.** Nobody can be charged for units that are no longer locked. A lapsed claim stays, but only until its lien expires.
 
 **The audit** follows the 256 largest debts that it is sure of. It does not save them, so one that resumes or starts from an export does not check the hold of an earlier repair.

@@ -8,41 +8,25 @@ was activated after a link was suspended or between two links' repairs.
 **Cause.** `unrepaired` is filled only as the hold begins, from the links that the backup knows. A statement under
 version 4 records no shortfall.
 
-**Fix.** In part. A restored venue notes every closed link throughout its hold and at the activation, and any link that
+**Fix.** A restored venue notes every closed link throughout its hold and at the activation, and any link that
 freezes before it is heard. An activation between repairs records shortfalls from each link's last statement.
 
-**What remains.** The venue cannot know of a ledger that its backup lacks, so it pays between the end of its hold and that
-ledger's suspension. Adding and suspending the ledger after the venue's half of the first repair, and before the other
-half, leaves no gap. Nothing enforces that order.
+The venue cannot know of a ledger that its backup lacks, so its half of a repair now counts the ledgers in the proposer's
+deployment file. It holds withdrawals for each that it has no link with, and accepts no shortfall until they are added again.
+`sign` and `submit` refuse a half that counts fewer than their own file. Version 4 has no such hold, so `propose` asks for the activation first.
 
-**Orders tried.** Through the command line, on version 5, with five replica processes for each ledger and a running relay.
-Ferrow joined after the backup, and a trader was paid $2,900 there. From the restore on, she asked for it again on
-Saltmarsh about nine times a second, and each step was followed by a wait of at least 4 s. Except where refused, each
-run went on to list Ferrow's asset and repair the remaining links.
-
-| Order | Paid in all |
+| Option | Why not |
 | --- | --- |
-| Venue's half, add and suspend Ferrow, Saltmarsh's half (two runs) | $2,900 |
-| The same, with Saltmarsh suspended first | $2,900 |
-| The same, with a second link in the backup that is then repaired, or suspended (a run each) | $2,900 |
-| Both halves, in either order, then add and suspend (a run each) | $5,800, and a shortfall of $2,860.45 |
-| Suspend Saltmarsh, and add with no half run | `add-ledger` is refused with `awaiting_repair` |
+| A safe order in the runbook | Running both halves first paid $5,800 for a gain of $2,900, and the other party chooses when its half runs |
+| A new operation for the half | Released clients and relays follow keys through `repair_link`, and could not decode another |
+| A separate confirmation after every restore | It rests on the same file, and would stop withdrawals after each restore that follows the released runbook |
+| Collateral ledgers remember the count | One that is dark, restored or on version 4 would not |
+| **The count in the unused bytes of the proposal's basis** | Chosen. The operators sign it, and no layout changes |
 
-After each safe run a release went through, and `audit` and `backing --full` passed. Not tried: two forgotten ledgers,
-a stopped relay, and version 4, which has no wait for a suspended link. The runbook's test finishes the first repair before it adds the ledger, so
-it does not guard the safe order.
+**Cost.** A restored venue of version 5 refuses a half from 0.3.0's `propose`. A forgotten ledger that is off for good must still be added again.
 
-**Design for a safe default (not built).**
+**What remains.** If the files of the proposer, every signer and the submitter all lack the ledger, the hold begins only once it is added and suspended.
 
-1. `plan-repair` puts the number of ledgers in its deployment file into the venue's half. `propose` and `sign` refuse a
-   half with fewer than their own file has. Stored `Repair` commands must still decode, so this is a new operation, which
-   a restored venue requires from version 5.
-2. That half adds each ledger number that the venue lacks to `unrepaired`, which already holds withdrawals. A statement
-   or `accept-shortfalls` clears it as now, so a ledger that is gone cannot hold them for good. Only the first half after a
-   restore, or one with a higher number, adds any, so that a later repair does not undo an acceptance.
-3. `shortfalls`, `doctor` and the audit must allow for a number with no link, and the money search needs such a restore.
-
-Either order of the halves is then safe. Withdrawals wait longer, and the gap stays if every signer's file is as old as the backup.
-
-**Test.** `an_activation_in_the_middle_of_the_repairs_holds_withdrawals`, `nothing_leaves_while_a_ledger_that_was_added_again_is_suspended`.
-Expected to fail: `nothing_leaves_before_a_forgotten_ledger_is_added_again`.
+**Test.** `nothing_leaves_before_a_forgotten_ledger_is_added_again`, `no_order_of_the_operators_steps_pays_before_a_forgotten_ledger_is_decided`,
+`an_activation_in_the_middle_of_the_repairs_holds_withdrawals`, and on real processes `a_venue_restored_from_before_a_ledger_joined_gets_its_liens_and_seizures_back`.
+Expected to fail: `nothing_leaves_although_the_operators_have_forgotten_the_ledger_too`.

@@ -6,7 +6,6 @@ mod bound;
 mod cuts;
 mod formats;
 mod keys;
-mod lost_refusals;
 mod proofs;
 mod proposals;
 mod repairs;

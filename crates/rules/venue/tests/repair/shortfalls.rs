@@ -425,14 +425,30 @@ fn no_order_of_the_operators_steps_pays_before_a_forgotten_ledger_is_decided() {
     assert!(decided > 5, "only {decided} were decided");
 }
 
+/// A known issue: nothing but the operators' deployment files can tell the venue of that ledger.
+#[test]
+#[should_panic = "paid before the ledger was added again"]
+fn nothing_leaves_although_the_operators_have_forgotten_the_ledger_too() {
+    let mut world = with_a_forgotten_ledger();
+    world.epoch = 10;
+    world.repair_home();
+    repair_counting(&mut world, 2).unwrap();
+    world.relay();
+    assert!(world.payout(BOB, 400).is_err(), "paid before the ledger was added again");
+}
+
+fn repair_counting(world: &mut World, ledgers: usize) -> Outcome {
+    let half = world.venue.plan_repair(HOME, 10, Usd::ZERO);
+    let action = world.venue.sign_operation(half).command.action.with_ledger_count(ledgers);
+    let signed = world.venue.sign_as_operators(action);
+    world.venue.submit(signed)
+}
+
 #[test]
 fn a_restored_venue_refuses_a_half_that_miscounts_the_ledgers() {
     let mut world = with_a_forgotten_ledger();
     for (count, outcome) in [(0, "invalid"), (1, "invalid"), (60_000, "past_limit"), (3, "ok")] {
-        let half = world.venue.plan_repair(HOME, 10, Usd::ZERO);
-        let action = world.venue.sign_operation(half).command.action.with_ledger_count(count);
-        let signed = world.venue.sign_as_operators(action);
-        assert_eq!(code(world.venue.submit(signed)), outcome);
+        assert_eq!(code(repair_counting(&mut world, count)), outcome);
     }
 }
 

@@ -1,0 +1,24 @@
+# A command that lost blocks had refused ran after a restore
+
+**Found by.** A review of the promises.
+
+**How it showed.** A transfer was refused, its ledger was restored, and the same signed transfer ran a few seconds later.
+
+**Cause.** A ledger remembers refusals in its state, so a restore loses them. A deadline can be a minute away.
+
+**Fix.** In part. From version 5, a restored ledger refuses every transfer whose deadline is within a minute of the restore. No lost block can have held one with a later deadline.
+Orders, payouts, releases and locks are refused until the repair, so one of those runs again only if the restore and both parties' halves all end within its deadline. Top-ups, extensions and approvals can run again at once.
+
+| Option for the rest | Why not |
+| --- | --- |
+| The same bar on orders | A command does not say when it was signed, so new orders would be refused too. Liquidation would resume while no maker could quote |
+| Hold the whole venue for a minute | It would work. It was not built, since it makes a scripted failover about three times as long, while liens age |
+| Move the ledger's stamps a minute ahead | Proven reads and `backing` compare stamps with the reader's clock |
+| Have commands name the last restore, as proposals do | It needs a new signed format in every client. This is the fix that costs no time |
+
+A backup from a lone survivor can also end in blocks that never committed. No rule can tell: its disk is the same whether two of the lost replicas had saved those blocks, or three had replaced them.
+[Cutting them](backup-cuts-confirmed-blocks-after-old-disks.md) was tried, and lost confirmed writes.
+
+**Cost.** With the default deadline of 20 s, transfers are refused as `link_stale` for 40 s after a restore or an override, even once the link is repaired.
+
+**Test.** `a_transfer_that_lost_blocks_refused_never_runs`. Expected to fail: `an_order_that_lost_blocks_refused_never_runs` and `a_lone_survivors_backup_keeps_no_block_that_the_ledger_replaced`.
