@@ -147,10 +147,10 @@ fn a_lapsed_claim_that_goes_home_during_a_shortfall_is_caught() {
 #[test]
 fn a_price_in_doubt_excuses_no_charge_beyond_the_debt() {
     let mut world = with_a_shortfall(Version::CURRENT);
-    world.lock(&trader("winner"), COINS, 1, Span::hours(1));
+    world.unreported.push(COINS);
+    world.pass(200);
+    world.lock(&trader("winner"), COINS, 100, Span::hours(1));
     world.lock(&trader("payer"), DOLLARS, 1_000, Span::hours(1));
-    world.pass(2);
-    world.coin_price.0 /= 20;
     world.pass(2);
     let [payer, debtor] = ["payer", "winner"].map(|name| trader(name).public());
     let charge = |whole| Operation::ChargeShortfalls {
