@@ -378,6 +378,16 @@ fn random_histories_are_clean_with_fee_tiers() {
 }
 
 #[test]
+fn a_refused_statement_may_list_the_return_of_held_units() {
+    audit_disasters(83, &mut Chaos::found(83, Version::CURRENT)).unwrap();
+}
+
+#[test]
+fn a_statement_may_be_valued_at_a_price_that_waits_for_others() {
+    audit_disasters(142, &mut Chaos::found(142, Version::CURRENT)).unwrap();
+}
+
+#[test]
 fn random_histories_are_clean_through_restores_and_repairs() {
     audit_seeds(|seed| audit_disasters(seed, &mut Chaos::found(seed, Version::CURRENT)));
 }

@@ -213,6 +213,9 @@ impl Venue {
             stated.cash_max
         );
         let mut due = self.totals_that_differ(ledger, stated, agreed);
+        if !applied && self.version >= Change::RepairKeepsValues.since() {
+            self.allow_for_returns(ledger, stated, said, &mut due);
+        }
         let lost = self.claims_that_differ(ledger, stated, height, said);
         let is_sound = due.is_empty() && lost.is_empty();
         require!(
@@ -250,6 +253,34 @@ impl Venue {
                 Check::WrongRepair,
                 format_args!("{account}'s {subject:?} in asset {asset} went from {booked} to {stated}, and is not listed"),
             );
+        }
+    }
+
+    /// A refused statement settles no held units, but lists the totals as if some had been sent back.
+    fn allow_for_returns(
+        &self,
+        ledger: LedgerId,
+        stated: &Stated,
+        said: &[Difference],
+        due: &mut Found,
+    ) {
+        let mut held = BTreeMap::<(Key, AssetId), Wide>::new();
+        for it in self.held_seizures().iter().filter(|it| self.world.is_home(it.asset, ledger)) {
+            *held.entry((it.account, it.asset)).or_default() += wide(it.amount);
+        }
+        let paid = said.iter().filter(|it| it.subject == Subject::Paid);
+        let listed = BTreeMap::from_iter(paid.map(|it| ((it.account, it.asset), it.booked)));
+        for (holding @ (owner, asset), units) in held {
+            let [own, theirs] =
+                [&self.repairs.totals, &stated.totals].map(|it| it.get(owner, asset).paid);
+            let booked = listed.get(&holding).copied().unwrap_or(theirs);
+            if (ZERO..=units).contains(&excess(own, booked)) {
+                let of = (owner, asset, encode(&Subject::Paid));
+                match booked == theirs {
+                    true => due.remove(&of),
+                    false => due.insert(of, (booked, theirs)),
+                };
+            }
         }
     }
 

@@ -60,6 +60,10 @@ impl Venue {
         let (of, in_force) = (Priced::Asset { asset }, [self.world.scene.price(asset); 2]);
         let reported = self.repairs.reports.ranges.get(&of).into_iter().flatten().copied();
         match self.sweep.pause {
+            // An old price that has been reported again may be waiting for others to come back.
+            None if self.doubts.of(of) == Some(Doubt::Old) => {
+                self.latest_reports(of).fold(in_force, widened)
+            }
             None => in_force,
             Some(_) if self.lacks_reports() => [Price(1), Price::MAX],
             Some(_) => reported.chain(self.latest_reports(of)).fold(in_force, widened),
