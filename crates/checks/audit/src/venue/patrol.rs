@@ -260,8 +260,10 @@ impl Venue {
             let counted = |lien: LienId, expiry| {
                 self.is_excused(lien, expiry, Lean::Maybe) && self.is_dark(lien.ledger, Lean::Maybe)
             };
-            let overdue = now.doubtful_cash(book, Counting::Credit);
-            self.outlook_with(book, Lean::Maybe, counted).equity() + overdue
+            // The venue can do no more than issue a seizure.
+            let unconfirmed =
+                now.doubtful_cash(book, Counting::Credit) + self.sealed_cash(book, Lean::Surely);
+            self.outlook_with(book, Lean::Maybe, counted).equity() + unconfirmed
         };
         // A claim in doubt pays no margin unless it was used, which the audit can never be sure of.
         let must_pay =
@@ -290,7 +292,9 @@ impl Venue {
         if !book.has_positions() || !now.is_in_breach(book, slack) {
             return false;
         }
-        let may_wait = self.may_be_in_grace() || self.awaits_top_ups(Lean::Maybe);
+        let may_wait = self.may_be_in_grace()
+            || self.awaits_top_ups(Lean::Maybe)
+            || book.seizures.iter().any(|it| self.is_from_retiring(it, Lean::Maybe));
         if self.is_v3() && (may_wait || !self.is_freshly_priced(book)) {
             return self.must_close_now(book, &self.outlook(book, Lean::Maybe));
         }
