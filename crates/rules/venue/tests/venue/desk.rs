@@ -260,7 +260,7 @@ impl Desk {
         (self.events, self.work) = (context.events, context.work);
         self.sent.extend(context.sent.into_iter().map(|(_, message)| message));
         if let Some(mut shadow) = self.shadow.take() {
-            shadow.follow(self);
+            shadow.follow(self, &outcomes);
             self.shadow = Some(shadow);
         }
         outcomes

@@ -44,8 +44,10 @@ struct Rebuilt {
     protective: BTreeSet<OrderId>,
     /// The groups that this block cancelled, each with every order that the account had then.
     cancelled: BTreeSet<(Option<GroupId>, OrderId)>,
-    /// The orders that have expired or were cancelled with their group.
+    /// The orders that have expired or were cancelled with their group or agent.
     ended: BTreeSet<OrderId>,
+    /// The last agent that placed or amended each order.
+    agents: BTreeMap<OrderId, Key>,
     announced: bool,
     lapsed: BTreeSet<LienId>,
     /// What it held of each asset before it locked more at a price in doubt.
@@ -53,7 +55,31 @@ struct Rebuilt {
 }
 
 impl Shadow {
-    pub fn follow(&mut self, desk: &Desk) {
+    /// A revocation has no event, so this goes by the commands.
+    fn follow_agents(&mut self, commands: &[Command], outcomes: &[Outcome]) {
+        for (Command { signer, action, .. }, outcome) in commands.iter().zip(outcomes) {
+            let account = action.account(signer);
+            let Some(Rebuilt { agents, ended, protective, .. }) = self.accounts.get_mut(account)
+            else {
+                continue;
+            };
+            match (action.inner(), outcome) {
+                (_, Ok(Done::Traded { results })) if !signer.owns(account) => {
+                    agents.extend(results.iter().filter_map(|it| match it {
+                        InstructionResult::Placed { order, .. } => Some((*order, *signer)),
+                        _ => None,
+                    }))
+                }
+                (Action::ApproveAgent { agent, life: None }, Ok(_)) => {
+                    let own = agents.extract_if(.., |_, it| it == agent).map(|(id, _)| id);
+                    ended.extend(own.filter(|id| !protective.contains(id)));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    pub fn follow(&mut self, desk: &Desk, outcomes: &[Outcome]) {
         let listings = desk.listings();
         self.of(Key::FUND);
         self.follow_reports(desk, &listings);
@@ -62,6 +88,9 @@ impl Shadow {
             self.apply(event);
         }
         self.follow_further_holds(desk);
+        if desk.input.context.version >= Change::AgentsTakeTheirOrders.since() {
+            self.follow_agents(&desk.input.commands, outcomes);
+        }
         let mut bad_debt = Usd::ZERO;
         let mut fund_balance = Usd::ZERO;
         for (key, rebuilt) in &mut self.accounts {

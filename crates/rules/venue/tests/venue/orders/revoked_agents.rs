@@ -42,7 +42,7 @@ fn revoking_an_agent_cancels_its_plain_orders() {
 fn a_revoked_agents_orders_do_not_fill_while_they_wait_to_be_removed() {
     let mut desk = with_agents();
     send(&mut desk, 0, trade([Instruction::Place { order: limit(Buy, "1", "101") }; 100])).unwrap();
-    (desk.allowance, desk.shadow) = (0, None);
+    desk.allowance = 0;
     desk.run('A', approve(0, None)).unwrap();
     desk.run('A', approve(0, Some(DAY))).unwrap();
     send(&mut desk, 0, place(limit(Buy, "3", "99"))).unwrap();
