@@ -12,7 +12,6 @@ Money:
 - A lapse may free a sound lien on the strength of a claim on a dark link.
 - After a rise, the fund's value counts a gain on provisional seizures that settling will hand to their owners.
 - A provisional seizure's correction may land late with under a window of lag.
-- A trailing entry can drift past its stop-loss. The venue's limit on orders leaves out reserved legs.
 - A second power cut keeps a dispute's used-up time. A reporter that was not heard before a cut still counts toward the majority that times it.
 - On an overloaded machine, a record of requests across distant leaders had a home release end as `release_expired`, which nobody traced.
 - Flapping feeds may restart a write-down's wait without end, and repeated outages the wait for a suspect leg.
@@ -20,7 +19,6 @@ Money:
 - A write-down may take cash from a last seizure of version 4 as if it were a gain.
 - A bid that is cancelled in each block's first round and placed again in its last may be in every funding sample. Dust spread over many accounts may get a bystander's small orders cancelled.
 - One block clears all covered shortfalls, and one moves every switch after an outage, outside the work budget.
-- A leader whose identity has left the list of replicas bars no overtaken order. Fired groups may displace a live group's switch.
 
 Replicas:
 
