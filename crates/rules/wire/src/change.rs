@@ -55,10 +55,8 @@ changes! {
         CancelsBarEarlierOrders,
         /// Only an order's signer can revoke it.
         OnlySignersRevoke,
-        /// Revoking an agent cancels every order that it placed.
+        /// Revoking an agent cancels the orders that it placed or amended.
         AgentsTakeTheirOrders,
-        /// Orders that were cancelled or have expired keep no taker from the book.
-        VoidOrdersBlockNobody,
         /// A move gives its target the units that it names, once, and touches no others.
         MovesArrive,
 
@@ -75,8 +73,6 @@ changes! {
         LocksAwaitReports,
         /// A retirement pays debts from the collateral that it retires.
         RetiredUnitsPayFirst,
-        /// Idle locks keep no newcomer out of a supply cap.
-        CapsAreShared,
 
         // Links and clocks.
         /// Any echo of the current term that lowers the bound on a ledger's height is taken.
@@ -99,7 +95,7 @@ changes! {
         RetirementsEnd,
         /// A restored venue pays nothing out until it has heard from every ledger that it was linked to.
         RestoresAwaitEveryLedger,
-        /// A command that lost blocks may have refused does not run after a restore.
+        /// A transfer that lost blocks may have refused does not run after a restore.
         RestoresBarOldCommands,
 
         // Losses and the fund.
