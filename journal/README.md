@@ -133,6 +133,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Version 5 beside version 4, in one venue](version-5.md)
 - [A review of the tests and promises that version 5 changed](review-of-version-5.md)
 - [A second review of the tests and promises that version 5 changed](second-review-of-version-5.md)
+- [Can a command stop a ledger?](extreme-values.md)
 - [Rolling in a version of the rules](rolling-upgrades.md)
 - [Converting the venue while it trades](converting-while-trading.md)
 - [Serving the clients of 0.2.0](released-clients.md)

@@ -69,8 +69,6 @@ changes! {
         SealedClaims,
         /// No lien goes home while a debt rests on a doubtful seizure elsewhere.
         DoubtfulSeizuresAreCovered,
-        /// A lock backs new risk once a report from after it has vouched for its price.
-        LocksAwaitReports,
         /// A retirement pays debts from the collateral that it retires.
         RetiredUnitsPayFirst,
 
